@@ -19,6 +19,7 @@ import tidemark.store.intake.Delta;
 import tidemark.store.intake.RowKey;
 
 /** Reads some rows of a table in one snapshot. */
+@SuppressWarnings("ByteBufferBackingArray") // Each message wraps a whole array.
 final class PageReader {
   private static final int PIECE_BYTES = 1 << 20;
 
@@ -26,6 +27,7 @@ final class PageReader {
   private static final int MAX_HELD_PIECES = 24;
 
   private static final int HEADER_BYTES = 19;
+  private static final int ARRAY_HEADER_BYTES = 20;
 
   /** Takes the rows that have been read. */
   interface Sink {
@@ -49,13 +51,13 @@ final class PageReader {
   /** Ends the transaction that {@link #lock} began, and gives how many rows it read. */
   long read(Link link, Selection selection, Sink sink) throws SQLException, InterruptedException {
     Map<RowKey, Integer> equalRows = new HashMap<>();
-    CopyOut copy = link.copying().copyOut(statement(selection, allSlots));
+    CopyOut copy = link.copying().copyOut(statement(selection, allSlots, "%s"));
     List<Delta> pieces = new ArrayList<>(List.of(new Delta(table)));
     long rows = 0;
     // Each row is a message, and the first follows the header.
     int start = HEADER_BYTES;
     for (byte[] message; (message = copy.readFromCopy()) != null; start = 0) {
-      @Nullable Object[] values = decode(message, start, allSlots);
+      @Nullable Object[] values = decode(message, start);
       if (values != null) {
         parts.mark(values, selection.leaf().table().oid());
         if (isKeyless) {
@@ -81,21 +83,46 @@ final class PageReader {
     return rows;
   }
 
-  /** Within the transaction that {@link #lock} began. Gives how many rows there were. */
+  /** No array can hold arrays. */
+  boolean canReadKeys() {
+    return IntStream.of(keySlots()).noneMatch(slot -> table.columns().get(slot).type().isArray());
+  }
+
+  /**
+   * Within the transaction that {@link #lock} began. They come as one array for each column, since
+   * a message for each row costs both sides several times as much. Gives how many there were.
+   */
   long readKeys(Link link, Selection selection, Consumer<RowKey> onKey) throws SQLException {
-    int[] slots = table.primaryKey().columns().stream().mapToInt(Integer::intValue).toArray();
-    CopyOut copy = link.copying().copyOut(statement(selection, slots));
-    long rows = 0;
-    int start = HEADER_BYTES;
-    for (byte[] message; (message = copy.readFromCopy()) != null; start = 0) {
-      @Nullable Object[] values = decode(message, start, slots);
-      if (values != null) {
-        parts.mark(values, selection.leaf().table().oid());
-        onKey.accept(key(values));
-        rows++;
+    int[] slots = keySlots();
+    CopyOut copy = link.copying().copyOut(statement(selection, slots, "array_agg(%s)"));
+    ByteBuffer in = ByteBuffer.wrap(copy.readFromCopy()).position(HEADER_BYTES + Short.BYTES);
+    while (copy.readFromCopy() != null) {
+      // Only the trailer follows.
+    }
+    ByteBuffer[] arrays = new ByteBuffer[slots.length];
+    for (int i = 0; i < slots.length; i++) {
+      int length = in.getInt();
+      if (length < 0) {
+        return 0;
       }
+      arrays[i] = ByteBuffer.wrap(in.array(), in.position(), length);
+      arrays[i].position(in.position() + ARRAY_HEADER_BYTES);
+      in.position(in.position() + length);
+    }
+    @Nullable Object[] values = new Object[decoders.size()];
+    parts.mark(values, selection.leaf().table().oid());
+    long rows = 0;
+    for (; arrays[0].hasRemaining(); rows++) {
+      for (int i = 0; i < slots.length; i++) {
+        values[slots[i]] = decodeNext(arrays[i], slots[i]);
+      }
+      onKey.accept(key(values));
     }
     return rows;
+  }
+
+  private int[] keySlots() {
+    return table.primaryKey().columns().stream().mapToInt(Integer::intValue).toArray();
   }
 
   private RowKey key(@Nullable Object[] values) {
@@ -116,13 +143,14 @@ final class PageReader {
 
   /** Columns go by position, as they do in the stream. */
   @SuppressWarnings("ReferenceEquality")
-  private String statement(Selection selection, int[] slots) {
+  private String statement(Selection selection, int[] slots, String form) {
     Leaf leaf = selection.leaf();
     List<String> names = IntStream.range(0, decoders.size()).mapToObj(Selection::column).toList();
     return "COPY (SELECT %s FROM ONLY %s AS t (%s) WHERE %s) TO STDOUT (FORMAT binary)"
         .formatted(
             IntStream.of(slots)
                 .mapToObj(i -> decoders.get(i) == Decoder.NOTHING ? "NULL" : names.get(i))
+                .map(form::formatted)
                 .collect(Collectors.joining(", ")),
             leaf.table().name().quoted(),
             leaf.positions().stream().map(names::get).collect(Collectors.joining(", ")),
@@ -130,19 +158,24 @@ final class PageReader {
   }
 
   /** Null for the trailer. */
-  private @Nullable Object @Nullable [] decode(byte[] message, int start, int[] slots) {
+  private @Nullable Object @Nullable [] decode(byte[] message, int start) {
     ByteBuffer in = ByteBuffer.wrap(message).position(start);
     if (in.getShort() < 0) {
       return null;
     }
     @Nullable Object[] values = new Object[decoders.size()];
-    for (int slot : slots) {
-      int length = in.getInt();
-      if (length >= 0) {
-        values[slot] = decoders.get(slot).decode(message, in.position(), length);
-        in.position(in.position() + length);
-      }
+    for (int slot : allSlots) {
+      values[slot] = decodeNext(in, slot);
     }
     return values;
+  }
+
+  private @Nullable Object decodeNext(ByteBuffer in, int slot) {
+    int length = in.getInt();
+    if (length < 0) {
+      return null;
+    }
+    in.position(in.position() + length);
+    return decoders.get(slot).decode(in.array(), in.position() - length, length);
   }
 }

@@ -105,7 +105,7 @@ final class TableCheck {
     synchronized (this) {
       mayHaveExtraRows = addedLeaves == null;
     }
-    horizon = mirrored.horizon();
+    horizon = reader.canReadKeys() ? mirrored.horizon() : null;
     awaitWriters(new EarlierWriters(wanted), wanted, 0);
   }
 
