@@ -120,26 +120,23 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     Cluster cluster = connect.cluster();
-    var choice =
-        new ScenarioChoice(
-            scenarioName,
-            scenarioSite == null ? cluster.userSites().getLast() : scenarioSite,
-            bulkRows);
-    require(cluster.sites().contains(choice.site()), "--at must be one of " + cluster.sites());
+    String struckSite = scenarioSite == null ? cluster.userSites().getLast() : scenarioSite;
+    require(cluster.sites().contains(struckSite), "--at must be one of " + cluster.sites());
     require(
-        warmUpSeconds >= 0 && timedSeconds(choice) >= 1,
+        warmUpSeconds >= 0 && (duration == null || duration >= 1),
         "--warm-up cannot be negative, and --duration must be at least 1");
     require(
         traffic.rampSeconds >= 0 && traffic.rampSeconds <= warmUpSeconds,
         "--ramp must be from 0 to --warm-up");
     teamOptions.validate();
     require(
-        !findsRate || (teamOptions.alone() && choice.name().equals("steady")),
+        !findsRate || (teamOptions.alone() && scenarioName.equals("steady")),
         "--find-rate takes one generator and no scenario");
 
     Database database = connect.database();
     Optional<Database.Contents> loaded = database.contents(connect.workload);
     DataSet data = connect.dataSet(loaded);
+    var choice = new ScenarioChoice(scenarioName, struckSite, bulkRows, data.scale());
     Workload workload = data.create();
     Scenario.of(choice).validate(workload);
     boolean labelled = database.labelsAnswers();

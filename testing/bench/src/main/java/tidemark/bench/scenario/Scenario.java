@@ -40,7 +40,7 @@ public interface Scenario {
       case "kill" -> new NodeKilled(site);
       case "restart" -> new SiteRestarted(site);
       case "rolling" -> new RollingRestart(site);
-      case "migrate" -> ServerEvents.migrations();
+      case "migrate" -> ServerEvents.migrations(choice.scale());
       case "rewrite" -> ServerEvents.rewrite();
       case "lost-slot" -> ServerEvents.lostSlot();
       case "update" -> ServerEvents.update(choice.bulkRows());

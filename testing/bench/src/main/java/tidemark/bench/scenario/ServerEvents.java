@@ -18,6 +18,9 @@ import tidemark.bench.workload.Workload;
  * @param percentAway the most of one second's reads that may leave the sites; NaN for no limit
  */
 record ServerEvents(List<Event> events, double percentAway) implements Scenario {
+  /** For PostgreSQL to build it, and then home. */
+  private static final int INDEX_SECONDS_AT_FULL_SIZE = 240;
+
   /** It is watched for so many seconds. */
   record Event(String name, int seconds, Consumer<Stage> cause) {
     static Event of(String name, int seconds, String sql) {
@@ -25,14 +28,21 @@ record ServerEvents(List<Event> events, double percentAway) implements Scenario 
     }
   }
 
-  static Scenario migrations() {
+  static Scenario migrations(double scale) {
+    int indexSeconds = (int) Math.max(40, INDEX_SECONDS_AT_FULL_SIZE * scale);
     return new ServerEvents(
         List.of(
             Event.of("new column", 8, "ALTER TABLE nights ADD COLUMN note varchar(20)"),
             Event.of("wider column", 8, "ALTER TABLE nights ALTER note TYPE varchar(40)"),
             Event.of("column with default", 8, "ALTER TABLE nights ADD rank int DEFAULT 3"),
-            Event.of("dropped columns", 8, "ALTER TABLE nights DROP note, DROP rank"),
-            Event.of("new index", 40, "CREATE INDEX CONCURRENTLY by_night ON nights (night)"),
+            Event.of("timestamp", 8, "ALTER TABLE nights ADD seen timestamp"),
+            Event.of(
+                "with time zone",
+                8,
+                "SET TimeZone = 'UTC'; ALTER TABLE nights ALTER seen TYPE timestamptz"),
+            Event.of("dropped columns", 8, "ALTER TABLE nights DROP note, DROP rank, DROP seen"),
+            Event.of(
+                "new index", indexSeconds, "CREATE INDEX CONCURRENTLY by_night ON nights (night)"),
             Event.of("dropped index", 8, "DROP INDEX CONCURRENTLY by_night")),
         1);
   }

@@ -69,7 +69,7 @@ class ResultTest {
         new DataSet("fernway", 0.1, 1),
         "",
         List.of("eu"),
-        new ScenarioChoice("steady", "eu", 0),
+        new ScenarioChoice("steady", "eu", 0, 1),
         1,
         Verdict.NOTHING,
         Map.of(),
