@@ -163,5 +163,4 @@ might otherwise go on answering by a worse plan the very query that it was made 
 
 ## Types that change
 
-`integer` to `bigint` is still compared in full, since the catalog does not show whether the statement had a `USING`, and every row has a new id. `timestamp` to `timestamptz` is still copied, since
-stored values carry their type. Neither was attempted.
+`integer` to `bigint` is still compared in full, since the catalog does not show whether the statement had a `USING`, and every row has a new id.

@@ -33,8 +33,13 @@ neither a file nor a catalog row's `xmin` comes back.
 | Another key, or a type that we store differently | A new copy. |
 
 The first guess was that every new file means lost rows. The second line makes `VACUUM FULL` and `CLUSTER`
-free, except the first time after a column was added with a default: clearing its missing value looks just
-like a rewrite.
+free. But the first one after a column was added with a default clears its missing value, which looks just
+like a rewrite, and nearly every real table has such a column. The rows can tell the two apart. A rewrite that computes values gives
+every row its own transaction's id, while `VACUUM FULL` keeps the old ids. So one row from behind [the horizon](compare-and-repair.md), sought in
+the first 200 pages, shows that nothing was computed. It does not help if the column was added within the same seal, since its value is then lost.
+
+`timestamp` to `timestamptz` was copied afresh, because we believed that stored values carry their type. They do not: both are a count of
+microseconds. The two now count as one kind, so the change is free where it is free in PostgreSQL, which is in UTC, and a comparison elsewhere.
 
 ## Which column is which in the stream
 
@@ -113,9 +118,18 @@ as JSON and a list of aliases all depend on columns that they do not name.
 
 Answers kept from PostgreSQL all went at any change of its catalog, and even at new statistics. The tables that a query names are not
 enough to narrow that: a function can return a table's row type without naming it. So home hashes all that belongs to no table, with the columns of
-any table on whose row type something depends. If that hash and the set of served tables are as they were, the log touches only the altered tables.
-A new or dropped table, a view, a function, a role and `TRUNCATE` still end every answer, and so does a temporary table that is there at one
-reading and not at the next.
+any table on whose row type something depends. If that hash is as it was, the log touches only the tables that were altered, or that stop or start being served.
+
+At first that hash took in every type and role, so a new table or role ended every answer. These rules made it safe to leave them out:
+
+| Change | Why other answers stand |
+|---|---|
+| A new table | It can only hide a name, and an answer that could be hidden already depends on all relations. |
+| A dropped or truncated table | The log forgets its index, which would read as "untouched". So a site also asks its catalog whether each of an answer's tables still exists. |
+| A new role | No existing role has gained or lost anything, which a version of each role's memberships shows. |
+| A dropped role | A site gives no answer to a role that its catalog lacks. Answers go by the role's name, so home ends them all if that name comes back. |
+
+A view, a function, a schema, and any change to an existing role still end every answer.
 
 With 3,000 tables, and a column added to one of them five times a second, reads of another table left the site
 for these many of 14 seconds. The machine was shared, so only the order means much.

@@ -72,6 +72,8 @@ public final class ColumnTypes {
         switch (carried.column().type()) {
           case SMALLINT, INTEGER, BIGINT -> "integer";
           case TEXT, VARCHAR -> "text";
+          // Under the name that stored tables have for the first.
+          case TIMESTAMP, TIMESTAMPTZ -> "TIMESTAMP 1114";
           case SqlType other -> other.name() + " " + type.oid();
         };
     DataType scalar = innermost(server, type);

@@ -3,6 +3,7 @@ package tidemark.postgres.catalog;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Footing.Field;
@@ -34,8 +35,12 @@ public record Succession(Footing before, Footing after) {
                         || (after.slots().get(i).isDropped() && !isKeyless));
   }
 
-  /** Why rows may have changed unseen, other than as partitions came and went; null if none has. */
-  public @Nullable String loss() {
+  /**
+   * Why rows may have changed unseen, other than as partitions came and went; null if none has.
+   *
+   * @param keptValues tells whether a heap's rows show that none of their values was computed anew
+   */
+  public @Nullable String loss(LongPredicate keptValues) {
     for (int i = 0; i < before.slots().size(); i++) {
       Slot now = after.slots().get(i);
       if (now.isCarried()
@@ -51,7 +56,7 @@ public record Succession(Footing before, Footing after) {
       if (old.isPublished() && !old.publication().equals(now.publication())) {
         return "it has not been published throughout";
       }
-      if (isRewritten(old, now)) {
+      if (isRewritten(old, now) && !(addedFields(now).isEmpty() && keptValues.test(now.oid()))) {
         return "its rows have been rewritten";
       }
     }
@@ -61,7 +66,7 @@ public record Succession(Footing before, Footing after) {
   /**
    * A new file alone changes no value: {@code VACUUM FULL} and the like keep them all, and the
    * stream tells of a truncation. Values are computed anew only for a column that is added or
-   * altered.
+   * altered. But {@code VACUUM FULL} too alters one that was added with a default.
    */
   private boolean isRewritten(Heap old, Heap now) {
     return old.file() != now.file()

@@ -23,15 +23,18 @@ record Horizon(long xid, Footing footing, String serverRun) {
 
   /** Some changes of the catalog alter rows or bring new ones, and leave their ids alone. */
   boolean holds(Link link, Footing now) throws SQLException {
-    long age =
-        link.one(
-                "SELECT pg_snapshot_xmax(pg_current_snapshot())::text::int8", row -> row.getLong(1))
-            - xid;
-    return age >= 0
-        && age < MAX_AGE
-        && serverRun.equals(serverRun(link))
+    return link.one("SELECT " + isKnownToServer(), row -> row.getBoolean(1))
         && footing.slots().equals(now.slots())
         && essentials(footing).equals(essentials(now));
+  }
+
+  /** A condition that holds while the server's ids can be compared with this one. */
+  String isKnownToServer() {
+    return """
+    (pg_snapshot_xmax(pg_current_snapshot())::text::int8 - %d BETWEEN 0 AND %d
+      AND extract(epoch FROM pg_postmaster_start_time())::text = %s)
+    """
+        .formatted(xid, MAX_AGE, Link.literal(serverRun));
   }
 
   /** A new file keeps the rows' ids unless it changes them, and freezing a row keeps its id too. */

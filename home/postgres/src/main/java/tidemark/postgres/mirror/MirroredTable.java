@@ -132,7 +132,7 @@ final class MirroredTable {
    * @param onDoubt hears what the stream could not tell
    */
   void settle(Link link, Snapshot catalogSnapshot, long roomBytes, Consumer<Doubt> onDoubt) {
-    String loss = form.loss();
+    String loss = form.loss(heap -> hasOldRow(link, heap));
     Set<Long> truncated = arrivals.takeTruncated();
     Succession succession = form.settle(truncated, /* mayDropIndexes= */ isCopied());
     upkeep.settle();
@@ -153,6 +153,14 @@ final class MirroredTable {
     follow(succession, catalogSnapshot, roomBytes, onDoubt);
   }
 
+  private boolean hasOldRow(Link link, long heap) {
+    Horizon known = horizon;
+    return known != null
+        && stored().source().leaves().stream()
+            .map(Followable.Leaf::table)
+            .anyMatch(leaf -> leaf.oid() == heap && HeapChecks.hasOldRow(link, leaf, known));
+  }
+
   /** New indexes cost nothing to make, where deleting each row would. */
   private void startEmpty() {
     endComparison();
@@ -163,7 +171,7 @@ final class MirroredTable {
   }
 
   private void admit(List<Footing.Heap> added, Link link, Consumer<Doubt> onDoubt) {
-    if (!added.isEmpty() && (doubt != null || !EmptyHeaps.areAll(link, added))) {
+    if (!added.isEmpty() && (doubt != null || !HeapChecks.areEmpty(link, added))) {
       Set<Long> ids = added.stream().map(Footing.Heap::oid).collect(Collectors.toSet());
       onDoubt.accept(Doubt.added(ids, "it has a new partition"));
     }

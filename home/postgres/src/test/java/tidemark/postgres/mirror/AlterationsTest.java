@@ -61,6 +61,38 @@ class AlterationsTest extends MirrorTest {
     serveSmallTable();
     assertUnnoticed("VACUUM FULL t", "UPDATE t SET n = 0 WHERE id = 1");
     assertUnnoticed("CLUSTER t USING t_pkey");
+
+    assertUnnoticed("ALTER TABLE t ADD k int DEFAULT 5");
+    awaitHorizon();
+    assertUnnoticed("VACUUM FULL t");
+  }
+
+  @Test
+  void aTimestampGainsAZoneAsItDoesInPostgres() throws Exception {
+    String all = "SELECT id, extract(epoch FROM made)::int8 FROM t ORDER BY made, id";
+    serveSmallTable();
+    app.run("ALTER TABLE t ADD made timestamp DEFAULT '2020-01-01'", "CREATE INDEX ON t (made)");
+    app.run("UPDATE t SET made = '2021-06-01 12:00' WHERE id = 1");
+    assertMirrored(all);
+    int index = indexOf("t");
+
+    app.run(
+        "SET TimeZone = 'UTC'; UPDATE t SET n = 1; ALTER TABLE t ALTER made TYPE timestamptz;"
+            + " INSERT INTO t VALUES (4, 4, '2019-01-01 00:00+05')");
+    assertEquals(app.select(all), home.select(all));
+
+    awaitHorizon();
+    app.run("SET TimeZone = 'Asia/Tokyo'; ALTER TABLE t ALTER made TYPE timestamp");
+    assertMirrored(all);
+    assertEquals(index, indexOf("t"));
+  }
+
+  /** Until the rows that there are now count as old. */
+  private void awaitHorizon() throws InterruptedException {
+    home.prove();
+    Thread.sleep(150);
+    home.prove();
+    home.prove();
   }
 
   @Test
@@ -78,6 +110,7 @@ class AlterationsTest extends MirrorTest {
             "ALTER TABLE t ADD feeling mood DEFAULT 'sad'; UPDATE t SET feeling = 'glad' WHERE id = 1;"
                 + " ALTER TYPE mood RENAME VALUE 'glad' TO 'happy'",
             "ALTER TYPE mood RENAME VALUE 'sad' TO 'glad'")) {
+      awaitHorizon();
       app.run(change);
       assertMirrored(ALL);
     }

@@ -1,0 +1,71 @@
+package tidemark.postgres.mirror;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Collectors;
+import tidemark.postgres.catalog.Footing.Heap;
+import tidemark.postgres.catalog.ServerCatalog.Relation;
+import tidemark.postgres.connect.Link;
+
+/**
+ * Questions about a table's files, whose answers keep it served. Each gives false also if it cannot
+ * tell at once, since every table's seal waits for it.
+ */
+final class HeapChecks {
+  private static final int SEARCHED_PAGES = 200;
+
+  private HeapChecks() {}
+
+  /**
+   * Whether they have never had a row. The stream says nothing of a new partition until it has been
+   * published, so each seal meanwhile asks this. From the seal at which it is published and still
+   * empty, the stream gives all its rows.
+   */
+  static boolean areEmpty(Link link, List<Heap> heaps) {
+    String wanted =
+        heaps.stream()
+            .map(heap -> "(" + heap.oid() + ", " + heap.file() + ")")
+            .collect(Collectors.joining(", "));
+    // A vacuum may cut a file back to nothing, but it leaves a map of free space.
+    return isTrue(
+        link,
+        """
+        SELECT bool_and(coalesce(pg_relation_size(heap::oid) + pg_relation_size(heap::oid, 'fsm') = 0
+          AND pg_relation_filenode(heap::oid) = file::oid, false))
+        FROM (VALUES %s) AS wanted (heap, file)
+        """
+            .formatted(wanted));
+  }
+
+  /**
+   * Whether it still has a row from behind the horizon. A rewrite that computes any value anew
+   * gives every row its own transaction's id, so there has then been none.
+   */
+  static boolean hasOldRow(Link link, Relation heap, Horizon horizon) {
+    return isTrue(
+        link,
+        """
+        SELECT %s AND EXISTS (
+          SELECT FROM ONLY %s WHERE ctid < '(%d,0)' AND tableoid = %d AND NOT %s)
+        """
+            .formatted(
+                horizon.isKnownToServer(),
+                heap.name().quoted(),
+                SEARCHED_PAGES,
+                heap.oid(),
+                horizon.isNewer()));
+  }
+
+  private static boolean isTrue(Link link, String query) {
+    try {
+      link.execute("SET lock_timeout = 100");
+      try {
+        return link.one(query, row -> row.getBoolean(1));
+      } finally {
+        link.execute("RESET lock_timeout");
+      }
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+}
