@@ -115,23 +115,25 @@ final class Clearances {
           .insertions()
           .stream()
           .filter(insertion -> insertion.place() == place && !insertion.isNested())
-          .flatMap(insertion -> messagesOf(insertion).stream())
-          .forEach(ours -> line.sendUnseen(ours, _ -> {}));
+          .forEach(insertion -> runUnseen(insertion.sql()));
     }
   }
 
-  /** The statement is closed before it runs, so that a failure leaves nothing behind. */
-  private static List<FramedMessage> messagesOf(Insertion insertion) {
+  /** For a statement that gives no rows. It is closed first, so a failure leaves nothing behind. */
+  void runUnseen(String sql) {
     FramedMessage close = FramedMessage.about('C', 'S', OUR_NAME);
-    return List.of(
-        close,
-        FramedMessage.parse(OUR_NAME, insertion.sql(), List.of()),
-        FramedMessage.of(
-            'B',
-            out -> FramedMessage.put(FramedMessage.put(out, OUR_NAME), OUR_NAME).bigEndian(0, 6)),
-        close,
-        FramedMessage.of('E', out -> FramedMessage.put(out, OUR_NAME).bigEndian(0, Integer.BYTES)),
-        FramedMessage.about('C', 'P', OUR_NAME));
+    List.of(
+            close,
+            FramedMessage.parse(OUR_NAME, sql, List.of()),
+            FramedMessage.of(
+                'B',
+                out ->
+                    FramedMessage.put(FramedMessage.put(out, OUR_NAME), OUR_NAME).bigEndian(0, 6)),
+            close,
+            FramedMessage.of(
+                'E', out -> FramedMessage.put(out, OUR_NAME).bigEndian(0, Integer.BYTES)),
+            FramedMessage.about('C', 'P', OUR_NAME))
+        .forEach(ours -> line.sendUnseen(ours, _ -> {}));
   }
 
   /** Takes each reply, and gives whether it answers a statement that we put into a Query. */

@@ -76,11 +76,9 @@ final class Convoys {
   /** What a serializable transaction reads counts only if it commits. */
   private boolean suits(ServerConnection connection) {
     Residue residue = connection.residue();
-    String isolation =
-        residue.settings().getOrDefault(ISOLATION, residue.profile.settings().get(ISOLATION));
     return pool.isMirrored(connection.login)
         && !residue.isPrivate
-        && !"serializable".equalsIgnoreCase(isolation);
+        && !"serializable".equalsIgnoreCase(residue.valueOf(ISOLATION));
   }
 
   private boolean isAlike(Pool.Borrower one, Pool.Borrower other) {

@@ -14,6 +14,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.pool.effects.Code;
 import tidemark.pool.effects.Effect;
+import tidemark.postgres.connect.Link;
 
 /**
  * A session's messages on one connection. PostgreSQL is given one group at a time, up to a Sync or
@@ -25,6 +26,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** That there is no row is as much of a finding as a row. */
   private static final Set<String> FINDS_NONE = Set.of("SELECT 0", "FETCH 0", "COPY 0");
+
+  private static final String HURRIED_TIMEOUT = "5ms";
 
   /** The session's side. */
   interface Owner {
@@ -72,6 +75,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private boolean isAskedSoFar;
   private boolean hasObjected;
 
+  /** What the transaction's {@code lock_timeout} is to be from its next statement on. */
+  private @Nullable String nextLockTimeout;
+
+  private boolean isHurried;
   private boolean nextCopies;
   private boolean takesCopyData;
   private boolean dropsPieces;
@@ -92,7 +99,18 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Null while nothing has been sent since the last transaction. */
   private @Nullable Transcript transcript;
 
-  Exchange(Pool pool, ServerConnection connection, SessionState state, String site, Owner owner) {
+  /**
+   * @param isHurried whether its first group is to fail rather than wait for a lock
+   */
+  Exchange(
+      Pool pool,
+      ServerConnection connection,
+      SessionState state,
+      String site,
+      Owner owner,
+      boolean isHurried) {
+    this.isHurried = isHurried;
+    nextLockTimeout = isHurried ? HURRIED_TIMEOUT : null;
     this.pool = pool;
     this.connection = connection;
     this.state = state;
@@ -150,6 +168,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     if (drains || errands > 0 || clearsFirst(message)) {
       return false;
+    }
+    if (nextLockTimeout != null
+        && (message.type() != Note.TYPE || Note.read(message) instanceof Note.Prepare)) {
+      clearances.runUnseen(SessionSql.lockTimeout(nextLockTimeout));
+      nextLockTimeout = null;
     }
     switch (message.type()) {
       case Note.TYPE -> {
@@ -421,7 +444,14 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       case 'E' -> {
         takesCopyData = false;
         failedUnasked = sent.onAnswer != null;
-        owner.tell(preparations.translate(message));
+        boolean metLock =
+            isHurried
+                && message.field('C').equals(Link.LOCKED)
+                && message.field('R').equals("ProcessInterrupts");
+        owner.tell(
+            metLock
+                ? FramedMessage.error("ERROR", Pool.notSent(Pool.LOCKED_OUT))
+                : preparations.translate(message));
         return;
       }
       default -> {}
@@ -435,6 +465,12 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void onReady(FramedMessage ready) {
+    if (ready.status() != 'T') {
+      nextLockTimeout = null;
+    } else if (isHurried) {
+      nextLockTimeout = connection.residue().valueOf("lock_timeout");
+    }
+    isHurried = false;
     if (ready.status() != 'I') {
       pool.keep(connection, false);
       if (isAskedSoFar && ready.status() == 'T' && errands == 0) {
@@ -474,7 +510,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         Reply.of(
             finding -> {
               errands--;
-              if (finding.note().doings().mayHaveWritten()) {
+              if (state.isReadBack && finding.note().doings().mayHaveWritten()) {
                 pool.timeline.hurryTo(site, finding.note().token());
               } else {
                 pool.hurry(site, false);

@@ -44,6 +44,10 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   /** What it waits with, for as long as that may go in a {@link Convoy}. */
   private @Nullable LoneRead loneRead;
 
+  /** What it last asked for a connection with. */
+  private @Nullable Opener opener;
+
+  private int topic;
   private long waitingSinceNanos;
   private long arrivalNanos;
   private long consumedBytes;
@@ -106,8 +110,9 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     } else {
       isWaiting = true;
       waitingSinceNanos = pool.scheduler.nowNanos();
-      boolean isShortRead = need() != Note.Need.WRITE && input.queuedBytes() < LoneRead.MAX_BYTES;
-      loneRead = isShortRead ? LoneRead.of(message, input.queued()) : null;
+      opener = Opener.of(message, input);
+      topic = pool.topicOf(opener, opening().login());
+      loneRead = need() == Note.Need.WRITE ? null : LoneRead.of(opener);
       pool.borrow(this);
       return false;
     }
@@ -174,6 +179,29 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   @Override
   public Note.Need need() {
     return hasRun ? Note.Need.WRITE : opening().need();
+  }
+
+  @Override
+  public int topic() {
+    return topic;
+  }
+
+  @Override
+  public boolean isHeldBack() {
+    return pool.holdsBack(this);
+  }
+
+  @Override
+  public boolean tryToHurry() {
+    if (!pool.isMirrored(opening().login())
+        || !Objects.requireNonNull(opener)
+            .mayBeHurried(pool.statements, pool.watches.mirrored.graph())) {
+      return false;
+    }
+    pool.queue.remove(this);
+    topic = Queue.HURRIED;
+    pool.queue.add(this, pool.scheduler.nowNanos());
+    return true;
   }
 
   @Override
@@ -254,7 +282,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
       isWaiting = true;
     } else {
       replies.comeFrom(lent);
-      exchange = new Exchange(pool, lent, state(), site, this);
+      exchange = new Exchange(pool, lent, state(), site, this, topic == Queue.HURRIED);
       hasRun = true;
       proceed();
     }

@@ -8,7 +8,6 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
-import tidemark.passthrough.wire.Splitter;
 
 /**
  * A group that runs one query to its end and leaves nothing behind, so that any connection can run
@@ -33,8 +32,6 @@ record LoneRead(
     BIND
   }
 
-  static final int MAX_BYTES = 16 << 10;
-
   /** Without backslashes and in ASCII, it is read alike under any settings. */
   private static final Pattern ONE_QUERY =
       Pattern.compile(
@@ -48,24 +45,21 @@ record LoneRead(
           FramedMessage.DESCRIBE,
           FramedMessage.EXECUTE);
 
-  /** Null unless that first message and the bytes after it are exactly such a group. */
-  static @Nullable LoneRead of(FramedMessage first, byte[] rest) {
-    Splitter splitter = new Splitter("", Integer.MAX_VALUE);
-    splitter.add(rest);
+  /** Null unless it is exactly such a group. */
+  static @Nullable LoneRead of(Opener opener) {
+    if (!opener.isWhole()) {
+      return null;
+    }
     List<FramedMessage> group = new ArrayList<>();
     Note.Prepare prepare = null;
-    int length = 0;
-    for (FramedMessage next = first; next != null; next = splitter.next()) {
-      length++;
+    int length = opener.messages().size();
+    for (FramedMessage next : opener.messages()) {
       Note note = next.type() == Note.TYPE ? Note.read(next) : null;
       if (note instanceof Note.Prepare found && prepare == null && group.isEmpty()) {
         prepare = found;
       } else if (!(note instanceof Note.Presume)) {
         group.add(next);
       }
-    }
-    if (!first.isLast() || first.bytes().length > MAX_BYTES || splitter.queuedBytes() > 0) {
-      return null;
     }
     LoneRead read = null;
     if (prepare != null) {

@@ -3,12 +3,10 @@ package tidemark.pool;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -34,6 +32,7 @@ import tidemark.postgres.connect.PostgresUrl;
 /** Lends a bounded number of connections, in the order that its {@link Queue} decides. */
 final class Pool {
   static final String TOO_MANY_CONNECTIONS = "53300";
+  static final String LOCKED_OUT = "too many others are waiting for a lock that it may need";
 
   private static final Logger LOG = LoggerFactory.getLogger(Pool.class);
   private static final long TICK_NANOS = 50 * Scheduler.MILLIS;
@@ -44,7 +43,6 @@ final class Pool {
 
   private static final int MAX_WAITING = 50_000;
   private static final long MAX_WAITING_BYTES = 128 << 20;
-  private static final int MAX_ASIDE = 1_000;
   private static final int MAX_DIALLING = 8;
 
   /** Until PostgreSQL has said what {@code max_connections} is. */
@@ -64,6 +62,9 @@ final class Pool {
 
     long waitingBytes();
 
+    /** Moves it to the line of the {@link Queue#HURRIED}, if it can be. */
+    boolean tryToHurry();
+
     void onLent(ServerConnection connection);
 
     void refuse(SqlException reason);
@@ -78,14 +79,12 @@ final class Pool {
   final Statements statements = new Statements();
   final Queue<Borrower> queue;
   private final SealWait sealWait;
+  private final LockWaits lockWaits;
 
   private final String database;
   private final int fixedSize;
   private final Map<Borrower, Queue.Line> dialling = new HashMap<>();
   private final Map<ServerConnection, Queue.Line> lent = new HashMap<>();
-
-  /** Those who wait outside the queue so as not to hold it up, and since when. */
-  private final SequencedMap<Borrower, Long> aside = new LinkedHashMap<>();
 
   private final Set<ServerConnection> pinned = new HashSet<>();
 
@@ -103,7 +102,7 @@ final class Pool {
 
   private int size;
 
-  /** How many pinned connections do not count against the size. */
+  /** How many connections that are pinned, or wait for locks, do not count against the size. */
   private int roomForPinned;
 
   private long highestToken;
@@ -120,6 +119,7 @@ final class Pool {
       Dialler dialler,
       Timeline timeline,
       ReadLimit readLimit,
+      DelayProbe probe,
       PostgresUrl url,
       int fixedSize,
       Metrics metrics) {
@@ -131,6 +131,7 @@ final class Pool {
     watches = new Watches(scheduler, url, this::complain);
     size = fixedSize > 0 ? fixedSize : FIRST_SIZE;
     sealWait = new SealWait(scheduler, timeline::closedTs, timeline::lagNanos);
+    lockWaits = new LockWaits(probe::findLockWaits, () -> size);
     queue = new Queue<>(scheduler, readLimit, () -> size, this::beyondSize);
     metrics.gauge(
         "tidemark_pool_read_limit",
@@ -141,6 +142,8 @@ final class Pool {
     metrics.gauge(name, "Connections to PostgreSQL for clients", idle::size, "state", "idle");
     metrics.gauge(
         "tidemark_pool_pinned", "Lent connections that hold a session's state", pinned::size);
+    metrics.gauge(
+        "tidemark_pool_lock_waits", "Lent connections that wait for a lock", lockWaits::count);
     metrics.gauge("tidemark_pool_size", "The most connections that the pool opens", () -> size);
     metrics.gauge("tidemark_pool_waiting", "Sessions that wait for a connection", queue::size);
     loans = metrics.counter("tidemark_pool_loans_total", "Times that a session took a connection");
@@ -211,17 +214,45 @@ final class Pool {
   }
 
   void borrow(Borrower borrower) {
-    if (queue.size() >= MAX_WAITING || (aside.size() >= MAX_ASIDE && mustStandAside(borrower))) {
+    if (queue.size() >= MAX_WAITING) {
       shed(borrower);
     } else {
       queue.add(borrower, scheduler.nowNanos());
+      heedLocks(borrower);
       serveSoon();
     }
   }
 
+  /** Those who may be held back for their logins get lines of their own. */
+  int topicOf(Opener opener, PostgresLogin login) {
+    return opener.topic(statements, watches.mirrored.graph())
+        + (isMirrored(login) ? 0 : login.database().hashCode())
+        + (external.has(login) ? login.user().hashCode() : 0);
+  }
+
+  private void heedLocks(Borrower borrower) {
+    LockWaits.Verdict verdict =
+        lockWaits.judge(borrower.topic(), borrower.opening().readers() == Note.Readers.CROWDED);
+    if (verdict == LockWaits.Verdict.REFUSE
+        || (verdict == LockWaits.Verdict.HURRY
+            && (borrower.topic() == Queue.HURRIED || !borrower.tryToHurry()))) {
+      shed(borrower, LOCKED_OUT);
+    }
+  }
+
+  /** Gives the topic of that process's loan. It uses no core, so it leaves its place to a read. */
+  private @Nullable Integer onLockWait(int pid) {
+    for (Map.Entry<ServerConnection, Queue.Line> loan : lent.entrySet()) {
+      if (loan.getKey().pid() == pid) {
+        keep(loan.getKey(), false);
+        return loan.getValue().topic();
+      }
+    }
+    return null;
+  }
+
   void withdraw(Borrower borrower) {
     queue.remove(borrower);
-    aside.remove(borrower);
     end(dialling.remove(borrower));
   }
 
@@ -261,7 +292,7 @@ final class Pool {
   void keep(ServerConnection connection, boolean isPinned) {
     Queue.Line line = lent.get(connection);
     if (line != null && line.need() != Note.Need.WRITE) {
-      end(lent.put(connection, start(new Queue.Line(Note.Need.WRITE, line.site()))));
+      end(lent.put(connection, start(new Queue.Line(Note.Need.WRITE, line.site(), line.topic()))));
       serveSoon();
     }
     if (isPinned) {
@@ -270,10 +301,13 @@ final class Pool {
   }
 
   /** Whether a borrower needs a connection that is lent, whatever room the pool has. */
-  private boolean mustStandAside(Borrower borrower) {
+  boolean holdsBack(Borrower borrower) {
     PostgresLogin login = borrower.opening().login();
-    return (!isMirrored(login) && haveOthersTheirShare())
-        || (external.newestFor(login) == null && freeFor(borrower) == null);
+    return lockWaits.holdsBack(borrower.topic())
+        || (!isMirrored(login) && haveOthersTheirShare())
+        || (external.newestFor(login) == null
+            && countAlike(login) > 0
+            && freeFor(borrower) == null);
   }
 
   /** Other databases leave half of the pool to the mirrored one. */
@@ -297,38 +331,12 @@ final class Pool {
     return connectedLogins().filter(each -> external.areAlike(each, login)).count();
   }
 
-  private void standAside(Borrower borrower) {
-    PostgresLogin login = borrower.opening().login();
-    if (external.newestFor(login) == null && countAlike(login) == 0) {
-      borrower.refuse(
-          new SqlException("28000", "the session's password has expired: connect again"));
-    } else {
-      queue.remove(borrower);
-      aside.putIfAbsent(borrower, scheduler.nowNanos());
-    }
-  }
-
-  private @Nullable Borrower nextBorrower() {
-    if (!aside.isEmpty()) {
-      recallOne();
-    }
-    return queue.next();
-  }
-
-  /** Puts the first of those aside who can now be served back in the queue. */
-  private void recallOne() {
-    aside.keySet().stream()
-        .filter(each -> !mustStandAside(each))
-        .findFirst()
-        .ifPresent(each -> queue.add(each, Objects.requireNonNull(aside.remove(each))));
-  }
-
   private boolean hasRoom() {
     return count < size + beyondSize();
   }
 
   private int beyondSize() {
-    return Math.min(pinned.size(), roomForPinned);
+    return Math.min(pinned.size() + lockWaits.count(), roomForPinned);
   }
 
   /** Ends a connection that has something of a session's, and with it that session's locks. */
@@ -358,7 +366,7 @@ final class Pool {
 
   /** Whether anything would be lost if it stopped now, other than what pins idle sessions. */
   boolean isBusy() {
-    return lent.size() > pinned.size() || queue.size() + aside.size() > 0 || !dialling.isEmpty();
+    return lent.size() > pinned.size() || queue.size() > 0 || !dialling.isEmpty();
   }
 
   /** Ends every connection, which tells the sessions that have one. */
@@ -406,12 +414,12 @@ final class Pool {
     if (!timeline.canMakeTokens()) {
       return; // A commit would get a token that does not cover it.
     }
-    for (Borrower next; (next = nextBorrower()) != null; ) {
+    for (Borrower next; (next = queue.next()) != null; ) {
       ServerConnection free = freeFor(next);
-      if (mustStandAside(next)) {
-        standAside(next);
-      } else if (free != null) {
+      if (free != null) {
         lendIdle(free, next);
+      } else if (external.newestFor(next.opening().login()) == null) {
+        next.refuse(new SqlException("28000", "the session's password has expired: connect again"));
       } else if (canDial()) {
         count++;
         dial(next, Runnable::run);
@@ -450,7 +458,7 @@ final class Pool {
               boolean mayHaveOne =
                   (made != null && (!onlyEarlier || sinceNanos < made))
                       || (!onlyEarlier && owners.contains(each.opening().session()));
-              return mayHaveOne && freeFor(each) != null && !mustStandAside(each);
+              return mayHaveOne && freeFor(each) != null;
             });
     if (lucky != null) {
       lendIdle(Objects.requireNonNull(freeFor(lucky)), lucky);
@@ -588,10 +596,11 @@ final class Pool {
   private void tick() {
     long nowNanos = scheduler.nowNanos();
     watches.tick(() -> connectedLogins().map(PostgresLogin::database).collect(Collectors.toSet()));
-    queue.review().forEach(this::shed);
-    while (!aside.isEmpty() && nowNanos - aside.firstEntry().getValue() > Queue.MAX_WAIT_NANOS) {
-      shed(aside.pollFirstEntry().getKey());
+    lockWaits.update(lent.size() - pinned.size(), this::onLockWait);
+    if (lockWaits.count() > 0) {
+      queue.all().forEach(this::heedLocks);
     }
+    queue.review().forEach(this::shed);
     long bytes = 0;
     for (Borrower waiting : queue.all()) {
       bytes += waiting.waitingBytes();
@@ -601,7 +610,11 @@ final class Pool {
       }
     }
     for (ServerConnection each : List.copyOf(idle)) {
-      if (nowNanos - each.releasedNanos > maxIdleNanos(each)) {
+      boolean isSurplus =
+          idle.size() + lent.size() > size + beyondSize()
+              && !each.isPrivate()
+              && nowNanos - each.reservedNanos > 0;
+      if (isSurplus || nowNanos - each.releasedNanos > maxIdleNanos(each)) {
         closeIdle(each);
       }
     }
@@ -624,8 +637,11 @@ final class Pool {
   }
 
   private void shed(Borrower borrower) {
+    shed(borrower, whyNotServed(borrower));
+  }
+
+  private void shed(Borrower borrower, String problem) {
     shed.increment();
-    String problem = whyNotServed(borrower);
     complain("Shedding statements: " + problem);
     borrower.refuse(notSent(problem));
   }
@@ -634,7 +650,10 @@ final class Pool {
     if (!timeline.canMakeTokens()) {
       return "the home node is still starting";
     }
-    if (mustStandAside(borrower)) {
+    if (borrower.topic() == Queue.HURRIED || lockWaits.holdsBack(borrower.topic())) {
+      return LOCKED_OUT;
+    }
+    if (holdsBack(borrower)) {
       return "all connections that its database or its password allows are in use";
     }
     return borrower.need() == Note.Need.WRITE

@@ -30,7 +30,7 @@ public final class PoolService {
     probe = new DelayProbe(thread, url);
     ReadLimit readLimit = new ReadLimit(thread, probe::measure, timeline::lagNanos);
     Dialler dialler = new Dialler(thread, url, requiresPassword);
-    pool = new Pool(thread, dialler, timeline, readLimit, url, size, metrics);
+    pool = new Pool(thread, dialler, timeline, readLimit, probe, url, size, metrics);
     roles = new RoleWatch(thread, url);
     LoginChecks checks = new LoginChecks(pool, roles);
     Convoys convoys = new Convoys(pool, readLimit, metrics);

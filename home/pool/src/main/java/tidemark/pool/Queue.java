@@ -30,8 +30,8 @@ import tidemark.passthrough.wire.Rations;
  *   <li>Reads that a site would answer if all were well. They always keep to it.
  * </ol>
  *
- * <p>Within each, the sites take turns. Once reads are shed, {@link FairRate} has the sites refuse
- * the excess themselves.
+ * <p>Within each, the sites and topics take turns. Once reads are shed, {@link FairRate} has the
+ * sites refuse the excess themselves.
  */
 final class Queue<T extends Queue.Waiter> implements Rationer {
   static final long MAX_WAIT_NANOS = 3 * Scheduler.SECONDS;
@@ -46,7 +46,15 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   private static final long STANDING_NANOS = 400 * Scheduler.MILLIS;
 
   /** So few clients are slowed by their own waiting, and may wait their full time. */
-  private static final int FEW = 32;
+  static final int FEW = 32;
+
+  /** The topic of those that run only if they meet no lock. They were to be refused otherwise. */
+  static final int HURRIED = Integer.MIN_VALUE;
+
+  private static final long HURRIED_WAIT_NANOS = 300 * Scheduler.MILLIS;
+
+  /** A lock can fill the pool before it is noticed, so one topic leaves a ninth of it to others. */
+  private static final int TAKEN_FOR_EACH_LEFT = 8;
 
   /** So many overdue reads may exceed the limit, because those within it may be asleep. */
   private static final int OVERDUE_BEYOND_LIMIT = 3;
@@ -57,17 +65,23 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   private static final int NEAR_THE_FRONT = 256;
   private static final int MAX_SEARCHED = 2_048;
 
-  /** Its need stays the same while it waits. */
+  /** Its line stays the same while it waits. */
   interface Waiter {
     String site();
 
     Need need();
+
+    /** See {@link Opener#topic}. */
+    int topic();
+
+    /** Whether it has to wait whatever room the pool has, as have those behind it in its line. */
+    boolean isHeldBack();
   }
 
   /** A kind of work from one site. */
-  record Line(Need need, String site) {
+  record Line(Need need, String site, int topic) {
     static Line of(Waiter waiter) {
-      return new Line(waiter.need(), waiter.site());
+      return new Line(waiter.need(), waiter.site(), waiter.topic());
     }
   }
 
@@ -87,6 +101,7 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
 
   private final Map<Need, Kind> kinds = new EnumMap<>(Need.class);
   private final Map<String, Integer> readsBySite = new HashMap<>();
+  private final Map<Integer, Integer> writesByTopic = new HashMap<>();
   private int size;
 
   /**
@@ -140,6 +155,8 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
     kind(line.need).running += change;
     if (line.need != Need.WRITE) {
       readsBySite.merge(line.site, change, Integer::sum);
+    } else if (writesByTopic.merge(line.topic, change, Integer::sum) == 0) {
+      writesByTopic.remove(line.topic);
     }
   }
 
@@ -152,9 +169,13 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
       boolean isOverdue = scheduler.nowNanos() - first.getValue() > OVERDUE_NANOS;
       Need need = isOverdue ? Need.WRITE : line.getKey().need;
       if ((bestNeed == null || need.compareTo(bestNeed) < 0)
-          && mayStart(line.getKey(), isOverdue)) {
+          && mayStart(line.getKey(), isOverdue)
+          && !first.getKey().isHeldBack()) {
         best = first.getKey();
         bestNeed = need;
+      }
+      if (bestNeed == Need.WRITE) {
+        break;
       }
     }
     return best;
@@ -163,12 +184,17 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   /** Anyone who may start and passes a test, whoever's turn it is. The test is told since when. */
   @Nullable T any(BiPredicate<T, Long> test) {
     return lines.entrySet().stream()
-        .filter(line -> mayStart(line.getKey(), false))
-        .flatMap(line -> line.getValue().entrySet().stream().limit(MAX_SEARCHED))
+        .filter(line -> mayStart(line.getKey(), false) && !isHeldBack(line.getValue()))
+        .flatMap(line -> line.getValue().entrySet().stream())
+        .limit(MAX_SEARCHED)
         .filter(waiter -> test.test(waiter.getKey(), waiter.getValue()))
         .map(Map.Entry::getKey)
         .findFirst()
         .orElse(null);
+  }
+
+  private boolean isHeldBack(SequencedMap<T, Long> line) {
+    return line.firstEntry().getKey().isHeldBack();
   }
 
   boolean hasAny(Need need) {
@@ -179,8 +205,9 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   List<T> take(Need need, int most, Predicate<T> test) {
     List<T> taken =
         lines.entrySet().stream()
-            .filter(line -> line.getKey().need == need)
+            .filter(line -> line.getKey().need == need && !isHeldBack(line.getValue()))
             .flatMap(line -> line.getValue().entrySet().stream().limit(NEAR_THE_FRONT))
+            .limit(MAX_SEARCHED)
             .sorted(Map.Entry.comparingByValue())
             .map(Map.Entry::getKey)
             .filter(test)
@@ -202,7 +229,9 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   private boolean mayStart(Line line, boolean isOverdue) {
     if (line.need == Need.WRITE) {
       int size = poolSize.getAsInt();
-      return kind(Need.WRITE).running < size + beyondSize.getAsInt() - size / RESERVED_PART;
+      int left = size + beyondSize.getAsInt() - kind(Need.WRITE).running;
+      return left > size / RESERVED_PART
+          && writesByTopic.getOrDefault(line.topic, 0) < TAKEN_FOR_EACH_LEFT * left;
     }
     int fallbacks = kind(Need.FALLBACK).running;
     int reads = reads();
@@ -241,12 +270,20 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   }
 
   private void review(Need need, Kind kind, long nowNanos, List<T> shed) {
-    List<Map.Entry<T, Long>> oldestFirst =
-        lines.entrySet().stream()
-            .filter(line -> line.getKey().need == need)
-            .flatMap(line -> line.getValue().entrySet().stream())
-            .sorted(Map.Entry.comparingByValue())
-            .toList();
+    List<Map.Entry<T, Long>> oldestFirst = new ArrayList<>();
+    lines.forEach(
+        (line, waiting) -> {
+          if (line.need == need && (line.topic == HURRIED || isHeldBack(waiting))) {
+            // These show no want of room, so the sites are not rationed for them.
+            long allowedNanos = line.topic == HURRIED ? HURRIED_WAIT_NANOS : MAX_WAIT_NANOS;
+            waiting.entrySet().stream()
+                .filter(waiter -> nowNanos - waiter.getValue() > allowedNanos)
+                .forEach(waiter -> shed.add(waiter.getKey()));
+          } else if (line.need == need) {
+            oldestFirst.addAll(waiting.entrySet());
+          }
+        });
+    oldestFirst.sort(Map.Entry.comparingByValue());
     long longestNanos = oldestFirst.isEmpty() ? 0 : nowNanos - oldestFirst.getFirst().getValue();
     kind.rate.step(longestNanos, kind.wishes.perSecond(nowNanos), nowNanos);
     boolean isFlood =

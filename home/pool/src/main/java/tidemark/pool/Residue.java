@@ -85,6 +85,10 @@ final class Residue {
     return settings;
   }
 
+  @Nullable String valueOf(String setting) {
+    return settings.getOrDefault(setting, profile.settings().get(setting));
+  }
+
   void setSettings(Map<String, String> found) {
     settings = Map.copyOf(found);
     parsingSettings = settingsThat(name -> name.equals("role") || Code.bearsOnMeanings(name));

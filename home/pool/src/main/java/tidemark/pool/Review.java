@@ -61,7 +61,7 @@ final class Review {
 
   void start() {
     CatalogWatch watch = pool.watchOf(connection);
-    if (watch.equals(pool.watches.mirrored) && transcript.namesWrite()) {
+    if (state.isReadBack && watch.equals(pool.watches.mirrored) && transcript.namesWrite()) {
       watch.atNextStart(pool.timeline::expectWrites);
     }
     watch.look(this::onLook);

@@ -123,6 +123,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     }
   }
 
+  /** That of its server process. */
+  int pid() {
+    return key.length < Integer.BYTES ? 0 : ByteBuffer.wrap(key).getInt();
+  }
+
   byte[] cancelRequest() {
     int length = 2 * Integer.BYTES + key.length;
     return ByteBuffer.allocate(length).putInt(length).putInt(CANCEL_REQUEST).put(key).array();

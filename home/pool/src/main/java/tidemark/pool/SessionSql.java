@@ -88,6 +88,12 @@ final class SessionSql {
     return (hasRoles ? RESET_ROLES : "") + String.join("", calls);
   }
 
+  /** For the rest of the transaction. {@code SET LOCAL} would warn outside a block. */
+  static String lockTimeout(String value) {
+    return "SELECT WHERE pg_catalog.set_config('lock_timeout', %s, true) IS NULL"
+        .formatted(text(value));
+  }
+
   private static String setting(String name, @Nullable String value) {
     return "SELECT pg_catalog.set_config(%s, %s, false);"
         .formatted(text(name), value == null ? "NULL" : text(value));

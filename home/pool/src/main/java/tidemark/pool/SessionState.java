@@ -19,6 +19,9 @@ final class SessionState {
   /** What its role and its database had set for it when it logged in. */
   final Map<String, String> defaults;
 
+  /** Whether reads are likely to wait for its writes, which are then each worth a seal. */
+  final boolean isReadBack;
+
   /** The start-up parameters that a new connection is known to need, to have those defaults. */
   Map<String, String> startsWith = Map.of();
 
@@ -43,6 +46,7 @@ final class SessionState {
   SessionState(Note.Open opening) {
     defaults = opening.defaults();
     settings = opening.settings();
+    isReadBack = opening.readers() != Note.Readers.NONE;
   }
 
   boolean holdsAnything() {

@@ -59,6 +59,16 @@ final class FallbackWorld {
     public Need need() {
       return Need.FALLBACK;
     }
+
+    @Override
+    public int topic() {
+      return 0;
+    }
+
+    @Override
+    public boolean isHeldBack() {
+      return false;
+    }
   }
 
   final ReadLimit limit;

@@ -86,6 +86,14 @@ public sealed interface Note {
     FALLBACK
   }
 
+  /** The reads that a session's node has lately answered for its login. */
+  enum Readers {
+    NONE,
+    SOME,
+    /** Most of the application's connections wait for PostgreSQL, so its reads may get none. */
+    CROWDED
+  }
+
   /**
    * All that home needs to give a session any connection of its login.
    *
@@ -99,6 +107,7 @@ public sealed interface Note {
       Map<String, String> defaults,
       Map<String, String> settings,
       Need need,
+      Readers readers,
       long token)
       implements Note {}
 
@@ -234,7 +243,7 @@ public sealed interface Note {
         open.login.writeTo(out.int8('o'));
         writeMap(open.defaults, out.int64(open.session));
         writeMap(open.settings, out);
-        out.int8(open.need.ordinal()).varLong(open.token);
+        out.int8(open.need.ordinal()).int8(open.readers.ordinal()).varLong(open.token);
       }
       case Prepare prepare ->
           out.int8('p')
@@ -295,6 +304,7 @@ public sealed interface Note {
               readMap(in),
               readMap(in),
               in.oneOf(Need.values()),
+              in.oneOf(Readers.values()),
               in.varLong());
       case 'p' -> new Prepare(in.varLong(), in.bytes(), in.oneOf(Prepare.Use.values()), in.int64());
       case 'f' -> new Forget(in.string());

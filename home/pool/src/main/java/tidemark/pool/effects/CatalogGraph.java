@@ -109,6 +109,17 @@ public final class CatalogGraph {
     return reach;
   }
 
+  /** A hash of the relations and routines that some code names, and of how it uses them. */
+  public int topicOf(Code code) {
+    int topic = 0;
+    for (Name name : code.names) {
+      if (relations.contains(name.name()) || nodes.containsKey(name)) {
+        topic += name.name().hashCode() * (name.use().name().hashCode() | 1);
+      }
+    }
+    return topic;
+  }
+
   /** Whether some code sets off the same by this graph, an earlier one, and all between them. */
   public boolean agreesOn(Code code, CatalogGraph earlier) {
     if (equals(earlier)) {

@@ -101,7 +101,8 @@ public final class Gateway {
   }
 
   private @Nullable SqlException refusalOf(LoginShare session, Note.Need need) {
-    if (!session.goAway(need, nowNanos())) {
+    session.goAway(need, nowNanos());
+    if (need == Note.Need.FALLBACK && session.readers() == Note.Readers.CROWDED) {
       return new SqlException(
           SqlState.OVERLOADED,
           "the statement was not run: most of this login's connections wait for PostgreSQL");

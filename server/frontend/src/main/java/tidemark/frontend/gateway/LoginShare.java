@@ -21,6 +21,7 @@ public final class LoginShare {
   private long leftNanos = 1;
 
   private boolean hasWritten;
+  private Note.Readers readers = Note.Readers.NONE;
 
   /** What it waits for PostgreSQL with, if anything. */
   private Note.@Nullable Need away;
@@ -55,22 +56,32 @@ public final class LoginShare {
     known.occupancy.onAnswered(nanos);
   }
 
+  /** As they were when it last left. */
+  public Note.Readers readers() {
+    return readers;
+  }
+
   /**
-   * Counts it as waiting for PostgreSQL, and gives whether it may. A connection that has carried
-   * nothing lately but reads that fall back, and never a write, has nobody to be kept free for.
+   * Counts it as waiting for PostgreSQL. A connection that has carried nothing lately but its own
+   * kind has nobody to be kept free for.
    */
-  boolean goAway(Note.Need need, long nowNanos) {
+  void goAway(Note.Need need, long nowNanos) {
     Occupancy occupancy = known.occupancy;
+    boolean fallsBack = need == Note.Need.FALLBACK;
     boolean getsAnswers =
         leftNanos - answeredNanos <= Scheduler.SECONDS && occupancy.hasAnswers(nowNanos);
     hasWritten |= need == Note.Need.WRITE;
     leftNanos = nowNanos;
     comeBack();
     away = need;
-    occupancy.count(need == Note.Need.FALLBACK, 1);
-    return need != Note.Need.FALLBACK
-        || !(getsAnswers || hasWritten)
-        || !occupancy.isCrowded(known.sessions.size());
+    occupancy.count(fallsBack, 1);
+    boolean crowds =
+        (getsAnswers || (fallsBack && hasWritten))
+            && occupancy.isCrowded(fallsBack, known.sessions.size());
+    readers =
+        crowds
+            ? Note.Readers.CROWDED
+            : occupancy.hasAnswers(nowNanos) ? Note.Readers.SOME : Note.Readers.NONE;
   }
 
   public void comeBack() {

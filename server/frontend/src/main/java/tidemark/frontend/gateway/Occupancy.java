@@ -9,7 +9,7 @@ import tidemark.core.Scheduler;
  * them, for writes and for the reads that the site can answer. Safe for any thread.
  */
 final class Occupancy {
-  /** So few reads that fall back are never refused for their number. */
+  /** So few are never refused for their number. */
   private static final int FEW = 16;
 
   private final AtomicInteger away = new AtomicInteger();
@@ -35,7 +35,7 @@ final class Occupancy {
   }
 
   /** Whether those that it has counted leave too few of so many. */
-  boolean isCrowded(int connections) {
-    return fallingBack.get() > FEW && away.get() > connections * 3 / 4;
+  boolean isCrowded(boolean byFallbacks, int connections) {
+    return (byFallbacks ? fallingBack : away).get() > FEW && away.get() > connections * 3 / 4;
   }
 }

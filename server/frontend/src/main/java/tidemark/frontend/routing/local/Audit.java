@@ -110,6 +110,7 @@ final class Audit implements Pipe.Listener {
             question.settings.profile.defaults(),
             question.settings.changed,
             Note.Need.FALLBACK,
+            Note.Readers.NONE,
             token);
     ByteWriter out = new ByteWriter().raw(open.message().bytes());
     question.messages.forEach(message -> out.raw(message.bytes()));

@@ -194,6 +194,7 @@ public final class Passage implements Pipe.Listener {
               state.settings.profile.defaults(),
               state.settingsOutside().changed,
               need,
+              client.admission.readers(),
               state.token));
       outbound.handOver(state.cursors);
     } else if (hold == Hold.ENDING && !isBusy()) {
