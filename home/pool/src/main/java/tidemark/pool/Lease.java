@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.passthrough.tunnel.Stream;
@@ -143,7 +144,6 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
 
   private void begin(Note first) {
     switch (first) {
-      case Note.Late late -> pool.scheduler.schedule(late.leftNanos(), this::stopWaiting);
       case Note.Open opened -> {
         open = opened;
         state = new SessionState(opened);
@@ -155,8 +155,11 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     }
   }
 
-  private void stopWaiting() {
-    if (isWaiting && !hasRun) {
+  @Override
+  public void onOverdue() {
+    // In a long pipeline, the site's wait began with an earlier group.
+    boolean isLate = !hasRun || pool.scheduler.nowNanos() - waitingSinceNanos > Scheduler.SECONDS;
+    if (isLate && exchange == null && (isWaiting || connection != null)) {
       refuse(Pool.notSent("it has waited too long, first for home and then for a connection"));
     }
   }

@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -103,6 +104,7 @@ public final class HomeEnd implements Network.Receiver {
       listed = Set.copyOf(ping.open());
       streams.keySet().stream().filter(this::isLeftOut).toList().forEach(this::end);
       closed.removeIf(this::isLeftOut);
+      ping.overdue().stream().map(streams::get).filter(Objects::nonNull).forEach(Stream::onOverdue);
       List<Long> grants = rationer.grant(peer.name(), ping.wishes());
       send(
           new TunnelMessage.Pong(caller, ping.sentNanos(), epoch, isLeaving, grants), Lane.REQUEST);

@@ -124,6 +124,7 @@ public final class SiteEnd implements Network.Receiver {
     private final LongTransfers transfers = new LongTransfers();
     private final Map<Long, Stream> streams = new LinkedHashMap<>();
     private long epoch;
+    private long pingNanos;
     private long answeredPingNanos;
     private long heardNanos;
     private boolean isSuspect = true;
@@ -142,8 +143,14 @@ public final class SiteEnd implements Network.Receiver {
 
     void ping(List<Long> wishes) {
       List<Long> open = List.copyOf(streams.keySet());
+      pingNanos = scheduler.nowNanos();
+      List<Long> overdue =
+          streams.values().stream()
+              .filter(it -> it.isOverdueAt(pingNanos))
+              .map(it -> it.id)
+              .toList();
       send(
-          new TunnelMessage.Ping(caller, scheduler.nowNanos(), nextStream, open, wishes),
+          new TunnelMessage.Ping(caller, pingNanos, nextStream, open, overdue, wishes),
           Lane.REQUEST);
     }
 
@@ -151,8 +158,12 @@ public final class SiteEnd implements Network.Receiver {
       if (scheduler.nowNanos() - heardNanos >= GIVE_UP_NANOS) {
         endAll();
       } else {
-        if (isSilent()) {
-          List.copyOf(streams.values()).forEach(stream -> stream.onSilence(scheduler.nowNanos()));
+        long nowNanos = scheduler.nowNanos();
+        List<Stream> overdue =
+            streams.values().stream().filter(it -> it.isOverdueAt(nowNanos)).toList();
+        overdue.forEach(stream -> stream.endIfHopeless(nowNanos, answeredPingNanos, isSilent()));
+        if (overdue.stream().anyMatch(stream -> !stream.isOverdueAt(pingNanos))) {
+          ping(List.of());
         }
         transfers.tick();
         streams.values().forEach(Stream::tick);

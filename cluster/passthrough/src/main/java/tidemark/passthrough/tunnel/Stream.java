@@ -26,6 +26,12 @@ public final class Stream {
   private static final int MOST_RESENT = 64;
   private static final byte[] NOTHING = {};
 
+  /** Home is told this long before an answer is due, so that its refusal comes in time. */
+  public static final long NOTICE_NANOS = 500 * Scheduler.MILLIS;
+
+  /** How long after that time home's word on the notice may take. */
+  private static final long GRACE_NANOS = 600 * Scheduler.MILLIS;
+
   /** What happens at the other end. */
   public interface Listener {
     void onBytes(byte[] bytes);
@@ -35,6 +41,9 @@ public final class Stream {
 
     /** Comes after all the bytes that had left when it was sent, consumed or not. */
     default void onInterrupt() {}
+
+    /** The other end can wait no longer for what has yet to start. It may be told again. */
+    default void onOverdue() {}
 
     /** Whether an answer is still to come, though a part of it may have. */
     default boolean isWaiting() {
@@ -123,19 +132,32 @@ public final class Stream {
   }
 
   /**
-   * If it is still waiting by then or soon after, and its replica answers no ping either, it ends
-   * early. Later on it must be PostgreSQL that takes its time, and a short silence is waited out.
+   * Shortly before then, pings tell home that it is overdue. It ends early if none of those is
+   * answered, or if its replica falls silent. Later on it must be PostgreSQL that takes its time,
+   * and a short silence is waited out.
    */
   public void expectAnswerAt(long nanos) {
     dueNanos = nanos;
   }
 
-  void onSilence(long nowNanos) {
-    if (!over
-        && (lastReceived == 0 || listener.isWaiting())
+  /** Whether a ping of this time says so. */
+  boolean isOverdueAt(long nanos) {
+    return (lastReceived == 0 || listener.isWaiting())
         && dueNanos != 0
-        && nowNanos - dueNanos >= 0
-        && nowNanos - dueNanos < SiteEnd.DOUBT_NANOS) {
+        && nanos - dueNanos >= -NOTICE_NANOS
+        && nanos - dueNanos < SiteEnd.DOUBT_NANOS;
+  }
+
+  void onOverdue() {
+    listener.onOverdue();
+  }
+
+  /**
+   * @param answeredNanos when the last ping was sent that has been answered
+   */
+  void endIfHopeless(long nowNanos, long answeredNanos, boolean isSilent) {
+    boolean isUnheard = nowNanos - dueNanos >= GRACE_NANOS && !isOverdueAt(answeredNanos);
+    if (!over && isOverdueAt(nowNanos) && nowNanos - dueNanos >= 0 && (isSilent || isUnheard)) {
       carrier.onClose(this);
       end();
     }

@@ -11,8 +11,15 @@ sealed interface TunnelMessage {
    * for good.
    *
    * @param caller differs at each start of the node
+   * @param overdue the open streams that can wait no longer
    */
-  record Ping(long caller, long sentNanos, long nextStream, List<Long> open, List<Long> wishes)
+  record Ping(
+      long caller,
+      long sentNanos,
+      long nextStream,
+      List<Long> open,
+      List<Long> overdue,
+      List<Long> wishes)
       implements TunnelMessage {}
 
   /**
@@ -47,6 +54,7 @@ sealed interface TunnelMessage {
               .varLong(ping.sentNanos)
               .varLong(ping.nextStream)
               .list(ping.open, (stream, to) -> to.varLong(stream))
+              .list(ping.overdue, (stream, to) -> to.varLong(stream))
               .list(ping.wishes, (wish, to) -> to.varLong(wish));
       case Pong pong ->
           out.int8('o')
@@ -76,6 +84,7 @@ sealed interface TunnelMessage {
               in.int64(),
               in.varLong(),
               in.varLong(),
+              in.list(ByteReader::varLong),
               in.list(ByteReader::varLong),
               in.list(ByteReader::varLong));
       case 'o' ->

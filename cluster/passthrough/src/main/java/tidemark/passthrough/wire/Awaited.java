@@ -2,6 +2,7 @@ package tidemark.passthrough.wire;
 
 import java.util.ArrayDeque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,10 @@ public final class Awaited<T> {
 
   public boolean isEmpty() {
     return requests.isEmpty();
+  }
+
+  public List<T> remarks() {
+    return requests.stream().map(Request::remark).toList();
   }
 
   public boolean anyMatch(Predicate<Request<T>> test) {

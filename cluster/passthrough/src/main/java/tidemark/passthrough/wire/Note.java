@@ -16,9 +16,6 @@ public sealed interface Note {
   /** No message of PostgreSQL's has this type. */
   char TYPE = '#';
 
-  /** May come first of all: the client has waited so long that only this much time is left. */
-  record Late(long leftNanos) implements Note {}
-
   /** Asks whether PostgreSQL takes a login. */
   record Check(PostgresLogin login) implements Note {}
 
@@ -228,7 +225,6 @@ public sealed interface Note {
   @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
   private void writeTo(ByteWriter out) {
     switch (this) {
-      case Late late -> out.int8('L').varLong(late.leftNanos);
       case Check check -> check.login.writeTo(out.int8('c'));
       case Admitted admitted -> {
         admitted.profile.writeTo(out.int8('a'));
@@ -283,7 +279,6 @@ public sealed interface Note {
     ByteReader in = new ByteReader(message.bytes());
     in.skip(FramedMessage.HEADER_BYTES);
     return switch (in.int8()) {
-      case 'L' -> new Late(in.varLong());
       case 'c' -> new Check(PostgresLogin.readFrom(in));
       case 'a' ->
           new Admitted(

@@ -35,6 +35,7 @@ class TunnelTest {
     boolean isWaiting;
     boolean hasEnded;
     int interrupts;
+    boolean isOverdue;
 
     Stream stream() {
       return Objects.requireNonNull(stream);
@@ -59,6 +60,11 @@ class TunnelTest {
     @Override
     public boolean isWaiting() {
       return isWaiting;
+    }
+
+    @Override
+    public void onOverdue() {
+      isOverdue = true;
     }
 
     @Override
@@ -143,6 +149,23 @@ class TunnelTest {
     rig.world.runFor(SiteEnd.DOUBT_NANOS);
     assertTrue(due.hasEnded);
     assertFalse(early.hasEnded || running.hasEnded);
+  }
+
+  /** Whenever home is lost, a stream ends in time unless home had heard that it was overdue. */
+  @Test
+  void homeHearsInTimeOfAnOverdueStreamOrTheStreamEnds() {
+    for (long lostNanos = 0; lostNanos < 5 * SECONDS; lostNanos += 70 * MILLIS) {
+      Rig rig = new Rig(lostNanos, Weather.CALM);
+      End far = rig.open(new byte[] {1});
+      far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
+      rig.world.runFor(lostNanos);
+      rig.world.links().cutSite("eu");
+      boolean hasHeard = rig.accepted.stream().anyMatch(home -> home.isOverdue);
+      assertTrue(hasHeard ? lostNanos > 3_500 * MILLIS : lostNanos < 3_700 * MILLIS);
+      rig.world.runFor(Math.max(0, 4_750 * MILLIS - lostNanos));
+      assertTrue(far.hasEnded || hasHeard, "lost at " + lostNanos);
+      assertFalse(far.hasEnded && lostNanos > 3_900 * MILLIS, "lost at " + lostNanos);
+    }
   }
 
   @Test

@@ -34,6 +34,10 @@ final class Admissions {
   private static final long LATE_NEWS_NANOS = 6 * Scheduler.SECONDS;
   private static final long TICK_NANOS = 400 * Scheduler.MILLIS;
   private static final long PATIENCE_NANOS = 4 * Scheduler.SECONDS;
+
+  /** Less than a handshake may take, so that the client hears why. */
+  private static final long CHECK_NANOS = 8 * Scheduler.SECONDS;
+
   private static final long UNUSED_NANOS = 600 * Scheduler.SECONDS;
 
   /** In case an extension decides who gets in. */
@@ -322,6 +326,15 @@ final class Admissions {
     void ask(Note question) {
       pipe = gateway.open(scheduler, PATIENCE_NANOS, this);
       pipe.write(question.message().bytes());
+      if (question instanceof Note.Check) {
+        scheduler.schedule(
+            CHECK_NANOS,
+            () ->
+                finish(
+                    Note.Refused.of(
+                        new SqlException(
+                            "57P03", "the login cannot be checked: PostgreSQL does not answer"))));
+      }
     }
 
     @Override
@@ -343,8 +356,12 @@ final class Admissions {
     }
 
     private void finish(Note note) {
-      Objects.requireNonNull(pipe).close();
-      then.accept(note);
+      Pipe open = pipe;
+      pipe = null;
+      if (open != null) {
+        open.close();
+        then.accept(note);
+      }
     }
   }
 }

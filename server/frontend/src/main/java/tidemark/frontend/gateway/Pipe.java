@@ -7,7 +7,6 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.passthrough.tunnel.SiteEnd;
 import tidemark.passthrough.tunnel.Stream;
 import tidemark.passthrough.wire.Note;
 
@@ -28,15 +27,8 @@ public final class Pipe {
     void onEnd(boolean wasOpen);
   }
 
-  /**
-   * The pool stops waiting for a connection this long before the deadline. Should home die in the
-   * last moment of that wait, its silence then shows in time. A pipe that opens later still gets as
-   * long.
-   */
-  private static final long MARGIN_NANOS = 500 * Scheduler.MILLIS;
-
-  /** With less time left than this, a statement cannot wait its full turn in the pool. */
-  private static final long LATE_NANOS = 3 * Scheduler.SECONDS;
+  /** However late it is, home has a moment to find a connection before it hears of that. */
+  private static final long LEAST_NANOS = Stream.NOTICE_NANOS + 200 * Scheduler.MILLIS;
 
   private final Gateway gateway;
   private final Executor loop;
@@ -55,9 +47,6 @@ public final class Pipe {
   private final Trickle trickle;
   private @Nullable Stream stream;
   private long deadlineNanos;
-
-  /** Those at the stream's start that the session did not write. */
-  private int ownBytes;
 
   Pipe(Gateway gateway, Executor loop, Listener listener) {
     this.gateway = gateway;
@@ -94,8 +83,7 @@ public final class Pipe {
 
   private void setDue(long leftNanos) {
     if (stream != null) {
-      stream.expectAnswerAt(
-          gateway.scheduler.nowNanos() + Math.max(leftNanos + MARGIN_NANOS, SiteEnd.DOUBT_NANOS));
+      stream.expectAnswerAt(gateway.scheduler.nowNanos() + Math.max(leftNanos, LEAST_NANOS));
     }
   }
 
@@ -160,16 +148,11 @@ public final class Pipe {
     if (opened != null) {
       gateway.unopened.remove(this);
       stream = opened;
-      long leftNanos = deadlineNanos - MARGIN_NANOS - gateway.scheduler.nowNanos();
-      if (leftNanos < LATE_NANOS) {
-        byte[] late = new Note.Late(Math.max(leftNanos, MARGIN_NANOS)).message().bytes();
-        ownBytes = late.length;
-        opened.write(late);
-      }
+
       early.forEach(opened::write);
       early.clear();
-      setDue(leftNanos + MARGIN_NANOS);
-    } else if (gateway.scheduler.nowNanos() >= deadlineNanos) {
+      setDue(deadlineNanos - gateway.scheduler.nowNanos());
+    } else if (gateway.scheduler.nowNanos() >= deadlineNanos - Stream.NOTICE_NANOS) {
       giveUp();
     }
   }
@@ -198,10 +181,10 @@ public final class Pipe {
 
     @Override
     public void onConsumed(long totalBytes) {
-      long sessionBytes = Math.max(0, totalBytes - ownBytes);
+
       tell(
           () -> {
-            consumedBytes = sessionBytes;
+            consumedBytes = totalBytes;
             listener.onRoom();
           });
     }

@@ -38,7 +38,10 @@ import tidemark.passthrough.wire.Profile;
  * their order and each read has the token of every write before it.
  */
 public final class Router extends RoutedSession {
-  /** How long a statement may wait for home before it is sent. */
+  /**
+   * All of a statement's waits share this, until PostgreSQL runs it. It leaves under a second of
+   * the promised five in which to find out that home has gone.
+   */
   private static final long PATIENCE_NANOS = 4 * Scheduler.SECONDS;
 
   /** How long a read waits for the site, if PostgreSQL can be reached. */
@@ -67,7 +70,7 @@ public final class Router extends RoutedSession {
   /** When the group at the front began to wait for the site; 0 if it has not. */
   private long waitingSinceNanos;
 
-  /** How many requests were queued when an earlier one failed for want of home. */
+  /** How many requests were queued when an earlier one had waited in vain. */
   private int overdue;
 
   private boolean willLook;
@@ -127,7 +130,7 @@ public final class Router extends RoutedSession {
 
   /** The error with which to close the session now, which must not pass off a commit as failed. */
   public SqlException explain(SqlException reason) {
-    return passage.isBusy() && !passage.isHarmless()
+    return passage.isBusy() && passage.mayCommit()
         ? new SqlException(
             SqlState.OUTCOME_UNKNOWN, "the transaction may have committed: " + reason.getMessage())
         : reason;
@@ -198,8 +201,11 @@ public final class Router extends RoutedSession {
     inbox.fill();
     List<WaitingMessage> requests = inbox.requests();
     int length = groupLength(requests, 0);
-    if ((!passage.isBusy() || (passage.isInGroup() && requests.isEmpty()))
-        && hasToEnd(requests, length)) {
+    // A group that the client has left unfinished gets no answer to wait for.
+    boolean isAbandoned =
+        passage.isInGroup()
+            && (requests.isEmpty() || (requests.getFirst().type == 'X' && !passage.owesReady()));
+    if ((!passage.isBusy() || isAbandoned) && hasToEnd(requests, length)) {
       return false;
     }
     if (length > 0 && requests.get(length - 1).type == 'X') {
@@ -216,7 +222,8 @@ public final class Router extends RoutedSession {
     }
     // Reads that follow a write lose no time by waiting for it, unless another write follows them.
     boolean waits =
-        (!passage.expectsTransaction() && looksLocal(requests)) || passage.isInDoubt(group);
+        (overdue == 0 && !passage.expectsTransaction() && looksLocal(requests))
+            || passage.isInDoubt(group);
     if (waits && !passage.isInGroup()) {
       return false;
     }
@@ -367,7 +374,7 @@ public final class Router extends RoutedSession {
     boolean isStuck =
         waitedNanos > (routing.backend.isWarming() ? WARMING_WAIT_NANOS : SITE_WAIT_NANOS)
             || (waitedNanos > LOOK_NANOS && !routing.backend.isReady());
-    return isStuck && routing.gateway.isReachable()
+    return (isStuck && routing.gateway.isReachable()) || waitedNanos > PATIENCE_NANOS
         ? Reasons.because("the site could not prove a fresh answer in time")
         : null;
   }
@@ -416,6 +423,9 @@ public final class Router extends RoutedSession {
     Departure why =
         new Departure(cause, culprit, state.settings.readsAsWeDo, turnNanos(), routing.nowNanos());
     passage.send(group, why, isFallback, overdue > 0 ? 0 : PATIENCE_NANOS - waitedNanos());
+    if (isFallback && waitedNanos() > SITE_WAIT_NANOS) {
+      overdue = inbox.requests().size();
+    }
     finish(group);
   }
 

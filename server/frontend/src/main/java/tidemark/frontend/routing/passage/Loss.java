@@ -8,6 +8,8 @@ enum Loss {
   UNSENT_READ(SqlState.READ_REFUSED),
   UNSENT_WRITE(SqlState.OVERLOADED),
   LOST_READ(SqlState.READ_REFUSED),
+  /** A transaction that began in what was sent is gone, and no commit was sent. */
+  LOST_WRITE("08006"),
   IN_DOUBT(SqlState.OUTCOME_UNKNOWN),
   /** The session has lost what PostgreSQL held for it, and nothing has committed. */
   LOST_SESSION("08006"),
@@ -36,8 +38,12 @@ enum Loss {
       return stake == Stake.READS ? UNSENT_READ : UNSENT_WRITE;
     }
     return switch (hold) {
-      // A transaction that begins and ends in what was sent counts as a commit too.
-      case CLOSED, LOAN, ENDING -> stake == Stake.READS ? LOST_READ : IN_DOUBT;
+      case CLOSED, LOAN, ENDING ->
+          switch (stake) {
+            case READS -> LOST_READ;
+            case WRITES -> LOST_WRITE;
+            case COMMIT -> IN_DOUBT;
+          };
       case TRANSACTION, PIN, PIN_AND_TRANSACTION ->
           stake == Stake.COMMIT ? LOST_SESSION_IN_DOUBT : LOST_SESSION;
     };
@@ -52,7 +58,7 @@ enum Loss {
     return switch (this) {
       case UNSENT_READ, UNSENT_WRITE ->
           new SqlException(state, "the statement was not run: home does not answer");
-      case LOST_READ, LOST_SESSION -> new SqlException(state, cause);
+      case LOST_READ, LOST_WRITE, LOST_SESSION -> new SqlException(state, cause);
       case IN_DOUBT, LOST_SESSION_IN_DOUBT -> inDoubt(cause);
     };
   }

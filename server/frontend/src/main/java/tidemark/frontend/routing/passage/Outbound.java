@@ -48,7 +48,19 @@ final class Outbound {
       @Nullable Runnable onAnswer,
       boolean isOurs) {
     boolean mayCommit() {
-      return !leavesOpen || (text != null && text.traits().commits);
+      return commits() || !(leavesOpen || onlyRollsBack());
+    }
+
+    boolean commits() {
+      return text != null && text.traits().commits;
+    }
+
+    boolean onlyRollsBack() {
+      return !leavesOpen
+          && text != null
+          && text.traits().isInert
+          && text.traits().rollsBack
+          && !commits();
     }
   }
 

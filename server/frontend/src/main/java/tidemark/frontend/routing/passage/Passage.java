@@ -101,6 +101,11 @@ public final class Passage implements Pipe.Listener {
     return isInGroup || !awaited.isEmpty();
   }
 
+  /** Whether a whole group has yet to be answered. */
+  public boolean owesReady() {
+    return awaited.anyMatch(Awaited.Request::endsGroup);
+  }
+
   public boolean isInGroup() {
     return isInGroup;
   }
@@ -209,7 +214,7 @@ public final class Passage implements Pipe.Listener {
     outbound.foresee(requests);
     for (WaitingMessage request : requests) {
       if (!isInGroup && !request.isOfCopy() && request.type != 'H') {
-        beginGroup(requests, state);
+        beginGroup(requests, state, patienceNanos);
         isInGroup = true;
       }
       outbound.handOverPortal(request, state);
@@ -235,9 +240,10 @@ public final class Passage implements Pipe.Listener {
     pipe.write(outbound.take());
   }
 
-  private void beginGroup(List<WaitingMessage> requests, State state) {
+  private void beginGroup(List<WaitingMessage> requests, State state, long patienceNanos) {
     PinnedRead reads = state.pinnedReads;
-    SnapshotCheck needed = reads == null ? null : new SnapshotCheck(client, state.pinnedTs, reads);
+    SnapshotCheck needed =
+        reads == null ? null : new SnapshotCheck(client, state.pinnedTs, reads, patienceNanos);
     outbound.beginGroup(requests, state);
     if (needed != null) {
       check = needed;
@@ -500,7 +506,7 @@ public final class Passage implements Pipe.Listener {
       }
       case Note.SyncIgnored _ -> {
         awaited.forgetFirstSync();
-        isInGroup |= !awaited.anyMatch(Awaited.Request::endsGroup);
+        isInGroup |= !owesReady();
       }
       case Note.Refused refused when refused.reason().state().startsWith("28") ->
           // Only by logging in again can the client give home a password that works.
@@ -568,10 +574,9 @@ public final class Passage implements Pipe.Listener {
         mayHaveCommitted ? FramedMessage.error("FATAL", Loss.inDoubt(error.field('M'))) : error);
   }
 
-  /** Whether all that is under way is proved only to read. */
-  public boolean isHarmless() {
-    return reckoning.isHarmless()
-        && !awaited.anyMatch(request -> mayDoHarm(request.remark().text()));
+  /** Whether anything that is under way may commit a change. */
+  public boolean mayCommit() {
+    return stake() == Loss.Stake.COMMIT;
   }
 
   private boolean mayDoHarm(@Nullable Text text) {
@@ -579,12 +584,22 @@ public final class Passage implements Pipe.Listener {
   }
 
   private Loss.Stake stake() {
-    if (isHarmless()) {
-      return Loss.Stake.READS;
+    boolean hasWritten = !reckoning.isHarmless();
+    boolean holdsWrites = hasWritten;
+    for (Outbound.Sent sent : awaited.remarks()) {
+      Text text = sent.text();
+      boolean writes = mayDoHarm(text);
+      hasWritten |= writes;
+      holdsWrites = writes || (holdsWrites && !sent.onlyRollsBack());
+      // An error may have had PostgreSQL skip the rollback, and a savepoint have mended that.
+      if (sent.mayCommit() && (holdsWrites || (hasWritten && sent.commits()))) {
+        return Loss.Stake.COMMIT;
+      }
     }
-    return isInGroup || awaited.anyMatch(request -> request.remark().mayCommit())
-        ? Loss.Stake.COMMIT
-        : Loss.Stake.WRITES;
+    if (holdsWrites && isInGroup) {
+      return Loss.Stake.COMMIT;
+    }
+    return hasWritten ? Loss.Stake.WRITES : Loss.Stake.READS;
   }
 
   private void onFailure(boolean wasOpen, Output out) {

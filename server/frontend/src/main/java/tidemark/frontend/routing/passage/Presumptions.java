@@ -29,14 +29,17 @@ final class Presumptions {
   /** Gives what home must be told before it runs a text, if anything. */
   Note.@Nullable Presume onRun(@Nullable Text text) {
     if (text == null
-        || !text.traits().looksHarmless()
+        || text.traits().isInert
+        || !text.traits().hasNoWrite
         || text.sql.length() > Shape.LONG_WEIGHT
         || harmless.size() >= MAX_TEXTS
         || !client.state.settings.profile.isMirrored()) {
       return null;
     }
     boolean isProved = isProved(text);
-    return (isProved || !text.metObjection) && harmless.add(text) && !isProved
+    return (isProved || (!text.metObjection && Harm.isUnlikely(text, client.routing.origin())))
+            && harmless.add(text)
+            && !isProved
         ? new Note.Presume(text.sql)
         : null;
   }
@@ -50,7 +53,7 @@ final class Presumptions {
   }
 
   boolean isHarmless(Text text) {
-    return harmless.contains(text) || isProved(text);
+    return text.traits().isInert || harmless.contains(text) || isProved(text);
   }
 
   private boolean isProved(Text text) {

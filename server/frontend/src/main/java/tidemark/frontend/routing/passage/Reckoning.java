@@ -73,7 +73,7 @@ final class Reckoning {
       client.reporter.reportLabels(state, out);
     }
     // A write whose rows are fetched in parts has run before it has a tag.
-    if (!tag.isEmpty() || reply.type() == 's') {
+    if (!tag.isEmpty() || reply.type() == 's' || reply.type() == 'V') {
       noteRun(text);
     }
     if (tag.startsWith("SELECT") && (traits.reads || !traits.showsOurs)) {

@@ -28,7 +28,6 @@ final class SnapshotCheck {
   private static final String NAME = "tidemark snapshot";
   private static final byte[] NO_VALUES = new byte[3 * Short.BYTES];
   private static final long POLL_NANOS = 10 * Scheduler.MILLIS;
-  private static final long PATIENCE_NANOS = 2 * Scheduler.SECONDS;
 
   enum Stage {
     COMPARING,
@@ -39,6 +38,7 @@ final class SnapshotCheck {
 
   private final RoutedSession client;
   private final long pinnedTs;
+  private final long deadlineNanos;
   private final List<PinnedRead> reads = new ArrayList<>();
   private final List<Integer> doubtedTables = new ArrayList<>();
   private final List<ByteBuffer> theirs = new ArrayList<>();
@@ -55,7 +55,8 @@ final class SnapshotCheck {
           "could not serialize access: what the transaction has read in the site has changed since,"
               + " and this statement needs PostgreSQL; run the transaction again");
 
-  SnapshotCheck(RoutedSession client, long pinnedTs, PinnedRead newest) {
+  SnapshotCheck(RoutedSession client, long pinnedTs, PinnedRead newest, long patienceNanos) {
+    deadlineNanos = client.routing.nowNanos() + patienceNanos;
     this.client = client;
     this.pinnedTs = pinnedTs;
     for (PinnedRead each = newest; each != null; each = each.earlier()) {
@@ -146,7 +147,7 @@ final class SnapshotCheck {
     long waitedNanos = client.routing.nowNanos() - answeredNanos;
     LogSight sight = client.routing.backend.sight(0, waitedNanos);
     if (sight == null
-        || waitedNanos > PATIENCE_NANOS
+        || client.routing.nowNanos() - deadlineNanos > 0
         || !sight.isUntouchedSince(doubtedTables, pinnedTs)) {
       stage = Stage.FAILED;
     } else if (sight.isFloorProved() && sight.closedTs() >= sight.floorTs()) {

@@ -30,6 +30,11 @@ public final class Traits {
           "begin start commit end rollback abort savepoint release show set reset discard deallocate"
               + " declare fetch move close listen unlisten");
 
+  /** These run no query, and commit at most what earlier statements have done. */
+  private static final Set<String> INERT =
+      words(
+          "begin start commit end rollback abort savepoint release show set reset discard deallocate close listen unlisten");
+
   /** Before a parenthesis, these call nothing of the user's. */
   private static final Set<String> NOT_ROUTINES =
       words(
@@ -52,6 +57,9 @@ public final class Traits {
 
   /** Whether every statement is a query or a {@code SHOW}. It may still call what writes. */
   public boolean onlyReads = true;
+
+  /** Whether every statement only concerns the session, or its transaction's course. */
+  public boolean isInert = true;
 
   /** Whether it has a statement that is there to change the database. */
   public boolean writes;
@@ -117,7 +125,9 @@ public final class Traits {
   public final List<Integer> tokenCalls = new ArrayList<>(0);
 
   private boolean copies;
-  private boolean onlyBeginsAndReads = true;
+
+  /** Whether every statement is inert or a query. */
+  public boolean hasNoWrite = true;
 
   /** Null if it leaves the session inside or outside a transaction as it was. */
   private @Nullable Boolean opensTransaction;
@@ -133,10 +143,13 @@ public final class Traits {
     Traits traits = new Traits();
     if (sql.length() > Limits.STATEMENT_CHARS) {
       traits.onlyReads = false;
-      traits.onlyBeginsAndReads = false;
+      traits.hasNoWrite = false;
+      traits.commits = true;
       traits.changesSession = true;
     }
     new Scan(traits, sql.substring(0, Math.min(sql.length(), Limits.STATEMENT_CHARS))).run();
+    // Where a string with a backslash ends depends on a setting.
+    traits.isInert &= traits.hasNoWrite && !traits.isMalformed && sql.indexOf('\\') < 0;
     return traits;
   }
 
@@ -157,10 +170,11 @@ public final class Traits {
 
   /** Whether it changes nothing, if its names mean what they seem to. {@link Harm} checks that. */
   public boolean looksHarmless() {
-    return onlyBeginsAndReads
-        && routines.stream()
-            .allMatch(
-                name -> SteadyFunctions.NAMES.contains(name) || UNSTEADY_READS.contains(name));
+    return hasNoWrite && routines.stream().allMatch(Traits::isKnownToRead);
+  }
+
+  static boolean isKnownToRead(String builtIn) {
+    return SteadyFunctions.NAMES.contains(builtIn) || UNSTEADY_READS.contains(builtIn);
   }
 
   private static Set<String> words(String list) {
@@ -300,7 +314,7 @@ public final class Traits {
       if (isInRoutine) {
         isInRoutine = !word(0).equals("end");
         traits.onlyReads = false;
-        traits.onlyBeginsAndReads = false;
+        traits.hasNoWrite = false;
         traits.keepsMeanings = false;
         traits.writes = true;
         traits.changesSession = true;
@@ -331,8 +345,10 @@ public final class Traits {
       traits.isData = QUERIES.contains(verb) || MUTATIONS.contains(verb);
       boolean isRead = (QUERIES.contains(verb) && !mutates) || verb.equals("show");
       traits.onlyReads &= isRead;
-      traits.onlyBeginsAndReads &= isRead || verb.equals("begin") || verb.equals("start");
-      traits.rollsBack |= verb.equals("rollback");
+      boolean isInert = INERT.contains(verb) && !word(1).equals("prepared");
+      traits.isInert &= isInert;
+      traits.hasNoWrite &= isRead || isInert;
+      traits.rollsBack |= verb.equals("rollback") || verb.equals("abort");
       traits.writes |= QUERIES.contains(verb) ? mutates : !OF_SESSION.contains(verb);
       boolean isOfTransaction =
           verb.equals("set") && Set.of("local", "transaction", "constraints").contains(word(1));

@@ -9,7 +9,8 @@ class LossTest {
   @ParameterizedTest
   @CsvSource({
     "'', READS, 72000, false",
-    "'', WRITES, 08007, false",
+    "'', WRITES, 08006, false",
+    "'', COMMIT, 08007, false",
     "READY_INSIDE, WRITES, 08006, true",
     "READY_INSIDE, COMMIT, 08007, true",
     "READY_INSIDE UNPINNED READY_OUTSIDE, READS, 72000, false",

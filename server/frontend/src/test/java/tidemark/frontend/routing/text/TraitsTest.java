@@ -14,7 +14,9 @@ class TraitsTest {
     "SELECT nextval($1), false",
     "BEGIN; SELECT f(), false",
     "BEGIN; DELETE FROM t, false",
-    "SELECT 1; COMMIT, false"
+    "SELECT 1; COMMIT, true",
+    "SET ROLE guest; ROLLBACK, true",
+    "COMMIT PREPARED 'a', false"
   })
   void onlyWhatCannotWriteIsHarmless(String sql, boolean isHarmless) {
     assertEquals(isHarmless, Traits.of(sql).looksHarmless());

@@ -2,6 +2,7 @@ package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.e2e.postgres.RawClient.bind;
 import static tidemark.e2e.postgres.RawClient.execute;
@@ -9,6 +10,7 @@ import static tidemark.e2e.postgres.RawClient.parse;
 import static tidemark.passthrough.wire.FramedMessage.FLUSH;
 import static tidemark.passthrough.wire.FramedMessage.SYNC;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -118,6 +120,19 @@ class SessionDetailsTest {
       client.write("DO 'BEGIN RESET ALL; END'");
       assertEquals("10", client.read(patience));
     }
+  }
+
+  @Test
+  void aClientMayLeaveInTheMiddleOfAGroup() throws Exception {
+    try (RawClient client = far()) {
+      client.send(
+          RawClient.query(insertJob()),
+          RawClient.parse("", "DELETE FROM job"),
+          FramedMessage.FLUSH,
+          FramedMessage.of('X', _ -> {}));
+      assertThrows(EOFException.class, () -> client.until("?"));
+    }
+    assertEquals("1", fronted.direct("SELECT count(*) FROM job WHERE id = " + lastJob));
   }
 
   @Test

@@ -26,6 +26,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -65,6 +66,10 @@ class SessionsTest {
             CREATE TABLE child (id int PRIMARY KEY REFERENCES parent ON DELETE CASCADE);
             CREATE FUNCTION adopt(int) RETURNS int LANGUAGE sql
               AS 'INSERT INTO parent VALUES ($1); INSERT INTO child VALUES ($1) RETURNING id';
+            CREATE UNLOGGED TABLE unlogged (id int);
+            CREATE VIEW ringing AS SELECT pg_notify('a', '')::text FROM unlogged;
+            CREATE FUNCTION uncounted() RETURNS bigint STABLE LANGUAGE plpgsql
+              AS 'BEGIN RETURN (SELECT count(*) FROM unlogged); END';
             CREATE VIEW names AS SELECT name FROM item WHERE random() >= 0;
             """);
   }
@@ -424,6 +429,42 @@ class SessionsTest {
       assertThrows(SQLException.class, locker.jdbc()::commit);
       awaitHealth();
       assertEquals("0", idle.read("SELECT count(*) FROM event WHERE what = 'unsent'"));
+    }
+  }
+
+  @Test
+  void onlyWhatMayHaveCommittedIsInDoubt() throws Exception {
+    String[][] cases = {
+      {"08007", "", "TABLE ringing"},
+      {"08007", "BEGIN; DELETE FROM event", "TABLE unlogged; COMMIT"},
+      {"08006", "BEGIN; DELETE FROM parent", "TABLE unlogged", "ROLLBACK"},
+      {"08006", "", "BEGIN; DELETE FROM unlogged"},
+      {"72000", "", "SELECT uncounted(), pg_backend_pid()"},
+      {"72000", "", "SET ROLE app", "BEGIN; TABLE unlogged; COMMIT"}
+    };
+    for (List<String[]> some : Stream.of(cases).gather(Gatherers.windowFixed(POOL_SIZE)).toList()) {
+      List<RawClient> clients = new ArrayList<>();
+      try (Session locker = fronted.admin()) {
+        locker.jdbc().createStatement().execute("BEGIN; LOCK unlogged");
+        for (String[] each : some) {
+          clients.add(new RawClient(fronted.port(Fronted.FAR), "app"));
+          clients.getLast().run(each[1]);
+          clients
+              .getLast()
+              .send(Stream.of(each).skip(2).map(RawClient::query).toArray(FramedMessage[]::new));
+        }
+        String waiting =
+            "SELECT count(*) FROM pg_locks WHERE relation = 'unlogged'::regclass AND NOT granted";
+        Eventually.expect("all to wait", () -> fronted.direct(waiting).equals("" + some.size()));
+        fronted.cluster().fault("kill", "db-1");
+        fronted.cluster().fault("start", "db-1");
+        for (int i = 0; i < some.size(); i++) {
+          String error = clients.get(i).until("E").getLast();
+          assertTrue(error.contains("|C" + some.get(i)[0] + "|"), some.get(i)[2] + ": " + error);
+          clients.get(i).close();
+        }
+      }
+      awaitHealth();
     }
   }
 
