@@ -19,6 +19,7 @@ import picocli.CommandLine.Command;
 import tidemark.bench.BenchCommand;
 import tidemark.check.CheckCommand;
 import tidemark.cli.dev.DevCommand;
+import tidemark.node.HeadStart;
 
 /** The {@code tidemark} command. */
 @Command(
@@ -78,7 +79,11 @@ public final class Main {
   public static void main(String[] args) {
     // Netty would otherwise take a stack trace for one buffer in 128.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
-    if (args.length > 0 && args[0].equals("jvm-options")) {
+    String command = args.length > 0 ? args[0] : "";
+    if (command.equals("cache") || command.equals("db")) {
+      HeadStart.begin();
+    }
+    if (command.equals("jvm-options")) {
       printJvmOptions(Arrays.copyOfRange(args, 1, args.length));
     } else {
       System.exit(commandLine(args).execute(args));

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tidemark.net.Peer;
+import tidemark.node.HeadStart;
 import tidemark.node.Node;
 import tidemark.node.NodeSettings;
 import tidemark.node.Secrets;
@@ -154,6 +155,7 @@ abstract class NodeCommand implements Callable<Integer> {
 
   @Override
   public final Integer call() throws IOException, InterruptedException {
+    HeadStart.awaitLogging();
     HeapClaim.begin();
     Node node = assemble(settings());
     if (supervised) {

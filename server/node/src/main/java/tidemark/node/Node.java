@@ -32,7 +32,6 @@ import tidemark.node.status.Forgetting;
 import tidemark.node.status.SiteQueries;
 import tidemark.node.status.StatusExchange;
 import tidemark.origin.HandedOverBackend;
-import tidemark.sql.plan.Statements;
 import tidemark.transport.ClusterNetwork;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.loop.Lanes;
@@ -53,7 +52,7 @@ public final class Node {
   private final Role role;
   private final Frontend frontend;
   private final StatusExchange status;
-  private final CompletableFuture<Void> warmedUp;
+  private final CompletableFuture<?> warmedUp;
 
   /** Makes a role. Called off the scheduler thread, so that it may wait for a disk. */
   interface RoleFactory {
@@ -61,13 +60,13 @@ public final class Node {
   }
 
   Node(NodeSettings settings, RoleFactory roleFactory) throws IOException {
-    this(settings, roleFactory, Statements::warmUp);
+    this(settings, roleFactory, () -> {});
   }
 
   /** The warm-up runs beside the rest of the start, and ends before the clients' ports open. */
   private Node(NodeSettings settings, RoleFactory roleFactory, Runnable warmUp) throws IOException {
     this.settings = settings;
-    warmedUp = CompletableFuture.runAsync(warmUp, task -> new Thread(task, "warm-up").start());
+    warmedUp = HeadStart.afterParser(warmUp);
     PrometheusMetrics metrics = new PrometheusMetrics();
     Secrets secrets = settings.secrets();
     Credentials credentials = Credentials.insecure();
@@ -158,7 +157,6 @@ public final class Node {
         settings,
         wiring -> wiring.scheduler().call(() -> new CacheRole(wiring, cache, threads, disk)),
         () -> {
-          Statements.warmUp();
           if (settings.memoryBytes() >= LEAST_REHEARSING_BYTES) {
             Rehearsal.run(LONGEST_REHEARSAL, _ -> {});
           }
