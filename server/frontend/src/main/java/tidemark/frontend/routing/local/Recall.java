@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.frontend.routing.passage.Descriptions;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.state.KeptAnswers;
 import tidemark.frontend.routing.state.KeptAnswers.Answer;
@@ -230,19 +231,28 @@ public final class Recall {
     return Reasons.because("no answer to it is kept");
   }
 
-  /** Answers all but the last message of a group that only asks for a description, or throws. */
+  /** Answers all but the last message of a group that only asks for descriptions, or throws. */
   public void describe(List<WaitingMessage> group, Passage passage) {
-    WaitingMessage parse = group.getFirst();
     LogSight sight = routing.backend.sight(state.token, state.stalenessNanos());
-    KeptAnswers.Answer answer = passage.descriptions.find(group, state, sight, passage);
-    if (answer == null || sight == null) {
-      run.reads.awaitOthers();
-      return;
+    passage.descriptions.beginGroup();
+    for (List<WaitingMessage> part : Descriptions.partsOf(group)) {
+      if (!Descriptions.isKept(part)) {
+        run.run(part);
+        if (run.hasFailed) {
+          throw missing();
+        }
+        continue;
+      }
+      KeptAnswers.Answer answer = passage.descriptions.find(part, state, sight, passage);
+      if (answer == null) {
+        run.reads.awaitOthers();
+        return;
+      }
+      state.hasQueried = true;
+      describe(answer, run.prepare(part.getFirst()));
     }
-    if (sight.closedTs() < sight.floorTs()) {
-      run.reads.awaitLog(sight.floorTs(), parse);
+    if (sight != null && sight.closedTs() < sight.floorTs()) {
+      run.reads.awaitLog(sight.floorTs(), group.getFirst());
     }
-    state.hasQueried = true;
-    describe(answer, run.prepare(parse));
   }
 }

@@ -1,6 +1,8 @@
 package tidemark.frontend.routing.passage;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -18,45 +20,64 @@ import tidemark.passthrough.wire.FramedMessage;
 
 /**
  * Spares a session the trip in which it has a statement described before it sends the values. Many
- * drivers make that trip for every write. PostgreSQL's description is kept among the {@link
- * KeptAnswers}, and holds until the log tells of any change to its catalog.
+ * drivers make that trip for every write, and some for all their statements when they connect.
+ * PostgreSQL's description is kept among the {@link KeptAnswers}, and holds until the log tells of
+ * any change to its catalog.
  */
 public final class Descriptions {
   private static final ByteBuffer NO_VALUES = ByteBuffer.allocate(0);
 
-  private record Asked(KeptAnswers.Question question, LogSight sight, ByteWriter replies) {}
+  private record Asked(
+      KeptAnswers.Question question, boolean isKept, LogSight sight, ByteWriter replies) {}
 
   private final Routing routing;
 
-  private @Nullable Asked asked;
-  private KeptAnswers.@Nullable Question lastAnswered;
+  private final ArrayDeque<Asked> asked = new ArrayDeque<>();
+
+  /** What the latest group was given. */
+  private final ArrayDeque<KeptAnswers.Question> lastAnswered = new ArrayDeque<>();
 
   Descriptions(Routing routing) {
     this.routing = routing;
   }
 
-  /** Whether a group is a Parse of a query or a write, perhaps its Describe, and nothing else. */
+  /** Whether a group only prepares statements, among them a query or a write. */
   public static boolean isAskedBy(List<WaitingMessage> group) {
-    if (group.size() < 2 || group.size() > 3 || group.getFirst().type != 'P') {
-      return false;
+    return partsOf(group).stream().anyMatch(Descriptions::isKept);
+  }
+
+  /**
+   * Each Parse with its Describe if it has one; none if the group has anything else but its end.
+   */
+  public static List<List<WaitingMessage>> partsOf(List<WaitingMessage> group) {
+    if (group.getFirst().type != 'P' || "SH".indexOf(group.getLast().type) < 0) {
+      return List.of();
     }
-    Traits traits = group.getFirst().text().traits();
-    WaitingMessage second = group.get(1);
-    boolean describesIt =
-        second.type == 'D'
-            && !second.isOfPortal
-            && second.statement.equals(group.getFirst().statement);
-    return (group.size() == 2 || describesIt)
-        && (group.getLast().type == 'S' || group.getLast().type == 'H')
-        && traits.isData
-        && !traits.namesOurs;
+    List<List<WaitingMessage>> parts = new ArrayList<>();
+    for (int at = 0; at < group.size() - 1; at += parts.getLast().size()) {
+      WaitingMessage parse = group.get(at);
+      if (parse.type != 'P') {
+        return List.of();
+      }
+      WaitingMessage next = group.get(at + 1);
+      boolean describesIt =
+          next.type == 'D' && !next.isOfPortal && next.statement.equals(parse.statement);
+      parts.add(group.subList(at, at + (describesIt ? 2 : 1)));
+    }
+    return parts;
+  }
+
+  /** Whether a part is of a query or a write. */
+  public static boolean isKept(List<WaitingMessage> part) {
+    Traits traits = part.getFirst().text().traits();
+    return traits.isData && !traits.namesOurs;
   }
 
   private static KeptAnswers.Question question(
-      List<WaitingMessage> group, PostgresSettings settings) {
-    Text text = group.getFirst().text();
+      List<WaitingMessage> part, PostgresSettings settings) {
+    Text text = part.getFirst().text();
     return new KeptAnswers.Question(
-        group.size() == 2 ? KeptAnswers.Part.PARSE_ALONE : KeptAnswers.Part.PARSE_AND_DESCRIPTION,
+        part.size() == 1 ? KeptAnswers.Part.PARSE_ALONE : KeptAnswers.Part.PARSE_AND_DESCRIPTION,
         settings.bearingOnAnswers(),
         text.sql,
         text.declaredTypes,
@@ -77,29 +98,31 @@ public final class Descriptions {
   /** Notes what is about to be sent, if the next replies will be to it. */
   void onSend(List<WaitingMessage> group, State state, Passage passage) {
     PostgresSettings known = settingsIn(state, passage);
-    asked = null;
+    asked.clear();
     if (known != null && known.readsAsWeDo && isAskedBy(group)) {
       LogSight sight = routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos());
       if (sight != null) {
-        asked = new Asked(question(group, known), sight, new ByteWriter());
+        for (List<WaitingMessage> part : partsOf(group)) {
+          asked.add(new Asked(question(part, known), isKept(part), sight, new ByteWriter()));
+        }
       }
     }
   }
 
   void onReply(FramedMessage reply) {
-    if (reply.type() == 'E' && lastAnswered != null && reply.field('C').matches("0A000|42...")) {
+    if (reply.type() == 'E' && !lastAnswered.isEmpty() && reply.field('C').matches("0A000|42...")) {
       // A trigger may have changed a table in a transaction that was then rolled back.
-      routing.kept.remove(lastAnswered);
+      lastAnswered.forEach(routing.kept::remove);
+      lastAnswered.clear();
     }
-    Asked current = asked;
+    Asked current = asked.peek();
     if (current == null) {
       return;
     }
     String lastReplies = current.question.part() == KeptAnswers.Part.PARSE_ALONE ? "1" : "Tn";
     boolean isWhole = lastReplies.indexOf(reply.type()) >= 0;
-    asked = !isWhole && (reply.type() == '1' || reply.type() == 't') ? current : null;
     current.replies.raw(reply.bytes());
-    if (isWhole) {
+    if (isWhole && asked.remove().isKept) {
       LogSight sight = current.sight;
       long sinceTs = sight.closedTs();
       routing.kept.put(
@@ -108,22 +131,23 @@ public final class Descriptions {
               current.replies.toBytes(), 0, List.of(), sight.history(), sinceTs, sinceTs),
           sight);
       routing.kept.flights.onAnswered(current.question);
-    } else if (asked == null) {
-      routing.kept.flights.onFailed(current.question, routing.nowNanos());
+    } else if (!isWhole && reply.type() != '1' && reply.type() != 't') {
+      asked.forEach(each -> routing.kept.flights.onFailed(each.question, routing.nowNanos()));
+      asked.clear();
     }
   }
 
   /**
-   * What answers a group that {@link #isAskedBy} accepts. Null if another session is asking
-   * PostgreSQL just now. Throws if there is nothing to wait for.
+   * What answers a part that {@link #isKept} accepts. Null if another session is asking PostgreSQL
+   * just now. Throws if there is nothing to wait for.
    */
   public KeptAnswers.@Nullable Answer find(
-      List<WaitingMessage> group, State state, @Nullable LogSight sight, Passage passage) {
+      List<WaitingMessage> part, State state, @Nullable LogSight sight, Passage passage) {
     PostgresSettings known = settingsIn(state, passage);
     if (known == null || sight == null || !sight.isFloorProved() || passage.owesToken()) {
       throw missing();
     }
-    KeptAnswers.Question question = question(group, known);
+    KeptAnswers.Question question = question(part, known);
     KeptAnswers.Answer answer = routing.kept.get(question, sight);
     if (answer == null) {
       // A transaction may hold a lock for which the other session's Parse waits.
@@ -134,8 +158,13 @@ public final class Descriptions {
       }
       return null;
     }
-    lastAnswered = question;
+    lastAnswered.add(question);
     return answer;
+  }
+
+  /** Call it before a group's parts are looked for. */
+  public void beginGroup() {
+    lastAnswered.clear();
   }
 
   private static RuntimeException missing() {

@@ -329,6 +329,41 @@ class KeptAnswersTest {
   }
 
   @Test
+  void preparingManyStatementsAtOnceNeedsOneTripForAllSessions() throws Exception {
+    FramedMessage write = RawClient.parse("w", "UPDATE other SET n = n + $1 WHERE false");
+    FramedMessage[] good = {
+      RawClient.parse("b", "BEGIN"),
+      write,
+      FramedMessage.about('D', 'S', "w"),
+      RawClient.parse("r", "SELECT id FROM item WHERE id = $1"),
+      RawClient.parse("d", "DELETE FROM other WHERE false RETURNING n"),
+      SYNC
+    };
+    FramedMessage[] use = {RawClient.bind("", "w", "1"), RawClient.execute("", 0), SYNC};
+    FramedMessage[] bad = {
+      RawClient.parse("first", "UPDATE other SET n = 0 WHERE false"),
+      RawClient.parse("second", "UPDATE other SET nothing = 0"),
+      RawClient.parse("third", "UPDATE other SET n = 1 WHERE false"),
+      SYNC
+    };
+    Eventually.expect(
+        "a new session to need no PostgreSQL",
+        () -> {
+          try (RawClient far = far();
+              RawClient direct = direct()) {
+            double before = fronted.cluster().metric("db-1", "tidemark_pool_loans_total");
+            assertEquals(direct.exchange(good), far.exchange(good));
+            boolean isLocal =
+                fronted.cluster().metric("db-1", "tidemark_pool_loans_total") == before;
+            for (FramedMessage[] group : List.of(use, good, bad, bad)) {
+              assertEquals(direct.exchange(group), far.exchange(group));
+            }
+            return isLocal;
+          }
+        });
+  }
+
+  @Test
   void preparingApartIsLocalToo() throws Exception {
     List<FramedMessage[]> steps =
         List.of(
