@@ -28,22 +28,21 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.frontend.builtin.Courtesy;
+import tidemark.frontend.builtin.Identity;
+import tidemark.frontend.builtin.Parsers;
 import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
+import tidemark.frontend.clients.Turn;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.http.RequestReader.Received;
 import tidemark.frontend.routing.Logins;
-import tidemark.frontend.routing.Router;
+import tidemark.frontend.routing.state.ClientSession;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
-import tidemark.frontend.session.Courtesy;
-import tidemark.frontend.session.Groundwork;
-import tidemark.frontend.session.Identity;
-import tidemark.frontend.session.Parsers;
-import tidemark.frontend.session.Session;
 
 /** Answers one connection's requests, one at a time and in order. */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements Client {
@@ -51,19 +50,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private static final long IDLE_SECONDS = 60;
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
   private static final Identity ANYONE = new Identity("tidemark", true, 0);
-
-  /** A {@code POST /v1/query} that is under way. */
-  interface Query {
-    /** The response, or null while its session waits. */
-    @Nullable Response proceed();
-
-    void abandon();
-
-    /** The rows that it has gathered for its response. */
-    default long heldBytes() {
-      return 0;
-    }
-  }
 
   private final HttpPort port;
   private final Channel channel;
@@ -76,7 +62,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private Clients.@Nullable Account account;
   private long waitingBytes;
   private @Nullable Received current;
-  private @Nullable Query query;
+  private @Nullable HttpQuery query;
   private boolean advancing;
   private boolean closing;
   private boolean answeredLately = true;
@@ -181,6 +167,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     try {
       work.run();
     } catch (SqlException error) {
+      query = null;
       respond(QueryJson.error(error, 0));
     } catch (RuntimeException bug) {
       LOG.error("Closing {} after an internal error", this, bug);
@@ -194,8 +181,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
       return;
     }
     QueryStringDecoder url = decodeUrl(request.head());
-    String asked = request.head().method().name();
-    String method = asked.equals("HEAD") ? "GET" : asked;
+    String verb = request.head().method().name();
+    String method = verb.equals("HEAD") ? "GET" : verb;
     if (!method.equals("GET")) {
       requireSameOrigin(request.head().headers());
     }
@@ -203,7 +190,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
       if (port.routing != null && port.routing.mode() == Gateway.Mode.POSTGRES) {
         startRoutedQuery(port.routing, request);
       } else {
-        authenticate(request.head(), identity -> startQuery(identity, request.body()));
+        authenticate(
+            request.head(), identity -> read(request, asked -> startQuery(identity, asked)));
       }
       return;
     }
@@ -287,30 +275,25 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
             response -> later(() -> respond(response)));
   }
 
-  private void startQuery(Identity identity, byte[] body) {
-    Session session =
-        port.sessions.open(
-            identity,
-            () -> later(this::continueQuery),
-            new Courtesy(this::yieldTurn, port.parsers, channel.eventLoop()));
-    if (body.length < Parsers.LEAST_BYTES) {
-      startQuery(session, HttpQuery.Asked.read(body, null));
-      return;
+  /** A long body is read on a parser's thread. */
+  private void read(Received request, Consumer<HttpQuery.Asked> then) {
+    if (request.body().length < Parsers.LEAST_BYTES) {
+      then.accept(HttpQuery.Asked.read(request.body()));
+    } else {
+      lent.set(request.body());
+      port.parsers.execute(request.body().length, () -> later(readLent(then)));
     }
-    Groundwork groundwork = new Groundwork(session);
-    lent.set(body);
-    port.parsers.execute(body.length, () -> later(parseLong(session, groundwork)));
   }
 
-  /** Runs on a parser's thread, and gives what the event loop is to do next. */
-  private Runnable parseLong(Session session, Groundwork groundwork) {
+  /** Gives what the event loop is to do next. */
+  private Runnable readLent(Consumer<HttpQuery.Asked> then) {
     byte[] body = lent.getAndSet(null);
     if (body == null) {
       return () -> {};
     }
     try {
-      HttpQuery.Asked asked = HttpQuery.Asked.read(body, groundwork);
-      return () -> startQuery(session, asked);
+      HttpQuery.Asked asked = HttpQuery.Asked.read(body);
+      return () -> then.accept(asked);
     } catch (RuntimeException error) {
       return () -> {
         throw error;
@@ -318,9 +301,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     }
   }
 
-  private void startQuery(Session session, HttpQuery.Asked asked) {
-    query = new HttpQuery(session, asked);
-    continueQuery();
+  private void startQuery(Identity identity, HttpQuery.Asked asked) {
+    Courtesy courtesy = new Courtesy(this::yieldTurn, port.parsers, channel.eventLoop());
+    startQuery(
+        port.sessions.open(identity, asked.settings(), () -> true, this::wake, courtesy), asked);
   }
 
   private void startRoutedQuery(Routing routing, Received request) {
@@ -329,30 +313,38 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
       port.names.require(headers.get(HttpHeaderNames.HOST));
     }
     BasicLogin login = BasicLogin.parse(headers.get(HttpHeaderNames.AUTHORIZATION));
-    QueryJson.QueryRequest asked = QueryJson.readRequest(request.body());
-    RoutedQuery.check(asked);
+    read(request, asked -> logIn(routing, login, asked));
+  }
+
+  private void logIn(Routing routing, BasicLogin login, HttpQuery.Asked asked) {
     String database = routing.database();
     if (database == null) {
       throw new SqlException("57P03", "the node has not joined the log");
     }
     Map<String, String> parameters = new HashMap<>(asked.settings());
     parameters.put("client_encoding", "UTF8");
-    Consumer<Router> start =
-        session -> {
-          query = new RoutedQuery(session, asked);
-          if (closing) {
-            session.close();
-          }
-          later(this::continueQuery);
-        };
     Logins.open(
         routing,
         login.user(),
         database,
         login.password(),
         parameters,
-        () -> later(this::continueQuery),
-        Reply.of(start, refusal -> later(() -> respond(QueryJson.error(refusal, 0)))));
+        this::wake,
+        Reply.of(
+            session -> startQuery(session, asked),
+            refusal -> later(() -> respond(QueryJson.error(refusal, 0)))));
+  }
+
+  private void startQuery(ClientSession<?> session, HttpQuery.Asked asked) {
+    query = new HttpQuery(session, asked, new Turn(port.sessions::nowNanos), this::yieldTurn);
+    if (closing) {
+      session.close();
+    }
+    wake();
+  }
+
+  private void wake() {
+    later(this::continueQuery);
   }
 
   private void continueQuery() {

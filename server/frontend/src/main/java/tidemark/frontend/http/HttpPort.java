@@ -8,13 +8,13 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.frontend.builtin.Parsers;
+import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
-import tidemark.frontend.session.Parsers;
-import tidemark.frontend.session.Sessions;
 import tidemark.origin.Backend;
 
 /** HTTP/1.1, or with security HTTPS, on each channel that it is given. All share one thread. */

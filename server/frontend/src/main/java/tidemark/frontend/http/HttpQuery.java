@@ -1,232 +1,245 @@
 package tidemark.frontend.http;
 
-import java.time.ZoneId;
-import java.time.ZoneOffset;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.Function;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.frontend.clients.Turn;
 import tidemark.frontend.http.HttpRoute.Response;
-import tidemark.frontend.session.Answer;
-import tidemark.frontend.session.Execution;
-import tidemark.frontend.session.Groundwork;
-import tidemark.frontend.session.LaterRows;
-import tidemark.frontend.session.Script;
-import tidemark.frontend.session.SentCommand;
-import tidemark.frontend.session.Session;
-import tidemark.frontend.session.StatementContext;
-import tidemark.frontend.session.Turn;
-import tidemark.frontend.session.Values;
+import tidemark.frontend.routing.state.ClientSession;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.text.Traits;
+import tidemark.frontend.wire.Output;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Splitter;
 import tidemark.sql.Limits;
-import tidemark.sql.ResultRows;
-import tidemark.sql.syntax.Statement;
+import tools.jackson.core.JsonGenerator;
+import tools.jackson.databind.JsonNode;
 
-/** One {@code POST /v1/query}: a session that lasts for one text, like one Query message. */
-final class HttpQuery implements Script, HttpConnection.Query {
-  private final Session session;
-  private final QueryJson.QueryRequest request;
-  private final List<SentCommand> commands;
-  private final @Nullable Groundwork groundwork;
-  private final @Nullable Execution[] executions;
-  private final Values parameters;
-  private int position;
-  private @Nullable SqlException failure;
-  private int failingIndex;
-  private @Nullable Answer answer;
+/** One {@code POST /v1/query}: a client of a session that lasts for it. */
+final class HttpQuery {
+  private static final Set<Integer> NUMBERS = Set.of(20, 21, 23, 700, 701);
+  private static final int BOOLEAN = 16;
 
-  /** A large result whose pages are being gathered. */
-  private @Nullable Answer partial;
+  /** What one statement gave. */
+  private static final class Result {
+    final List<String> names = new ArrayList<>();
+    final List<Integer> types = new ArrayList<>();
+    final List<FramedMessage> rows = new ArrayList<>();
+    long count = -1;
 
-  private ByteWriter gathered = new ByteWriter(0);
-  private int gatheredRows;
-  private ZoneId zone = ZoneOffset.UTC;
+    /**
+     * The response shows the last statement that returns rows, or else the last that counts them.
+     */
+    int weight() {
+      return !names.isEmpty() ? 2 : count >= 0 ? 1 : 0;
+    }
+  }
 
-  /**
-   * A request with its statements. Any thread may make it.
-   *
-   * @param groundwork null unless the request is long
-   */
-  record Asked(
-      QueryJson.QueryRequest request,
-      List<SentCommand> commands,
-      @Nullable Groundwork groundwork,
-      int bodyBytes) {
-    static Asked read(byte[] body, @Nullable Groundwork groundwork) {
+  private final ClientSession<?> session;
+  private final Asked asked;
+  private final Turn turn;
+  private final Runnable yieldTurn;
+  private final Output out = new Output(1 << 10);
+  private final Splitter replies = new Splitter("", Integer.MAX_VALUE);
+  private final Map<String, String> parameters = new HashMap<>();
+  private Result shown = new Result();
+  private Result current = new Result();
+  private @Nullable SqlException error;
+  private long receivedBytes;
+
+  /** A request as the messages that run it. Any thread may make it. */
+  record Asked(Map<String, String> settings, List<FramedMessage> messages, boolean writes) {
+    /** Refuses up front, so that the error never follows a commit. */
+    static Asked read(byte[] body) {
       QueryJson.QueryRequest request = QueryJson.readRequest(body);
-      Function<String, List<SentCommand>> parser =
-          request.params().isEmpty()
-              ? SentCommand::allOf
-              : sql -> List.of(SentCommand.of(sql, List.of()));
-      List<SentCommand> commands =
-          groundwork == null
-              ? parser.apply(request.sql())
-              : groundwork.prepare(request.sql(), parser);
-      return new Asked(request, commands, groundwork, body.length);
-    }
-  }
-
-  HttpQuery(Session session, Asked asked) {
-    this.session = session;
-    request = asked.request;
-    session.parameters().startWith(request.settings());
-    commands = asked.commands;
-    parameters =
-        Values.of(
-            asked.bodyBytes,
-            (prepared, in) -> QueryJson.arguments(asked.request, prepared.parameterTypes(), in));
-    groundwork = asked.groundwork;
-    executions = new Execution[commands.size()];
-    requireSelfContained(commands);
-  }
-
-  /** Refuses up front, so that the error never follows a commit. */
-  private static void requireSelfContained(List<SentCommand> commands) {
-    boolean open = false;
-    for (SentCommand command : commands) {
-      switch (command.statement()) {
-        case Statement.Begin _ -> open = true;
-        case Statement.Commit _, Statement.Rollback _ -> open = false;
-        case Statement.CopyIn _, Statement.CopyOut _, Statement.Deallocate _ ->
-            throw new SqlException(
-                SqlState.FEATURE_NOT_SUPPORTED, "COPY and DEALLOCATE need the SQL port");
-        default -> {}
+      String sql = FramedMessage.fromText(request.sql());
+      Traits traits = Traits.of(sql);
+      if (traits.copies()) {
+        throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "COPY needs the SQL port");
       }
-    }
-    if (open) {
-      throw leftOpen();
+      if (traits.leavesOpen(false)) {
+        throw leftOpen();
+      }
+      List<FramedMessage> messages =
+          request.params().isEmpty()
+              ? List.of(FramedMessage.query(sql))
+              : List.of(
+                  FramedMessage.parse("", sql, List.of()),
+                  bind(request.params()),
+                  FramedMessage.DESCRIBE,
+                  FramedMessage.EXECUTE,
+                  FramedMessage.SYNC);
+      return new Asked(request.settings(), messages, !traits.looksHarmless());
     }
   }
 
-  static SqlException leftOpen() {
+  HttpQuery(ClientSession<?> session, Asked asked, Turn turn, Runnable yieldTurn) {
+    this.session = session;
+    this.asked = asked;
+    this.turn = turn;
+    this.yieldTurn = yieldTurn;
+    session.ready(out);
+    takeReplies();
+    asked.messages.forEach(message -> session.offer(message.bytes()));
+  }
+
+  private static SqlException leftOpen() {
     return new SqlException(
         SqlState.FEATURE_NOT_SUPPORTED,
         "a transaction cannot outlast its HTTP request: end the text with COMMIT");
   }
 
-  @Override
-  public @Nullable Response proceed() {
-    try {
-      Turn turn = new Turn(session::nowNanos);
-      for (; position < executions.length; position++) {
-        if (!turn.mayGoOn()) {
-          session.yieldTurn();
-          return null;
-        }
-        Execution execution = bound(position, session.scope());
-        Answer next = execution == null ? null : wholeAnswer(execution);
-        if (execution == null || next == null) {
-          return null;
-        }
-        if (answer == null || weight(next) >= weight(answer)) {
-          answer = next;
-          zone = execution.zone();
-        }
-      }
-      return session.endGroup()
-          ? QueryJson.result(Objects.requireNonNull(answer), session.parameters(), zone)
-          : null;
-    } catch (SqlException error) {
-      return QueryJson.error(session.abort(error), session.parameters().token());
+  private static FramedMessage bind(List<JsonNode> values) {
+    if (values.size() > Limits.PARAMETERS) {
+      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "there are too many \"params\"");
     }
+    return FramedMessage.of(
+        'B',
+        body -> {
+          body.int8(0).int8(0).bigEndian(0, Short.BYTES).bigEndian(values.size(), Short.BYTES);
+          for (JsonNode value : values) {
+            byte[] text = textOf(value).getBytes(StandardCharsets.UTF_8);
+            if (value.isNull()) {
+              body.bigEndian(-1, Integer.BYTES);
+            } else {
+              body.bigEndian(text.length, Integer.BYTES).raw(text);
+            }
+          }
+          body.bigEndian(0, Short.BYTES);
+        });
   }
 
-  /** Null while it waits. */
-  private @Nullable Answer wholeAnswer(Execution execution) {
-    if (partial == null) {
-      Answer first = session.execute(execution, this);
-      if (first == null || first.later() == null) {
-        return first;
-      }
-      partial = first;
-      gather(first.rows());
+  /** A JSON array is an SQL array, and an object is its JSON text. */
+  private static String textOf(JsonNode value) {
+    if (!value.isArray()) {
+      return value.isContainer() || value.isNull() ? value.toString() : QueryJson.text(value);
     }
-    LaterRows later = Objects.requireNonNull(partial.later());
-    while (!later.isOver()) {
-      ResultRows page = later.next();
-      if (page == null) {
+    return value
+        .valueStream()
+        .map(
+            each ->
+                each.isArray() || each.isNull()
+                    ? textOf(each)
+                    : '"' + textOf(each).replace("\\", "\\\\").replace("\"", "\\\"") + '"')
+        .collect(Collectors.joining(",", "{", "}"));
+  }
+
+  /** The response, or null while its session waits. */
+  @Nullable Response proceed() {
+    boolean isReady = false;
+    turn.end();
+    for (boolean goesOn = true;
+        goesOn && !isReady && receivedBytes <= QueryJson.MAX_RESPONSE_BYTES; ) {
+      if (!turn.mayGoOn()) {
+        yieldTurn.run();
         return null;
       }
-      gather(page);
+      goesOn = session.step(out);
+      isReady = takeReplies();
     }
-    Answer whole =
-        Answer.selected(partial.columns(), new ResultRows(gatheredRows, gathered.toBytes()), null);
-    partial = null;
-    gathered = new ByteWriter(0);
-    gatheredRows = 0;
-    return whole;
-  }
-
-  private void gather(ResultRows page) {
-    if (gathered.size() + page.bytes().length > Limits.RESULT_BYTES) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the result is larger than %d MiB: read it through the SQL port"
-              .formatted(Limits.RESULT_BYTES >> 20));
+    session.endTurn();
+    if (!isReady && session.isOver()) {
+      FramedMessage lastWord = session.lastWord();
+      error =
+          lastWord != null
+              ? lastWord.asError()
+              : new SqlException(SqlState.OUTCOME_UNKNOWN, "the connection to PostgreSQL was lost");
+    } else if (!isReady && receivedBytes > QueryJson.MAX_RESPONSE_BYTES) {
+      error = session.explain(QueryJson.tooLarge(SqlState.PROGRAM_LIMIT_EXCEEDED));
+    } else if (!isReady) {
+      return null;
+    } else if (error == null && !session.isIdle()) {
+      error = leftOpen();
     }
-    gathered.raw(page.bytes());
-    gatheredRows += page.count();
+    session.close();
+    String token = parameters.getOrDefault(State.TOKEN, "0");
+    return error != null ? QueryJson.error(error, Long.parseLong(token)) : result(token);
   }
 
-  @Override
-  public long heldBytes() {
-    return gathered.array().length
-        + session.heldBytes()
-        + (groundwork == null ? 0 : groundwork.bytes())
-        + (answer == null ? 0L : answer.rows().bytes().length);
+  long heldBytes() {
+    return receivedBytes + session.heldBytes();
   }
 
-  /** The response shows the last statement that returns rows, or else the last that counts them. */
-  private static int weight(Answer answer) {
-    if (!answer.columns().isEmpty()) {
-      return 2;
-    }
-    return answer.count() == Answer.NO_COUNT ? 0 : 1;
-  }
-
-  @Override
-  public void abandon() {
+  void abandon() {
     session.close();
   }
 
-  private @Nullable Execution bound(int index, StatementContext scope) {
-    if (failure != null && index == failingIndex) {
-      throw failure;
-    }
-    if (executions[index] == null) {
-      executions[index] = bind(commands.get(index), scope);
-    }
-    return executions[index];
-  }
-
-  private @Nullable Execution bind(SentCommand command, StatementContext scope) {
-    if (request.params().isEmpty()) {
-      return scope.bindLiterals(command);
-    }
-    return scope.bind(command, parameters);
-  }
-
-  @Override
-  public Cursor lookAhead() {
-    return new Cursor() {
-      private int index = position;
-
-      @Override
-      public void keepFailure(SqlException error) {
-        failingIndex = index;
-        failure = error;
-      }
-
-      @Override
-      public Next next(StatementContext scope) {
-        if (++index >= executions.length) {
-          return index == executions.length ? Gap.END_OF_GROUP : Gap.UNKNOWN;
+  /** Gives true once ReadyForQuery has come. */
+  private boolean takeReplies() {
+    receivedBytes += out.size();
+    replies.add(out.since(0));
+    out.clear();
+    for (FramedMessage reply; (reply = replies.next()) != null; ) {
+      ByteBuffer body = reply.body();
+      switch (reply.type()) {
+        case 'S' -> parameters.put(FramedMessage.string(body), FramedMessage.string(body));
+        case 'T' -> describe(body);
+        case 'D' -> current.rows.add(reply);
+        case 'C' -> complete(FramedMessage.string(body));
+        case 'E' -> error = reply.asError();
+        case 'Z' -> {
+          return true;
         }
-        Execution execution = bound(index, scope);
-        return execution == null ? Gap.UNKNOWN : execution;
+        default -> {}
       }
-    };
+    }
+    return false;
+  }
+
+  private void describe(ByteBuffer body) {
+    for (int left = body.getShort(); left > 0; left--) {
+      current.names.add(FramedMessage.toText(FramedMessage.string(body)));
+      current.types.add(body.getInt(body.position() + 6));
+      body.position(body.position() + 18);
+    }
+  }
+
+  private void complete(String tag) {
+    String count = tag.substring(tag.lastIndexOf(' ') + 1);
+    current.count = count.matches("\\d+") ? Long.parseLong(count) : -1;
+    shown = current.weight() >= shown.weight() ? current : shown;
+    current = new Result();
+  }
+
+  private Response result(String token) {
+    return QueryJson.object(
+        asked.writes ? SqlState.OUTCOME_UNKNOWN : SqlState.PROGRAM_LIMIT_EXCEEDED,
+        json -> {
+          json.writeArrayPropertyStart("columns");
+          shown.names.forEach(json::writeString);
+          json.writeEndArray().writeArrayPropertyStart("rows");
+          shown.rows.forEach(row -> writeRow(row.values(), json));
+          json.writeEndArray();
+          json.writeNumberProperty("row_count", Math.max(shown.count, shown.rows.size()));
+          json.writeStringProperty("snapshot", parameters.get(State.SNAPSHOT));
+          json.writeStringProperty("token", token);
+          json.writeStringProperty("source", parameters.get(State.SOURCE));
+        });
+  }
+
+  private void writeRow(List<@Nullable String> values, JsonGenerator json) {
+    json.writeStartArray();
+    for (int i = 0; i < values.size(); i++) {
+      String value = values.get(i);
+      int type = shown.types.get(i);
+      if (value == null) {
+        json.writeNull();
+      } else if (type == BOOLEAN) {
+        json.writeBoolean(value.equals("t"));
+      } else if (NUMBERS.contains(type) && Character.isDigit(value.charAt(value.length() - 1))) {
+        json.writeNumber(value);
+      } else {
+        json.writeString(value);
+      }
+    }
+    json.writeEndArray();
   }
 }

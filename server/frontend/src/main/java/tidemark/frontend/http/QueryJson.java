@@ -1,28 +1,17 @@
 package tidemark.frontend.http;
 
 import java.io.ByteArrayOutputStream;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteReader;
-import tidemark.core.ByteWriter;
 import tidemark.core.Comparisons;
-import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.core.SqlType;
-import tidemark.core.TextFormat;
 import tidemark.frontend.http.HttpRoute.Response;
-import tidemark.frontend.session.Answer;
-import tidemark.frontend.session.Parameters;
-import tidemark.frontend.session.Setting;
-import tidemark.frontend.wire.ArgumentBounds;
-import tidemark.sql.ResultColumn;
+import tidemark.frontend.routing.state.State;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.StreamReadConstraints;
@@ -50,13 +39,10 @@ final class QueryJson {
 
   /** The request's fields that stand for parameters of the session. */
   private static final Map<String, String> SETTINGS =
-      Map.of(
-          "token", Parameters.TOKEN,
-          "max_staleness", Setting.MAX_STALENESS.sqlName(),
-          "time_zone", Setting.TIME_ZONE.sqlName());
+      Map.of("token", State.TOKEN, "max_staleness", State.STALENESS, "time_zone", "TimeZone");
 
   /** A request's body. */
-  record QueryRequest(String sql, List<JsonNode> params, Map<String, String> settings, int bytes) {}
+  record QueryRequest(String sql, List<JsonNode> params, Map<String, String> settings) {}
 
   private QueryJson() {}
 
@@ -87,38 +73,8 @@ final class QueryJson {
       }
     }
     // As in tidemark.use_token, so that a missing cookie can be passed on as it is.
-    settings.remove(Parameters.TOKEN, "");
-    return new QueryRequest(text(root.get("sql")), params, settings, body.length);
-  }
-
-  static byte[] arguments(QueryRequest request, List<SqlType> types, ZoneId zone) {
-    List<JsonNode> params = request.params();
-    if (params.size() != types.size()) {
-      throw badRequest(
-          "the statement has %d parameters, but \"params\" has %d"
-              .formatted(types.size(), params.size()));
-    }
-    ByteWriter row = new ByteWriter();
-    for (int i = 0; i < types.size(); i++) {
-      Rows.append(row, value(params.get(i), types.get(i), zone));
-      ArgumentBounds.requireModestGrowth(request.bytes(), row.size());
-    }
-    return row.toBytes();
-  }
-
-  private static @Nullable Object value(JsonNode json, SqlType type, ZoneId zone) {
-    if (json.isNull()) {
-      return null;
-    }
-    if (json.isArray() && type.isArray()) {
-      List<@Nullable Object> elements = new ArrayList<>();
-      json.forEach(element -> elements.add(value(element, type.element(), zone)));
-      return elements;
-    }
-    if (json.isContainer()) {
-      throw new SqlException("42804", "a JSON array or object is no " + type.sqlName());
-    }
-    return TextFormat.parse(type, text(json), zone);
+    settings.remove(State.TOKEN, "");
+    return new QueryRequest(text(root.get("sql")), params, settings);
   }
 
   /** JSON's escapes can spell a NUL or half a character, which no text may hold. */
@@ -130,58 +86,29 @@ final class QueryJson {
     return text;
   }
 
-  static Response result(Answer answer, Parameters parameters, ZoneId zone) {
-    ByteArrayOutputStream body = new ByteArrayOutputStream(512);
-    try (JsonGenerator json = MAPPER.createGenerator(body)) {
-      json.writeStartObject().writeArrayPropertyStart("columns");
-      answer.columns().forEach(column -> json.writeString(column.name()));
-      json.writeEndArray().writeArrayPropertyStart("rows");
-      for (ByteReader rows = new ByteReader(answer.rows().bytes()); rows.remaining() > 0; ) {
-        writeRow(Answer.nextRow(rows), answer.columns(), zone, json);
-        if (body.size() > MAX_RESPONSE_BYTES) {
-          throw tooLarge(
-              answer.atHome() ? SqlState.OUTCOME_UNKNOWN : SqlState.PROGRAM_LIMIT_EXCEEDED);
-        }
-      }
-      json.writeEndArray();
-      json.writeNumberProperty("row_count", Math.max(answer.count(), answer.rows().count()));
-      json.writeStringProperty("snapshot", Long.toString(parameters.snapshot()));
-      json.writeStringProperty("token", Long.toString(parameters.token()));
-      json.writeStringProperty("source", Parameters.nameOf(parameters.source()));
-      json.writeEndObject();
-    }
-    return new Response(200, "application/json", body.toByteArray());
-  }
-
   static SqlException tooLarge(String state) {
     return new SqlException(
         state, "the result is larger than " + (MAX_RESPONSE_BYTES >> 20) + " MiB of JSON");
   }
 
-  /** A success, with the properties that are written to it. */
-  static Response object(Consumer<JsonGenerator> properties) {
-    ByteArrayOutputStream body = new ByteArrayOutputStream(512);
-    try (JsonGenerator json = MAPPER.createGenerator(body)) {
-      properties.accept(json.writeStartObject());
-      json.writeEndObject();
-    }
+  /**
+   * A success, with the properties that are written to it. Throws this state if it grows too large.
+   */
+  static Response object(String stateIfTooLarge, Consumer<JsonGenerator> properties) {
+    ByteArrayOutputStream body =
+        new ByteArrayOutputStream(512) {
+          @Override
+          public synchronized void write(byte[] bytes, int offset, int length) {
+            if (size() + length > MAX_RESPONSE_BYTES) {
+              throw tooLarge(stateIfTooLarge);
+            }
+            super.write(bytes, offset, length);
+          }
+        };
+    JsonGenerator json = MAPPER.createGenerator(body);
+    properties.accept(json.writeStartObject());
+    json.writeEndObject().close();
     return new Response(200, "application/json", body.toByteArray());
-  }
-
-  private static void writeRow(
-      @Nullable Object[] row, List<ResultColumn> columns, ZoneId zone, JsonGenerator json) {
-    json.writeStartArray();
-    for (int i = 0; i < columns.size(); i++) {
-      SqlType type = columns.get(i).type();
-      switch (row[i]) {
-        case null -> json.writeNull();
-        case Boolean flag -> json.writeBoolean(flag);
-        case Long number when type.isInteger() -> json.writeNumber(number);
-        case Double number when Double.isFinite(number) -> json.writeNumber(number);
-        case Object value -> json.writeString(TextFormat.format(type, value, zone));
-      }
-    }
-    json.writeEndArray();
   }
 
   /** An error with the token, if there is one: a conflict raises it, so that a retry sees why. */

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.unix.Socket;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,11 +18,14 @@ import tidemark.core.SqlState;
 import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
-import tidemark.frontend.session.Turn;
+import tidemark.frontend.clients.Turn;
+import tidemark.frontend.routing.state.ClientSession;
+import tidemark.frontend.routing.state.Step;
 import tidemark.frontend.wire.Output;
+import tidemark.passthrough.wire.FramedMessage;
 
-/** Joins a logged-in client's {@link Dialogue} to its socket, with back-pressure both ways. */
-final class Connection extends ChannelInboundHandlerAdapter implements Client, Dialogue.Waker {
+/** Joins a logged-in client's session to its socket, with back-pressure both ways. */
+final class Connection extends ChannelInboundHandlerAdapter implements Client {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   /**
@@ -35,19 +39,20 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client, D
   private final Channel channel;
   private final Clients.Account account;
   private final Turn turn;
+  private final LongTurns.Taker longTurns;
+  private final LongSupplier nanoTime;
   private final Output out;
   private final DirectSender sender;
   private final @Nullable Socket plainSocket;
   private final Runnable wakeUp = this::wakeUp;
 
   /** Null until the client has been greeted. */
-  private @Nullable Dialogue dialogue;
+  private @Nullable ClientSession<?> greeted;
 
   private boolean running;
   private boolean wakeUpDue;
   private boolean ended;
   private boolean reading = true;
-  private boolean flushIsDue;
   private boolean isEasingOff;
   private boolean hasEasedOff;
 
@@ -57,15 +62,19 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client, D
     out = port.output;
     sender = port.sender;
     plainSocket = DirectSender.plainSocketOf(channel);
-    turn = new Turn(port.sessions::nowNanos);
+    nanoTime = port.sessions::nowNanos;
+    turn = new Turn(nanoTime);
+    longTurns = port.longTurns.new Taker();
   }
 
   /** Ends the start-up. */
-  void greet(Dialogue session, int processId, int secretKey) {
-    dialogue = session;
+  void greet(ClientSession<?> session, int processId, int secretKey) {
+    greeted = session;
     out.begin('R').int32(0).end();
-    session.greet(processId, secretKey);
-    flush(session);
+    session.greet(out);
+    out.begin('K').int32(processId).int32(secretKey).end();
+    session.ready(out);
+    flush();
   }
 
   @Override
@@ -74,7 +83,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client, D
     byte[] bytes = ByteBufUtil.getBytes(in);
     in.release();
     if (!ended) {
-      Objects.requireNonNull(dialogue).take(bytes);
+      Objects.requireNonNull(greeted).offer(bytes);
     }
   }
 
@@ -95,7 +104,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client, D
 
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
-    if (Objects.requireNonNull(dialogue).outlastsClient()) {
+    if (Objects.requireNonNull(greeted).outlastsClient()) {
       run();
     } else {
       end();
@@ -112,16 +121,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client, D
     Sockets.close(channel);
   }
 
-  @Override
-  public void wake() {
+  void wake() {
     if (!wakeUpDue) {
       wakeUpDue = true;
       channel.eventLoop().execute(wakeUp);
     }
   }
 
-  @Override
-  public void wakeAfter(long delayNanos) {
+  /** Even with no delay, the loop polls its sockets first. */
+  void wakeAfter(long delayNanos) {
     if (!wakeUpDue) {
       wakeUpDue = true;
       var _ = channel.eventLoop().schedule(wakeUp, delayNanos, TimeUnit.NANOSECONDS);
@@ -134,23 +142,23 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client, D
   }
 
   private void run() {
-    Dialogue session = dialogue;
+    ClientSession<?> session = greeted;
     if (session == null || ended || running || easesOff()) {
       return;
     }
     running = true;
     try {
-      boolean isPutOff = !session.beginTurn();
-      if (!isPutOff) {
+      long startNanos = nanoTime.getAsLong();
+      long delayNanos = longTurns.delayNanos(startNanos);
+      boolean isPutOff = delayNanos > 0;
+      if (isPutOff) {
+        wakeAfter(delayNanos);
+      } else {
         converse(session);
         session.endTurn();
+        longTurns.onTurn(startNanos, nanoTime.getAsLong());
       }
-      if (session.canHoldOutput()) {
-        write();
-      }
-      if (!session.canHoldOutput() || !channel.isWritable()) {
-        flush(session);
-      }
+      flush();
       if (!ended) {
         settle(session, isPutOff);
       }
@@ -180,56 +188,47 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client, D
     return isEasingOff;
   }
 
-  @Override
-  public void closeAfter(Throwable bug) {
+  private void closeAfter(Throwable bug) {
     LOG.error("Closing {} after an internal error", this, bug);
     out.clear();
     evict(new SqlException(SqlState.INTERNAL_ERROR, "internal error: see the node's log"));
   }
 
-  private void converse(Dialogue session) {
+  private void converse(ClientSession<?> session) {
     for (int steps = 1;
         (channel.isWritable() || (!channel.isActive() && session.outlastsClient()))
-            && session.step(turn);
+            && session.step(out);
         steps++) {
-      if (out.size() >= Conversation.CHUNK_BYTES || steps == STEPS_PER_TURN || !turn.mayGoOn()) {
-        flush(session);
+      if (out.size() >= Step.CHUNK_BYTES || steps == STEPS_PER_TURN || !turn.mayGoOn()) {
+        flush();
         wakeAfter(0);
         return;
       }
     }
   }
 
-  private void write() {
+  private void flush() {
+    if (plainSocket != null && out.size() > 0) {
+      sender.offer(out, plainSocket, channel);
+    }
     if (out.size() > 0 && channel.isActive()) {
-      Sockets.queue(channel, out.drain(channel.alloc()));
-      flushIsDue = true;
+      Sockets.send(channel, out.drain(channel.alloc()));
     }
     out.clear();
   }
 
-  private void flush(Dialogue session) {
-    if (plainSocket != null && out.size() > 0) {
-      sender.offer(out, plainSocket, channel);
-    }
-    write();
-    if (flushIsDue) {
-      flushIsDue = false;
-      channel.flush();
-    }
-    session.onFlushed();
-  }
-
   /** Decides what the connection waits for next. */
-  private void settle(Dialogue session, boolean isPutOff) {
+  private void settle(ClientSession<?> session, boolean isPutOff) {
     if (session.isOver()) {
-      leave(session.lastWord());
+      FramedMessage lastWord = session.lastWord();
+      leave(lastWord == null ? null : lastWord.bytes());
     } else if (!channel.isActive() && !session.isBusy() && !wakeUpDue) {
       end();
     } else if (account.isDraining() && session.isIdle() && !isPutOff) {
       leave(SqlPort.fatal(Clients.shuttingDown()));
     } else {
-      if (reading != session.wantsInput(channel.isWritable())) {
+      // A client may send all before it reads anything, so it is read while its answers wait.
+      if (reading == session.isFull()) {
         reading = !reading;
         channel.config().setAutoRead(reading);
       }
@@ -244,10 +243,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client, D
 
   @Override
   public void evict(SqlException reason) {
-    SqlException told =
-        !ended && dialogue != null && channel.isWritable() ? dialogue.explain(reason) : null;
-    if (told != null) {
-      Sockets.send(channel, Unpooled.wrappedBuffer(SqlPort.fatal(told)));
+    if (!ended && greeted != null && channel.isWritable() && greeted.isBetweenMessages()) {
+      Sockets.send(channel, Unpooled.wrappedBuffer(SqlPort.fatal(greeted.explain(reason))));
     }
     end();
     Sockets.close(channel);
@@ -261,8 +258,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client, D
 
   private void end() {
     ended = true;
-    if (dialogue != null) {
-      dialogue.close();
+    if (greeted != null) {
+      greeted.close();
     }
   }
 

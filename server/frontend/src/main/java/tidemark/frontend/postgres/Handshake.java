@@ -23,17 +23,19 @@ import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.TextFormat;
+import tidemark.frontend.builtin.Courtesy;
+import tidemark.frontend.builtin.Identity;
 import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.routing.Logins;
 import tidemark.frontend.routing.Router;
+import tidemark.frontend.routing.state.ClientSession;
 import tidemark.frontend.security.Login;
 import tidemark.frontend.security.ScramExchange;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
-import tidemark.frontend.session.Identity;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Note;
@@ -287,12 +289,11 @@ final class Handshake extends ByteToMessageDecoder implements Client {
       session.close();
       return;
     }
-    handOver(
-        connection, new RoutedDialogue(port, connection, session), port.cancelKeys.newProcessId());
+    handOver(connection, session, port.cancelKeys.newProcessId());
     connection.wake();
   }
 
-  private void handOver(Connection connection, Dialogue session, int processId) {
+  private void handOver(Connection connection, ClientSession<?> session, int processId) {
     deadline.cancel(false);
     Objects.requireNonNull(account).handOver(connection);
     connection.greet(
@@ -395,8 +396,15 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     requireNotDraining();
     Identity identity = new Identity(options.user, mayWrite, port.cancelKeys.newProcessId());
     Connection connection = new Connection(port, channel, Objects.requireNonNull(account));
-    BuiltInDialogue session = new BuiltInDialogue(port, channel.eventLoop(), connection, identity);
-    session.parameters().startWith(options.settings);
+    Courtesy courtesy =
+        new Courtesy(() -> connection.wakeAfter(0), port.parsers, channel.eventLoop());
+    ClientSession<?> session =
+        port.sessions.open(
+            identity,
+            options.settings,
+            () -> port.mode() == Gateway.Mode.BUILT_IN,
+            connection::wake,
+            courtesy);
     handOver(connection, session, identity.processId());
     endIfMistaken(connection);
   }

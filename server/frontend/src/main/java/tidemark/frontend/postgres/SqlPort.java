@@ -4,14 +4,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.frontend.builtin.Parsers;
+import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
-import tidemark.frontend.session.Parsers;
-import tidemark.frontend.session.Sessions;
 import tidemark.frontend.wire.Output;
-import tidemark.frontend.wire.RowFormat;
 
 /** The PostgreSQL protocol, version 3, on each channel that it is given. All share one thread. */
 public final class SqlPort extends ChannelInitializer<Channel> {
@@ -20,7 +19,6 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   final @Nullable Security security;
   final Output output = new Output();
   final DirectSender sender = new DirectSender();
-  final RowFormat.Recent rowFormats = new RowFormat.Recent();
 
   final CancelKeys cancelKeys;
   @Nullable Routing routing;

@@ -10,17 +10,19 @@ import java.util.Objects;
 import java.util.SplittableRandom;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
+import tidemark.frontend.builtin.Courtesy;
+import tidemark.frontend.builtin.Identity;
+import tidemark.frontend.builtin.Parsers;
+import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.gateway.Offstage;
 import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.routing.Logins;
 import tidemark.frontend.routing.Router;
 import tidemark.frontend.routing.state.Audits;
+import tidemark.frontend.routing.state.ClientSession;
 import tidemark.frontend.routing.state.KeptAnswers;
 import tidemark.frontend.routing.state.Routing;
-import tidemark.frontend.session.Identity;
-import tidemark.frontend.session.Sessions;
-import tidemark.frontend.session.Turn;
 import tidemark.frontend.wire.Output;
 import tidemark.origin.Backend;
 
@@ -29,7 +31,7 @@ import tidemark.origin.Backend;
  * a real one comes. A stand-in channel would do harm: the compiler remembers only the first two
  * classes that each of Netty's calls meets.
  */
-public final class Understudy implements Dialogue.Waker {
+public final class Understudy {
   private static final String USE_TOKEN = "SELECT tidemark.use_token($1)";
 
   /** The one that a backend which plays a mirror has to let read. */
@@ -39,9 +41,8 @@ public final class Understudy implements Dialogue.Waker {
 
   private final List<String> queries;
   private final SqlPort port;
-  private final Turn turn = new Turn(System::nanoTime);
   private final Output requests = new Output(1 << 10);
-  private Dialogue session;
+  private ClientSession<?> session;
 
   /** Each query takes one number, and the backend must answer at once. */
   public Understudy(Backend backend, List<String> queries) {
@@ -64,18 +65,20 @@ public final class Understudy implements Dialogue.Waker {
     prepare();
   }
 
-  private Dialogue logIn() {
+  private ClientSession<?> logIn() {
     if (port.routing == null) {
-      return new BuiltInDialogue(port, LOOP, this, new Identity("", false, 0));
+      Courtesy none = new Courtesy(() -> {}, Parsers.INLINE, LOOP);
+      return port.sessions.open(new Identity("", false, 0), Map.of(), () -> true, () -> {}, none);
     }
     List<Router> opened = new ArrayList<>();
     Reply<Router> reply = Reply.of(opened::add, _ -> {});
-    Logins.open(port.routing, ROLE, Offstage.LOGIN.database(), "", Map.of(), this::wake, reply);
-    return new RoutedDialogue(port, this, opened.getFirst());
+    Logins.open(port.routing, ROLE, Offstage.LOGIN.database(), "", Map.of(), () -> {}, reply);
+    return opened.getFirst();
   }
 
   private void prepare() {
-    session.greet(0, 0);
+    session.greet(port.output);
+    session.ready(port.output);
     requests.begin('Q').string("SET application_name = 'understudy'").end();
     parse("token", USE_TOKEN);
     for (int query = 0; query < queries.size(); query++) {
@@ -136,29 +139,17 @@ public final class Understudy implements Dialogue.Waker {
   }
 
   private byte[] exchange() {
-    session.take(requests.since(0));
+    session.offer(requests.since(0));
     requests.clear();
-    // A turn that was put off, after a long one, is taken all the same.
-    var _ = session.beginTurn();
+
     boolean goesOn = true;
     while (goesOn) {
-      goesOn = session.step(turn);
+      goesOn = session.step(port.output);
     }
     session.endTurn();
-    turn.end();
+
     byte[] reply = port.output.since(0);
     port.output.clear();
     return reply;
-  }
-
-  @Override
-  public void wake() {}
-
-  @Override
-  public void wakeAfter(long delayNanos) {}
-
-  @Override
-  public void closeAfter(Throwable bug) {
-    throw new IllegalStateException(bug);
   }
 }

@@ -1,5 +1,5 @@
 /**
- * The server's side of the PostgreSQL wire protocol. Each connection stays on one event loop, and
- * leaves the meaning of statements to its session.
+ * The sockets of the PostgreSQL wire protocol: TLS, logging in, cancelling and back-pressure. Each
+ * connection stays on one event loop, and leaves the messages to its session.
  */
 package tidemark.frontend.postgres;

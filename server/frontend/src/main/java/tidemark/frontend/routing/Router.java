@@ -12,7 +12,6 @@ import tidemark.frontend.routing.local.LocalRun;
 import tidemark.frontend.routing.local.Recall;
 import tidemark.frontend.routing.local.Repeats;
 import tidemark.frontend.routing.local.SessionStatements;
-import tidemark.frontend.routing.local.Step;
 import tidemark.frontend.routing.passage.Departure;
 import tidemark.frontend.routing.passage.Descriptions;
 import tidemark.frontend.routing.passage.Passage;
@@ -24,7 +23,6 @@ import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
-import tidemark.frontend.wire.Inbox;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Profile;
@@ -53,18 +51,12 @@ public final class Router extends RoutedSession {
   private static final long LOOK_NANOS = 50 * Scheduler.MILLIS;
   private static final int MAX_GROUPS_AHEAD = 64;
 
-  /** A longer group is passed through as it comes. */
-  private static final Inbox.Limits LIMITS = new Inbox.Limits(4_096, 1 << 20, 1 << 30);
-
   private final IdleTimeouts timeouts = new IdleTimeouts(this);
   final Passage passage;
 
-  private final Inbox<WaitingMessage> inbox;
   private Profile followedProfile;
-  private List<Step> steps = List.of();
-  private int nextStep;
 
-  /** Of the results in {@link #steps}. */
+  /** Of the results that it is replying with. */
   private long unsentBytes;
 
   /** When the group at the front began to wait for the site; 0 if it has not. */
@@ -75,60 +67,36 @@ public final class Router extends RoutedSession {
 
   private boolean willLook;
   private boolean isCancelled;
-  private boolean isOver;
-  private @Nullable FramedMessage lastWord;
 
   Router(Routing routing, LoginShare admission, State initial, Runnable wake) {
     super(routing, admission, initial, wake);
     followedProfile = initial.settings.profile;
-    inbox = new Inbox<>(LIMITS, message -> new WaitingMessage(message, routing));
     passage = new Passage(this);
   }
 
-  /** The parameters that end a start-up. */
-  public void greet(Output out) {
-    reporter.greet(state.settings.profile, out);
-  }
-
+  @Override
   public void ready(Output out) {
-    reporter.ready(state, out);
+    super.ready(out);
     timeouts.onActivity();
   }
 
-  /** Takes bytes from the client. */
-  public void offer(byte[] bytes) {
-    inbox.add(bytes);
-  }
-
-  /** Whether it has enough to do, so that the client should be read no further. */
-  public boolean isFull() {
-    return inbox.isFull();
-  }
-
-  /** Whether the last word was ReadyForQuery, outside a transaction. */
-  public boolean isIdle() {
-    return state.status == 'I' && !isBusy();
-  }
-
+  @Override
   public boolean isBusy() {
-    return passage.isBusy() || !steps.isEmpty() || waitingSinceNanos != 0;
+    return passage.isBusy() || isReplying() || waitingSinceNanos != 0;
   }
 
-  /** False while a long message has been written only in part. */
+  @Override
   public boolean isBetweenMessages() {
     return !passage.isInMessage();
   }
 
-  public boolean isOver() {
-    return isOver;
+  /** As PostgreSQL does. */
+  @Override
+  public boolean outlastsClient() {
+    return true;
   }
 
-  /** The error with which the session is over, if it has one. */
-  public @Nullable FramedMessage lastWord() {
-    return lastWord;
-  }
-
-  /** The error with which to close the session now, which must not pass off a commit as failed. */
+  @Override
   public SqlException explain(SqlException reason) {
     return passage.isBusy() && passage.mayCommit()
         ? new SqlException(
@@ -136,16 +104,16 @@ public final class Router extends RoutedSession {
         : reason;
   }
 
+  @Override
   public long heldBytes() {
-    return inbox.heldBytes()
-        + namespace.heldBytes()
+    return super.heldBytes()
         + passage.heldBytes()
         + unsentBytes
         + fetchedBytes()
-        + state.settings.heldBytes
         + (long) state.cursors.size() * LocalCursor.MAX_BYTES;
   }
 
+  @Override
   public void cancel() {
     passage.cancel();
     if (waitingSinceNanos != 0) {
@@ -154,47 +122,26 @@ public final class Router extends RoutedSession {
     }
   }
 
-  /** Rolls back whatever is open. */
-  public void close() {
-    end(null);
+  @Override
+  protected void onEnd() {
+    passage.leave();
+    timeouts.stop();
+    admission.leave();
   }
 
   @Override
-  public void end(@Nullable FramedMessage error) {
-    if (!isOver) {
-      isOver = true;
-      lastWord = error;
-      passage.leave();
-      timeouts.stop();
-      inbox.remove(inbox.requests().size());
-      admission.leave();
-    }
-  }
-
-  /** Takes one step, unless it has to wait for the client, the backend or home. */
   public boolean step(Output out) {
-    if (isOver) {
+    if (!super.step(out)) {
       return false;
     }
-    if (steps.isEmpty() && !passage.receive(out) && !route(out)) {
-      return false;
-    }
-    write(out);
+    unsentBytes = isReplying() ? unsentBytes : 0;
     timeouts.onActivity();
     return true;
   }
 
-  private void write(Output out) {
-    while (nextStep < steps.size()
-        && out.size() < Step.CHUNK_BYTES
-        && steps.get(nextStep).writeTo(out)) {
-      nextStep++;
-    }
-    if (nextStep == steps.size()) {
-      steps = List.of();
-      nextStep = 0;
-      unsentBytes = 0;
-    }
+  @Override
+  protected boolean advance(Output out) {
+    return passage.receive(out) || route(out);
   }
 
   private boolean route(Output out) {
@@ -253,7 +200,7 @@ public final class Router extends RoutedSession {
       String reason = "PostgreSQL no longer takes this session's login: " + refusal.getMessage();
       end(FramedMessage.error("FATAL", new SqlException("28000", reason)));
     }
-    return isOver;
+    return isOver();
   }
 
   private boolean looksLocal(List<WaitingMessage> requests) {
@@ -319,7 +266,7 @@ public final class Router extends RoutedSession {
     if (plain != null && !run.hasFailed) {
       plain.learn();
     }
-    steps = run.steps;
+    reply(run.steps);
     unsentBytes = run.reads.bytes();
     finish(group);
     if (namespace.hasClosedMany() && !passage.isOpen()) {

@@ -8,19 +8,20 @@ import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneOffset;
 import java.util.Arrays;
-import java.util.List;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
-import tidemark.frontend.session.Answer;
-import tidemark.frontend.session.Prepared;
 
 /**
  * Encodes the server's messages. A node's connections share one, since each hands what it wrote to
  * its channel before it lets another run.
  */
 public final class Output {
+  /** For a command whose tag has no count. */
+  public static final long NO_COUNT = -1;
+
   private static final int INITIAL_BYTES = 128 << 10;
   private static final int MAX_KEPT_BYTES = 1 << 20;
   private static final int MAX_ERROR_CHARS = 2000;
@@ -168,17 +169,11 @@ public final class Output {
     for (int i = 0; i < tag.length(); i++) {
       int8(tag.charAt(i));
     }
-    if (count != Answer.NO_COUNT) {
+    if (count != NO_COUNT) {
       int8(' ');
       TextFormat.write(out, SqlType.BIGINT, count, ZoneOffset.UTC);
     }
     int8(0).end();
-  }
-
-  public void parameterDescription(List<SqlType> types) {
-    begin('t').int16(types.size());
-    types.forEach(type -> int32(type.oid()));
-    end();
   }
 
   /** A CopyInResponse or CopyOutResponse, for text. */
@@ -188,6 +183,12 @@ public final class Output {
       int16(0);
     }
     end();
+  }
+
+  /** Drivers know this error by its text, and prepare the statement again. */
+  public static SqlException resultTypeChanged() {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED, "cached plan must not change result type");
   }
 
   public void error(SqlException error) {
@@ -210,7 +211,7 @@ public final class Output {
     begin(type).int8('S').string(severity).int8('V').string(severity);
     int8('C').string(problem.state()).int8('M').string(message);
     problem.fields().forEach((field, value) -> int8(field.code()).string(value));
-    if (message.equals(Prepared.resultTypeChanged().getMessage())) {
+    if (message.equals(resultTypeChanged().getMessage())) {
       // The routine by which pgjdbc and postgres.js know to prepare again and retry.
       int8('R').string("RevalidateCachedQuery");
     }

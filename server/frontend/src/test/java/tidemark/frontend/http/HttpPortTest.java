@@ -16,8 +16,8 @@ import tidemark.core.Metrics;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.FakeBackend;
+import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.session.Sessions;
 
 class HttpPortTest {
   private final FakeBackend backend = FakeBackend.withHotels();
@@ -76,8 +76,13 @@ class HttpPortTest {
     port.parseOn((_, work) -> parsers.add(work));
     String count = "{\"sql\": \"SELECT count(*) FROM hotels WHERE id IN (" + "7, ".repeat(20_000);
     assertEquals("", send(post("", count + "1)\"}") + post("", count + ")\"}")));
+    // Its JSON is read there first, and then its SQL.
+    parsers.remove().run();
+    assertEquals("", receive());
     parsers.remove().run();
     assertTrue(receive().matches("200 .*\"rows\":\\[\\[1]].*"));
+    parsers.remove().run();
+    assertEquals("", receive());
     parsers.remove().run();
     assertTrue(receive().matches("400 .*42601.*"));
   }

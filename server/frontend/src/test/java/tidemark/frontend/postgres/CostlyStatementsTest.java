@@ -13,8 +13,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
+import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.session.Sessions;
 
 /** What would keep an event loop for long is cut up, or done elsewhere. */
 class CostlyStatementsTest extends WireTest {

@@ -76,14 +76,14 @@ class LimitsTest extends WireTest {
 
   @Test
   void statementsAndPortalsAreCounted() {
-    for (int i = 0; i <= Namespace.MAX_STATEMENTS; i++) {
+    for (int i = 0; i <= 10_000; i++) {
       client.parse("s" + i, "SELECT 1");
     }
-    assertEquals("1 ".repeat(Namespace.MAX_STATEMENTS) + "E(54000) Z(I)", client.sync().send());
-    for (int i = 0; i <= Namespace.MAX_PORTALS; i++) {
+    assertEquals("1 ".repeat(10_000) + "E(54000) Z(I)", client.sync().send());
+    for (int i = 0; i <= 100; i++) {
       client.bind("p" + i, "s0");
     }
-    assertEquals("2 ".repeat(Namespace.MAX_PORTALS) + "E(54000) Z(I)", client.sync().send());
+    assertEquals("2 ".repeat(100) + "E(54000) Z(I)", client.sync().send());
   }
 
   @Test

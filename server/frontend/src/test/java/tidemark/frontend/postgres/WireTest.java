@@ -2,8 +2,8 @@ package tidemark.frontend.postgres;
 
 import tidemark.core.Metrics;
 import tidemark.frontend.FakeBackend;
+import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.session.Sessions;
 
 /** A connection to a node whose database has three hotels. */
 abstract class WireTest {

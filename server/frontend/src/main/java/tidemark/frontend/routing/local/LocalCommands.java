@@ -13,11 +13,12 @@ import tidemark.frontend.routing.state.LocalCursor;
 import tidemark.frontend.routing.state.PostgresSettings;
 import tidemark.frontend.routing.state.RoutedSession;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.Step;
 import tidemark.frontend.routing.state.Verdict;
 import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Phrase;
-import tidemark.frontend.session.Answer;
 import tidemark.frontend.wire.Formats;
+import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.ResultRows;
 import tidemark.sql.syntax.Statement;
@@ -99,12 +100,12 @@ final class LocalCommands {
     } else if (statement instanceof Statement.Show show) {
       Object[] row = {run.session.show(show.name())};
       ResultRows rows = new ResultRows(1, new ByteWriter().bytes(Rows.encode(row)).toBytes());
-      run.queries.answer(rows, run.format(planned, formats), request, "SHOW", Answer.NO_COUNT);
+      run.queries.answer(rows, run.format(planned, formats), request, "SHOW", Output.NO_COUNT);
     } else if (statement instanceof Statement.Empty) {
       run.steps.add(Step.signal('I'));
     } else {
       String tag = command(statement);
-      run.steps.add(Step.of(out -> out.commandComplete(tag, Answer.NO_COUNT)));
+      run.steps.add(Step.of(out -> out.commandComplete(tag, Output.NO_COUNT)));
     }
     return null;
   }
@@ -158,7 +159,7 @@ final class LocalCommands {
           }
         };
     if (tag != null) {
-      run.steps.add(Step.of(out -> out.commandComplete(tag, Answer.NO_COUNT)));
+      run.steps.add(Step.of(out -> out.commandComplete(tag, Output.NO_COUNT)));
     }
   }
 

@@ -18,6 +18,8 @@ import tidemark.frontend.routing.state.PinnedRead;
 import tidemark.frontend.routing.state.RoutedSession;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.Step;
+import tidemark.frontend.routing.state.UnsentRows;
 import tidemark.frontend.routing.state.Verdict;
 import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Reasons;
@@ -150,12 +152,8 @@ final class LocalQueries {
     if (request.type == 'Q') {
       run.steps.add(Step.of(format::describe));
     }
-    run.steps.add(Step.rows(rows, format));
+    run.steps.add(new UnsentRows(rows, null, tag, count).send(format, maxRows));
     hasSuspended |= rows.count() == maxRows;
-    run.steps.add(
-        rows.count() == maxRows
-            ? Step.signal('s')
-            : Step.of(out -> out.commandComplete(tag, count)));
   }
 
   void admitKeptRows(Text text) {

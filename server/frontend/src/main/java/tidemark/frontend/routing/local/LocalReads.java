@@ -17,7 +17,6 @@ import tidemark.frontend.routing.state.Verdict;
 import tidemark.frontend.routing.state.Verdicts;
 import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Reasons;
-import tidemark.frontend.session.Parameters;
 import tidemark.origin.LogSight;
 import tidemark.origin.PendingWrites;
 import tidemark.origin.Read;
@@ -219,7 +218,7 @@ public final class LocalReads {
     bytes += result.rows().bytes().length;
     state.snapshot = result.label();
     state.raiseToken(result.label());
-    state.source = Parameters.nameOf(result.source());
+    state.answeredAt(result.source());
     return result.rows();
   }
 

@@ -14,11 +14,12 @@ import tidemark.frontend.routing.state.KeptAnswers.Answer;
 import tidemark.frontend.routing.state.KeptAnswers.Part;
 import tidemark.frontend.routing.state.KeptAnswers.Question;
 import tidemark.frontend.routing.state.PinnedRead;
+import tidemark.frontend.routing.state.Portal;
 import tidemark.frontend.routing.state.PostgresSettings;
 import tidemark.frontend.routing.state.RoutedStatement;
 import tidemark.frontend.routing.state.Routing;
-import tidemark.frontend.routing.state.SpentPortal;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.Step;
 import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
@@ -31,7 +32,7 @@ import tidemark.sql.plan.Footprint;
  * messages. It throws if any reply is missing.
  */
 public final class Recall {
-  private record Portal(
+  private record Bound(
       RoutedStatement statement,
       Footprint footprint,
       PostgresSettings settings,
@@ -40,7 +41,7 @@ public final class Recall {
   private final Routing routing;
   private final LocalRun run;
   private final State state;
-  private final Map<String, Portal> portals = new HashMap<>();
+  private final Map<String, Bound> portals = new HashMap<>();
 
   public Recall(Routing routing, LocalRun run) {
     this.routing = routing;
@@ -54,7 +55,7 @@ public final class Recall {
 
   /** Gives false if the message is not of a query whose answers are kept. */
   boolean take(WaitingMessage request) {
-    Portal portal = portals.get(request.portal);
+    Bound portal = portals.get(request.portal);
     if (portal != null && (request.type == 'E' || request.isOfPortal)) {
       takeOfPortal(request, portal);
       return true;
@@ -89,13 +90,13 @@ public final class Recall {
       describe(find(Part.STATEMENT_DESCRIPTION, footprint, statement, null, request), statement);
     } else {
       run.admitPortal(request.portal);
-      portals.put(request.portal, new Portal(statement, footprint, state.settings, request));
+      portals.put(request.portal, new Bound(statement, footprint, state.settings, request));
       run.steps.add(Step.signal('2'));
     }
     return true;
   }
 
-  private void takeOfPortal(WaitingMessage request, Portal portal) {
+  private void takeOfPortal(WaitingMessage request, Bound portal) {
     if (request.type == 'C' || !portal.settings.equals(state.settings)) {
       throw missing();
     }
@@ -103,7 +104,7 @@ public final class Recall {
     run.planner.admitQuery(statement.text);
     if (request.type == 'E') {
       portals.remove(request.portal);
-      state.portals = new SpentPortal(request.portal, null, "SELECT", state.portals);
+      run.spend(request.portal, new Portal.Spent(null, "SELECT", null));
       sendRows(
           find(Part.EXECUTE, portal.footprint, statement, portal.bind, request),
           statement.text,

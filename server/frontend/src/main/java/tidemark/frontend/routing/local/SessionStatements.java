@@ -17,8 +17,6 @@ import tidemark.frontend.routing.text.Keywords;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Sql;
-import tidemark.frontend.session.Parameters;
-import tidemark.frontend.session.Setting;
 import tidemark.sql.SessionFunctions;
 import tidemark.sql.syntax.Statement;
 
@@ -27,7 +25,6 @@ import tidemark.sql.syntax.Statement;
  * Reasons#because} if it takes PostgreSQL, and {@link Refusal} for an error of Tidemark's own.
  */
 public final class SessionStatements implements SessionFunctions {
-  private static final String STALENESS = Setting.MAX_STALENESS.sqlName();
 
   /** An error that PostgreSQL would not give, and so that the site reports. */
   public static final class Refusal extends RuntimeException {
@@ -68,10 +65,10 @@ public final class SessionStatements implements SessionFunctions {
   public static State start(Routing routing, LoginShare admission, Map<String, String> parameters) {
     Map<String, String> rest = new HashMap<>(parameters);
     String name = rest.remove("application_name");
-    String staleness = rest.remove(STALENESS);
-    String token = rest.remove(Parameters.TOKEN);
+    String staleness = rest.remove(State.STALENESS);
+    String token = rest.remove(State.TOKEN);
     if (!rest.isEmpty()) {
-      throw unrecognized(rest.keySet().iterator().next());
+      throw State.unrecognized(rest.keySet().iterator().next());
     }
     Map<String, String> changed =
         name == null
@@ -103,7 +100,7 @@ public final class SessionStatements implements SessionFunctions {
     if (Phrase.isOwn(name)) {
       String value = state.own(Objects.requireNonNull(name));
       if (value == null) {
-        throw new Refusal(unrecognized(name));
+        throw new Refusal(State.unrecognized(name));
       }
       return value;
     }
@@ -130,7 +127,7 @@ public final class SessionStatements implements SessionFunctions {
   void set(String name, @Nullable String value, boolean isLocal) {
     if (Phrase.isOwn(name)) {
       try {
-        setOwn(name, value, isLocal);
+        state.setOwn(name, value, isLocal, initial, text -> routing.parseToken(text, state));
       } catch (SqlException error) {
         throw new Refusal(error);
       }
@@ -194,19 +191,6 @@ public final class SessionStatements implements SessionFunctions {
     }
   }
 
-  private void setOwn(String name, @Nullable String value, boolean isLocal) {
-    if (name.equals(Parameters.TOKEN)) {
-      state.sharesToken = false;
-      state.token = value == null ? 0 : Math.max(state.token, routing.parseToken(value, state));
-    } else if (name.equals(STALENESS)) {
-      state.setStaleness(value == null ? initial.staleness : State.Staleness.of(value), isLocal);
-    } else if (state.own(name) != null) {
-      throw new SqlException("55P02", "parameter \"" + name + "\" cannot be changed");
-    } else {
-      throw unrecognized(name);
-    }
-  }
-
   void setDefaults(Statement.Modes modes) {
     if (modes.isolation() != null) {
       set("default_transaction_isolation", PostgresSettings.nameOf(modes.isolation()), false);
@@ -222,9 +206,7 @@ public final class SessionStatements implements SessionFunctions {
       throw Reasons.because("the session has changed its role");
     }
     state.settings = state.settings.afterReset(initial.settings);
-    state.token = 0;
-    state.sharesToken = initial.sharesToken;
-    state.setStaleness(initial.staleness, false);
+    state.resetOwn(initial);
   }
 
   void requireNoTransactionAtHome() {
@@ -246,13 +228,13 @@ public final class SessionStatements implements SessionFunctions {
     String name = first == null ? null : first.toLowerCase(Locale.ROOT);
     if (function == Name.USE_TOKEN) {
       state.token = 0;
-      set(Parameters.TOKEN, first == null || first.isEmpty() ? null : first, false);
-      return show(Parameters.TOKEN);
+      set(State.TOKEN, first == null || first.isEmpty() ? null : first, false);
+      return show(State.TOKEN);
     }
     if (function == Name.SET_CONFIG && name != null && Phrase.isOwn(name)) {
       String value = (String) arguments.get(1);
       // A null resets any other parameter, but handing in a token never lowers it.
-      if (value != null || !name.equals(Parameters.TOKEN)) {
+      if (value != null || !name.equals(State.TOKEN)) {
         set(name, value, Boolean.TRUE.equals(arguments.get(2)));
       }
       return show(name);
@@ -274,9 +256,5 @@ public final class SessionStatements implements SessionFunctions {
       return mayBeMissing ? state.own(Objects.requireNonNull(name)) : show(name);
     }
     throw Reasons.because("it calls a function of PostgreSQL's session");
-  }
-
-  private static SqlException unrecognized(String name) {
-    return new SqlException("42704", "unrecognized configuration parameter \"" + name + "\"");
   }
 }

@@ -11,10 +11,10 @@ import tidemark.core.ByteWriter;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.state.LocalCursor;
 import tidemark.frontend.routing.state.ParameterReporter;
+import tidemark.frontend.routing.state.Portals;
 import tidemark.frontend.routing.state.RoutedNamespace;
 import tidemark.frontend.routing.state.RoutedStatement;
 import tidemark.frontend.routing.state.Routing;
-import tidemark.frontend.routing.state.SpentPortal;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.LiteralSettings;
@@ -280,10 +280,10 @@ final class Outbound {
   void handOverPortal(WaitingMessage request, State state) {
     if (request.type == 'B'
         && !request.portal.isEmpty()
-        && SpentPortal.find(state.portals, request.portal) != null) {
+        && Portals.find(state.portals, request.portal) != null) {
       sendUnseen("", request.portal, List.of(), null);
     }
-    state.portals = SpentPortal.after(state.portals, request, textOf(request));
+    state.portals = Portals.after(state.portals, request, textOf(request));
   }
 
   private void runUnseen(String sql) {

@@ -8,8 +8,6 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Traits;
-import tidemark.frontend.session.Parameters;
-import tidemark.frontend.session.Setting;
 import tidemark.passthrough.wire.FramedMessage;
 
 /**
@@ -20,8 +18,6 @@ import tidemark.passthrough.wire.FramedMessage;
 final class OwnSettings {
   /** Names an update's statement, portal and column. */
   static final String UPDATE = "tidemark settings";
-
-  private static final String STALENESS = Setting.MAX_STALENESS.sqlName();
 
   /** What is added to a WAL position to make it a token. */
   private final LongSupplier offset;
@@ -54,7 +50,7 @@ final class OwnSettings {
     isLabelOfCommit = false;
     return !wereSet
         ? null
-        : Stream.of(Parameters.TOKEN, Parameters.SNAPSHOT, Parameters.SOURCE, STALENESS)
+        : Stream.of(State.TOKEN, State.SNAPSHOT, State.SOURCE, State.STALENESS)
             .map(name -> "SET %s = '%s';".formatted(name, state.own(name)))
             .collect(Collectors.joining());
   }
@@ -111,17 +107,17 @@ final class OwnSettings {
                     + " '0/0') OPERATOR(pg_catalog.+) %d))::pg_catalog.text")
                 .formatted(state.token, offset.getAsLong())
             : "'" + state.token + "'";
-    String snapshot = "'" + (hasRead ? "" : state.own(Parameters.SNAPSHOT)) + "'";
+    String snapshot = "'" + (hasRead ? "" : state.own(State.SNAPSHOT)) + "'";
     List<String> calls = new ArrayList<>();
-    calls.add(setting(Parameters.TOKEN, token));
-    calls.add(setting(Parameters.SNAPSHOT, isLabelOfCommit ? token : snapshot));
-    calls.add(setting(Parameters.SOURCE, "'" + (hasRead ? State.POSTGRES : state.source) + "'"));
+    calls.add(setting(State.TOKEN, token));
+    calls.add(setting(State.SNAPSHOT, isLabelOfCommit ? token : snapshot));
+    calls.add(setting(State.SOURCE, "'" + (hasRead ? State.POSTGRES : state.source) + "'"));
     if (!wasHandedAny) {
       State.Staleness staleness =
           hasCommitted
               ? state.stalenessAfterCommit
               : hasEnded ? state.stalenessAfterRollback : state.staleness;
-      calls.add(setting(STALENESS, "'" + staleness.text() + "'"));
+      calls.add(setting(State.STALENESS, "'" + staleness.text() + "'"));
     }
     return "SELECT 1 AS \"%s\" WHERE pg_catalog.concat(%s) IS NULL"
         .formatted(UPDATE, String.join(", ", calls));

@@ -13,7 +13,6 @@ import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
-import tidemark.frontend.session.Setting;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
@@ -81,9 +80,7 @@ final class Reckoning {
     } else if (tag.equals("ROLLBACK") || tag.equals("COMMIT")) {
       hasFailed = tag.equals("ROLLBACK");
     } else if (tag.equals("DISCARD ALL")) {
-      state.token = 0;
-      state.sharesToken = client.initial.sharesToken;
-      state.setStaleness(client.initial.staleness, false);
+      state.resetOwn(client.initial);
     }
   }
 
@@ -151,7 +148,7 @@ final class Reckoning {
     // A reset undoes what a login trigger has set, but not the name that the client has given.
     changed.keySet().retainAll(List.of("application_name"));
     changed.putAll(found);
-    String staleness = changed.get(Setting.MAX_STALENESS.sqlName());
+    String staleness = changed.get(State.STALENESS);
     changed.keySet().removeIf(Phrase::isOwn);
     if (!changed.equals(state.settings.changed)) {
       state.settings = new PostgresSettings(state.settings.profile, Map.copyOf(changed));

@@ -1,6 +1,7 @@
 package tidemark.frontend.routing.state;
 
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -8,7 +9,6 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.frontend.routing.text.LiteralSettings;
-import tidemark.frontend.wire.LabelReporter;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Profile;
@@ -17,12 +17,18 @@ import tidemark.passthrough.wire.Profile;
  * Sends what a client has not asked for: a ParameterStatus for each reported parameter whose value
  * it has not been told, and notifications.
  */
-public final class ParameterReporter extends LabelReporter {
+public final class ParameterReporter {
+  private static final byte[] SNAPSHOT = (State.SNAPSHOT + '\0').getBytes(StandardCharsets.UTF_8);
+  private static final byte[] TOKEN = (State.TOKEN + '\0').getBytes(StandardCharsets.UTF_8);
+
   /** These follow from the role, which only PostgreSQL changes. */
   private static final Set<String> OF_ROLE = Set.of("is_superuser", "session_authorization");
 
   private static final int MAX_WITHHELD_BYTES = 256 << 10;
 
+  private long snapshot = Long.MIN_VALUE;
+  private long token = Long.MIN_VALUE;
+  private String source = "";
   private @Nullable ByteWriter withheld;
   private @Nullable PostgresSettings settings;
   private @Nullable LiteralSettings literals;
@@ -63,25 +69,46 @@ public final class ParameterReporter extends LabelReporter {
     reportLabels(state.snapshot, state.token, state.source, out);
   }
 
+  /** A negative snapshot stands for none. */
+  public void reportLabels(long newSnapshot, long newToken, String newSource, Output out) {
+    if (snapshot != newSnapshot) {
+      snapshot = newSnapshot;
+      out.begin('S').raw(SNAPSHOT);
+      (snapshot < 0 ? out : out.timestamp(snapshot)).int8(0).end();
+    }
+    if (token != newToken) {
+      token = newToken;
+      out.begin('S').raw(TOKEN).timestamp(token).int8(0).end();
+    }
+    if (!source.equals(newSource)) {
+      source = newSource;
+      out.parameterStatus(State.SOURCE, source);
+    }
+  }
+
+  /** Reports the labels and the settings. */
+  public void reportAll(State state, Output out) {
+    reportLabels(state, out);
+    if (state.settings.equals(settings)) {
+      return;
+    }
+    settings = state.settings;
+    literals = null;
+    for (Map.Entry<String, String> initial : settings.profile.reported().entrySet()) {
+      String name = initial.getKey();
+      String changed = state.settings.changed.get(name.toLowerCase(Locale.ROOT));
+      if (!OF_ROLE.contains(name)) {
+        report(name, changed == null ? initial.getValue() : FramedMessage.fromText(changed), out);
+      }
+    }
+  }
+
   /** Inside a transaction, PostgreSQL may have told the client of changes that the site lacks. */
   public void ready(State state, Output out) {
-    reportLabels(state, out);
-    boolean isTheSites = state.status == 'I' || !state.deferred.isEmpty();
-    if (isTheSites && !state.settings.equals(settings)) {
-      settings = state.settings;
-      literals = null;
-      state
-          .settings
-          .profile
-          .reported()
-          .forEach(
-              (name, initial) -> {
-                String changed = state.settings.changed.get(name.toLowerCase(Locale.ROOT));
-                String value = changed == null ? initial : FramedMessage.fromText(changed);
-                if (!OF_ROLE.contains(name)) {
-                  report(name, value, out);
-                }
-              });
+    if (state.status == 'I' || !state.deferred.isEmpty()) {
+      reportAll(state, out);
+    } else {
+      reportLabels(state, out);
     }
     if (state.status == 'I') {
       releaseNotifications(out);

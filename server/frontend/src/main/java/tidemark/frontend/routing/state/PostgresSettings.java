@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
+import tidemark.core.TimeZones;
 import tidemark.frontend.routing.text.LiteralSettings;
 import tidemark.frontend.routing.text.Sql;
 import tidemark.passthrough.wire.Profile;
@@ -65,6 +66,7 @@ public final class PostgresSettings {
   public final long heldBytes;
 
   private Verdicts.@Nullable View view;
+  private @Nullable ZoneId zone;
   private @Nullable String bearingOnAnswers;
   private @Nullable LiteralSettings literals;
 
@@ -116,6 +118,14 @@ public final class PostgresSettings {
     return value == null || value.equals("0") ? 0 : Math.max(0, millis(value)) * Scheduler.MILLIS;
   }
 
+  /** Throws if only PostgreSQL knows it. */
+  public ZoneId zone() {
+    if (zone == null) {
+      zone = TimeZones.parse(String.valueOf(get("timezone")));
+    }
+    return zone;
+  }
+
   public LiteralSettings literals() {
     if (literals == null) {
       literals = LiteralSettings.of(name -> get(name.toLowerCase(Locale.ROOT)));
@@ -156,8 +166,13 @@ public final class PostgresSettings {
    */
   public @Nullable PostgresSettings with(String name, String value) {
     String accepted = accept(name, value);
-    if (accepted == null || accepted.equals(changed.get(name))) {
-      return accepted == null ? null : this;
+    return accepted == null ? null : having(name, accepted);
+  }
+
+  /** With a value that is known to be good, and is spelt as {@code SHOW} gives it. */
+  public PostgresSettings having(String name, String accepted) {
+    if (accepted.equals(changed.get(name))) {
+      return this;
     }
     Map<String, String> more = new HashMap<>(changed);
     more.put(name, accepted);

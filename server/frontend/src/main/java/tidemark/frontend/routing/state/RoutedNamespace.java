@@ -60,6 +60,10 @@ public final class RoutedNamespace {
     return changes != null ? changes.getLast().statement : statements.get(name);
   }
 
+  public int countNamed() {
+    return statements.size() - (statements.containsKey("") ? 1 : 0);
+  }
+
   public Set<String> names() {
     Set<String> names = new HashSet<>(statements.keySet());
     names.addAll(unanswered.keySet());

@@ -1,19 +1,17 @@
 package tidemark.frontend.routing.state;
 
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 import tidemark.frontend.gateway.LoginShare;
+import tidemark.frontend.wire.Inbox;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** A client's session, as both its runs in the site and its passage to PostgreSQL see it. */
-public abstract class RoutedSession {
+public abstract class RoutedSession extends ClientSession<WaitingMessage> {
+  /** A longer group is passed through as it comes. */
+  private static final Inbox.Limits LIMITS = new Inbox.Limits(4_096, 1 << 20, 1 << 30);
+
   public final Routing routing;
   public final LoginShare admission;
-  public final State initial;
-  public final Runnable wake;
-  public final RoutedNamespace namespace = new RoutedNamespace();
-  public final ParameterReporter reporter = new ParameterReporter();
-  public State state;
 
   /** When the turn came of the group that is being tried in the site. */
   public long triedNanos;
@@ -22,20 +20,20 @@ public abstract class RoutedSession {
   public final LongConsumer onFetchedBytes = bytes -> fetchedBytes += bytes;
 
   protected RoutedSession(Routing routing, LoginShare admission, State initial, Runnable wake) {
+    super(initial, LIMITS, wake);
     this.routing = routing;
     this.admission = admission;
-    this.initial = initial;
-    this.wake = wake;
-    state = initial.copy();
+  }
+
+  @Override
+  protected final WaitingMessage read(FramedMessage message) {
+    return new WaitingMessage(message, routing.texts);
   }
 
   /** Of the results that queued requests have fetched. */
   protected final long fetchedBytes() {
     return fetchedBytes;
   }
-
-  /** Rolls back whatever is open, and leaves the error as the session's last word. */
-  public abstract void end(@Nullable FramedMessage error);
 
   /** A group has failed for want of home. */
   public abstract void onGivingUp();

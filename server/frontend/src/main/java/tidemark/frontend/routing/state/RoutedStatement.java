@@ -14,7 +14,7 @@ import tidemark.passthrough.wire.FramedMessage;
 /**
  * What a Parse made. It outlasts any connection to PostgreSQL, so it keeps what the client knows.
  */
-public final class RoutedStatement {
+public class RoutedStatement {
   /** Another one has PostgreSQL parse it again. */
   public long id;
 
@@ -81,7 +81,8 @@ public final class RoutedStatement {
     return Objects.requireNonNull(toldTypes != null ? toldTypes : text.declaredTypes);
   }
 
-  long heldBytes() {
+  /** It must never change. */
+  protected long heldBytes() {
     return 256 + 2L * text.sql.length();
   }
 

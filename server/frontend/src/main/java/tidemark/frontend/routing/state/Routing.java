@@ -1,8 +1,6 @@
 package tidemark.frontend.routing.state;
 
 import io.netty.util.concurrent.EventExecutor;
-import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
@@ -10,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.queries.Tallies;
-import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.Backend;
 import tidemark.sql.catalog.Catalog;
@@ -20,8 +17,6 @@ import tidemark.sql.syntax.GivenToken;
 
 /** What the sessions of one event loop share. */
 public final class Routing {
-  private static final int TEXT_SLOTS = 4_096;
-  private static final int MAX_SHARED_CHARS = 4_096;
 
   public final EventExecutor loop;
   public final Backend backend;
@@ -47,8 +42,7 @@ public final class Routing {
   /** When a transaction last failed its {@code SnapshotCheck}; 0 if none has. */
   public long snapshotLostNanos;
 
-  /** Recent texts, by hash. A collision only costs time. */
-  private final @Nullable Text[] texts = new Text[TEXT_SLOTS];
+  final Texts texts = new Texts();
 
   public Routing(
       EventExecutor loop,
@@ -94,21 +88,6 @@ public final class Routing {
   public @Nullable Origin origin() {
     Catalog catalog = backend.catalogAt(0);
     return catalog == null ? null : catalog.origin();
-  }
-
-  Text textOf(String sql, @Nullable List<Integer> declaredTypes) {
-    if (sql.length() > MAX_SHARED_CHARS) {
-      return new Text(sql, declaredTypes);
-    }
-    int slot = sql.hashCode() & (TEXT_SLOTS - 1);
-    Text text = texts[slot];
-    if (text == null
-        || !text.sql.equals(sql)
-        || !Objects.equals(text.declaredTypes, declaredTypes)) {
-      text = new Text(sql, declaredTypes);
-      texts[slot] = text;
-    }
-    return text;
   }
 
   /** A decimal timestamp or a position of PostgreSQL's log. Throws 22023 if it is neither. */

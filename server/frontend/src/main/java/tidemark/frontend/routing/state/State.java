@@ -1,11 +1,15 @@
 package tidemark.frontend.routing.state;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
-import tidemark.frontend.session.Parameters;
-import tidemark.frontend.session.Setting;
+import tidemark.core.SqlException;
+import tidemark.origin.Read;
+import tidemark.results.Source;
 
 /** What a session is in the site. A group is tried on a copy, which replaces it on success. */
 public final class State {
@@ -13,6 +17,12 @@ public final class State {
   public static final long NO_SNAPSHOT = -1;
 
   public static final String POSTGRES = "postgres";
+
+  // Tidemark's own settings.
+  public static final String TOKEN = "tidemark.token";
+  public static final String SNAPSHOT = "tidemark.snapshot";
+  public static final String SOURCE = "tidemark.source";
+  public static final String STALENESS = "tidemark.max_staleness";
 
   /** Fails a transaction in PostgreSQL, and says why in its log. */
   private static final String FAIL = "SET transaction_failed_in_tidemark TO on;";
@@ -27,8 +37,16 @@ public final class State {
 
     /** Throws 22023 if it is no duration, or is too long. */
     public static Staleness of(String value) {
-      String text = Setting.MAX_STALENESS.accept(value);
-      return new Staleness(text, Setting.millis(text) * Scheduler.MILLIS, 0);
+      try {
+        long millis = Durations.millis(value);
+        long limit = Read.MAX_STALENESS_NANOS / Scheduler.MILLIS;
+        if (millis > limit) {
+          throw Durations.invalid("the most is " + Durations.show(limit));
+        }
+        return new Staleness(Durations.show(millis), millis * Scheduler.MILLIS, 0);
+      } catch (SqlException problem) {
+        throw invalidValue(STALENESS, value, problem);
+      }
     }
 
     Staleness since(long nanos) {
@@ -87,7 +105,7 @@ public final class State {
   public int statementsRun;
   public int readsRun;
   public boolean hasMetQuery;
-  public @Nullable SpentPortal portals;
+  public @Nullable Portals portals;
 
   /** By name. It is replaced, never changed. */
   public Map<String, LocalCursor> cursors = Map.of();
@@ -150,6 +168,22 @@ public final class State {
   public void takeToken(long ts) {
     sharesToken &= ts == 0;
     raiseToken(ts);
+  }
+
+  public void answeredAt(Source where) {
+    source =
+        switch (where) {
+          case NODE -> "node";
+          case SITE -> "site";
+          case HOME -> "home";
+        };
+  }
+
+  /** The change lasts until its transaction ends, and beyond a commit unless it is local. */
+  public void changeSettings(UnaryOperator<PostgresSettings> change, boolean isLocal) {
+    Outcomes before = Objects.requireNonNullElse(outcomes, new Outcomes(settings, settings));
+    outcomes = isLocal ? before : new Outcomes(change.apply(before.committed), before.rolledBack);
+    settings = change.apply(settings);
   }
 
   public void setStaleness(Staleness value, boolean isLocal) {
@@ -226,10 +260,51 @@ public final class State {
   /** The value of one of Tidemark's own settings; null if it has none of that name. */
   public @Nullable String own(String name) {
     return switch (name) {
-      case Parameters.TOKEN -> Long.toString(token);
-      case Parameters.SNAPSHOT -> snapshot == NO_SNAPSHOT ? "" : Long.toString(snapshot);
-      case Parameters.SOURCE -> source;
-      default -> name.equals(Setting.MAX_STALENESS.sqlName()) ? staleness.text : null;
+      case TOKEN -> Long.toString(token);
+      case SNAPSHOT -> snapshot == NO_SNAPSHOT ? "" : Long.toString(snapshot);
+      case SOURCE -> source;
+      default -> name.equals(STALENESS) ? staleness.text : null;
     };
+  }
+
+  /** Sets one of Tidemark's own settings, or with a null value resets it. */
+  public void setOwn(
+      String name,
+      @Nullable String value,
+      boolean isLocal,
+      State initial,
+      ToLongFunction<String> parseToken) {
+    if (name.equals(TOKEN)) {
+      sharesToken = false;
+      token = value == null ? 0 : Math.max(token, parseToken.applyAsLong(value));
+    } else if (name.equals(STALENESS)) {
+      setStaleness(value == null ? initial.staleness : Staleness.of(value), isLocal);
+    } else if (own(name) != null) {
+      throw new SqlException("55P02", "parameter \"" + name + "\" cannot be changed");
+    } else {
+      throw unrecognized(name);
+    }
+  }
+
+  public void resetOwn(State initial) {
+    token = 0;
+    sharesToken = initial.sharesToken;
+    setStaleness(initial.staleness, false);
+  }
+
+  public static SqlException unrecognized(String name) {
+    return new SqlException("42704", "unrecognized configuration parameter \"" + name + "\"");
+  }
+
+  public static SqlException invalidValue(String name, String value, SqlException problem) {
+    return new SqlException(
+        problem.state(),
+        "invalid value for parameter \"%s\": \"%s\": %s"
+            .formatted(name, value, problem.getMessage()));
+  }
+
+  public static SqlException aborted() {
+    return new SqlException(
+        "25P02", "current transaction is aborted, commands ignored until end of transaction block");
   }
 }

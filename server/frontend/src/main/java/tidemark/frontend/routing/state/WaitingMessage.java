@@ -12,7 +12,7 @@ import tidemark.frontend.wire.Request;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** A client's message that waits for its turn, with whatever has been fetched for it meanwhile. */
-public final class WaitingMessage extends Request {
+public class WaitingMessage extends Request {
   /** Unlike other messages, a Parse is held whole at home. */
   private static final int MAX_PARSE_BYTES = 64 << 20;
 
@@ -27,7 +27,7 @@ public final class WaitingMessage extends Request {
   private @Nullable Fetch<?>[] fetches = NO_FETCHES;
 
   /** Throws 08P01 if the message is malformed. */
-  public WaitingMessage(FramedMessage message, Routing routing) {
+  public WaitingMessage(FramedMessage message, Texts texts) {
     super(message, StandardCharsets.ISO_8859_1);
     if (type == 'P' && message.bytes().length > MAX_PARSE_BYTES) {
       throw new SqlException(
@@ -35,7 +35,7 @@ public final class WaitingMessage extends Request {
     }
     if (type == 'P' || type == 'Q') {
       Fields fields = rest();
-      text = routing.textOf(fields.rawString(), type == 'P' ? fields.oids() : null);
+      text = texts.of(fields.rawString(), type == 'P' ? fields.oids() : null);
       fields.end();
     }
   }

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.wire.Formats;
@@ -46,6 +47,7 @@ public final class Text {
   private @Nullable List<Parsed> statements;
   private List<@Nullable Phrase> phrases = List.of();
   private @Nullable SqlException failure;
+  private @Nullable List<SentCommand> commands;
 
   public Text(String sql, @Nullable List<Integer> declaredTypes) {
     this.sql = sql;
@@ -108,12 +110,31 @@ public final class Text {
     return phrases.isEmpty() ? null : phrases.get(index);
   }
 
+  /** Its statements as the built-in database takes them. Throws if any is malformed. */
+  public List<SentCommand> commands() {
+    if (commands == null) {
+      commands =
+          declaredTypes == null
+              ? SentCommand.allOf(decoded())
+              : List.of(SentCommand.of(decoded(), typesOf(declaredTypes)));
+    }
+    return commands;
+  }
+
+  private String decoded() {
+    byte[] bytes = sql.getBytes(StandardCharsets.ISO_8859_1);
+    return TextFormat.utf8(bytes, 0, bytes.length);
+  }
+
+  private static List<SqlType> typesOf(List<Integer> oids) {
+    return oids.stream().map(Formats::parameterType).toList();
+  }
+
   private List<Parsed> parse() {
     if (writes()) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, Reasons.WRITES);
     }
-    byte[] bytes = sql.getBytes(StandardCharsets.ISO_8859_1);
-    String text = TextFormat.utf8(bytes, 0, bytes.length);
+    String text = decoded();
     if (text.length() > Shape.LONG_WEIGHT) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its text is over 64 KiB");
     }
@@ -147,8 +168,7 @@ public final class Text {
   private List<Parsed> parse(String text) {
     return declaredTypes == null
         ? Statements.simple(text)
-        : List.of(
-            Statements.prepared(text, declaredTypes.stream().map(Formats::parameterType).toList()));
+        : List.of(Statements.prepared(text, typesOf(declaredTypes)));
   }
 
   /** Spares the commonest writes, which may be long, the parser. */
