@@ -206,15 +206,7 @@ public final class Frontend {
                   sessions.beside(reached), Objects.requireNonNull(allClients.get(each)), tls);
           if (gateway != null) {
             port.routeWith(
-                new Routing(
-                    each,
-                    reached,
-                    gateway,
-                    Tallies.alone(),
-                    Metrics.NONE,
-                    new Audits(0, Metrics.NONE),
-                    new KeptAnswers(0, Metrics.NONE),
-                    new SplittableRandom(0)));
+                Routing.offstage(each, reached, gateway));
           }
           ports.put(each, port);
         });

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import tidemark.core.Scheduler;
 import tidemark.net.Network;
 import tidemark.net.Peer;
@@ -19,8 +20,8 @@ public final class Offstage implements Scheduler, Network {
   private Offstage() {}
 
   /** For the calling thread alone. */
-  public static Gateway gateway() {
-    Gateway gateway = gateway(new Offstage());
+  public static Gateway gateway(Supplier<Gateway.Mode> mode) {
+ Gateway gateway = gateway(new Offstage(), mode);
     gateway.admissions.assume(LOGIN, profileOf(LOGIN.user()));
     return gateway;
   }
@@ -34,7 +35,7 @@ public final class Offstage implements Scheduler, Network {
     CompletableFuture<Gateway> made =
         CompletableFuture.supplyAsync(
             () -> {
-              Gateway gateway = gateway(scheduler);
+              Gateway gateway = gateway(scheduler, () -> Gateway.Mode.POSTGRES);
               gateway.admissions.assume(LOGIN, profileOf(role));
               site.echoTo(gateway.sharedTokens.of(new Role(LOGIN.user(), LOGIN.database())));
               return gateway;
@@ -43,14 +44,13 @@ public final class Offstage implements Scheduler, Network {
     return made.join();
   }
 
-  private static Gateway gateway(Scheduler scheduler) {
+  private static Gateway gateway(Scheduler scheduler, Supplier<Gateway.Mode> mode) {
     Offstage nowhere = new Offstage();
     return new Gateway(
         scheduler,
         nowhere,
         List.of(),
-        nowhere::self,
-        () -> Gateway.Mode.POSTGRES,
+        nowhere::self, mode,
         tokens(scheduler),
         new SplittableRandom(0));
   }

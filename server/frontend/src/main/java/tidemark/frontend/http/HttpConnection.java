@@ -49,6 +49,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final long IDLE_SECONDS = 60;
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
+  private static final long MODE_LOOK_MILLIS = 50;
+  private static final int MODE_LOOKS = 60;
   private static final Identity ANYONE = new Identity("tidemark", true, 0);
 
   private final HttpPort port;
@@ -187,12 +189,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
       requireSameOrigin(request.head().headers());
     }
     if (url.path().equals(HttpPort.QUERY_PATH) && method.equals("POST")) {
-      if (port.routing != null && port.routing.mode() == Gateway.Mode.POSTGRES) {
-        startRoutedQuery(port.routing, request);
-      } else {
-        authenticate(
-            request.head(), identity -> read(request, asked -> startQuery(identity, asked)));
-      }
+      chooseDatabase(request, MODE_LOOKS);
       return;
     }
     boolean pathExists = url.path().equals(HttpPort.QUERY_PATH);
@@ -211,6 +208,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     respond(
         QueryJson.error(
             pathExists ? 405 : 404, new SqlException(SqlState.PROTOCOL_VIOLATION, problem), 0));
+  }
+
+  /** A node that has only just started does not know whose users may log in, and so waits. */
+  private void chooseDatabase(Received request, int looksLeft) {
+    Routing routing = port.routing;
+    String database = routing == null ? null : routing.database();
+    if (routing == null || routing.mode() == Gateway.Mode.BUILT_IN) {
+      authenticate(request.head(), identity -> read(request, asked -> startQuery(identity, asked)));
+    } else if (database != null) {
+      startRoutedQuery(routing, database, request);
+    } else if (looksLeft == 0) {
+      throw new SqlException(
+          SqlState.OVERLOADED, "the statement was not run: this node has not heard from home yet");
+    } else {
+      Runnable again = () -> resume(() -> chooseDatabase(request, looksLeft - 1));
+      var _ = channel.eventLoop().schedule(again, MODE_LOOK_MILLIS, TimeUnit.MILLISECONDS);
+    }
   }
 
   private static QueryStringDecoder decodeUrl(HttpRequest head) {
@@ -307,20 +321,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
         port.sessions.open(identity, asked.settings(), () -> true, this::wake, courtesy), asked);
   }
 
-  private void startRoutedQuery(Routing routing, Received request) {
+  private void startRoutedQuery(Routing routing, String database, Received request) {
     HttpHeaders headers = request.head().headers();
     if (port.security == null) {
       port.names.require(headers.get(HttpHeaderNames.HOST));
     }
     BasicLogin login = BasicLogin.parse(headers.get(HttpHeaderNames.AUTHORIZATION));
-    read(request, asked -> logIn(routing, login, asked));
+    read(request, asked -> logIn(routing, database, login, asked));
   }
 
-  private void logIn(Routing routing, BasicLogin login, HttpQuery.Asked asked) {
-    String database = routing.database();
-    if (database == null) {
-      throw new SqlException("57P03", "the node has not joined the log");
-    }
+  private void logIn(Routing routing, String database, BasicLogin login, HttpQuery.Asked asked) {
     Map<String, String> parameters = new HashMap<>(asked.settings());
     parameters.put("client_encoding", "UTF8");
     Logins.open(

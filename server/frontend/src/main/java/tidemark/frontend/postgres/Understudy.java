@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.SplittableRandom;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.frontend.builtin.Courtesy;
@@ -15,13 +14,11 @@ import tidemark.frontend.builtin.Identity;
 import tidemark.frontend.builtin.Parsers;
 import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
+import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.gateway.Offstage;
-import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.routing.Logins;
 import tidemark.frontend.routing.Router;
-import tidemark.frontend.routing.state.Audits;
 import tidemark.frontend.routing.state.ClientSession;
-import tidemark.frontend.routing.state.KeptAnswers;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.wire.Output;
 import tidemark.origin.Backend;
@@ -51,15 +48,7 @@ public final class Understudy {
     port = new SqlPort(sessions, new Clients(1, Long.MAX_VALUE, Metrics.NONE), null);
     if (Objects.requireNonNull(backend.catalogAt(0)).origin() != null) {
       port.routeWith(
-          new Routing(
-              LOOP,
-              backend,
-              Offstage.gateway(),
-              Tallies.alone(),
-              Metrics.NONE,
-              new Audits(0, Metrics.NONE),
-              new KeptAnswers(0, Metrics.NONE),
-              new SplittableRandom(0)));
+          Routing.offstage(LOOP, backend, Offstage.gateway(() -> Gateway.Mode.POSTGRES)));
     }
     session = logIn();
     prepare();

@@ -11,6 +11,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Metrics;
 import tidemark.core.SqlException;
@@ -18,6 +20,9 @@ import tidemark.core.SqlState;
 import tidemark.frontend.FakeBackend;
 import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
+import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.gateway.Offstage;
+import tidemark.frontend.routing.state.Routing;
 
 class HttpPortTest {
   private final FakeBackend backend = FakeBackend.withHotels();
@@ -85,6 +90,27 @@ class HttpPortTest {
     assertEquals("", receive());
     parsers.remove().run();
     assertTrue(receive().matches("400 .*42601.*"));
+  }
+
+  @Test
+  void aQueryWaitsUntilTheNodeKnowsItsDatabase() {
+    AtomicReference<Gateway.Mode> mode = new AtomicReference<>(Gateway.Mode.UNKNOWN);
+    port.routeWith(Routing.offstage(channel.eventLoop(), backend, Offstage.gateway(mode::get)));
+    channel.freezeTime();
+    assertEquals("", query("{\"sql\": \"SELECT 1\"}"));
+    assertTrue(receiveAfterMillis(3_100).startsWith("503 {\"code\":\"53000\""));
+
+    assertEquals("", query("{\"sql\": \"SELECT 1\"}"));
+    mode.set(Gateway.Mode.BUILT_IN);
+    assertTrue(receiveAfterMillis(100).startsWith("200"));
+  }
+
+  private String receiveAfterMillis(int millis) {
+    for (int passed = 0; passed < millis; passed += 10) {
+      channel.advanceTimeBy(10, TimeUnit.MILLISECONDS);
+      channel.runPendingTasks();
+    }
+    return receive();
   }
 
   @Test

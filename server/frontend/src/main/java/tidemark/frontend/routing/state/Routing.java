@@ -1,6 +1,7 @@
 package tidemark.frontend.routing.state;
 
 import io.netty.util.concurrent.EventExecutor;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
@@ -64,6 +65,19 @@ public final class Routing {
     passedOthers = metrics.counter(name, help, "kind", "other");
     this.audits = audits;
     this.kept = kept;
+  }
+
+  /** For a rehearsal, which counts nothing and keeps nothing. */
+  public static Routing offstage(EventExecutor loop, Backend backend, Gateway gateway) {
+    return new Routing(
+        loop,
+        backend,
+        gateway,
+        Tallies.alone(),
+        Metrics.NONE,
+        new Audits(0, Metrics.NONE),
+        new KeptAnswers(0, Metrics.NONE),
+        new SplittableRandom(0));
   }
 
   public Gateway gateway() {
