@@ -205,8 +205,7 @@ public final class Frontend {
               new SqlPort(
                   sessions.beside(reached), Objects.requireNonNull(allClients.get(each)), tls);
           if (gateway != null) {
-            port.routeWith(
-                Routing.offstage(each, reached, gateway));
+            port.routeWith(Routing.offstage(each, reached, gateway));
           }
           ports.put(each, port);
         });

@@ -16,7 +16,7 @@ import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Role;
 import tidemark.sql.catalog.Definitions.Schema;
 import tidemark.sql.catalog.Origin;
-import tidemark.sql.syntax.Lexer;
+import tidemark.sql.syntax.Lexemes;
 
 /**
  * Decides whether a plan gives what PostgreSQL would give a viewer. Planning itself refuses what
@@ -124,7 +124,7 @@ final class Proof {
       throw Refusal.because("the database has casts of its own between built-in types");
     }
     Set<String> used = new HashSet<>(IMPLIED_OPERATORS);
-    used.addAll(Lexer.routineNames(sql));
+    used.addAll(Lexemes.of(sql).routineNames());
     for (String name : Stream.concat(Stream.of(BUILT_IN), path.stream()).toList()) {
       Schema schema = definitions.schemas().get(name);
       for (String routine : used) {

@@ -20,7 +20,7 @@ import tidemark.sql.exec.Run;
 import tidemark.sql.exec.Selection;
 import tidemark.sql.function.Library;
 import tidemark.sql.syntax.Command;
-import tidemark.sql.syntax.Lexeme;
+import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Parser;
 import tidemark.sql.syntax.StatementScanner;
 import tidemark.sql.system.SystemCasts;
@@ -76,7 +76,7 @@ public final class SystemQuery {
   public static @Nullable SystemQuery recognize(String sql, List<SqlType> declaredTypes) {
     if (sql.length() > MAX_CHARS
         || !mentionsSystemName(sql)
-        || !selectsFromSystemTable(Lexeme.of(sql))) {
+        || !selectsFromSystemTable(Lexemes.of(sql))) {
       return null;
     }
     StatementScanner scanner = new StatementScanner(sql);
@@ -148,18 +148,18 @@ public final class SystemQuery {
     return false;
   }
 
-  private static boolean selectsFromSystemTable(List<Lexeme> lexemes) {
-    if (lexemes.isEmpty() || !(lexemes.getFirst().is("select") || lexemes.getFirst().is("with"))) {
+  private static boolean selectsFromSystemTable(Lexemes words) {
+    if (!(words.at(0).is("select") || words.at(0).is("with"))) {
       return false;
     }
-    for (int i = 1; i < lexemes.size(); i++) {
-      String name = lexemes.get(i).value();
-      if ((lexemes.get(i - 1).is("from") || lexemes.get(i - 1).is("join"))
-          && lexemes.get(i).kind() != Lexeme.Kind.STRING
+    for (int i = 1; i < words.size(); i++) {
+      String name = words.at(i).text();
+      if ((words.at(i - 1).is("from") || words.at(i - 1).is("join"))
+          && !words.at(i).isString()
           && (SystemTables.names().contains(name)
               || SCHEMAS.contains(name)
               || SystemFunctions.givesRows(name))
-          && !isCallOfLibrary(lexemes, i)) {
+          && !isCallOfLibrary(words, i)) {
         return true;
       }
     }
@@ -167,9 +167,7 @@ public final class SystemQuery {
   }
 
   /** Such as {@code pg_catalog.unnest}, which a query of users' tables may have in {@code FROM}. */
-  private static boolean isCallOfLibrary(List<Lexeme> lexemes, int schema) {
-    return schema + 2 < lexemes.size()
-        && lexemes.get(schema + 1).is(".")
-        && Library.givesRows(lexemes.get(schema + 2).value());
+  private static boolean isCallOfLibrary(Lexemes words, int schema) {
+    return words.at(schema + 1).is(".") && Library.givesRows(words.at(schema + 2).text());
   }
 }

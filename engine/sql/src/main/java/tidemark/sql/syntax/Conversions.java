@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Set;
 import tidemark.sql.syntax.Lexer.Kind;
 import tidemark.sql.syntax.Mentions.Form;
-import tidemark.sql.syntax.Mentions.Token;
 
 /**
  * The places where a text makes a value of a named type. PostgreSQL reads its clock when it makes a
@@ -69,7 +68,7 @@ public final class Conversions {
   }
 
   void take(int i) {
-    Token token = at(i);
+    Lexeme token = at(i);
     if (token.is("::")) {
       add(i + 1, operand(startOfValue(i - 1), i - 1));
     } else if (token.is("cast") && at(i + 1).is("(")) {
@@ -138,8 +137,8 @@ public final class Conversions {
 
   /** PL/pgSQL converts whatever it assigns, by way of text if need be. */
   private void takeInProgram(int i) {
-    Token token = at(i);
-    Token previous = at(i - 1);
+    Lexeme token = at(i);
+    Lexeme previous = at(i - 1);
     isDeclaring = token.is("declare") || (isDeclaring && !token.is("begin"));
     isInTargets =
         token.keyword().matches("into|for|foreach")
@@ -170,7 +169,7 @@ public final class Conversions {
 
   /** What the tokens from one place to another are, both included. */
   private Operand operand(int first, int last) {
-    Token start = at(first);
+    Lexeme start = at(first);
     if (start.is("(") && find(first + 1, ")") == last) {
       return at(first + 1).is("(") ? Operand.UNKNOWN : operand(first + 1, last - 1);
     }
@@ -226,7 +225,7 @@ public final class Conversions {
     return i;
   }
 
-  private Token at(int index) {
+  private Lexeme at(int index) {
     return text.at(index);
   }
 }

@@ -1,18 +1,21 @@
 package tidemark.sql.syntax;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import tidemark.sql.Errors;
 import tidemark.sql.Names;
+import tidemark.sql.syntax.Lexer.Kind;
 
 /**
  * A word or symbol of SQL text, for those who look at a text without parsing it.
  *
- * @param value a name folded as SQL folds it, a string's contents, or else the text itself
+ * @param text a name folded as SQL folds it, a string's contents, or else the text itself
+ * @param keyword the text of a symbol, or of a word that can be a keyword; otherwise empty
  */
-public record Lexeme(Kind kind, String value) {
+public record Lexeme(Kind kind, String text, String keyword) {
+  public static final Lexeme END = new Lexeme(Kind.END, "", "");
+
   private static final Set<String> RESERVED_WORDS = Set.copyOf(Tokens.keywords());
 
   /** These can be names, but PostgreSQL writes them in quotes. */
@@ -23,29 +26,22 @@ public record Lexeme(Kind kind, String value) {
 
   private static final Pattern PLAIN_NAME = Pattern.compile("[a-z_][a-z0-9_]*");
 
-  /** What a lexeme is. */
-  public enum Kind {
-    WORD,
-    QUOTED_NAME,
-    NUMBER,
-    STRING,
-    PARAMETER,
-    SYMBOL
+  static Lexeme of(Kind kind, String source) {
+    String text =
+        switch (kind) {
+          case WORD, QUOTED_NAME -> Literals.name(source);
+          case STRING -> Literals.string(source);
+          case NUMBER, PARAMETER, SYMBOL, END -> source;
+        };
+    return new Lexeme(kind, text, kind == Kind.WORD || kind == Kind.SYMBOL ? text : "");
   }
 
-  public static List<Lexeme> of(String sql) {
-    List<Lexeme> lexemes = new ArrayList<>();
-    Lexer lexer = new Lexer(sql);
-    for (Lexer.Kind next = lexer.next(); next != Lexer.Kind.END; next = lexer.next()) {
-      String value =
-          switch (next) {
-            case WORD, QUOTED_NAME -> Literals.name(lexer.source());
-            case STRING -> Literals.string(lexer.source());
-            default -> lexer.source();
-          };
-      lexemes.add(new Lexeme(Kind.valueOf(next.name()), value));
-    }
-    return lexemes;
+  public boolean isName() {
+    return kind == Kind.WORD || kind == Kind.QUOTED_NAME;
+  }
+
+  public boolean isString() {
+    return kind == Kind.STRING;
   }
 
   /** The words that must be quoted to be names. */
@@ -55,7 +51,7 @@ public record Lexeme(Kind kind, String value) {
 
   /** Whether it is this keyword, given in lower case, or this symbol. */
   public boolean is(String word) {
-    return (kind == Kind.WORD || kind == Kind.SYMBOL) && value.equals(word);
+    return keyword.equals(word);
   }
 
   /** A name, in quotes if it needs them. */
@@ -69,15 +65,12 @@ public record Lexeme(Kind kind, String value) {
 
   /** The name in a string such as {@code public."Orders"}, which stands for a relation. */
   public static String relationName(String written) {
-    List<Lexeme> parts = of(written);
+    List<Lexeme> parts = Lexemes.of(written).all();
     boolean hasSchema =
-        parts.size() == 3
-            && parts.get(0).value.matches("public|pg_catalog")
-            && parts.get(1).is(".");
-    if (parts.size() != (hasSchema ? 3 : 1)
-        || (parts.getLast().kind != Kind.WORD && parts.getLast().kind != Kind.QUOTED_NAME)) {
+        parts.size() == 3 && parts.get(0).text.matches("public|pg_catalog") && parts.get(1).is(".");
+    if (parts.size() != (hasSchema ? 3 : 1) || !parts.getLast().isName()) {
       throw Errors.unsupported("this way to name a relation");
     }
-    return parts.getLast().value;
+    return parts.getLast().text;
   }
 }

@@ -1,7 +1,5 @@
 package tidemark.sql.syntax;
 
-import java.util.HashSet;
-import java.util.Set;
 import tidemark.core.SqlException;
 import tidemark.sql.Errors;
 import tidemark.sql.Limits;
@@ -36,20 +34,6 @@ public final class Lexer {
       throw Errors.limit("SQL text is longer than " + Limits.STATEMENT_CHARS + " characters");
     }
     this.text = text;
-  }
-
-  /** The operators of a text, and every name in it that stands before a parenthesis. */
-  public static Set<String> routineNames(String text) {
-    Set<String> names = new HashSet<>();
-    Lexer lexer = new Lexer(text);
-    String name = null;
-    for (Kind kind = lexer.next(); kind != Kind.END; kind = lexer.next()) {
-      if (kind == Kind.SYMBOL) {
-        names.add(name != null && lexer.isSymbol('(') ? name : lexer.source());
-      }
-      name = kind == Kind.WORD || kind == Kind.QUOTED_NAME ? Literals.name(lexer.source()) : null;
-    }
-    return names;
   }
 
   public Kind next() {

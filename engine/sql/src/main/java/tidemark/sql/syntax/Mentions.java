@@ -71,21 +71,6 @@ public final class Mentions {
   /** A name, and the one before its dot or else nothing. */
   public record Name(String qualifier, String name) {}
 
-  /**
-   * @param keyword the text of a symbol, or of a word that can be a keyword here; otherwise empty
-   */
-  record Token(Kind kind, String text, String keyword) {
-    static final Token NONE = new Token(Kind.END, "", "");
-
-    boolean isName() {
-      return kind == Kind.WORD || kind == Kind.QUOTED_NAME;
-    }
-
-    boolean is(String other) {
-      return keyword.equals(other);
-    }
-  }
-
   /** Where the text stands within one pair of brackets. */
   private static final class Level {
     boolean hasOwnFrom;
@@ -130,7 +115,7 @@ public final class Mentions {
   public final long token;
 
   private final Form form;
-  private final List<Token> tokens = new ArrayList<>();
+  private final List<Lexeme> tokens = new ArrayList<>();
   private final ArrayDeque<Level> levels = new ArrayDeque<>(List.of(new Level()));
   private final Set<String> withQueries = new HashSet<>();
   private final Map<Integer, Integer> partners = new HashMap<>();
@@ -147,7 +132,7 @@ public final class Mentions {
     for (Kind kind = lexer.next(); kind != Kind.END; kind = lexer.next()) {
       start = tokens.isEmpty() ? lexer.start() : start;
       end = lexer.isSymbol(';') ? end : lexer.end();
-      tokens.add(token(kind, lexer.source()));
+      tokens.add(inContext(Lexeme.of(kind, lexer.source())));
     }
     core = sql.substring(start, Math.max(start, end));
     token = lexer.takeToken();
@@ -165,19 +150,16 @@ public final class Mentions {
     fields.removeIf(each -> !each.qualifier.isEmpty() && names.contains(new Name("", each.name)));
   }
 
-  private Token token(Kind kind, String source) {
-    Token previous = at(tokens.size() - 1);
-    return switch (kind) {
-      case WORD, QUOTED_NAME -> {
-        String name = Literals.name(source);
-        boolean isLabel =
-            previous.is(".") || (previous.is("as") && !name.matches("not|materialized"));
-        yield new Token(kind, name, kind == Kind.WORD && !isLabel ? name : "");
-      }
-      case STRING -> new Token(kind, Literals.string(source), "");
-      case SYMBOL -> new Token(kind, source, source.equals("!=") ? "<>" : source);
-      case NUMBER, PARAMETER, END -> new Token(kind, source, "");
-    };
+  /** After a dot or {@code AS}, no word is a keyword. */
+  private Lexeme inContext(Lexeme next) {
+    Lexeme previous = at(tokens.size() - 1);
+    boolean isLabel =
+        next.isName()
+            && (previous.is(".")
+                || (previous.is("as") && !next.text().matches("not|materialized")));
+    return isLabel || next.is("!=")
+        ? new Lexeme(next.kind(), next.text(), isLabel ? "" : "<>")
+        : next;
   }
 
   /** Whether it names a column, or may take whole rows. */
@@ -211,8 +193,8 @@ public final class Mentions {
     return partners.getOrDefault(index, index);
   }
 
-  Token at(int index) {
-    return index >= 0 && index < tokens.size() ? tokens.get(index) : Token.NONE;
+  Lexeme at(int index) {
+    return index >= 0 && index < tokens.size() ? tokens.get(index) : Lexeme.END;
   }
 
   private void requireQuery(int start) {
@@ -221,16 +203,16 @@ public final class Mentions {
       first++;
     }
     boolean mayFollow = start == 0 || form == Form.QUERIES;
-    if (form != Form.PROGRAM && !(mayFollow && QUERIES.contains(at(first).keyword))) {
+    if (form != Form.PROGRAM && !(mayFollow && QUERIES.contains(at(first).keyword()))) {
       throw because("it is not a single query");
     }
   }
 
   private void take(int i) {
-    Token token = at(i);
-    if (token.kind == Kind.STRING && CLOCK_WORD.matcher(token.text).find()) {
+    Lexeme token = at(i);
+    if (token.kind() == Kind.STRING && CLOCK_WORD.matcher(token.text()).find()) {
       throw because("it has a word such as 'now', which may stand for the time");
-    } else if (token.kind == Kind.SYMBOL) {
+    } else if (token.kind() == Kind.SYMBOL) {
       takeSymbol(i);
     } else if (token.isName()) {
       requireFollowed(i);
@@ -240,18 +222,18 @@ public final class Mentions {
 
   private void takeSymbol(int i) {
     Level level = levels.getLast();
-    String symbol = at(i).keyword;
+    String symbol = at(i).keyword();
     switch (symbol) {
       case "(", "[" -> {
         if (level.isInFrom && !level.isInJoinCondition) {
           renames = true;
-          callsInFrom |= at(i - 1).isName() && !at(i - 1).keyword.matches("from|join|lateral");
+          callsInFrom |= at(i - 1).isName() && !at(i - 1).keyword().matches("from|join|lateral");
           if (at(i - 1).is("as") || at(i - 2).is(")") || at(i - 2).is("as")) {
             conversions.takeColumnDefinitions(i + 1);
           }
         }
         Level inner = new Level();
-        inner.hasOwnFrom = HAVE_OWN_FROM.contains(at(i - 1).keyword);
+        inner.hasOwnFrom = HAVE_OWN_FROM.contains(at(i - 1).keyword());
         inner.isInFrom = level.expectsRelation;
         inner.expectsRelation = level.expectsRelation;
         level.expectsRelation = false;
@@ -273,17 +255,17 @@ public final class Mentions {
           throw because("it has Unicode escapes");
         }
         possibleCalls.add(symbol);
-        Token next = at(i + 1);
+        Lexeme next = at(i + 1);
         hasStar |=
             symbol.equals("*")
                 && !at(i - 1).is("(")
-                && (at(i - 1).is(".") || next.keyword.matches(",|from|into"));
+                && (at(i - 1).is(".") || next.keyword().matches(",|from|into"));
       }
     }
   }
 
   private void requireFollowed(int i) {
-    String word = at(i).keyword;
+    String word = at(i).keyword();
     if (WRITES.contains(word)
         || (word.equals("into") && form != Form.PROGRAM)
         || (word.equals("share") && (at(i - 1).is("for") || at(i - 1).is("key")))) {
@@ -292,34 +274,34 @@ public final class Mentions {
     if (CLOCKS.contains(word)) {
       throw because("it reads the clock");
     }
-    if (UNFOLLOWED.contains(at(i).text)
+    if (UNFOLLOWED.contains(at(i).text())
         || (form == Form.PROGRAM && NOT_IN_PROGRAMS.contains(word))) {
-      throw because("it uses " + at(i).text + ", which sites do not follow");
+      throw because("it uses " + at(i).text() + ", which sites do not follow");
     }
   }
 
   private void takeName(int i) {
-    Token token = at(i);
+    Lexeme token = at(i);
     Level level = levels.getLast();
     boolean isDotted = at(i - 1).is(".");
-    Name name = new Name(isDotted && at(i - 2).isName() ? at(i - 2).text : "", token.text);
+    Name name = new Name(isDotted && at(i - 2).isName() ? at(i - 2).text() : "", token.text());
     if (startsWithQuery(i)) {
       level.isInWith = true;
-      withQueries.add(token.text);
+      withQueries.add(token.text());
       renames = true;
       return;
     }
     boolean isClause = movesOn(i, level);
-    allNames.add(token.text);
-    namesObjects |= OBJECT_TYPES.contains(token.text);
+    allNames.add(token.text());
+    namesObjects |= OBJECT_TYPES.contains(token.text());
     namesCollation |=
         token.is("collate")
-            && !at(i + (at(i + 1).text.equals("pg_catalog") ? 3 : 1))
-                .text
+            && !at(i + (at(i + 1).text().equals("pg_catalog") ? 3 : 1))
+                .text()
                 .matches("C|POSIX|default");
     hasStar |= token.is("table") || token.is("natural");
     if (!isClause && !at(i + 1).is(".") && !token.is("as")) {
-      (level.isInFrom && !level.isInJoinCondition ? namesInFrom : namesOfValues).add(token.text);
+      (level.isInFrom && !level.isInJoinCondition ? namesInFrom : namesOfValues).add(token.text());
     }
     if (at(i + 1).is("(")) {
       takeCall(i, level);
@@ -337,7 +319,7 @@ public final class Mentions {
 
   /** Follows the clauses. Gives whether the word belongs to them. */
   private boolean movesOn(int i, Level level) {
-    String word = at(i).keyword;
+    String word = at(i).keyword();
     if (AFTER_FROM.contains(word) || (word.equals("with") && level.expectsRelation)) {
       level.isInFrom = false;
       level.isInWith = false;
@@ -361,7 +343,7 @@ public final class Mentions {
   }
 
   private boolean startsWithQuery(int i) {
-    Token previous = at(i - 1);
+    Lexeme previous = at(i - 1);
     if (!(previous.is("with")
         || previous.is("recursive")
         || (previous.is(",") && levels.getLast().isInWith))) {
@@ -374,29 +356,29 @@ public final class Mentions {
       } while (at(next).is(","));
       next++;
     }
-    return at(next).is("as") && at(next + 1).keyword.matches("\\(|not|materialized");
+    return at(next).is("as") && at(next + 1).keyword().matches("\\(|not|materialized");
   }
 
   private void takeCall(int i, Level level) {
-    Token token = at(i);
-    Token previous = at(i - 1);
+    Lexeme token = at(i);
+    Lexeme previous = at(i - 1);
     boolean isTypeOrAlias =
         previous.is("as")
             || previous.is("::")
             || (level.isInFrom && (previous.is(")") || previous.is("ordinality")));
-    if (isTypeOrAlias || KEYWORDS.contains(token.keyword)) {
-      possibleCalls.add(token.text);
-    } else if (token.text.equals("current_setting") && namesSetting(i + 2)) {
-      possibleCalls.add(token.text);
-      settings.add(Comparisons.lower(at(i + 2).text));
+    if (isTypeOrAlias || KEYWORDS.contains(token.keyword())) {
+      possibleCalls.add(token.text());
+    } else if (token.text().equals("current_setting") && namesSetting(i + 2)) {
+      possibleCalls.add(token.text());
+      settings.add(Comparisons.lower(at(i + 2).text()));
     } else {
-      calls.add(token.text);
+      calls.add(token.text());
     }
   }
 
   private boolean namesSetting(int i) {
-    Token after = at(at(i + 1).is("::") ? i + 3 : i + 1);
-    return at(i).kind == Kind.STRING && (after.is(")") || after.is(","));
+    Lexeme after = at(at(i + 1).is("::") ? i + 3 : i + 1);
+    return at(i).kind() == Kind.STRING && (after.is(")") || after.is(","));
   }
 
   static Set<String> words(String list) {

@@ -3,6 +3,7 @@ package tidemark.pool.effects;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import tidemark.sql.syntax.Lexemes;
 
 /**
  * The SQL that an {@code EXECUTE} of PL/pgSQL puts together, with a stand-in for each part that is
@@ -17,14 +18,14 @@ record ComputedSql(String text, boolean isWhole) {
   private static final Set<String> TRIGGER_NAMES =
       Set.of("tg_table_name", "tg_table_schema", "tg_relname");
 
-  static ComputedSql of(Tokens expression) {
+  static ComputedSql of(Lexemes expression) {
     List<ComputedSql> parts = expression.splitAt("||").stream().map(ComputedSql::part).toList();
     return new ComputedSql(
         String.join("", parts.stream().map(ComputedSql::text).toList()),
         parts.stream().allMatch(ComputedSql::isWhole));
   }
 
-  private static ComputedSql part(Tokens part) {
+  private static ComputedSql part(Lexemes part) {
     if (part.size() == 1 && part.at(0).isString()) {
       return new ComputedSql(part.at(0).text(), true);
     }
@@ -44,7 +45,7 @@ record ComputedSql(String text, boolean isWhole) {
     return new ComputedSql(
         NAME,
         part.isCallOf(Set.of("quote_ident"))
-            || (part.size() == 1 && TRIGGER_NAMES.contains(part.at(0).syntax())));
+            || (part.size() == 1 && TRIGGER_NAMES.contains(part.at(0).keyword())));
   }
 
   private static String standIn(String specifier) {

@@ -3,8 +3,12 @@ package tidemark.pool.effects;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import tidemark.core.SqlException;
 import tidemark.pool.effects.Code.Use;
+import tidemark.sql.syntax.Lexeme;
+import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Lexer;
 
 /**
@@ -44,7 +48,7 @@ final class TextScan {
   private static final Pattern TIME_WORD = Pattern.compile("(?i)now|today|tomorrow|yesterday|\\\\");
 
   private final Code code;
-  private final Tokens tokens;
+  private final Lexemes tokens;
   private final boolean isProgram;
   private final int depth;
 
@@ -61,7 +65,21 @@ final class TextScan {
     if (!isReadable) {
       code.effects.add(Effect.RUNS_UNREAD_CODE);
     }
-    tokens = new Tokens(isReadable ? Token.split(text, code) : List.of());
+    // Only a backslash can make the lexer lose track of the quotes.
+    Consumer<SqlException> onMalformed =
+        _ -> addIf(text.indexOf('\\') >= 0, Effect.RUNS_UNREAD_CODE);
+    tokens = Lexemes.of(isReadable ? text : "", onMalformed);
+    tokens.all().replaceAll(TextScan::withoutUnicodeEscapes);
+  }
+
+  /** Such a name may be any, and such a string is as obscure as one with a backslash. */
+  private static Lexeme withoutUnicodeEscapes(Lexeme lexeme) {
+    if (lexeme.keyword().regionMatches(true, 0, "u&\"", 0, 3)) {
+      return new Lexeme(Lexer.Kind.QUOTED_NAME, Code.ANY_NAME, "");
+    }
+    return lexeme.keyword().regionMatches(true, 0, "u&'", 0, 3)
+        ? new Lexeme(Lexer.Kind.STRING, "\\", "")
+        : lexeme;
   }
 
   static Code ofStatements(String sql) {
@@ -69,7 +87,7 @@ final class TextScan {
     TextScan scan = new TextScan(sql, false, 0, code);
     scan.run();
     code.onlyWrites =
-        MUTATIONS.contains(scan.tokens.at(0).syntax()) && !scan.tokens.has("returning");
+        MUTATIONS.contains(scan.tokens.at(0).keyword()) && !scan.tokens.has("returning");
     return code;
   }
 
@@ -90,7 +108,7 @@ final class TextScan {
       if (beginsStatement(at)) {
         takeCommand(at);
       }
-      Token token = tokens.at(at);
+      Lexeme token = tokens.at(at);
       if (token.isName()) {
         takeName(at);
         takeKeyword(at);
@@ -106,17 +124,17 @@ final class TextScan {
     if (!isProgram) {
       return at == 0 || tokens.at(at - 1).is(";");
     }
-    return BEFORE_STATEMENT.contains(tokens.at(at - 1).syntax())
-        && COMMANDS.contains(tokens.at(at).syntax())
-        && !AFTER_VARIABLE.contains(tokens.at(at + 1).syntax());
+    return BEFORE_STATEMENT.contains(tokens.at(at - 1).keyword())
+        && COMMANDS.contains(tokens.at(at).keyword())
+        && !AFTER_VARIABLE.contains(tokens.at(at + 1).keyword());
   }
 
   private void takeCommand(int at) {
-    String verb = tokens.at(at).syntax();
+    String verb = tokens.at(at).keyword();
     if (TRANSPARENT.contains(verb)) {
       return;
     }
-    Tokens statement = tokens.until(at, Set.of(";"));
+    Lexemes statement = tokens.until(at, Set.of(";"));
     switch (verb) {
       case "commit", "rollback" -> addIf(statement.has("prepared"), Effect.WRITES_ANYTHING);
       case "set", "reset" -> takeSet(statement);
@@ -139,15 +157,15 @@ final class TextScan {
       case "truncate" -> {
         takeDefinition(statement);
         statement.all().stream()
-            .filter(Token::isName)
+            .filter(Lexeme::isName)
             .forEach(it -> code.use(Use.WRITE, it.text()));
       }
       default -> takeDefinition(statement);
     }
   }
 
-  private void takeSet(Tokens statement) {
-    String scope = statement.at(1).syntax();
+  private void takeSet(Lexemes statement) {
+    String scope = statement.at(1).keyword();
     if (scope.equals("transaction") || scope.equals("constraints")) {
       return;
     }
@@ -172,7 +190,7 @@ final class TextScan {
   }
 
   /** What it defines may be run and gone again before the catalog is next read. */
-  private void takeDefinition(Tokens statement) {
+  private void takeDefinition(Lexemes statement) {
     define();
     boolean isDo = statement.at(0).is("do");
     if (isDo || statement.has("function") || statement.has("procedure")) {
@@ -184,7 +202,7 @@ final class TextScan {
           addIf(isDo && !language.equals("plpgsql"), Effect.RUNS_UNREAD_CODE);
         }
       }
-      for (Token token : statement.all()) {
+      for (Lexeme token : statement.all()) {
         if (token.isString()) {
           takeNested(token.text(), !isSql);
         }
@@ -217,15 +235,15 @@ final class TextScan {
     }
   }
 
-  private void takeSetConfig(List<Tokens> arguments) {
+  private void takeSetConfig(List<Lexemes> arguments) {
     if (arguments.size() != 3) {
       return;
     }
-    Tokens name = arguments.getFirst();
-    Tokens scope = arguments.getLast();
+    Lexemes name = arguments.getFirst();
+    Lexemes scope = arguments.getLast();
     boolean isLocal = scope.size() == 1 && scope.at(0).text().matches("true|t");
     boolean isAlone = name.size() == 1 || (name.size() == 3 && name.at(1).is("::"));
-    Token first = name.at(0);
+    Lexeme first = name.at(0);
     if (isAlone && first.kind() == Lexer.Kind.PARAMETER && first.text().length() < 7) {
       code.nameParameters.add(
           new Code.NameParameter(Integer.parseInt(first.text().substring(1)), isLocal));
@@ -236,8 +254,8 @@ final class TextScan {
   }
 
   private void takeKeyword(int at) {
-    String before = tokens.at(at - 1).syntax();
-    String keyword = tokens.at(at).syntax();
+    String before = tokens.at(at - 1).keyword();
+    String keyword = tokens.at(at).keyword();
     switch (keyword) {
       case "into" -> takeInto(at, before);
       case "from" -> {
@@ -285,7 +303,7 @@ final class TextScan {
   }
 
   private void takeExecute(int at) {
-    if (NOT_EXECUTED.contains(tokens.at(at + 1).syntax())) {
+    if (NOT_EXECUTED.contains(tokens.at(at + 1).keyword())) {
       return;
     }
     if (isProgram) {

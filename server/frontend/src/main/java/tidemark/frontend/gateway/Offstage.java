@@ -21,7 +21,7 @@ public final class Offstage implements Scheduler, Network {
 
   /** For the calling thread alone. */
   public static Gateway gateway(Supplier<Gateway.Mode> mode) {
- Gateway gateway = gateway(new Offstage(), mode);
+    Gateway gateway = gateway(new Offstage(), mode);
     gateway.admissions.assume(LOGIN, profileOf(LOGIN.user()));
     return gateway;
   }
@@ -50,7 +50,8 @@ public final class Offstage implements Scheduler, Network {
         scheduler,
         nowhere,
         List.of(),
-        nowhere::self, mode,
+        nowhere::self,
+        mode,
         tokens(scheduler),
         new SplittableRandom(0));
   }

@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.sql.syntax.Lexeme;
+import tidemark.sql.syntax.Lexemes;
 
 /**
  * The settings under which the literals in a statement's text are read. PostgreSQL reads them once,
@@ -52,11 +52,8 @@ public record LiteralSettings(List<String> values) {
   static boolean bearOn(String sql) {
     return OPEN_TEXT.matcher(sql).find()
         || ((sql.indexOf('\'') >= 0 || sql.indexOf('$') >= 0)
-            && Lexeme.of(sql).stream()
-                .anyMatch(
-                    each ->
-                        each.kind() == Lexeme.Kind.STRING
-                            && OPEN_STRING.matcher(each.value()).find()));
+            && Lexemes.of(sql).all().stream()
+                .anyMatch(each -> each.isString() && OPEN_STRING.matcher(each.text()).find()));
   }
 
   /** A query of no rows that puts them in force, and sets aside those that were. */

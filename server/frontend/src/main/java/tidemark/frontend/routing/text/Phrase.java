@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import tidemark.sql.syntax.Lexeme;
+import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Lexer;
 
 /**
@@ -39,30 +39,30 @@ public sealed interface Phrase {
       for (int i = 0; i < 7; i++) {
         lexer.next();
       }
-      Words words = new Words(sql.substring(0, lexer.end()));
-      String cursor = words.take("declare") ? words.name() : null;
-      return cursor != null && words.take("no scroll cursor with hold for")
+      Reader reader = new Reader(sql.substring(0, lexer.end()));
+      String cursor = reader.take("declare") ? reader.name() : null;
+      return cursor != null && reader.take("no scroll cursor with hold for")
           ? new Declare(cursor, sql.substring(lexer.end()))
           : null;
     }
-    if (Words.VERBS.stream().noneMatch(lexer::isWord)) {
+    if (Reader.VERBS.stream().noneMatch(lexer::isWord)) {
       return null;
     }
-    Words words = new Words(sql);
-    Phrase phrase = words.phrase();
-    return words.isOver() ? phrase : null;
+    Reader reader = new Reader(sql);
+    Phrase phrase = reader.phrase();
+    return reader.isOver() ? phrase : null;
   }
 
-  /** The words of a short statement. */
-  final class Words {
+  /** Reads the words of a short statement. */
+  final class Reader {
     private static final Set<String> VERBS =
         Set.of("fetch", "close", "savepoint", "release", "rollback", "set");
 
-    private final List<Lexeme> lexemes;
+    private final Lexemes words;
     private int next;
 
-    private Words(String sql) {
-      lexemes = Lexeme.of(sql);
+    private Reader(String sql) {
+      words = Lexemes.of(sql);
     }
 
     private @Nullable Phrase phrase() {
@@ -75,7 +75,7 @@ public sealed interface Phrase {
         String cursor = take("from") || take("in") ? name() : null;
         return cursor == null || count == 0 ? null : new FetchRows(cursor, count);
       }
-      String verb = lexemes.get(next++).value();
+      String verb = words.at(next++).text();
       if (verb.equals("rollback") && !take("to")) {
         return null;
       }
@@ -98,7 +98,7 @@ public sealed interface Phrase {
       if (take("all")) {
         return Long.MAX_VALUE;
       }
-      return isNumber() ? Long.parseLong(lexemes.get(next++).value()) : 1;
+      return isNumber() ? Long.parseLong(words.at(next++).text()) : 1;
     }
 
     private @Nullable Phrase assignment() {
@@ -106,7 +106,7 @@ public sealed interface Phrase {
       if (!isLocal) {
         take("session");
       }
-      if (lexemes.size() == next + 2 && take("role")) {
+      if (words.size() == next + 2 && take("role")) {
         String role = isNumber() ? null : value();
         return role == null ? null : new Assign("role", List.of(role), isLocal);
       }
@@ -142,25 +142,19 @@ public sealed interface Phrase {
     }
 
     private @Nullable String value() {
-      return isNumber() || (!isOver() && isA(Lexeme.Kind.STRING))
-          ? lexemes.get(next++).value()
-          : name();
+      return isNumber() || isA(Lexer.Kind.STRING) ? words.at(next++).text() : name();
     }
 
     private boolean isNumber() {
-      return !isOver()
-          && isA(Lexeme.Kind.NUMBER)
-          && lexemes.get(next).value().matches("0|[1-9]\\d{0,8}");
+      return isA(Lexer.Kind.NUMBER) && words.at(next).text().matches("0|[1-9]\\d{0,8}");
     }
 
     /** PostgreSQL judges a name that is long, or may be a keyword. */
     private @Nullable String name() {
-      if (isOver()) {
-        return null;
-      }
-      String name = lexemes.get(next).value();
+
+      String name = words.at(next).text();
       boolean isName =
-          isA(Lexeme.Kind.QUOTED_NAME) || (isA(Lexeme.Kind.WORD) && !Keywords.contains(name));
+          isA(Lexer.Kind.QUOTED_NAME) || (isA(Lexer.Kind.WORD) && !Keywords.contains(name));
       if (!isName || !name.matches("[ -~]{1,62}")) {
         return null;
       }
@@ -168,10 +162,10 @@ public sealed interface Phrase {
       return name;
     }
 
-    private boolean take(String words) {
+    private boolean take(String expected) {
       int at = next;
-      for (String word : words.split(" ", -1)) {
-        if (at == lexemes.size() || !lexemes.get(at++).is(word)) {
+      for (String word : expected.split(" ", -1)) {
+        if (!words.at(at++).is(word)) {
           return false;
         }
       }
@@ -179,12 +173,12 @@ public sealed interface Phrase {
       return true;
     }
 
-    private boolean isA(Lexeme.Kind kind) {
-      return lexemes.get(next).kind() == kind;
+    private boolean isA(Lexer.Kind kind) {
+      return words.at(next).kind() == kind;
     }
 
     private boolean isOver() {
-      return next == lexemes.size();
+      return next == words.size();
     }
   }
 
