@@ -102,3 +102,17 @@ every table four times, which was 70% of its processor time. Old and new ran in 
 
 Four fifths of the start now pass before the first copy, in `setup` and in starting three JVMs. A migration still costs in proportion to all tables: about 85 ms for their versions, 35 for each of two
 hashes, and 150 to build and store the whole catalog. With 1,000 roles logged in, an idle PostgreSQL used 6% of a core.
+
+## The first start at 5,000 tables
+
+With PostgreSQL 3 ms away and 20 rows in each table, the first start took 29.5 s. Of those, 21 were the copies: six round trips a table, on four threads. Another 2.5 went on
+comparing the rules of time zones, which every start of a leader waited for.
+
+| change | first start, s | restart, s |
+|---|---|---|
+| Before | 29.5 | 8.6 |
+| Five round trips, and the eight threads of large repairs help | 16.2, 16.3 | 9.5 |
+| **And the zones are compared while the node starts** | **13.7** | **6.4** |
+
+The times are from the launch of the process, of which 4 s pass before it leads. Reading many small tables in one statement would save most of the remaining 6 s of copying, but
+it would lock them together, and one locked table would hold up the rest.

@@ -22,6 +22,7 @@ import tidemark.origin.Backend;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.pool.PoolServer;
+import tidemark.postgres.catalog.Survey;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Positions;
 import tidemark.postgres.mirror.Mirror;
@@ -64,6 +65,9 @@ public final class ReplicaRole {
   Role open(Wiring wiring) throws IOException {
     hostWatch = postgres == null ? null : new HostWatch(postgres.url());
     mirror = postgres == null ? null : new Mirror(postgres, wiring.metrics());
+    if (postgres != null) {
+      Survey.readZonesAhead(postgres.url());
+    }
     DiskDatabase opened =
         DiskDatabase.open(storeSettings(wiring), wiring.scheduler(), wiring.metrics());
     RosterFile roster = new RosterFile(dataDir, wiring.scheduler().newWorkers("roster", 1));

@@ -44,8 +44,22 @@ public final class Survey {
 
   public Survey(PostgresUrl url) {
     this.url = url;
-    zonesReadNanos = url.machine().nowNanos();
-    readNanos = zonesReadNanos - PERIOD_NANOS;
+    zonesReadNanos = url.machine().nowNanos() - ZoneReader.age().toNanos();
+    readNanos = url.machine().nowNanos() - PERIOD_NANOS;
+  }
+
+  /** Compares the rules of time zones while a node starts, so that its first seal need not wait. */
+  public static void readZonesAhead(PostgresUrl url) {
+    url.machine()
+        .start(
+            "postgres-survey",
+            () -> {
+              try (Link link = Link.open(url)) {
+                ZoneReader.read(link, link.serverStart());
+              } catch (SQLException e) {
+                LOG.debug("Cannot compare time zones yet", e);
+              }
+            });
   }
 
   /**

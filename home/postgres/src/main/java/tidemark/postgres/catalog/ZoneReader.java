@@ -4,6 +4,8 @@ import static tidemark.core.DifferingZones.END_SECOND;
 import static tidemark.core.DifferingZones.FIRST_SECOND;
 
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -68,7 +70,11 @@ final class ZoneReader {
               OFFSET.formatted("at"),
               OFFSET.formatted("(low + high) / 2"));
 
-  private record Answer(String serverRun, DifferingZones zones) {}
+  private record Answer(String serverRun, DifferingZones zones, Instant time) {
+    Answer(String serverRun, DifferingZones zones) {
+      this(serverRun, zones, Instant.now());
+    }
+  }
 
   /** Asking takes a second or two. */
   private static volatile @Nullable Answer latest;
@@ -95,6 +101,12 @@ final class ZoneReader {
   /** The rules may be updated while the server runs, but a session keeps those that it has used. */
   static void readAgain(Link fresh) throws SQLException {
     latest = new Answer(fresh.serverStart(), ask(fresh));
+  }
+
+  /** That of the latest answer; zero if there is none. */
+  static Duration age() {
+    Answer answer = latest;
+    return answer == null ? Duration.ZERO : Duration.between(answer.time, Instant.now());
   }
 
   static DifferingZones latest(DifferingZones otherwise) {

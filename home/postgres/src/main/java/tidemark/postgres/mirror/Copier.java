@@ -10,6 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +56,7 @@ final class Copier implements AutoCloseable {
   private final ScheduledExecutorService haulers;
 
   private final AtomicInteger hauling = new AtomicInteger();
+  private final AtomicLong firstSteps = new AtomicLong();
 
   // Guarded by this.
   private final ArrayDeque<Link> idle = new ArrayDeque<>();
@@ -119,6 +121,17 @@ final class Copier implements AutoCloseable {
     }
   }
 
+  /** Likewise, but it holds no thread meanwhile. */
+  void afterSeal(Reading reading, boolean isUrgent, Runnable next) {
+    if (!reading.isAbandoned()) {
+      demands.add(
+          isUrgent,
+          Reply.of(
+              _ -> later(0, next),
+              _ -> later(STALL_PAUSE.toNanos(), () -> afterSeal(reading, isUrgent, next))));
+    }
+  }
+
   void later(long delayNanos, Runnable task) {
     var _ = workers.schedule(task, delayNanos, TimeUnit.NANOSECONDS);
   }
@@ -126,6 +139,12 @@ final class Copier implements AutoCloseable {
   /** A step that finds its table locked is run again. Any other failure ends the copy. */
   void schedule(Reading reading, long delayNanos, Step step) {
     later(delayNanos, () -> run(reading, step));
+  }
+
+  /** Likewise, on any thread. Thousands of small tables spend their time on round trips. */
+  void scheduleFirst(Reading reading, Step step) {
+    boolean isForWorker = firstSteps.getAndIncrement() % (WORKERS + HAULERS) < WORKERS;
+    (isForWorker ? workers : haulers).execute(() -> run(reading, step));
   }
 
   /** Likewise, for one of many steps that each take a good part of a second. */

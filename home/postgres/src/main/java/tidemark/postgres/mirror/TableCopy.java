@@ -55,24 +55,27 @@ final class TableCopy {
   }
 
   void start() {
-    copier.schedule(merge, 0, this::awaitWriters);
+    copier.scheduleFirst(merge, this::awaitWriters);
   }
 
-  private void awaitWriters(Link link) throws SQLException {
-    if (writers.haveEnded(link)) {
-      copier.schedule(merge, 0, table.isKeyless() ? this::readAtOnce : this::divide);
-    } else {
+  private void awaitWriters(Link link) throws SQLException, InterruptedException {
+    if (!writers.haveEnded(link)) {
       table.setProgress(EarlierWriters.WAITING);
       copier.schedule(merge, EarlierWriters.POLL_NANOS, this::awaitWriters);
+      return;
+    }
+    List<Selection> all =
+        table.isKeyless()
+            ? List.of(Selection.all(leaves.getFirst()))
+            : Selection.pages(link, leaves, Selection.RANGE_BYTES);
+    if (all.size() == 1) {
+      copy(link, all.getFirst(), count -> onRead(0, count));
+    } else {
+      readInTurn(all);
     }
   }
 
-  private void readAtOnce(Link link) throws SQLException, InterruptedException {
-    copy(link, Selection.all(leaves.getFirst()), count -> onRead(0, count));
-  }
-
-  private void divide(Link link) throws SQLException {
-    List<Selection> all = Selection.pages(link, leaves, Selection.RANGE_BYTES);
+  private void readInTurn(List<Selection> all) {
     synchronized (this) {
       unread.addAll(all);
       ranges = all.size();

@@ -1,5 +1,7 @@
 package tidemark.postgres.mirror;
 
+import static java.util.function.Predicate.not;
+
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -273,7 +275,8 @@ final class Tables {
   private List<MirroredTable> concerned() {
     return isRearranged
         ? all
-        : Stream.concat(restless.stream(), changed.stream()).distinct().toList();
+        : Stream.concat(restless.stream(), changed.stream().filter(not(restless::contains)))
+            .toList();
   }
 
   private void settleChanges() {
