@@ -154,6 +154,29 @@ The small tables are now back in a second, where they had waited three behind th
 So a repair of most rows is quicker, but still no quicker than a copy. It is bound by the processor, and a fifth of that is the collector, since each thread holds 185,000 rows in a
 hash table until their seal. It also looks each old row up twice. Handing rows to the draft as they are read would mend both. We did not find why the copy was slower in the later runs.
 
+## Counting instead of reading keys
+
+A lost slot still kept 33M rows out for 13 s, although home's threads worked for only 25 core-seconds of it. The keys were the cost. PostgreSQL
+counts a row in 0.065 µs and tests its `xmin` for next to nothing, but it takes 0.25 µs to gather two key columns and 0.5 µs to send a row. The keys
+also filled the network, so that the application's writes queued behind them.
+
+| option | outcome |
+|---|---|
+| Send each range's keys as one array for each column | Built. 11.5 s, since the bytes fell only by a third. It remains as the fallback. |
+| Sums of the keys' hashes, by buckets | 0.115 µs a row in PostgreSQL, and it would narrow a few deletions down. But home would need PostgreSQL's hash function for every type of key. |
+| Counts by ranges of keys | It narrows deletions down only where PostgreSQL orders the keys as we do, and only if they lie together. |
+| **One count on each side, and the keys only if those differ** | Chosen. 4.1 s. |
+
+We had turned counting down because it needs one snapshot, and because a deletion sends it back to a second mechanism. The first is harmless if the lock is
+not held with it: each range is counted after a `ROLLBACK TO`, which gives the lock up and keeps the snapshot. The second costs such a table 2 s more than before.
+
+The two counts cannot be of one moment. Our first plan was to follow each streamed insert and deletion by its transaction's id. But only the moments at which the
+snapshots *begin* matter, and those are one seal apart. So the hundred or so keys that the stream touches in between are left out on both sides, however long the counting takes.
+The count comes after the new rows have been stored, when the store lacks no row, so equal counts mean equal keys.
+
+Of the 4.1 s, 0.85 go on the new slot, about 1 on the new rows, and the rest on home's own count, at 0.33 µs a key in RocksDB's iterator. PostgreSQL alone counts those tables in 2.1 s.
+A count that home kept up all the time would save a second or so, but every way of storing a row would have to maintain it.
+
 ## Indexes that nobody reads
 
 Each B-tree costs home a whole copy of its table, and each bulk change that many writes. Building an index only when a site asks needs a planner that knows of indexes that it lacks, and

@@ -51,6 +51,12 @@ final class Comparison extends Reading {
       return unwritten.get(key);
     }
 
+    /** Closes it, and gives the keys that the stream has touched; null if it does not know them. */
+    @Nullable Set<RowKey> finish() {
+      close();
+      return drafts.isEmpty() ? unwritten.keySet() : null;
+    }
+
     @Override
     public void close() {
       synchronized (Comparison.this) {

@@ -43,6 +43,10 @@ final class Findings implements AutoCloseable {
     rows.put(key, read);
   }
 
+  boolean areMany() {
+    return rows.size() >= MIN_DRAFTED_ROWS;
+  }
+
   void reportIfMany(boolean isLocked) throws SQLException, InterruptedException {
     if (rows.bytes() > MAX_BYTES) {
       report(isLocked);
@@ -56,7 +60,7 @@ final class Findings implements AutoCloseable {
     }
     long startNanos = copier.nowNanos();
     intake.awaitRoomToCopy();
-    boolean isBulk = !comparison.trustsStore() && rows.size() >= MIN_DRAFTED_ROWS;
+    boolean isBulk = !comparison.trustsStore() && areMany();
     try (Draft draft = isBulk ? intake.draft(table) : null) {
       if (draft != null) {
         draft.add(rows);

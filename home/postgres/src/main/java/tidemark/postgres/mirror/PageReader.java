@@ -7,12 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
 import tidemark.postgres.catalog.ColumnTypes.Decoder;
 import tidemark.postgres.catalog.Followable.Leaf;
+import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
@@ -89,8 +91,8 @@ final class PageReader {
   }
 
   /**
-   * Within the transaction that {@link #lock} began. They come as one array for each column, since
-   * a message for each row costs both sides several times as much. Gives how many there were.
+   * Ends the transaction that {@link #lock} began. They come as one array for each column, since a
+   * message for each row costs both sides several times as much. Gives how many there were.
    */
   long readKeys(Link link, Selection selection, Consumer<RowKey> onKey) throws SQLException {
     int[] slots = keySlots();
@@ -99,6 +101,7 @@ final class PageReader {
     while (copy.readFromCopy() != null) {
       // Only the trailer follows.
     }
+    link.execute("COMMIT");
     ByteBuffer[] arrays = new ByteBuffer[slots.length];
     for (int i = 0; i < slots.length; i++) {
       int length = in.getInt();
@@ -129,32 +132,33 @@ final class PageReader {
     return new RowKey(table.key(table.primaryKey(), values));
   }
 
-  /** Begins a transaction. The name may have passed to another table, if only for a moment. */
+  /** Begins a transaction. */
   static void lock(Link link, Leaf leaf) throws SQLException {
+    lockAfter("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", link, leaf);
+  }
+
+  /** The name may have passed to another table, if only for a moment. */
+  static void lockAfter(String statement, Link link, Leaf leaf) throws SQLException {
     String name = leaf.table().name().quoted();
-    link.execute(
-        "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; LOCK TABLE ONLY "
-            + name
-            + " IN ACCESS SHARE MODE NOWAIT");
-    if (link.one("SELECT ?::regclass::oid", row -> row.getLong(1), name) != leaf.table().oid()) {
+    Batch batch = new Batch();
+    batch.execute(statement);
+    batch.execute("LOCK TABLE ONLY " + name + " IN ACCESS SHARE MODE NOWAIT");
+    Supplier<Long> oid = batch.one("SELECT ?::regclass::oid", row -> row.getLong(1), name);
+    batch.run(link);
+    if (oid.get() != leaf.table().oid()) {
       throw new SQLException("it was renamed while it was being copied");
     }
   }
 
-  /** Columns go by position, as they do in the stream. */
   @SuppressWarnings("ReferenceEquality")
   private String statement(Selection selection, int[] slots, String form) {
-    Leaf leaf = selection.leaf();
-    List<String> names = IntStream.range(0, decoders.size()).mapToObj(Selection::column).toList();
-    return "COPY (SELECT %s FROM ONLY %s AS t (%s) WHERE %s) TO STDOUT (FORMAT binary)"
+    return "COPY (SELECT %s %s) TO STDOUT (FORMAT binary)"
         .formatted(
             IntStream.of(slots)
-                .mapToObj(i -> decoders.get(i) == Decoder.NOTHING ? "NULL" : names.get(i))
+                .mapToObj(i -> decoders.get(i) == Decoder.NOTHING ? "NULL" : Selection.column(i))
                 .map(form::formatted)
                 .collect(Collectors.joining(", ")),
-            leaf.table().name().quoted(),
-            leaf.positions().stream().map(names::get).collect(Collectors.joining(", ")),
-            selection.condition());
+            selection.from());
   }
 
   /** Null for the trailer. */

@@ -3,13 +3,13 @@ package tidemark.postgres.mirror;
 import java.sql.SQLException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Keys;
 import tidemark.core.SqlType;
@@ -19,8 +19,13 @@ import tidemark.postgres.connect.Link;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.RowKey;
 
-/** Some rows of a table that holds rows, by a condition in which columns go by position. */
-record Selection(Leaf leaf, String condition) {
+/**
+ * Some rows of a table that holds rows, by a condition in which columns go by position, as they do
+ * in the stream.
+ *
+ * @param pages how many it spans, if it is a range of them
+ */
+record Selection(Leaf leaf, String condition, long firstPage, long pages) {
   static final int MAX_KEYS = 1_000;
 
   static final long RANGE_BYTES = 2 << 20;
@@ -30,11 +35,22 @@ record Selection(Leaf leaf, String condition) {
   }
 
   static Selection all(Leaf leaf) {
-    return new Selection(leaf, "true");
+    return new Selection(leaf, "true", 0, 0);
   }
 
-  Selection and(String other) {
-    return new Selection(leaf, "(%s) AND (%s)".formatted(condition, other));
+  /** Those that meet another condition too, and as a sample all of those on its first page. */
+  Selection andOrSampled(String other) {
+    String narrower = "(%s) AND (%s OR ctid < '(%d,0)')".formatted(condition, other, firstPage + 1);
+    return new Selection(leaf, narrower, firstPage, pages);
+  }
+
+  /** The end of a query. */
+  String from() {
+    return "FROM ONLY %s AS t (%s) WHERE %s"
+        .formatted(
+            leaf.table().name().quoted(),
+            leaf.positions().stream().map(Selection::column).collect(Collectors.joining(", ")),
+            condition);
   }
 
   /** Ranges of pages. Rows on pages that are added later come by the stream. */
@@ -56,14 +72,23 @@ record Selection(Leaf leaf, String condition) {
       for (long page = 0; page < pages; page += step) {
         String range =
             "ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(page, Math.min(pages, page + step));
-        ranges.add(new Selection(leaf, range));
+        ranges.add(new Selection(leaf, range, page, Math.min(step, pages - page)));
       }
     }
     return ranges;
   }
 
-  /** The rows with these keys, in each leaf. Keys that differ only at the end share one test. */
-  static List<Selection> keys(List<Leaf> leaves, Table table, Collection<RowKey> keys) {
+  /** The rows with these keys, in each leaf. */
+  static List<Selection> keys(List<Leaf> leaves, Table table, List<RowKey> keys) {
+    return keys.stream()
+        .gather(Gatherers.windowFixed(MAX_KEYS))
+        .map(some -> anyOf(table, some))
+        .flatMap(any -> leaves.stream().map(leaf -> new Selection(leaf, any, 0, 0)))
+        .toList();
+  }
+
+  /** Keys that differ only at the end share one test. */
+  private static String anyOf(Table table, List<RowKey> keys) {
     List<Integer> columns = table.primaryKey().columns();
     Map<String, StringJoiner> groups = new LinkedHashMap<>();
     for (RowKey key : keys) {
@@ -84,7 +109,6 @@ record Selection(Leaf leaf, String condition) {
         }
       }
     }
-    String any = groups.values().stream().map(String::valueOf).collect(Collectors.joining(" OR "));
-    return leaves.stream().map(leaf -> new Selection(leaf, any)).toList();
+    return groups.values().stream().map(String::valueOf).collect(Collectors.joining(" OR "));
   }
 }

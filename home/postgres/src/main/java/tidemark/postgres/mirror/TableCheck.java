@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Followable.Leaf;
 import tidemark.postgres.catalog.Footing;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.mirror.Census.Stretch;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
@@ -23,8 +24,10 @@ import tidemark.store.intake.RowKey;
 /**
  * The steps of one {@link Comparison}. It reads PostgreSQL's pages, which finds the rows that are
  * wrong or missing. It then sweeps the store for keys that were on no page, and looks those up,
- * which finds the rows that should not be there. Of rows behind a {@link Horizon} it reads only the
- * keys.
+ * which finds the rows that should not be there.
+ *
+ * <p>Rows behind a {@link Horizon} are left out, and a {@link Census} then mostly shows that there
+ * is nothing to sweep for. If it does not, the pages are read again for their keys alone.
  */
 final class TableCheck {
   /** At leisure, PostgreSQL works for under 1.5% of the time, and this process for under 10%. */
@@ -38,8 +41,10 @@ final class TableCheck {
 
   private static final long URGENT_RANGE_BYTES = 6 << 20;
 
-  /** The store's keys after one and up to another. Null is no bound. */
-  private record Stretch(@Nullable RowKey after, byte @Nullable [] last) {}
+  private static final int DENSE_ROWS = 10_000;
+
+  /** Reading so few whole takes fewer round trips than a census. */
+  private static final int FEW_PAGES = 8;
 
   private final Copier copier;
   private final MirroredTable mirrored;
@@ -54,7 +59,7 @@ final class TableCheck {
 
   // Guarded by this.
   private final ArrayDeque<Selection> unread = new ArrayDeque<>();
-  private int ranges;
+  private List<Selection> ranges = List.of();
   private int busyLanes;
   private final ArrayDeque<Stretch> unswept = new ArrayDeque<>();
 
@@ -125,81 +130,125 @@ final class TableCheck {
 
   private void divide(Link link, List<Leaf> wanted) throws SQLException {
     long startNanos = copier.nowNanos();
-    Horizon known = horizon;
-    if (known != null && !known.holds(link, footing)) {
-      horizon = null;
-    }
     List<Selection> all =
         Selection.pages(link, wanted, isUrgent ? URGENT_RANGE_BYTES : Selection.RANGE_BYTES);
+    Horizon known = horizon;
+    if (known != null
+        && (all.stream().mapToLong(Selection::pages).sum() <= FEW_PAGES
+            || !known.holds(link, footing))) {
+      horizon = null;
+    }
     synchronized (this) {
       unread.addAll(all);
-      ranges = all.size();
+      ranges = all;
     }
     copier.later(
         restNanos(copier.nowNanos() - startNanos, 0),
-        () -> runAll(this::nextRange, () -> afterSeal(this::sweep)));
+        () -> runAll(this::nextRange, () -> afterSeal(this::seekExtraRows)));
   }
 
-  private synchronized Copier.@Nullable Step nextRange() {
+  /** Changed rows lie together, so a step takes no more ranges once it has found many. */
+  private Copier.@Nullable Step nextRange() {
     List<Selection> taken = new ArrayList<>();
-    while (!unread.isEmpty() && taken.size() < (isUrgent ? RANGES_PER_STEP : 1)) {
-      taken.add(unread.remove());
-    }
-    if (taken.isEmpty()) {
+    if (!takeRange(taken)) {
       return null;
     }
-    int percent = (int) (100L * (ranges - unread.size() - 1) / ranges);
-    mirrored.setProgress(String.format(Locale.ROOT, "%d%% compared", percent));
     return link -> {
       try (Findings findings = newFindings()) {
-        for (Selection range : taken) {
-          compareRange(link, range, findings);
+        for (int i = 0; i < taken.size() || (!findings.areMany() && takeRange(taken)); i++) {
+          compareRange(link, taken.get(i), findings);
         }
         report(findings);
       }
     };
   }
 
+  private synchronized boolean takeRange(List<Selection> taken) {
+    if (unread.isEmpty() || taken.size() == (isUrgent ? RANGES_PER_STEP : 1)) {
+      return false;
+    }
+    int percent = (int) (100L * (ranges.size() - unread.size()) / ranges.size());
+    mirrored.setProgress(String.format(Locale.ROOT, "%d%% compared", percent));
+    return taken.add(unread.remove());
+  }
+
   private void compareRange(Link link, Selection range, Findings findings)
       throws SQLException, InterruptedException {
     List<RowKey> first = new ArrayList<>();
+    Horizon known = horizon;
     Consumer<RowKey> onKey =
         key -> {
-          comparison.seen.add(key);
+          if (known == null) {
+            comparison.seen.add(key);
+          }
           if (first.isEmpty()) {
             first.add(key);
           }
         };
     PageReader.lock(link, range.leaf());
-    Horizon known = horizon;
-    if (known != null) {
-      comparison.onCompared(reader.readKeys(link, range.and("NOT " + known.isNewer()), onKey));
-    }
-    Selection whole = known == null ? range : range.and(known.isNewer());
-    compare(link, whole, findings, onKey, /* reportsAll= */ false);
+    Selection wanted = known == null ? range : range.andOrSampled(known.isNewer());
+    compare(link, wanted, findings, onKey, /* reportsAll= */ false);
     synchronized (this) {
       first.forEach(key -> landmarks.add(key.bytes()));
     }
   }
 
   /** By now the rows that moved to other pages while those were read are durable. */
-  private synchronized void sweep() {
-    if (mayHaveExtraRows) {
-      RowKey after = null;
-      for (byte[] landmark : landmarks) {
-        unswept.add(new Stretch(after, landmark));
-        after = new RowKey(landmark);
-      }
-      unswept.add(new Stretch(after, null));
+  private synchronized void seekExtraRows() {
+    if (!mayHaveExtraRows) {
+      finish();
+    } else if (horizon == null) {
+      sweep();
+    } else {
+      mirrored.setProgress("being counted");
+      schedule(this::takeCensus, () -> {});
     }
-    runAll(
-        this::nextStretch,
-        () ->
-            afterSeal(
-                () -> {
-                  comparison.onRead();
-                  copier.schedule(comparison, 0, this::clearSuspects);
-                }));
+  }
+
+  private void takeCensus(Link link) throws SQLException, InterruptedException {
+    if (new Census(copier, intake, comparison, table, leaves).agrees(link, stretches())) {
+      finish();
+      return;
+    }
+    synchronized (this) {
+      unread.addAll(ranges);
+    }
+    runAll(this::nextKeys, () -> afterSeal(this::sweep));
+  }
+
+  private synchronized Copier.@Nullable Step nextKeys() {
+    Selection range = unread.poll();
+    if (range == null) {
+      return null;
+    }
+    return link -> {
+      PageReader.lock(link, range.leaf());
+      comparison.onCompared(reader.readKeys(link, range, comparison.seen::add));
+    };
+  }
+
+  private synchronized List<Stretch> stretches() {
+    List<Stretch> stretches = new ArrayList<>();
+    RowKey after = null;
+    for (byte[] landmark : landmarks) {
+      stretches.add(new Stretch(after, landmark));
+      after = new RowKey(landmark);
+    }
+    stretches.add(new Stretch(after, null));
+    return stretches;
+  }
+
+  private synchronized void sweep() {
+    unswept.addAll(stretches());
+    runAll(this::nextStretch, this::finish);
+  }
+
+  private void finish() {
+    afterSeal(
+        () -> {
+          comparison.onRead();
+          copier.schedule(comparison, 0, this::clearSuspects);
+        });
   }
 
   private synchronized Copier.@Nullable Step nextStretch() {
@@ -215,9 +264,9 @@ final class TableCheck {
     try (Intake.Head head = intake.head()) {
       head.forEachDurableKey(
           table,
-          stretch.after,
+          stretch.after(),
           key -> {
-            if (stretch.last != null && Arrays.compareUnsigned(key.bytes(), stretch.last) > 0) {
+            if (stretch.endsBefore(key)) {
               return false;
             }
             if (!comparison.seen.contains(key) && !isGone(head, key)) {
@@ -225,7 +274,7 @@ final class TableCheck {
             }
             if (++count[0] == KEYS_PER_SWEEP
                 || (!isUrgent && unseen.size() == Selection.MAX_KEYS)) {
-              rest.add(new Stretch(key, stretch.last));
+              rest.add(new Stretch(key, stretch.last()));
             }
             return rest.isEmpty();
           });
@@ -258,12 +307,9 @@ final class TableCheck {
     }
     Set<RowKey> absent = new HashSet<>(keys);
     try (Findings findings = newFindings()) {
-      for (int from = 0; from < keys.size(); from += Selection.MAX_KEYS) {
-        List<RowKey> some = keys.subList(from, Math.min(keys.size(), from + Selection.MAX_KEYS));
-        for (Selection selection : Selection.keys(leaves, table, some)) {
-          PageReader.lock(link, selection.leaf());
-          compare(link, selection, findings, absent::remove, reportsAll);
-        }
+      for (Selection selection : Selection.keys(leaves, table, keys)) {
+        PageReader.lock(link, selection.leaf());
+        compare(link, selection, findings, absent::remove, reportsAll);
       }
       absent.forEach(key -> findings.add(key, null));
       report(findings);
@@ -298,24 +344,35 @@ final class TableCheck {
             selection,
             (pieces, isLocked) -> {
               long startNanos = copier.nowNanos();
-              try (Intake.Head head = intake.head()) {
-                for (Delta piece : pieces) {
-                  head.forEachRow(
-                      table,
-                      piece.keys(),
-                      (key, stored) -> {
-                        onKey.accept(key);
-                        byte[] read = piece.row(key);
-                        if (reportsAll || !mirrored.isSameRow(stored, read)) {
-                          findings.add(key, read);
-                        }
-                      });
-                }
+              if (horizon != null && pieces.stream().mapToInt(Delta::size).sum() > DENSE_ROWS) {
+                // So many new rows nearly all differ, and their draft will look each one up.
+                pieces.forEach(piece -> piece.keys().forEach(onKey));
+                pieces.forEach(piece -> piece.forEach(findings::add));
+              } else {
+                lookUpAtHome(pieces, findings, onKey, reportsAll);
               }
               homeNanos = copier.nowNanos() - startNanos;
               findings.reportIfMany(isLocked);
             });
     comparison.onCompared(count);
+  }
+
+  private void lookUpAtHome(
+      List<Delta> pieces, Findings findings, Consumer<RowKey> onKey, boolean reportsAll) {
+    try (Intake.Head head = intake.head()) {
+      for (Delta piece : pieces) {
+        head.forEachRow(
+            table,
+            piece.keys(),
+            (key, stored) -> {
+              onKey.accept(key);
+              byte[] read = piece.row(key);
+              if (reportsAll || !mirrored.isSameRow(stored, read)) {
+                findings.add(key, read);
+              }
+            });
+      }
+    }
   }
 
   private Findings newFindings() {
@@ -328,13 +385,7 @@ final class TableCheck {
   }
 
   private void afterSeal(Runnable next) {
-    copier.schedule(
-        comparison,
-        0,
-        _ -> {
-          copier.awaitSeal(comparison, isUrgent, /* isLocked= */ false);
-          next.run();
-        });
+    copier.afterSeal(comparison, isUrgent, next);
   }
 
   /** Takes steps until there are none, several at a time if it is urgent. */
@@ -368,7 +419,7 @@ final class TableCheck {
           long queryNanos = copier.nowNanos() - startNanos - homeNanos - sealNanos;
           copier.later(restNanos(queryNanos, homeNanos), next);
         };
-    if (isUrgent && ranges > RANGES_PER_STEP) {
+    if (isUrgent && ranges.size() > RANGES_PER_STEP) {
       copier.scheduleLong(comparison, timed);
     } else {
       copier.schedule(comparison, 0, timed);

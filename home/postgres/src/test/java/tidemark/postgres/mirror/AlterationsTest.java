@@ -87,14 +87,6 @@ class AlterationsTest extends MirrorTest {
     assertEquals(index, indexOf("t"));
   }
 
-  /** Until the rows that there are now count as old. */
-  private void awaitHorizon() throws InterruptedException {
-    home.prove();
-    Thread.sleep(150);
-    home.prove();
-    home.prove();
-  }
-
   @Test
   void whatOnlyLooksHarmlessIsPutRightUnderTheSameIndex() throws Exception {
     app.run("CREATE TYPE mood AS ENUM ('sad', 'glad')");

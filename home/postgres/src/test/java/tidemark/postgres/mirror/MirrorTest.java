@@ -198,6 +198,14 @@ abstract class MirrorTest {
         "trouble with " + part, () -> String.valueOf(home.status().trouble()).contains(part));
   }
 
+  /** Until the rows that there are now count as old. */
+  void awaitHorizon() throws InterruptedException {
+    home.prove();
+    Thread.sleep(150);
+    home.prove();
+    home.prove();
+  }
+
   String published() throws SQLException {
     return app.select(
         "SELECT tablename FROM pg_publication_tables WHERE pubname = 'tidemark' ORDER BY 1");

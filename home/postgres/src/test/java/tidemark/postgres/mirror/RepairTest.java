@@ -87,22 +87,62 @@ class RepairTest extends MirrorTest {
     assertEquals(0, home.count("postgres_wrong_rows"));
   }
 
+  /**
+   * The writer's inserts and deletions fall between the two counts, and must not cancel one out.
+   */
+  @Test
+  void aRepairCountsOldRowsInsteadOfReadingThem() throws Exception {
+    app.run("CREATE TABLE t (id int PRIMARY KEY, n int)");
+    app.run("INSERT INTO t SELECT g, g FROM generate_series(1, 30000) g");
+    startHome();
+    assertMirrored("SELECT count(*) FROM t");
+    for (int deleted = 0; deleted < 3; deleted++) {
+      awaitHorizon();
+      Client holder = loseTheSlot();
+      long compared = home.count("postgres_compared_rows");
+      app.run("UPDATE t SET n = n + 1 WHERE id % 1000 = 0");
+      app.run("INSERT INTO t VALUES (40000 + " + deleted + ", 0)");
+      app.run("DELETE FROM t WHERE id = 7001 * " + deleted);
+      AtomicBoolean isOver = new AtomicBoolean();
+      Client writer = connect("app");
+      holder.run("COMMIT");
+      Wait.until("a new stream", () -> home.status().trouble() == null);
+      CompletableFuture<Void> writing =
+          inBackground(
+              () -> {
+                while (!isOver.get()) {
+                  writer.run("INSERT INTO t VALUES (0, 0)", "DELETE FROM t WHERE id = 0");
+                }
+                return true;
+              });
+      home.awaitServed("SELECT count(*) FROM t");
+      assertEquals(deleted > 0, home.count("postgres_compared_rows") - compared >= 29_000);
+      isOver.set(true);
+      writing.join();
+      assertEquals(
+          app.select("SELECT count(*), sum(n) FROM t"),
+          home.select("SELECT count(*), sum(n) FROM t"));
+    }
+  }
+
   /** A repair reads the values only of rows that later transactions have made. */
   @Test
   void noChangeHidesAmongTheOldRows() throws Exception {
     app.run(
         "CREATE TYPE mood AS ENUM ('sad', 'ok')",
         "CREATE TABLE moods (id int PRIMARY KEY, m mood)",
-        "INSERT INTO moods VALUES (1, 'sad')",
-        "CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY LIST (id)",
-        "CREATE TABLE part1 PARTITION OF parts FOR VALUES IN (1)",
+        "INSERT INTO moods SELECT g, 'sad' FROM generate_series(1, 3000) g",
+        "CREATE TABLE parts (id int PRIMARY KEY) PARTITION BY RANGE (id)",
+        "CREATE TABLE part1 PARTITION OF parts FOR VALUES FROM (1) TO (2)",
         "CREATE TABLE part2 (id int PRIMARY KEY)",
-        "INSERT INTO part2 VALUES (2)");
+        "INSERT INTO part2 SELECT generate_series(2, 3000)");
     serveSmallTable();
+    // The first page, and all of a table that has few, are read whatever their age.
+    app.run("INSERT INTO t SELECT g, g FROM generate_series(10, 3000) g");
     assertMirrored("SELECT count(*) FROM moods, parts");
     Client early = connect("app");
     Thread.sleep(200);
-    early.run("BEGIN", "SAVEPOINT s", "UPDATE t SET n = 11 WHERE id = 1");
+    early.run("BEGIN", "SAVEPOINT s", "UPDATE t SET n = 11 WHERE id IN (1, 2001)");
     app.run("UPDATE t SET n = 22 WHERE id = 2");
     Thread.sleep(200);
     home.prove();
@@ -110,13 +150,13 @@ class RepairTest extends MirrorTest {
     early.run("COMMIT");
     app.run(
         "ALTER TYPE mood RENAME VALUE 'sad' TO 'glum'",
-        "ALTER TABLE parts ATTACH PARTITION part2 FOR VALUES IN (2)",
+        "ALTER TABLE parts ATTACH PARTITION part2 FOR VALUES FROM (2) TO (9999)",
         "UPDATE t SET id = 4 WHERE id = 3",
         "VACUUM (FULL, FREEZE) t");
     holder.run("COMMIT");
     assertMirrored(ALL);
-    assertMirrored("SELECT * FROM moods");
-    assertMirrored("SELECT * FROM parts");
+    assertMirrored("SELECT * FROM moods ORDER BY id");
+    assertMirrored("SELECT * FROM parts ORDER BY id");
   }
 
   @Test
