@@ -110,6 +110,11 @@ final class Dialler {
             });
   }
 
+  private static String plainly(@Nullable Throwable failure) {
+    String message = failure == null ? "it did not answer" : String.valueOf(failure.getMessage());
+    return message.replaceFirst("^\\w+\\(\\.\\.\\) failed[^:]*: ", "");
+  }
+
   private static FramedMessage untyped(Consumer<ByteWriter> body) {
     byte[] typed = FramedMessage.of('?', body).bytes();
     return new FramedMessage('?', Arrays.copyOfRange(typed, 1, typed.length), true, true);
@@ -224,7 +229,7 @@ final class Dialler {
       Channel channel = connected.channel();
       if (!connected.isSuccess() || isOver) {
         var _ = channel.close();
-        tryNextHost(unreachable(String.valueOf(connected.cause())));
+        tryNextHost(unreachable(plainly(connected.cause())));
         return;
       }
       ServerConnection opened = new ServerConnection(scheduler, channel, login, this);

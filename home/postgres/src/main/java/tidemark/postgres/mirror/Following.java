@@ -131,7 +131,10 @@ final class Following implements Upstream.Follower {
 
   @Nullable MirrorStatus status() {
     Tables current = tables;
-    String why = trouble == null && demands.isStalled() ? "the stream is behind" : trouble;
+    String why =
+        trouble == null && demands.isStalled()
+            ? "PostgreSQL hangs, or its stream is behind"
+            : trouble;
     return isStopped
         ? null
         : new MirrorStatus(

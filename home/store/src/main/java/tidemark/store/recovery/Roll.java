@@ -125,7 +125,8 @@ record Roll(String caller, SortedMap<String, Standing> present, SortedMap<String
     return lost.size() <= present.size() / 2
         ? null
         : ("%s have lost their data, and may have been the only ones to hold the last commits. Put"
-                + " their folders back, or accept that risk with `tidemark rebuild` on %s")
+                + " their folders back, or accept that risk with `tidemark rebuild` on %s."
+                + " In front of PostgreSQL, start them all on empty folders instead")
             .formatted(join(lost), newest().orElseThrow());
   }
 

@@ -123,6 +123,18 @@ class SessionDetailsTest {
   }
 
   @Test
+  void postgresDoesNotTakeAClientThatStopsReadingForASilentHome() throws Exception {
+    try (RawClient client = far()) {
+      assertTrue(client.run("SHOW tcp_user_timeout").get(1).endsWith("10000"));
+      client.run("SET tcp_user_timeout = 5000");
+      client.send(
+          RawClient.query("SELECT repeat('x', 9999), random() FROM generate_series(1, 4000)"));
+      Thread.sleep(7_000);
+      assertTrue(client.until("Z").contains("C SELECT 4000|"));
+    }
+  }
+
+  @Test
   void aClientMayLeaveInTheMiddleOfAGroup() throws Exception {
     try (RawClient client = far()) {
       client.send(
