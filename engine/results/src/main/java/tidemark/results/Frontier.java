@@ -44,6 +44,11 @@ public final class Frontier {
     return plans.of(call.shape());
   }
 
+  /** Whether {@link #query} would cost nothing. */
+  public boolean isPlanned(Call call) {
+    return plans.all.has(call.shape());
+  }
+
   /** False if a change of the catalog has taken its plan, so that no read can find it. */
   boolean hasPlanOf(ProvenResult result) {
     return plans.all.has(result.call().shape(), result.query());

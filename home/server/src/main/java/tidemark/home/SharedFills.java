@@ -1,5 +1,6 @@
 package tidemark.home;
 
+import tidemark.core.Allowance;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -28,6 +29,8 @@ import tidemark.sql.plan.Query;
  * waits for the run that is under way, and is checked against that run's answer.
  */
 final class SharedFills {
+  /** This thread also sends the proofs. Beyond this, new queries are planned by their workers. */
+  private static final long PLANNING_NANOS_A_SECOND = 100 * Scheduler.MILLIS;
 
   private record Waiter(Call call, long floorTs, Asker asker, Reply<Fill> reply) {}
 
@@ -38,6 +41,7 @@ final class SharedFills {
   private final long budgetBytes;
   private final ResultStore results;
   private final Map<ResultKey, Run> running = new HashMap<>();
+  private final Allowance planning = new Allowance();
   private @Nullable LogView log;
 
   SharedFills(Scheduler scheduler, Database database, long budgetBytes) {
@@ -68,7 +72,7 @@ final class SharedFills {
       results.clear();
     }
     Frontier frontier = log.frontier();
-    Query query = frontier.query(call);
+    Query query = queryOf(call, frontier);
     if (query == null || query.isVolatile()) {
       database.read(call, 0, asker, reply);
       return;
@@ -106,6 +110,16 @@ final class SharedFills {
               settle(run.waiters, startedTs, to -> to.fail(error));
             },
             run.interest::isWanted));
+  }
+
+  private @Nullable Query queryOf(Call call, Frontier frontier) {
+    if (frontier.isPlanned(call)) {
+      return frontier.query(call);
+    }
+    long startNanos = scheduler.nowNanos();
+    Query query = planning.isOpen(PLANNING_NANOS_A_SECOND, startNanos) ? frontier.query(call) : null;
+    planning.take((double) (scheduler.nowNanos() - startNanos));
+    return query;
   }
 
   private void keep(ResultKey key, Query query, Call call, Fill fill) {

@@ -1,0 +1,196 @@
+package tidemark.pool;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.SocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
+import tidemark.core.Metrics;
+import tidemark.core.SqlException;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.passthrough.wire.Profile;
+import tidemark.postgres.connect.PostgresUrl;
+
+/** A migration has made every idle connection private, and new ones are slow to come. */
+class PoolTest {
+  private static final int IDLE = 40;
+  private static final int WAITING = 2_000;
+  private static final PostgresLogin LOGIN = new PostgresLogin("app", "shop", "", Map.of());
+  private static final PostgresUrl URL = PostgresUrl.parse("postgresql://app@127.0.0.1:1/shop");
+
+  private final Turns thread = new Turns();
+  private final List<Long> served = new ArrayList<>();
+  private final Pool pool = newPool();
+
+  /** How often the pool has asked anyone who they are. */
+  private long questions;
+
+  @Test
+  void aTurnsArrivalsShareOneSearchWhichSkipsOthersConnections() {
+    for (long owner = 0; owner < IDLE; owner++) {
+      pool.giveBack(privateTo(owner), false);
+    }
+    for (int i = 0; i < WAITING; i++) {
+      pool.borrow(new Writer(IDLE + i));
+    }
+    pool.borrow(new Writer(7));
+    thread.finishTurn();
+
+    assertEquals(List.of(7L), served);
+    // A search for each arrival would ask a thousand times as often, and a try of each connection
+    // for each waiter forty times.
+    assertTrue(questions < 12 * WAITING, questions + " questions");
+  }
+
+  private Pool newPool() {
+    Timeline timeline =
+        (Timeline)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Timeline.class},
+                (_, method, _) -> method.getReturnType() == long.class ? (Object) 0L : true);
+    ReadLimit limit = new ReadLimit(thread, _ -> {}, () -> 0);
+    Dialler dialler = new Dialler(thread, URL, false);
+    DelayProbe probe = new DelayProbe(thread, URL);
+    return new Pool(thread, dialler, timeline, limit, probe, URL, 50, Metrics.NONE);
+  }
+
+  private ServerConnection privateTo(long owner) {
+    ServerConnection connection =
+        new ServerConnection(thread, new EmbeddedChannel(), LOGIN, new Silent());
+    Profile profile = new Profile(true, Map.of(), Map.of(), Map.of(), Map.of());
+    connection.residue = new Residue("", profile, Map.of(), Map.of(), false);
+    connection.residue.session = owner;
+    connection.residue.isPrivate = true;
+    return connection;
+  }
+
+  private static final class Silent implements ServerConnection.Listener {
+    @Override
+    public void onMessage(FramedMessage message) {}
+
+    @Override
+    public void onClosed() {}
+  }
+
+  private final class Writer implements Pool.Borrower {
+    private final Note.Open open;
+    private final SessionState state;
+
+    Writer(long session) {
+      open = new Note.Open(LOGIN, session, Map.of(), Map.of(), Note.Need.WRITE, Note.Readers.NONE, 0);
+      state = new SessionState(open);
+    }
+
+    @Override
+    public Note.Open opening() {
+      questions++;
+      return open;
+    }
+
+    @Override
+    public SessionState state() {
+      return state;
+    }
+
+    @Override
+    public String site() {
+      return "eu";
+    }
+
+    @Override
+    public Note.Need need() {
+      return Note.Need.WRITE;
+    }
+
+    @Override
+    public int topic() {
+      return 0;
+    }
+
+    @Override
+    public boolean isHeldBack() {
+      return pool.holdsBack(this);
+    }
+
+    @Override
+    public long waitingBytes() {
+      return 0;
+    }
+
+    @Override
+    public boolean tryToHurry() {
+      return false;
+    }
+
+    @Override
+    public void onLent(ServerConnection connection) {
+      served.add(open.session());
+    }
+
+    @Override
+    public void refuse(SqlException reason) {
+      throw reason;
+    }
+  }
+
+  /** Its clock stands still, and no connection is ever made. */
+  private static final class Turns implements PoolThread {
+    private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+    void finishTurn() {
+      for (Runnable task; (task = tasks.poll()) != null; ) {
+        task.run();
+      }
+    }
+
+    @Override
+    public long nowNanos() {
+      return 1;
+    }
+
+    @Override
+    public long wallMicros() {
+      return 1;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {}
+
+    @Override
+    public void guarded(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public Executor newWorker(String name) {
+      return _ -> {};
+    }
+
+    @Override
+    public InetAddress resolve(String hostName) {
+      return InetAddress.getLoopbackAddress();
+    }
+
+    @Override
+    public ChannelFuture connect(SocketAddress address) {
+      return new EmbeddedChannel().newPromise();
+    }
+  }
+}
