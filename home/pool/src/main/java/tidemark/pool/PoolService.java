@@ -36,6 +36,6 @@ public final class PoolService {
     Convoys convoys = new Convoys(pool, readLimit, metrics);
     BiFunction<Peer, Stream, Stream.Listener> accept =
         (peer, stream) -> new Lease(pool, convoys, checks, peer.site(), stream);
-    tunnel = new HomeEnd(thread, network, url.machine().random(), pool.queue, accept);
+    tunnel = new HomeEnd(thread, network, url.machine().random(), pool.queue::grant, accept);
   }
 }

@@ -14,10 +14,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.net.FairRate;
-import tidemark.net.Wishes;
-import tidemark.passthrough.tunnel.Rationer;
+import tidemark.net.Peer;
 import tidemark.passthrough.wire.Note.Need;
-import tidemark.passthrough.wire.Rations;
 
 /**
  * Decides who gets to use PostgreSQL, and who is shed. This is the order of priority:
@@ -33,7 +31,7 @@ import tidemark.passthrough.wire.Rations;
  * <p>Within each, the sites and topics take turns. Once reads are shed, {@link FairRate} has the
  * sites refuse the excess themselves.
  */
-final class Queue<T extends Queue.Waiter> implements Rationer {
+final class Queue<T extends Queue.Waiter> {
   static final long MAX_WAIT_NANOS = 3 * Scheduler.SECONDS;
 
   /** Whoever has waited this long counts as a write, so that writes cannot starve the rest. */
@@ -86,8 +84,7 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
   }
 
   private static final class Kind {
-    final FairRate rate = new FairRate();
-    final Wishes wishes = new Wishes();
+    final FairRate rate = new FairRate(0, Integer.MAX_VALUE);
     int running;
   }
 
@@ -285,7 +282,7 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
         });
     oldestFirst.sort(Map.Entry.comparingByValue());
     long longestNanos = oldestFirst.isEmpty() ? 0 : nowNanos - oldestFirst.getFirst().getValue();
-    kind.rate.step(longestNanos, kind.wishes.perSecond(nowNanos), nowNanos);
+    kind.rate.step(longestNanos, nowNanos);
     boolean isFlood =
         need != Need.WRITE
             && (kind.rate.isRationed(nowNanos)
@@ -301,13 +298,13 @@ final class Queue<T extends Queue.Waiter> implements Rationer {
     }
   }
 
-  @Override
-  public List<Long> grant(String node, List<Long> wishes) {
+  /** Gives a grant for each wish. */
+  List<Long> grant(Peer node, List<Long> wishes) {
     List<Long> grants = new ArrayList<>();
-    for (int i = 0; i < Math.min(wishes.size(), Rations.NEEDS.size()); i++) {
-      Kind kind = kind(Rations.NEEDS.get(i));
-      kind.wishes.note(node, wishes.get(i), scheduler.nowNanos());
-      grants.add(kind.rate.level());
+    for (int i = 0; i < Math.min(wishes.size(), Need.RATIONED.size()); i++) {
+      Kind kind = kind(Need.RATIONED.get(i));
+      kind.rate.wish(node, wishes.get(i), scheduler.nowNanos());
+      grants.add(kind.rate.grant(node));
     }
     return grants;
   }

@@ -11,7 +11,6 @@ import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.HomeEnd;
 import tidemark.passthrough.tunnel.SiteEnd;
 import tidemark.passthrough.wire.Note.Need;
-import tidemark.passthrough.wire.Rations;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 
@@ -102,7 +101,7 @@ final class FallbackWorld {
             home,
             home,
             random,
-            queue,
+            queue::grant,
             (_, _) -> {
               throw new AssertionError("only pings cross");
             });
@@ -117,17 +116,16 @@ final class FallbackWorld {
   private void startSite(int site) {
     world.links().setRoundTrip("site" + site, ROUND_TRIP_NANOS[site]);
     SimNode node = world.start("cache" + site, "site" + site);
-    Rations rations = new Rations(node::nowNanos);
     Peer replica = home.self();
-    new SiteEnd(node, node, List.of(replica), () -> replica, random, rations, () -> {})
-        .setWanted(true);
+    SiteEnd tunnel = new SiteEnd(node, node, List.of(replica), () -> replica, random, () -> {});
+    tunnel.setWanted(true);
     node.repeat(
         MILLIS / READS_A_MILLISECOND,
         () -> {
           if (sitesAreLocal()) {
             return;
           }
-          if (rations.admit(Need.FALLBACK)) {
+          if (tunnel.admit(Need.FALLBACK)) {
             Read read = new Read(site, (double) readNanos * random.nextExponential());
             home.schedule(ROUND_TRIP_NANOS[site] / 2, () -> queue.add(read, home.nowNanos()));
           } else {

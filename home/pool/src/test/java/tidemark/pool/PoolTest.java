@@ -89,7 +89,8 @@ class PoolTest {
     private final SessionState state;
 
     Writer(long session) {
-      open = new Note.Open(LOGIN, session, Map.of(), Map.of(), Note.Need.WRITE, Note.Readers.NONE, 0);
+      open =
+          new Note.Open(LOGIN, session, Map.of(), Map.of(), Note.Need.WRITE, Note.Readers.NONE, 0);
       state = new SessionState(open);
     }
 

@@ -9,7 +9,6 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import tidemark.core.Allowance;
@@ -28,6 +27,7 @@ import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
 import tidemark.net.Ration;
+import tidemark.net.ThreadDelay;
 import tidemark.origin.Backend;
 import tidemark.origin.Database;
 import tidemark.origin.History;
@@ -66,7 +66,6 @@ public final class HomeServer {
   private record RequestId(String peer, long id) {}
 
   private static final class SiteBudget {
-    final ReadBudget reads;
     final Allowance fetchRanges = new Allowance();
     final Allowance fetchBytes = new Allowance();
     final LongAdder admitted;
@@ -74,8 +73,7 @@ public final class HomeServer {
     final LongAdder shed;
     final LongAdder rationed;
 
-    SiteBudget(Metrics metrics, String site, IntSupplier readsPerSecond) {
-      reads = new ReadBudget(readsPerSecond);
+    SiteBudget(Metrics metrics, String site) {
       admitted =
           metrics.counter("tidemark_home_requests_total", "Forwarded reads taken on", "site", site);
       fetched =
@@ -104,7 +102,7 @@ public final class HomeServer {
   private final SharedLayouts layouts;
   private final BusyIndexes busyIndexes = new BusyIndexes();
   private final Cursors cursors;
-  private final FairRate siteRate = new FairRate();
+  private final FairRate siteRate;
   private final Map<String, SiteBudget> budgets = new HashMap<>();
   private final ThreadDelay threadDelay;
   private final Map<RequestId, Exchange> running = new LinkedHashMap<>();
@@ -125,6 +123,7 @@ public final class HomeServer {
     this.database = database;
     this.metrics = metrics;
     this.limits = limits;
+    this.siteRate = new FairRate(FEW_READS_A_SECOND, limits.readsPerSitePerSecond());
     this.threadDelay = new ThreadDelay(scheduler);
     this.fills = new SharedFills(scheduler, database, limits.cacheBytes());
     this.slices = new SharedSlices(scheduler, database, 2 * limits.cacheBytes(), metrics);
@@ -133,7 +132,7 @@ public final class HomeServer {
     metrics.gauge(
         "tidemark_home_site_read_limit",
         "Reads a second that each site may now forward",
-        this::readsPerSite);
+        siteRate::perSite);
     this.cursors = new Cursors(scheduler, this.network, leaving, metrics);
     this.network.listen(Service.HOME, this::onRequest);
     scheduler.repeat(HomeProtocol.RUNNING_PERIOD_NANOS, this::reassure);
@@ -230,7 +229,8 @@ public final class HomeServer {
             .replyWith(
                 (body, out) ->
                     body.accept(
-                        out.varLong(budget == null ? Ration.UNLIMITED : budget.reads.grant())));
+                        out.varLong(
+                            budget == null ? Ration.UNLIMITED : siteRate.grant(exchange.peer))));
     Asker asker = new Asker(exchange.peer.site(), limits.wholeResultBytes());
     reach(
         read.floor(),
@@ -349,16 +349,17 @@ public final class HomeServer {
   }
 
   private boolean admit(Exchange exchange, SiteBudget budget, long wantedPerSecond) {
+    siteRate.wish(exchange.peer, wantedPerSecond, scheduler.nowNanos());
     countAgainstThread(scheduler.nowNanos());
-    if (!budget.reads.admit(exchange.peer.name(), wantedPerSecond, scheduler.nowNanos())) {
+    if (!siteRate.admit(exchange.peer, scheduler.nowNanos())) {
       budget.shed.increment();
-      exchange.send(exchange.header(HomeProtocol.SHED).varLong(budget.reads.grant()));
+      exchange.send(exchange.header(HomeProtocol.SHED).varLong(siteRate.grant(exchange.peer)));
       return false;
     }
 
     budget.admitted.increment();
 
-    if (budget.reads.grant() != Ration.UNLIMITED) {
+    if (siteRate.grant(exchange.peer) != Ration.UNLIMITED) {
       budget.rationed.increment();
     }
     return true;
@@ -372,23 +373,12 @@ public final class HomeServer {
       if (siteRate.standingNanos() >= STANDING_NANOS) {
         siteRate.ration(nowNanos);
       }
-      siteRate.step(
-          waitNanos,
-          budgets.values().stream().mapToLong(site -> site.reads.wishes.perSecond(nowNanos).sum()),
-          nowNanos);
+      siteRate.step(waitNanos, nowNanos);
     }
   }
 
-  private int readsPerSite() {
-    int ceiling = limits.readsPerSitePerSecond();
-    return siteRate.level() == Ration.UNLIMITED
-        ? ceiling
-        : (int) Math.min(ceiling, Math.max(FEW_READS_A_SECOND, siteRate.level()));
-  }
-
   private SiteBudget budget(Peer peer) {
-    return budgets.computeIfAbsent(
-        peer.site(), site -> new SiteBudget(metrics, site, this::readsPerSite));
+    return budgets.computeIfAbsent(peer.site(), site -> new SiteBudget(metrics, site));
   }
 
   /**

@@ -1,12 +1,12 @@
 package tidemark.home;
 
-import tidemark.core.Allowance;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Allowance;
 import tidemark.core.Interest;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
@@ -117,7 +117,8 @@ final class SharedFills {
       return frontier.query(call);
     }
     long startNanos = scheduler.nowNanos();
-    Query query = planning.isOpen(PLANNING_NANOS_A_SECOND, startNanos) ? frontier.query(call) : null;
+    Query query =
+        planning.isOpen(PLANNING_NANOS_A_SECOND, startNanos) ? frontier.query(call) : null;
     planning.take((double) (scheduler.nowNanos() - startNanos));
     return query;
   }

@@ -29,7 +29,7 @@ public final class HomeEnd implements Network.Receiver {
   private final Scheduler scheduler;
   private final Network network;
   private final RandomGenerator random;
-  private final Rationer rationer;
+  private final BiFunction<Peer, List<Long>, List<Long>> grant;
   private final BiFunction<Peer, Stream, Stream.Listener> accept;
   private final Map<Long, Link> byCaller = new LinkedHashMap<>();
   private final Map<Long, Link> byEpoch = new HashMap<>();
@@ -39,9 +39,9 @@ public final class HomeEnd implements Network.Receiver {
       Scheduler scheduler,
       Network network,
       RandomGenerator random,
-      Rationer rationer,
+      BiFunction<Peer, List<Long>, List<Long>> grant,
       BiFunction<Peer, Stream, Stream.Listener> accept) {
-    this.rationer = rationer;
+    this.grant = grant;
     this.scheduler = scheduler;
     this.network = network;
     this.random = random;
@@ -105,7 +105,7 @@ public final class HomeEnd implements Network.Receiver {
       streams.keySet().stream().filter(this::isLeftOut).toList().forEach(this::end);
       closed.removeIf(this::isLeftOut);
       ping.overdue().stream().map(streams::get).filter(Objects::nonNull).forEach(Stream::onOverdue);
-      List<Long> grants = rationer.grant(peer.name(), ping.wishes());
+      List<Long> grants = grant.apply(peer, ping.wishes());
       send(
           new TunnelMessage.Pong(caller, ping.sentNanos(), epoch, isLeaving, grants), Lane.REQUEST);
     }

@@ -11,6 +11,8 @@ import tidemark.net.Network;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
+import tidemark.net.Ration;
+import tidemark.passthrough.wire.Note.Need;
 
 /** Opens streams to whichever replica answers, the leader if it does. */
 public final class SiteEnd implements Network.Receiver {
@@ -27,7 +29,10 @@ public final class SiteEnd implements Network.Receiver {
   private final Supplier<Peer> leader;
   private final long caller;
   private final Map<String, Link> links = new LinkedHashMap<>();
-  private final Rationer.Wishing rations;
+
+  /** Guarded by itself. */
+  private final List<Ration> rations = List.of(new Ration(), new Ration());
+
   private final Runnable onReachable;
   private long nextStream;
   private boolean isWanted;
@@ -43,9 +48,7 @@ public final class SiteEnd implements Network.Receiver {
       List<Peer> replicas,
       Supplier<Peer> leader,
       RandomGenerator random,
-      Rationer.Wishing rations,
       Runnable onReachable) {
-    this.rations = rations;
     this.scheduler = scheduler;
     this.network = network;
     this.leader = leader;
@@ -60,9 +63,38 @@ public final class SiteEnd implements Network.Receiver {
   private void tick() {
     links.values().forEach(Link::tick);
     Link link = best();
-    List<Long> wishes = rations.wishes();
-    if (link != null && !wishes.isEmpty()) {
+    List<Long> wishes = wishes();
+    if (link != null && wishes.stream().anyMatch(wish -> wish > 0)) {
       link.ping(wishes);
+    }
+  }
+
+  /**
+   * Whether this node may pass one more through, from any thread. Home's refusal would hold one of
+   * the application's connections for a round trip.
+   */
+  public boolean admit(Need need) {
+    if (need == Need.WRITE) {
+      return true;
+    }
+    synchronized (rations) {
+      Ration ration = rations.get(Need.RATIONED.indexOf(need));
+      ration.want(scheduler.nowNanos());
+      return ration.tryTake(scheduler.nowNanos());
+    }
+  }
+
+  private List<Long> wishes() {
+    synchronized (rations) {
+      return rations.stream().map(ration -> ration.wantedPerSecond(scheduler.nowNanos())).toList();
+    }
+  }
+
+  private void onGrants(List<Long> perSecond) {
+    synchronized (rations) {
+      for (int i = 0; i < Math.min(perSecond.size(), rations.size()); i++) {
+        rations.get(i).grant(perSecond.get(i), scheduler.nowNanos());
+      }
     }
   }
 
@@ -172,7 +204,7 @@ public final class SiteEnd implements Network.Receiver {
 
     void receive(TunnelMessage frame) {
       if (frame instanceof TunnelMessage.Pong pong && pong.caller() == caller) {
-        rations.onGrants(pong.grants());
+        onGrants(pong.grants());
       }
       if (frame instanceof TunnelMessage.Pong pong
           && pong.caller() == caller

@@ -1,6 +1,7 @@
 package tidemark.passthrough.wire;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +81,10 @@ public sealed interface Note {
     WRITE,
     READ,
     /** A read that its site would answer if the log were keeping up. */
-    FALLBACK
+    FALLBACK;
+
+    /** In the order of the wishes and grants that ride on the pings. */
+    public static final List<Need> RATIONED = List.of(READ, FALLBACK);
   }
 
   /** The reads that a session's node has lately answered for its login. */

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.net.Peer;
-import tidemark.passthrough.wire.Rations;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.Weather;
 import tidemark.testkit.World;
@@ -87,15 +86,7 @@ class TunnelTest {
       home = startHome();
       Peer replica = home.self();
       node = world.start("eu-1", "eu");
-      site =
-          new SiteEnd(
-              node,
-              node,
-              List.of(replica),
-              () -> replica,
-              world.newRandom(),
-              new Rations(node::nowNanos),
-              () -> {});
+      site = new SiteEnd(node, node, List.of(replica), () -> replica, world.newRandom(), () -> {});
       site.setWanted(true);
     }
 

@@ -16,7 +16,6 @@ import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.SiteEnd;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
-import tidemark.passthrough.wire.Rations;
 
 /** Its public methods may be called on any thread. */
 public final class Gateway {
@@ -41,7 +40,6 @@ public final class Gateway {
   final Set<Pipe> unopened = new LinkedHashSet<>();
 
   private final Supplier<Mode> knownMode;
-  private final Rations rations;
   final Admissions admissions;
   private volatile int unopenedCount;
   private volatile Mode mode;
@@ -64,8 +62,7 @@ public final class Gateway {
     this.scheduler = scheduler;
     this.knownMode = knownMode;
     mode = knownMode.get();
-    rations = new Rations(scheduler::nowNanos);
-    tunnel = new SiteEnd(scheduler, network, replicas, leader, random, rations, this::onReachable);
+    tunnel = new SiteEnd(scheduler, network, replicas, leader, random, this::onReachable);
     admissions = new Admissions(this);
     scheduler.repeat(TICK_NANOS, this::tick);
   }
@@ -107,7 +104,7 @@ public final class Gateway {
           SqlState.OVERLOADED,
           "the statement was not run: most of this login's connections wait for PostgreSQL");
     }
-    if (!rations.admit(need)) {
+    if (!tunnel.admit(need)) {
       return new SqlException(
           SqlState.OVERLOADED, "the statement was not run: PostgreSQL has no room for more reads");
     }

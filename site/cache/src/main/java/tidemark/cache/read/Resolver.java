@@ -8,9 +8,11 @@ import tidemark.cache.fetch.CacheParts;
 import tidemark.cache.fetch.Holdings;
 import tidemark.cache.fetch.LogWait;
 import tidemark.core.Metrics;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.log.ProvenResult;
+import tidemark.net.ThreadDelay;
 import tidemark.results.Frontier;
 import tidemark.results.Source;
 import tidemark.rows.HeldSnapshot.Gap;
@@ -27,6 +29,9 @@ public final class Resolver {
    */
   private static final int FEW_REFILLS = 256;
 
+  /** The queue of a node that is getting its rows will soon go, so a read does well to wait. */
+  private static final long WARMING_LATE_NANOS = Scheduler.SECONDS;
+
   private final LogWait logWait;
   private final Forwarder forwarder;
   private final Supplier<LocalRuns> newRuns;
@@ -34,7 +39,7 @@ public final class Resolver {
   private final WorkerRuns heavyRuns;
   private final @Nullable WorkerRuns diskRuns;
   private final Refills refills;
-  private final Backlog backlog;
+  private final ThreadDelay delay;
   private final boolean holdsRows;
   private final LocalRuns localRuns;
   private @Nullable Holdings holdings;
@@ -44,7 +49,7 @@ public final class Resolver {
     this.forwarder = new Forwarder(parts);
     this.newRuns = () -> new LocalRuns(parts.scheduler(), activity, metrics);
     this.refills = new Refills(parts, forwarder, this::resolve);
-    this.backlog = new Backlog(parts.scheduler());
+    this.delay = new ThreadDelay(parts.scheduler());
     this.holdsRows = parts.settings().holdRows();
     this.localRuns = newRuns.get();
     WorkerAttempts attempts = new WorkerAttempts(parts.scheduler(), newRuns.get(), heavyShapes);
@@ -190,7 +195,8 @@ public final class Resolver {
     boolean sheds =
         demand.source == Source.NODE
             && refills.waiting() >= FEW_REFILLS
-            && backlog.isTooLong(held.isWarming());
+            && delay.isStandingBeyond(
+                held.isWarming() ? WARMING_LATE_NANOS : ThreadDelay.LATE_NANOS);
     if (sheds) {
       demand.sink.fail(
           new SqlException(SqlState.OVERLOADED, "this node has more reads than it can pass on"));

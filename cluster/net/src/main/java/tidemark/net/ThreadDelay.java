@@ -1,19 +1,16 @@
-package tidemark.cache.read;
+package tidemark.net;
 
 import tidemark.core.Scheduler;
 
 /**
- * Tells when the node's thread has more work than it can do. Its queue is in the sockets, where it
- * cannot be counted, so the sign is a timer that keeps firing late. One pause does not count.
+ * Tells how long work waits for a scheduler's thread, for as long as someone keeps asking. Its
+ * queue is in the sockets, where it cannot be counted, so the sign is a timer that fires late.
  */
-final class Backlog {
+public final class ThreadDelay {
   private static final long PROBE_NANOS = 10 * Scheduler.MILLIS;
 
   /** A timer that is later than this has waited behind a queue. */
-  private static final long LATE_NANOS = 10 * Scheduler.MILLIS;
-
-  /** The queue of a node that is getting its rows will soon go, so a read does well to wait. */
-  private static final long WARMING_LATE_NANOS = Scheduler.SECONDS;
+  public static final long LATE_NANOS = 10 * Scheduler.MILLIS;
 
   /** Late timers in a row, and the time that they must span, for a queue to be a standing one. */
   private static final int STANDING_PROBES = 2;
@@ -24,25 +21,34 @@ final class Backlog {
   private boolean probing;
   private long dueNanos;
   private long timelyNanos;
+  private long lastNanos;
   private int lateProbes;
 
-  Backlog(Scheduler scheduler) {
+  public ThreadDelay(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
+  public long nanos() {
+    return Math.max(overdueNanos(), lastNanos);
+  }
+
   /**
-   * Whether work that can be refused should be. Each turn of an overloaded thread takes some on
-   * before this says no, so that turns stay short and the node goes on warming.
+   * Whether a queue stands, and this turn of the thread is late by so much. Each turn thus takes
+   * some work on before this says so. One pause does not count.
    */
-  boolean isTooLong(boolean isWarming) {
+  public boolean isStandingBeyond(long nanos) {
+    return overdueNanos() > nanos
+        && lateProbes >= STANDING_PROBES
+        && scheduler.nowNanos() - timelyNanos > STANDING_NANOS;
+  }
+
+  private long overdueNanos() {
     long nowNanos = scheduler.nowNanos();
     if (!probing) {
       timelyNanos = nowNanos;
       probe(nowNanos);
     }
-    return lateProbes >= STANDING_PROBES
-        && nowNanos - timelyNanos > STANDING_NANOS
-        && nowNanos - dueNanos > (isWarming ? WARMING_LATE_NANOS : LATE_NANOS);
+    return nowNanos - dueNanos;
   }
 
   private void probe(long nowNanos) {
@@ -53,7 +59,8 @@ final class Backlog {
 
   private void onProbe() {
     long nowNanos = scheduler.nowNanos();
-    if (nowNanos - dueNanos > LATE_NANOS) {
+    lastNanos = nowNanos - dueNanos;
+    if (lastNanos > LATE_NANOS) {
       lateProbes++;
       probe(nowNanos);
     } else {
