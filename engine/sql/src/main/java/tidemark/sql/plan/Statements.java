@@ -9,7 +9,6 @@ import tidemark.sql.Errors;
 import tidemark.sql.Limits;
 import tidemark.sql.Shape;
 import tidemark.sql.syntax.GivenToken;
-import tidemark.sql.syntax.Lexer;
 import tidemark.sql.syntax.Parser;
 import tidemark.sql.syntax.Statement;
 import tidemark.sql.syntax.StatementScanner;
@@ -59,23 +58,6 @@ public final class Statements {
       throw Errors.syntax("cannot insert multiple commands into a prepared statement");
     }
     return new Parsed(Parser.admit(shape, false), List.of(), scanner.takeToken());
-  }
-
-  /** The highest token in a text's comments, or 0. */
-  public static long tokenOf(String text) {
-    Lexer lexer = new Lexer(text);
-    while (lexer.next() != Lexer.Kind.END) {}
-    return lexer.takeToken();
-  }
-
-  /** Throws if the text is malformed. */
-  public static int wordsAndSymbolsIn(String text) {
-    Lexer lexer = new Lexer(text);
-    int count = 0;
-    while (lexer.next() != Lexer.Kind.END) {
-      count++;
-    }
-    return count;
   }
 
   /** Loads the parser and planner, so that a node's first client does not wait for that. */

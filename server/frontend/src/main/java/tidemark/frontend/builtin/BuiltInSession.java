@@ -12,6 +12,7 @@ import tidemark.core.SqlState;
 import tidemark.frontend.routing.state.ClientSession;
 import tidemark.frontend.routing.state.Run;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.Step;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.wire.Inbox;
 import tidemark.frontend.wire.Output;
@@ -49,7 +50,6 @@ final class BuiltInSession extends ClientSession<Message> {
 
   private boolean isReady = true;
   private long arrivalNanos;
-  private @Nullable Throwable bug;
 
   /** Tells one statement in progress from the next. */
   private long statementNumber;
@@ -72,7 +72,7 @@ final class BuiltInSession extends ClientSession<Message> {
     runner =
         new StatementRunner(sessions, new Parameters(identity, initial, state), wake, courtesy);
     conversation = new Conversation(this, runner, sessions.formats);
-    longTexts = new LongTexts(courtesy.parsers(), loop, sessions, this::onParsed);
+    longTexts = new LongTexts(sessions, courtesy, wake);
   }
 
   Inbox<Message> inbox() {
@@ -107,16 +107,9 @@ final class BuiltInSession extends ClientSession<Message> {
     return message;
   }
 
-  private void onParsed(@Nullable Throwable thrown) {
-    bug = thrown;
-    wake.run();
-  }
-
   @Override
   public boolean step(Output out) {
-    if (bug != null) {
-      throw new IllegalStateException(bug);
-    }
+
     boolean hasMoved = true;
     try {
       hasMoved = super.step(out);
@@ -178,6 +171,7 @@ final class BuiltInSession extends ClientSession<Message> {
     }
     inbox.remove(1);
     current = next;
+    longTexts.onTurnOf(next);
     runner.onTurnOf(next.arrivalNanos);
     if (next.type == 'H' || (state.skipsToSync && next.type != 'S')) {
       runner.onFlush();
@@ -204,8 +198,9 @@ final class BuiltInSession extends ClientSession<Message> {
         && conversation.steps.size() < MAX_HELD_STEPS;
   }
 
+  /** As one step, so that a cancel never comes between a commit and its CommandComplete. */
   private void sendReplies() {
-    reply(List.copyOf(conversation.steps));
+    reply(List.of(Step.together(conversation.steps)));
     conversation.steps.clear();
   }
 
@@ -231,6 +226,8 @@ final class BuiltInSession extends ClientSession<Message> {
 
   @Override
   public void endTurn() {
+    // Their memory has to count even while the client reads nothing, and no step is taken.
+    var _ = longTexts.areBack();
     long limitNanos = isBusy() ? state.settings.nanosOf("statement_timeout") : 0;
     long statement = limitNanos > 0 ? statementNumber : -1;
     if (statement != timedStatement) {

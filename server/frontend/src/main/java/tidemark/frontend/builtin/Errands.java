@@ -2,67 +2,17 @@ package tidemark.frontend.builtin;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.Scheduler;
-import tidemark.core.SqlException;
-import tidemark.core.SqlState;
-import tidemark.sql.syntax.Parser;
 
-/** Work of a transaction that would hold up its event loop, and is done by the {@link Parsers}. */
+/** The {@link Errand}s of one transaction. */
 final class Errands {
   private final Courtesy courtesy;
   private final LongSupplier nanoTime;
   private final Runnable wake;
-  private final Map<Object, Errand> byPurpose = new HashMap<>(0);
+  private final Map<Object, Errand<?>> byPurpose = new HashMap<>(0);
   private int underWay;
-
-  private final class Errand implements Runnable {
-    /** A transaction that ends takes its work back, and so frees it. */
-    private final AtomicReference<@Nullable Supplier<?>> work;
-
-    private final long untilNanos =
-        nanoTime.getAsLong() + Parser.MAX_WAIT_SECONDS * Scheduler.SECONDS;
-    private boolean isDropped;
-    private @Nullable Object outcome;
-
-    Errand(Supplier<?> work) {
-      this.work = new AtomicReference<>(work);
-    }
-
-    @Override
-    public void run() {
-      Supplier<?> taken = work.getAndSet(null);
-      if (taken != null) {
-        Object done = attempt(taken);
-        courtesy.loop().execute(() -> finish(done));
-      }
-    }
-
-    private Object attempt(Supplier<?> taken) {
-      if (nanoTime.getAsLong() - untilNanos > 0) {
-        return new SqlException(
-            SqlState.OVERLOADED, "too many costly statements wait for this node");
-      }
-      try {
-        return taken.get();
-      } catch (RuntimeException failure) {
-        return failure;
-      } catch (StackOverflowError bug) {
-        return new IllegalStateException(bug);
-      }
-    }
-
-    private void finish(Object done) {
-      if (!isDropped) {
-        outcome = done;
-        underWay--;
-        wake.run();
-      }
-    }
-  }
 
   Errands(Courtesy courtesy, LongSupplier nanoTime, Runnable wake) {
     this.courtesy = courtesy;
@@ -75,20 +25,23 @@ final class Errands {
    * value is given once. A failure is thrown as often as it is asked for.
    */
   <T> @Nullable T get(Object purpose, int bytes, Class<T> type, Supplier<T> work) {
-    Errand errand = byPurpose.get(purpose);
+    Errand<?> errand = byPurpose.get(purpose);
     if (errand == null) {
-      errand = new Errand(work);
-      byPurpose.put(purpose, errand);
       underWay++;
-      courtesy.parsers().execute(bytes, errand);
+      errand = new Errand<>(courtesy, nanoTime, bytes, work, this::onDone);
+      byPurpose.put(purpose, errand);
     }
-    if (errand.outcome instanceof RuntimeException failure) {
-      throw failure;
+    if (!errand.isDone()) {
+      return null;
     }
-    if (errand.outcome != null) {
-      byPurpose.remove(purpose);
-    }
-    return type.cast(errand.outcome);
+    T value = type.cast(errand.get());
+    byPurpose.remove(purpose);
+    return value;
+  }
+
+  private void onDone() {
+    underWay--;
+    wake.run();
   }
 
   boolean areUnderWay() {
@@ -99,10 +52,7 @@ final class Errands {
     if (byPurpose.isEmpty()) {
       return;
     }
-    for (Errand errand : byPurpose.values()) {
-      errand.work.set(null);
-      errand.isDropped = true;
-    }
+    byPurpose.values().forEach(Errand::drop);
     byPurpose.clear();
     underWay = 0;
   }

@@ -3,16 +3,12 @@ package tidemark.frontend.builtin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Heap;
 import tidemark.core.Scheduler;
 import tidemark.frontend.routing.text.SentCommand;
 import tidemark.frontend.routing.text.Text;
-import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Statements;
-import tidemark.sql.syntax.Parser;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -36,8 +32,6 @@ final class Groundwork {
   private static final int MAX_PAUSES = 25;
   private static final long PAUSE_NANOS = 20 * Scheduler.MILLIS;
 
-  private final LongSupplier nanoTime;
-  private final long untilNanos;
   private final Schema empty;
   private final @Nullable Schema current;
   private final List<Object> outcomes = new ArrayList<>();
@@ -45,25 +39,20 @@ final class Groundwork {
 
   /** Call it on the session's thread. */
   Groundwork(Sessions sessions) {
-    nanoTime = sessions.nanoTime;
-    untilNanos = sessions.nowNanos() + Parser.MAX_WAIT_SECONDS * Scheduler.SECONDS;
     Catalog catalog = sessions.backend.catalogAt(0);
     empty = sessions.schemas.empty;
     current = catalog == null || catalog.origin() != null ? null : sessions.schemas.of(catalog);
   }
 
-  /** Parses and plans a text. Throws if it is malformed, or has waited too long for this thread. */
-  void prepare(Text text) {
-    if (nanoTime.getAsLong() - untilNanos > 0) {
-      throw Parser.tooManyLong();
-    }
+  /** Parses and plans a text. Throws if it is malformed. */
+  Groundwork prepare(Text text) {
+
     for (int i = 0; i < MAX_PAUSES && text.sql.length() >= HUGE_CHARS && Heap.isShort(); i++) {
       LockSupport.parkNanos(PAUSE_NANOS);
     }
     text.commands().forEach(this::plan);
-    String sql = FramedMessage.toText(text.sql);
-    bytes =
-        (long) BYTES_PER_TOKEN * Statements.wordsAndSymbolsIn(sql) + (long) COPIES * sql.length();
+    bytes = (long) BYTES_PER_TOKEN * text.traits().lexemeCount + (long) COPIES * text.sql.length();
+    return this;
   }
 
   /** The memory of what has been made of the text, and will be while it runs. */

@@ -1,44 +1,43 @@
 package tidemark.frontend.builtin;
 
 import java.util.ArrayDeque;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.frontend.routing.text.Text;
 
 /**
- * Lends a connection's long messages to the {@link Parsers}, one at a time. The conversation takes
- * no step until all are back, since a look ahead may reach any of them.
+ * Has a session's long messages parsed and planned as errands, one at a time. The conversation
+ * takes no step until all are back, since a look ahead may reach any of them.
  */
 final class LongTexts {
-  private final Parsers parsers;
-  private final Executor loop;
   private final Sessions sessions;
-  private final Consumer<@Nullable Throwable> onDone;
+  private final Courtesy courtesy;
+  private final Runnable wake;
   private final ArrayDeque<Message> waiting = new ArrayDeque<>(1);
+
+  /** For the first that is waiting. */
+  private @Nullable Errand<Groundwork> errand;
 
   private long preparedBytes;
 
-  /** What the queued task is to work on. A connection that ends takes it back, and so frees it. */
-  private final AtomicReference<@Nullable Message> lent = new AtomicReference<>();
-
-  /** {@code onDone} runs on the loop after each message, and is given the bug if there was one. */
-  LongTexts(
-      Parsers parsers, Executor loop, Sessions sessions, Consumer<@Nullable Throwable> onDone) {
-    this.parsers = parsers;
-    this.loop = loop;
+  LongTexts(Sessions sessions, Courtesy courtesy, Runnable wake) {
     this.sessions = sessions;
-    this.onDone = onDone;
+    this.courtesy = courtesy;
+    this.wake = wake;
   }
 
   void onArrival(Message message) {
     if ((message.type == 'Q' || message.type == 'P')
         && message.heldBytes() >= Parsers.LEAST_BYTES) {
       waiting.add(message);
-      if (waiting.size() == 1) {
+      if (errand == null) {
         lend(message);
       }
     }
+  }
+
+  void onTurnOf(Message message) {
+    preparedBytes -= message.preparedBytes();
   }
 
   /** Of what has been made of messages that are still queued. */
@@ -46,43 +45,37 @@ final class LongTexts {
     return preparedBytes;
   }
 
+  /** Takes back what is done, and lends the next. */
   boolean areBack() {
-    return waiting.isEmpty();
-  }
-
-  void abandon() {
-    lent.set(null);
-    waiting.clear();
-  }
-
-  private void lend(Message text) {
-    Groundwork groundwork = new Groundwork(sessions);
-    lent.set(text);
-    parsers.execute(text.heldBytes(), () -> work(groundwork));
-  }
-
-  private void work(Groundwork groundwork) {
-    Message text = lent.getAndSet(null);
-    if (text == null) {
-      return;
-    }
-    try {
-      text.prepareAhead(groundwork);
-      loop.execute(this::takeBack);
-    } catch (RuntimeException | StackOverflowError bug) {
-      loop.execute(() -> onDone.accept(bug));
-    }
-  }
-
-  private void takeBack() {
-    Message text = waiting.poll();
-    if (text != null) {
-      preparedBytes += text.preparedBytes();
-      text.onTurn = () -> preparedBytes -= text.preparedBytes();
+    while (errand != null && errand.isDone()) {
+      Message message = waiting.remove();
+      try {
+        message.groundwork = errand.get();
+      } catch (SqlException error) {
+        message.refusal = error;
+      }
+      preparedBytes += message.preparedBytes();
+      errand = null;
       if (!waiting.isEmpty()) {
         lend(waiting.getFirst());
       }
-      onDone.accept(null);
     }
+    return errand == null;
+  }
+
+  void abandon() {
+    if (errand != null) {
+      errand.drop();
+    }
+    errand = null;
+    waiting.clear();
+  }
+
+  private void lend(Message message) {
+    Groundwork work = new Groundwork(sessions);
+    Text text = message.text();
+    errand =
+        new Errand<>(
+            courtesy, sessions.nanoTime, message.heldBytes(), () -> work.prepare(text), wake);
   }
 }

@@ -32,8 +32,9 @@ final class Message extends WaitingMessage {
   private @Nullable SqlException failure;
 
   private int failingIndex;
-  private @Nullable Groundwork groundwork;
-  Runnable onTurn = () -> {};
+
+  /** The parsing and planning that has been done ahead of its turn. */
+  @Nullable Groundwork groundwork;
 
   private Message(FramedMessage framed, Texts texts) {
     super(framed, texts);
@@ -51,21 +52,6 @@ final class Message extends WaitingMessage {
           new Message(framed.type() == 'Q' ? FramedMessage.query("") : NONSENSE, texts);
       standIn.refusal = malformed;
       return standIn;
-    }
-  }
-
-  @Override
-  protected void onRemoved() {
-    onTurn.run();
-  }
-
-  /** Does the parsing and planning that its turn would do, and keeps any error for then. */
-  void prepareAhead(Groundwork work) {
-    try {
-      work.prepare(text());
-      groundwork = work;
-    } catch (SqlException error) {
-      refusal = error;
     }
   }
 

@@ -21,11 +21,6 @@ public final class Sockets {
     channel.writeAndFlush(message, channel.voidPromise());
   }
 
-  /** The message leaves at the channel's next flush. */
-  public static void queue(Channel channel, Object message) {
-    channel.write(message, channel.voidPromise());
-  }
-
   public static void close(Channel channel) {
     channel.close();
   }

@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,6 +28,7 @@ import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.builtin.Courtesy;
+import tidemark.frontend.builtin.Errand;
 import tidemark.frontend.builtin.Identity;
 import tidemark.frontend.builtin.Parsers;
 import tidemark.frontend.clients.Client;
@@ -58,8 +58,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private final RequestReader reader;
   private final ArrayDeque<Object> waiting = new ArrayDeque<>();
 
-  /** A long body that waits for a parser. A connection that ends takes it back, and so frees it. */
-  private final AtomicReference<byte @Nullable []> lent = new AtomicReference<>();
+  /** The reading of a long body. */
+  private @Nullable Errand<HttpQuery.Asked> reading;
 
   private Clients.@Nullable Account account;
   private long waitingBytes;
@@ -128,7 +128,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     closing = true;
-    lent.set(null);
+    if (reading != null) {
+      reading.drop();
+    }
     if (query != null) {
       query.abandon();
       query = null;
@@ -291,34 +293,33 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
 
   /** A long body is read on a parser's thread. */
   private void read(Received request, Consumer<HttpQuery.Asked> then) {
-    if (request.body().length < Parsers.LEAST_BYTES) {
-      then.accept(HttpQuery.Asked.read(request.body()));
-    } else {
-      lent.set(request.body());
-      port.parsers.execute(request.body().length, () -> later(readLent(then)));
+    byte[] body = request.body();
+    if (body.length < Parsers.LEAST_BYTES) {
+      then.accept(HttpQuery.Asked.read(body));
+      return;
     }
+    Runnable takeBack =
+        () -> {
+          Errand<HttpQuery.Asked> done = Objects.requireNonNull(reading);
+          reading = null;
+          then.accept(done.get());
+        };
+    reading =
+        new Errand<>(
+            courtesy(),
+            port.sessions::nowNanos,
+            body.length,
+            () -> HttpQuery.Asked.read(body),
+            () -> later(takeBack));
   }
 
-  /** Gives what the event loop is to do next. */
-  private Runnable readLent(Consumer<HttpQuery.Asked> then) {
-    byte[] body = lent.getAndSet(null);
-    if (body == null) {
-      return () -> {};
-    }
-    try {
-      HttpQuery.Asked asked = HttpQuery.Asked.read(body);
-      return () -> then.accept(asked);
-    } catch (RuntimeException error) {
-      return () -> {
-        throw error;
-      };
-    }
+  private Courtesy courtesy() {
+    return new Courtesy(this::yieldTurn, port.parsers, channel.eventLoop());
   }
 
   private void startQuery(Identity identity, HttpQuery.Asked asked) {
-    Courtesy courtesy = new Courtesy(this::yieldTurn, port.parsers, channel.eventLoop());
     startQuery(
-        port.sessions.open(identity, asked.settings(), () -> true, this::wake, courtesy), asked);
+        port.sessions.open(identity, asked.settings(), () -> true, this::wake, courtesy()), asked);
   }
 
   private void startRoutedQuery(Routing routing, String database, Received request) {

@@ -139,6 +139,7 @@ final class HttpQuery {
     for (boolean goesOn = true;
         goesOn && !isReady && receivedBytes <= QueryJson.MAX_RESPONSE_BYTES; ) {
       if (!turn.mayGoOn()) {
+        session.endTurn();
         yieldTurn.run();
         return null;
       }

@@ -2,6 +2,7 @@ package tidemark.frontend.routing.state;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,11 +38,14 @@ public final class Durations {
     return millis.setScale(0, RoundingMode.DOWN).longValue();
   }
 
+  /** In the largest unit that divides it. */
   public static String show(long millis) {
-    if (millis == 0) {
-      return "0";
+    long[] units = {86_400_000, 3_600_000, 60_000, 1_000, 1};
+    int unit = 0;
+    while (millis % units[unit] != 0) {
+      unit++;
     }
-    return millis % 1000 == 0 ? millis / 1000 + "s" : millis + "ms";
+    return millis == 0 ? "0" : millis / units[unit] + List.of("d", "h", "min", "s", "ms").get(unit);
   }
 
   static SqlException invalid(String why) {

@@ -2,7 +2,6 @@ package tidemark.frontend.routing.state;
 
 import java.time.ZoneId;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +12,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
 import tidemark.core.TimeZones;
 import tidemark.frontend.routing.text.LiteralSettings;
 import tidemark.frontend.routing.text.Sql;
@@ -115,7 +115,9 @@ public final class PostgresSettings {
   /** 0 for none. */
   public long nanosOf(String timeout) {
     String value = get(timeout);
-    return value == null || value.equals("0") ? 0 : Math.max(0, millis(value)) * Scheduler.MILLIS;
+    return value == null || value.equals("0") || duration(value) == null
+        ? 0
+        : Durations.millis(value) * Scheduler.MILLIS;
   }
 
   /** Throws if only PostgreSQL knows it. */
@@ -275,34 +277,13 @@ public final class PostgresSettings {
         : this;
   }
 
-  /** In the largest unit that divides it. */
+  /** Null unless it is written in the plainest way. */
   private static @Nullable String duration(String value) {
-    long millis = millis(value);
-    if (millis <= 0 || millis > Integer.MAX_VALUE) {
-      return millis == 0 ? "0" : null;
+    try {
+      return DURATION.matcher(value).matches() ? Durations.show(Durations.millis(value)) : null;
+    } catch (SqlException tooLong) {
+      return null;
     }
-    long[] units = {86_400_000, 3_600_000, 60_000, 1_000, 1};
-    int unit = 0;
-    while (millis % units[unit] != 0) {
-      unit++;
-    }
-    return millis / units[unit] + List.of("d", "h", "min", "s", "ms").get(unit);
-  }
-
-  /** -1 unless it is written in the plainest way. */
-  private static long millis(String value) {
-    Matcher parts = DURATION.matcher(value);
-    if (!parts.matches()) {
-      return -1;
-    }
-    return Long.parseLong(parts.group(1))
-        * switch (parts.group(2)) {
-          case "d" -> 86_400_000;
-          case "h" -> 3_600_000;
-          case "min" -> 60_000;
-          case "s" -> 1_000;
-          default -> 1;
-        };
   }
 
   public static String nameOf(Statement.Isolation level) {

@@ -1,5 +1,6 @@
 package tidemark.frontend.routing.state;
 
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
 import tidemark.frontend.wire.Output;
@@ -38,6 +39,17 @@ public interface Step {
       out.end();
       format.describe(out);
       return true;
+    };
+  }
+
+  /** It stops only where one of these does. */
+  static Step together(List<Step> steps) {
+    ArrayDeque<Step> left = new ArrayDeque<>(steps);
+    return out -> {
+      while (!left.isEmpty() && left.getFirst().writeTo(out)) {
+        left.remove();
+      }
+      return left.isEmpty();
     };
   }
 }

@@ -11,8 +11,7 @@ import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
-import tidemark.sql.syntax.Lexer;
-import tidemark.sql.syntax.Literals;
+import tidemark.sql.syntax.Lexemes;
 
 /**
  * Proves from a site's catalog that a text changes nothing. If home is lost under one that is not
@@ -72,11 +71,7 @@ public final class Harm {
 
   private boolean namesOnlyRead(String sql) {
     List<String> tokens = new ArrayList<>(List.of("", ""));
-    Lexer lexer = new Lexer(sql);
-    for (Lexer.Kind kind; (kind = lexer.next()) != Lexer.Kind.END; ) {
-      boolean isName = kind == Lexer.Kind.WORD || kind == Lexer.Kind.QUOTED_NAME;
-      tokens.add(isName ? Literals.name(lexer.source()) : lexer.source());
-    }
+    Lexemes.of(sql).all().forEach(each -> tokens.add(each.isString() ? "''" : each.text()));
     tokens.add("");
     for (int at = 2; at < tokens.size() - 1; at++) {
       String token = tokens.get(at);

@@ -21,8 +21,8 @@ public record SentCommand(
     Parsed parsed, @Nullable SystemQuery systemQuery, @Nullable QueriesView view) {
 
   /** The statements of a text that has no parameters. */
-  static List<SentCommand> allOf(String sql) {
-    SentCommand own = ofTheNode(sql, List.of());
+  static List<SentCommand> allOf(String sql, Text text) {
+    SentCommand own = ofTheNode(sql, List.of(), text);
     if (own != null) {
       return List.of(own);
     }
@@ -35,21 +35,22 @@ public record SentCommand(
   }
 
   /** The one statement of a text that may have parameters. */
-  static SentCommand of(String sql, List<SqlType> parameterTypes) {
-    SentCommand own = ofTheNode(sql, parameterTypes);
+  static SentCommand of(String sql, List<SqlType> parameterTypes, Text text) {
+    SentCommand own = ofTheNode(sql, parameterTypes, text);
     return own != null
         ? own
         : new SentCommand(Statements.prepared(sql, parameterTypes), null, null);
   }
 
   /** Null unless it reads what the node itself knows. */
-  private static @Nullable SentCommand ofTheNode(String sql, List<SqlType> parameterTypes) {
+  private static @Nullable SentCommand ofTheNode(
+      String sql, List<SqlType> parameterTypes, Text text) {
     QueriesView view = QueriesView.recognize(sql, parameterTypes);
     SystemQuery system = view == null ? SystemQuery.recognize(sql, parameterTypes) : null;
     return view == null && system == null
         ? null
         : new SentCommand(
-            new Parsed(new Statement.Empty(), List.of(), Statements.tokenOf(sql)), system, view);
+            new Parsed(new Statement.Empty(), List.of(), text.traits().givenToken), system, view);
   }
 
   public Statement statement() {

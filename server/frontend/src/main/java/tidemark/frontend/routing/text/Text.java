@@ -115,8 +115,8 @@ public final class Text {
     if (commands == null) {
       commands =
           declaredTypes == null
-              ? SentCommand.allOf(decoded())
-              : List.of(SentCommand.of(decoded(), typesOf(declaredTypes)));
+              ? SentCommand.allOf(decoded(), this)
+              : List.of(SentCommand.of(decoded(), typesOf(declaredTypes), this));
     }
     return commands;
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Limits;
@@ -96,6 +97,8 @@ public final class Traits {
 
   /** The highest in its comments, or 0. */
   public long givenToken;
+
+  public int lexemeCount;
 
   /** Whether a part of it could not be read as words. */
   boolean isMalformed;
@@ -239,9 +242,10 @@ public final class Traits {
     }
 
     private void take(Lexer.Kind kind) {
+      traits.lexemeCount++;
       String token =
           switch (kind) {
-            case WORD -> fold(lexer.source());
+            case WORD -> Comparisons.lower(lexer.source());
             case SYMBOL -> lexer.source();
             case QUOTED_NAME ->
                 sql.substring(lexer.start() + 1, lexer.end() - 1).replace("\"\"", "\"");
@@ -280,15 +284,6 @@ public final class Traits {
       third = second;
       second = last;
       last = token;
-    }
-
-    /** Only ASCII has case, and the other characters are parts of others. */
-    private static String fold(String word) {
-      char[] letters = word.toCharArray();
-      for (int i = 0; i < letters.length; i++) {
-        letters[i] = letters[i] < 128 ? Character.toLowerCase(letters[i]) : letters[i];
-      }
-      return new String(letters);
     }
 
     private void takeCall() {
