@@ -45,6 +45,8 @@ As a last guard, any error raised between sending a commit and finishing its sta
 `08007`. A committed `RETURNING *` whose table has gained a column returns the columns that were
 described, where a read would fail with PostgreSQL's "cached plan must not change result type".
 
+The look ahead and the turns have since become two uses of [one interpreter](one-connection.md#one-stack).
+
 ## How it is tested
 
 `FuzzTest` plays each random conversation twice: once in one piece with instant replies, and once in

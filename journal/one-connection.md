@@ -52,11 +52,58 @@ Routing was one package of 56 classes, most of them in one cycle, because every 
 and the reasons are at the bottom. That leaves four layers, `text`, `state`, `passage` and `local`, each of which uses only those before it. The price is some 280 lines of imports, and members
 that had to become public. We let the compiler name those, so that nothing else was opened.
 
-## What is still written twice
+## One stack
 
-- **Namespaces and settings.** They share a name more than a job. The built-in namespace forks for a look ahead and holds portals, while the routed one
-  tracks changes that PostgreSQL has yet to confirm. The built-in settings are a closed list, and PostgreSQL's are open.
-- **HTTP queries.** They differ in how they type values and print doubles, so one cannot go without users seeing it.
-- **Passes over a text's words.** The pass that finds its traits now also finds its statements and its token. The others are made once for a text, and only
-  if they are needed: for the parser, for times in strings, for its redacted shape, for what it mentions, and for whether it can do harm. We had expected them to weigh on
-  simple queries, whose texts are nearly all new. But under `pgbench -M simple` the traits took 1.3% of a cache's time, and the parser's pass 1.8%.
+After those steps there were still two session classes, two interpreters of the protocol, two namespaces, two sets of settings and two kinds of HTTP query. We had
+written here that they shared a name more than a job. That was wrong: we had compared the classes, and not asked what each difference was for.
+
+The real difference is in control. In front of PostgreSQL a group is tried on a copy of the session, and dropped at the first doubt or wait. The built-in database
+has nobody to give up to, so it must resume where it waited, stream rows and take a `COPY`. And it plays the queued messages on a fork, to find a transaction's end.
+
+| Option | Verdict (reasoned; only the last was built) |
+|---|---|
+| Run the built-in conversation at home, behind the tunnel, as if it were PostgreSQL | It deletes nothing, and home could not check the reads that a cache had answered. |
+| Let the site's run answer what it can, and keep the conversation for the rest | `SET`, `BEGIN` and reads would each be written twice for one database. |
+| Replay for both: gather the writes, send them, and run the group again with the results | A group of 8 MiB would be replayed for every 64 reads, and streaming and `COPY` would still need a run that resumes. |
+| Resume for both, with buffered output | It rewrites the routed hit path and kept answers, where wrong answers cost most. |
+| **One interpreter whose effects are held back, with the control left to its user** | Chosen. |
+
+`Run` takes one message, or one statement of a Query. Its replies are steps that nobody has written yet, its statements are an overlay on the namespace, and its portals are an immutable list in the state. That
+one class then serves three ways:
+
+| Use | State | Its effects are |
+|---|---|---|
+| `LocalRun`, in PostgreSQL's place | a copy | kept at the group's end, or dropped |
+| `Conversation`, the built-in database in its turn | the session's own | kept after each message |
+| `LookAhead` | a copy | always dropped |
+
+So the built-in namespace's fork was the routed overlay under another name. Its closed list of settings is only a rule for accepting values, over the same immutable settings with a made-up profile.
+`ClientSession` has the queue, the state, the names and the writing of replies, and the socket, the HTTP port and the rehearsal drive nothing else. `Router` and `BuiltInSession` only decide what runs next, and where.
+
+The step deleted 3,900 lines and wrote 3,050, moves included. That is far less gain than the 6,700 lines of the second stack suggest. Most of them were not a session's but the database's own: batches, reads that are
+checked at the commit, signatures, `COPY` and its settings. PostgreSQL does that work in the other mode. They are now the package `builtin`, of 4,600 lines.
+
+Of the 202 tests of the frontend, 198 passed at the first run. Two of the others saw `BindComplete` leave in another packet, which we mended. The simulator and the generated sessions passed unchanged.
+
+What it changed besides:
+
+- **The built-in shortcut is gone.** A read that a `Sync` follows skips the look ahead, and a pipeline's reads are announced by the look ahead that finds no write.
+- **HTTP is a client of the wire protocol on both.** So a whole double is `1` and no longer `1.0`, and JSON for a text parameter is its text. A long body is now read off the loop in front of PostgreSQL too.
+- **Errors about portals, and `SHOW statement_timeout`, use PostgreSQL's words** on the built-in database, such as `1min` for `60s`.
+- **A bound portal is in the session's state**, which a savepoint copies. A rollback to it could have run the portal twice, so a savepoint behind a bound portal is passed through.
+- **We made one bug, and found it by reading.** Steps stop at a full chunk, so a cancel could have come between a `COMMIT` and its `CommandComplete`. A built-in message's replies are now one step.
+
+## One scanner
+
+There was always one lexer, but five classes built lists of tokens from it, each with its own folding of names and undoing of escapes. `Lexemes` now serves the pool, the footprints, the proof of
+harmlessness, the site's phrases and the catalog queries. The pass that finds a text's traits also gives its size in lexemes and its token, which were two more passes. A loop's `Text` keeps
+each finding, for both kinds of database, so none is made twice for a text that recurs.
+
+We did not make all findings in one pass. Traits are needed for every text, and the others only for one that is passed through or is a rare form. Under `pgbench -M simple`, whose texts are nearly all new, the traits took 1.3% of
+a cache's time and the parser's pass 1.8%, so an eager pass would cost more than it saved. Keeping the lexemes instead would take some 70 bytes each, for 4,096 texts on every loop, and a text may have 16 MiB.
+The search for migrations that drop a key needs offsets into the text, and has kept its own list.
+
+## Looking for more to delete
+
+A search of the bytecode for members that nothing calls found under ten in 133,000 lines, and a search for repeated runs of seven lines found little but constructors. Imports are 11,000 lines. So the product
+cannot return to 106,000 lines by tidying. Of its growth, 7,000 lines are in the mirror, 5,700 in the pool and 4,300 in the executor, and each is a feature.

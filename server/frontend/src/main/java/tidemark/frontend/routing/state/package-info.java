@@ -1,2 +1,5 @@
-/** What a session is in the site, and what the sessions of one event loop share. */
+/**
+ * The one session stack, for either kind of database: a session's queue, settings, statements and
+ * portals, the {@code Run} that interprets its messages, and what one event loop's sessions share.
+ */
 package tidemark.frontend.routing.state;
