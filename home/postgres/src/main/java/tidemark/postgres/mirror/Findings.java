@@ -66,6 +66,9 @@ final class Findings implements AutoCloseable {
         draft.add(rows);
       }
       copier.awaitSeal(comparison, isUrgent, isLocked);
+      if (draft != null) {
+        draft.catchUp();
+      }
       comparison.report(window, rows, draft);
     }
     rows = new Delta(table);

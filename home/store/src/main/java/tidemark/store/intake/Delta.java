@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
@@ -73,14 +72,6 @@ public final class Delta {
 
   @Nullable Draft draft() {
     return draft;
-  }
-
-  /** With the drafted ones. A key may come twice. */
-  void forEachKey(Consumer<RowKey> action) {
-    rows.keySet().forEach(action);
-    if (draft != null) {
-      draft.forEachDraftedKey(action);
-    }
   }
 
   /** The last row came from a commit that is too large to be sent to the sites row by row. */

@@ -1,14 +1,15 @@
 package tidemark.store.intake;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Keys;
 import tidemark.log.RowChange;
 import tidemark.sql.catalog.Table;
+import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LeanRow;
 import tidemark.store.rows.Packer;
@@ -179,14 +180,42 @@ public final class Draft implements AutoCloseable {
   public void catchUp() {
     for (Delta later : intake.takeOvertaking(this)) {
       if (later.primaryIndexId() == table.primaryKey().id()) {
-        later.forEachKey(
-            key -> {
-              if (isDrafted(key) && !loose.covers(key)) {
-                loose.put(key, row(key));
-              }
-            });
+        later.keys().stream().filter(this::isDrafted).forEach(this::loosen);
+        Draft other = later.draft();
+        if (other != null) {
+          draftedAmong(other.pairs).forEach(this::loosen);
+        }
       }
     }
+  }
+
+  private void loosen(RowKey key) {
+    if (!loose.covers(key)) {
+      loose.put(key, row(key));
+    }
+  }
+
+  /**
+   * A repair has several drafts at a time, and no seal closes while one is held against the rest.
+   */
+  private List<RowKey> draftedAmong(List<SortedChunks> runs) {
+    return runs.stream()
+        .flatMap(run -> run.chunks().stream())
+        .filter(this::overlaps)
+        .toList()
+        .parallelStream()
+        .flatMap(
+            chunk ->
+                IntStream.range(0, chunk.size())
+                    .mapToObj(i -> new RowKey(chunk.key(i)))
+                    .filter(this::isDrafted))
+        .toList();
+  }
+
+  private boolean overlaps(Chunk chunk) {
+    byte[] last = chunk.key(chunk.size() - 1);
+    return !Runs.forEach(
+        pairs, chunk.key(0), Arrays.copyOf(last, last.length + 1), (_, _) -> false);
   }
 
   public boolean covers(RowKey key) {
@@ -216,18 +245,6 @@ public final class Draft implements AutoCloseable {
 
   private static long hash(RowKey key) {
     return Keys.hash(key.bytes(), 0, key.bytes().length);
-  }
-
-  void forEachDraftedKey(Consumer<RowKey> action) {
-    for (SortedChunks run : pairs) {
-      run.chunks()
-          .forEach(
-              chunk -> {
-                for (int i = 0; i < chunk.size(); i++) {
-                  action.accept(new RowKey(chunk.key(i)));
-                }
-              });
-    }
   }
 
   /** Those that the seal will have to take one by one. */
