@@ -41,3 +41,12 @@ transaction, so there it is committed beforehand. It does not reach functions, a
 `pg_create_logical_replication_slot` waits for open transactions while holding a snapshot, and `CREATE INDEX
 CONCURRENTLY` waits for that. The replication command holds none. Publishing used to queue 1.5 s for its lock, which
 the same index build would wait for in turn. It now waits 10 ms, and longer only behind autovacuum.
+
+## Publishing by name
+
+`ALTER PUBLICATION` takes a name, but home decides from a reading of the catalog that is some milliseconds old. PostgreSQL's own
+regression SQL, [run through a site](drivers-own-tests.md), drops `base_tbl` and makes it again without a key. Home published the
+new table on the strength of the old one's key, and two of the script's updates failed. Dropping the key in that moment did the same.
+
+Reading the catalog again first would only narrow the gap. So each step now checks, after the statement that took the table's lock and
+in the same transaction, that the name is still that table's and that it has an identity. Otherwise it rolls back, and home plans again.

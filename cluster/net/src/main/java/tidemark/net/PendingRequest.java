@@ -22,10 +22,6 @@ public class PendingRequest<T> {
     return id;
   }
 
-  public final long deadlineNanos() {
-    return deadlineNanos;
-  }
-
   public final boolean isWanted() {
     return reply.isWanted();
   }

@@ -53,13 +53,8 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
       """
       prrelid IN (SELECT relation FROM pg_catalog.pg_locks
         WHERE pid = pg_catalog.pg_backend_pid() AND mode = 'AccessExclusiveLock')
-      AND CASE relreplident WHEN 'f'
-        THEN pg_catalog.current_setting('server_version_num')::int >= 180000 AND EXISTS (
-          SELECT FROM pg_catalog.pg_attribute
-          WHERE attrelid = prrelid AND attgenerated <> '' AND NOT attisdropped)
-        ELSE NOT EXISTS (SELECT FROM pg_catalog.pg_index WHERE indrelid = prrelid AND indimmediate
-          AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END) END
-      """;
+      AND
+      """ + ReplicaIdentity.IS_LACKING;
 
   private record Token(Lexer.Kind kind, String source, int start, int end) {
     String word() {

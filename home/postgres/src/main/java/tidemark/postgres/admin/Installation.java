@@ -18,8 +18,8 @@ public final class Installation {
   private static final int PATIENT_TRIES = 60;
   private static final Duration PAUSE = Duration.ofMillis(250);
 
-  /** A running home has taken the same step first. */
-  private static final Set<String> ALREADY_DONE = Set.of("42710", "42704", "23505");
+  /** A running home has taken the same step first, or a migration has changed its table. */
+  private static final Set<String> OVERTAKEN = Set.of("42710", "42704", "23505", "42P01", Publisher.JUST_CHANGED);
 
   private Installation() {}
 
@@ -56,7 +56,7 @@ public final class Installation {
     } catch (SQLException e) {
       if (Link.isLocked(e)) {
         report.accept("left for later, as the table is locked: " + step.purpose());
-      } else if (!ALREADY_DONE.contains(String.valueOf(e.getSQLState()))) {
+      } else if (!OVERTAKEN.contains(String.valueOf(e.getSQLState()))) {
         throw e;
       }
     }

@@ -20,10 +20,14 @@ import tidemark.postgres.connect.Link;
 /**
  * Works out the statements that make the publication list just the tables that can be followed.
  * Each locks one table at most, so none can deadlock with the application, and publishing takes a
- * lock that reads and writes do not wait for.
+ * lock that reads and writes do not wait for. A table may have been replaced or altered since the
+ * catalog was read, so a step checks what it relies on once it holds that lock.
  */
 public final class Publisher {
   private static final String PUBLICATION = ServerCatalog.PUBLICATION;
+
+  /** How a step fails whose table is no longer as it was read. */
+  static final String JUST_CHANGED = "40001";
 
   private static final String OPTIONS =
       "(publish = 'insert, update, delete, truncate', publish_via_partition_root = false)";
@@ -103,7 +107,7 @@ public final class Publisher {
     }
     for (Leaf leaf : wanted.values()) {
       Relation table = leaf.table();
-      String publish = alter(PUBLICATION, "ADD", table);
+      String publish = alter(PUBLICATION, "ADD", table) + requireIdentity(table);
       if (leaf.needsWholeRow()) {
         steps.add(
             new Step(
@@ -160,11 +164,26 @@ public final class Publisher {
 
   /** Setup may have set it since the catalog was read, and then the record of that must stay. */
   private static String failIfItNowHas(Relation table, ReplicaIdentity ours) {
-    return """
-    DO $$BEGIN IF (SELECT relreplident FROM pg_class WHERE oid = %d) = '%s' THEN
-      RAISE 'its identity has just changed'; END IF; END$$;
-    """
-        .formatted(table.oid(), ours.code);
+    return require("%s <> '%s'".formatted(identityOf(table), ours.code));
+  }
+
+  private static String requireIdentity(Relation table) {
+    return require(
+        """
+        NOT EXISTS (SELECT FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid
+          WHERE prrelid = %d AND %s)
+        """
+            .formatted(table.oid(), ReplicaIdentity.IS_LACKING));
+  }
+
+  private static String identityOf(Relation table) {
+    return "(SELECT relreplident FROM pg_class WHERE oid = %d)".formatted(table.oid());
+  }
+
+  private static String require(String condition) {
+    String body =
+        "BEGIN IF (%s) IS NOT TRUE THEN RAISE 'it has just changed' USING ERRCODE = '%s'; END IF; END".formatted(condition, JUST_CHANGED);
+    return "DO " + Link.literal(body) + ";";
   }
 
   private static String widenIdentity(Relation table) {
@@ -176,7 +195,7 @@ public final class Publisher {
     """
         .formatted(
             identity.publication,
-            lock(table),
+            lock(table) + require("%s = '%s'".formatted(identityOf(table), table.identity())),
             table.name().quoted(),
             alter(identity.publication, "ADD", table));
   }
@@ -188,7 +207,8 @@ public final class Publisher {
   }
 
   private static String alter(String publication, String verb, Relation table) {
-    return "ALTER PUBLICATION %s %s TABLE ONLY %s;"
-        .formatted(publication, verb, table.name().quoted());
+    String name = table.name().quoted();
+    return "ALTER PUBLICATION %s %s TABLE ONLY %s;".formatted(publication, verb, name)
+        + require("%s::regclass::oid = %d".formatted(Link.literal(name), table.oid()));
   }
 }

@@ -17,6 +17,20 @@ enum ReplicaIdentity {
   INDEX('i', "_identities"),
   WHOLE_ROW('f', "_full_identities");
 
+  /**
+   * Whether PostgreSQL refuses a published table's updates, given its rows of {@code pg_class} and
+   * {@code pg_publication_rel}.
+   */
+  static final String IS_LACKING =
+      """
+      CASE relreplident WHEN 'f'
+        THEN pg_catalog.current_setting('server_version_num')::int >= 180000 AND EXISTS (
+          SELECT FROM pg_catalog.pg_attribute
+          WHERE attrelid = prrelid AND attgenerated <> '' AND NOT attisdropped)
+        ELSE NOT EXISTS (SELECT FROM pg_catalog.pg_index WHERE indrelid = prrelid AND indimmediate
+          AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END) END
+      """;
+
   /** As in {@code pg_class.relreplident}. */
   final char code;
 

@@ -10,6 +10,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.Scheduler;
 import tidemark.postgres.admin.Installation;
 import tidemark.postgres.admin.Publisher;
@@ -129,14 +131,36 @@ class KeylessTest extends MirrorTest {
     Link link = closing(Link.open(url()));
     ServerCatalog before = CatalogReader.read(link, TableFilter.ALL);
     setUp();
-    for (Publisher.Step step : Publisher.steps(link, before, TableVerdict.on(before), Set.of())) {
+    takeSteps(link, before);
+    Installation.remove(link, _ -> {});
+    assertEquals("d", app.select("SELECT relreplident FROM pg_class WHERE relname = 't'"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE t; CREATE TABLE t (a int)",
+        "ALTER TABLE t RENAME TO old; CREATE TABLE t (a int)",
+        "ALTER TABLE t DROP CONSTRAINT t_pkey",
+        "ALTER TABLE t REPLICA IDENTITY NOTHING"
+      })
+  void aTableThatLosesItsKeyWhileTheKeeperIsPlanningStillTakesUpdates(String migration) throws Exception {
+    app.run("CREATE TABLE t (a int PRIMARY KEY)");
+    Link link = closing(Link.open(url()));
+    ServerCatalog before = CatalogReader.read(link, TableFilter.ALL);
+    app.run(migration);
+    takeSteps(link, before);
+    app.run("INSERT INTO t VALUES (1)", "UPDATE t SET a = 2");
+    assertEquals("2", app.select("SELECT a FROM t"));
+  }
+
+  private static void takeSteps(Link link, ServerCatalog read) throws SQLException {
+    for (Publisher.Step step : Publisher.steps(link, read, TableVerdict.on(read), Set.of())) {
       try {
         link.transact(step.sql());
       } catch (SQLException _) {
         // The keeper would read the catalog again.
       }
     }
-    Installation.remove(link, _ -> {});
-    assertEquals("d", app.select("SELECT relreplident FROM pg_class WHERE relname = 't'"));
   }
 }
