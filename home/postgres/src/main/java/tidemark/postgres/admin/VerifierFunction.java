@@ -35,8 +35,18 @@ public final class VerifierFunction {
         AND to_regnamespace('%s') IS NULL"""
           .formatted(SCHEMA);
 
-  private static final String DEFINITION =
-      """
+  private VerifierFunction() {}
+
+  /** Does nothing unless the link is a superuser's. */
+  static void make(Link link, Consumer<String> report) throws SQLException {
+    for (String role : link.list(CALLER, row -> row.getString(1), ServerCatalog.PUBLICATION)) {
+      link.transact(definitionFor(role));
+      report.accept("done: let %s read SCRAM verifiers, through %s".formatted(role, CALL));
+    }
+  }
+
+  private static String definitionFor(String role) {
+    return """
       CREATE SCHEMA %1$s;
       CREATE FUNCTION %2$s RETURNS TABLE (role name, verifier text)
         LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
@@ -44,16 +54,7 @@ public final class VerifierFunction {
           WHERE rolcanlogin AND NOT rolsuper AND starts_with(rolpassword, 'SCRAM-SHA-256$') $$;
       REVOKE ALL ON FUNCTION %2$s FROM PUBLIC;
       GRANT USAGE ON SCHEMA %1$s TO %3$s;
-      GRANT EXECUTE ON FUNCTION %2$s TO %3$s""";
-
-  private VerifierFunction() {}
-
-  /** Does nothing unless the link is a superuser's. */
-  static void make(Link link, Consumer<String> report) throws SQLException {
-    for (String role : link.list(CALLER, row -> row.getString(1), ServerCatalog.PUBLICATION)) {
-      link.transact(DEFINITION.formatted(SCHEMA, CALL, Link.quote(role)));
-      report.accept("done: let %s read SCRAM verifiers, through %s".formatted(role, CALL));
-    }
+      GRANT EXECUTE ON FUNCTION %2$s TO %3$s""".formatted(SCHEMA, CALL, Link.quote(role));
   }
 
   /** Gives false if it is still there, since only its owner may drop it. */
