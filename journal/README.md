@@ -42,6 +42,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Who waits for a write](imprints.md)
 - [A migration's one slow second](a-migrations-second.md)
 - [What real applications showed](real-applications.md)
+- [Drivers' own tests, through a site](drivers-own-tests.md)
 
 ## The cache
 

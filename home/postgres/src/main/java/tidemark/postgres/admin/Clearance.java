@@ -54,7 +54,8 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
       prrelid IN (SELECT relation FROM pg_catalog.pg_locks
         WHERE pid = pg_catalog.pg_backend_pid() AND mode = 'AccessExclusiveLock')
       AND
-      """ + ReplicaIdentity.IS_LACKING;
+      """
+          + ReplicaIdentity.IS_LACKING;
 
   private record Token(Lexer.Kind kind, String source, int start, int end) {
     String word() {

@@ -19,7 +19,8 @@ public final class Installation {
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   /** A running home has taken the same step first, or a migration has changed its table. */
-  private static final Set<String> OVERTAKEN = Set.of("42710", "42704", "23505", "42P01", Publisher.JUST_CHANGED);
+  private static final Set<String> OVERTAKEN =
+      Set.of("42710", "42704", "23505", "42P01", Publisher.JUST_CHANGED);
 
   private Installation() {}
 

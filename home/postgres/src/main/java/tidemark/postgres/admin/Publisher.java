@@ -182,7 +182,8 @@ public final class Publisher {
 
   private static String require(String condition) {
     String body =
-        "BEGIN IF (%s) IS NOT TRUE THEN RAISE 'it has just changed' USING ERRCODE = '%s'; END IF; END".formatted(condition, JUST_CHANGED);
+        "BEGIN IF (%s) IS NOT TRUE THEN RAISE 'it has just changed' USING ERRCODE = '%s'; END IF; END"
+            .formatted(condition, JUST_CHANGED);
     return "DO " + Link.literal(body) + ";";
   }
 

@@ -54,7 +54,8 @@ public final class VerifierFunction {
           WHERE rolcanlogin AND NOT rolsuper AND starts_with(rolpassword, 'SCRAM-SHA-256$') $$;
       REVOKE ALL ON FUNCTION %2$s FROM PUBLIC;
       GRANT USAGE ON SCHEMA %1$s TO %3$s;
-      GRANT EXECUTE ON FUNCTION %2$s TO %3$s""".formatted(SCHEMA, CALL, Link.quote(role));
+      GRANT EXECUTE ON FUNCTION %2$s TO %3$s"""
+        .formatted(SCHEMA, CALL, Link.quote(role));
   }
 
   /** Gives false if it is still there, since only its owner may drop it. */

@@ -144,7 +144,8 @@ class KeylessTest extends MirrorTest {
         "ALTER TABLE t DROP CONSTRAINT t_pkey",
         "ALTER TABLE t REPLICA IDENTITY NOTHING"
       })
-  void aTableThatLosesItsKeyWhileTheKeeperIsPlanningStillTakesUpdates(String migration) throws Exception {
+  void aTableThatLosesItsKeyWhileTheKeeperIsPlanningStillTakesUpdates(String migration)
+      throws Exception {
     app.run("CREATE TABLE t (a int PRIMARY KEY)");
     Link link = closing(Link.open(url()));
     ServerCatalog before = CatalogReader.read(link, TableFilter.ALL);

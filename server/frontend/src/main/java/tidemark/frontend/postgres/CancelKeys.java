@@ -9,13 +9,19 @@ import java.util.concurrent.ConcurrentHashMap;
 final class CancelKeys {
   private record Cancellable(Runnable cancel, Channel channel, int secretKey) {}
 
+  /**
+   * Above any that Linux gives a process. A client may hand its id to {@code pg_cancel_backend}, or
+   * take a notification with that id for its own, so it must not be one of PostgreSQL's.
+   */
+  private static final int FIRST_PROCESS_ID = 1 << 30;
+
   private final SecureRandom random = new SecureRandom();
   private final Map<Integer, Cancellable> byProcessId = new ConcurrentHashMap<>();
-  private int lastProcessId;
+  private int lastProcessId = Integer.MAX_VALUE;
 
   synchronized int newProcessId() {
     do {
-      lastProcessId = lastProcessId % Integer.MAX_VALUE + 1;
+      lastProcessId = lastProcessId == Integer.MAX_VALUE ? FIRST_PROCESS_ID : lastProcessId + 1;
     } while (byProcessId.containsKey(lastProcessId));
     return lastProcessId;
   }

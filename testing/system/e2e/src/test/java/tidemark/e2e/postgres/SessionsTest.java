@@ -36,6 +36,7 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 import org.postgresql.util.PSQLException;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
@@ -403,6 +404,15 @@ class SessionsTest {
       slow.cancel();
       assertFails("57014", running::get);
       assertEquals("1", session.read("SELECT 1 FROM pg_sleep(0.2)"));
+    }
+  }
+
+  @Test
+  void aConnectionsProcessIdCanNameNoBackendOfPostgres() throws Exception {
+    long mostProcessIds =
+        Long.parseLong(Files.readAllLines(Path.of("/proc/sys/kernel/pid_max")).getFirst());
+    try (Session session = fronted.far()) {
+      assertTrue(session.jdbc().unwrap(PGConnection.class).getBackendPID() > mostProcessIds);
     }
   }
 
