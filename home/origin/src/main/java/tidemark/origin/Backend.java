@@ -30,6 +30,11 @@ public interface Backend {
 
   void read(Read read, long waitedNanos, Reply<ReadResult> reply);
 
+  /** The same for a caller that takes only a reply that comes before this returns. */
+  default void readAtOnce(Read read, Reply<ReadResult> reply) {
+    read(read, 0, reply);
+  }
+
   /**
    * The same for a {@link LoopReader}'s loop. If the read has only had to wait for the log, {@code
    * tryAgain} may be called instead of the reply, which spares this thread the query.

@@ -40,6 +40,11 @@ public final class HandedOverBackend implements Backend {
     }
   }
 
+  @Override
+  public void readAtOnce(Read read, Reply<ReadResult> reply) {
+    var _ = here.tryRead(read, reply);
+  }
+
   /** It comes back at most once, since its floor may have risen by then. */
   private void handOver(Read read, long waitedNanos, Reply<ReadResult> reply, boolean mayComeBack) {
     long beganNanos = clock.nowNanos() - waitedNanos;

@@ -26,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
@@ -65,8 +67,15 @@ public final class Frontend {
   private static final long DRAIN_SECONDS = 5;
   private static final int ACCEPT_BACKLOG = 4096;
 
-  /** Event loops for SQL connections alone, and how sessions on each of them reach the backend. */
-  public record SqlLoops(EventLoopGroup group, Function<EventLoop, Backend> backend) {}
+  /**
+   * Event loops for SQL connections alone, and how sessions on each of them reach the backend.
+   *
+   * @param directReads has a channel's loop ask a reader first, whenever its socket has bytes
+   */
+  public record SqlLoops(
+      EventLoopGroup group,
+      Function<EventLoop, Backend> backend,
+      BiConsumer<Channel, BooleanSupplier> directReads) {}
 
   private final EventLoopGroup loop;
   private final EventLoopGroup sqlLoops;
@@ -75,6 +84,7 @@ public final class Frontend {
   private final Map<EventExecutor, Backend> backends = new HashMap<>();
   private final Map<EventExecutor, Routing> routings = new HashMap<>();
   private final Map<EventExecutor, Tallies> tallies = new HashMap<>();
+  private final BiConsumer<Channel, BooleanSupplier> directReads;
   private final QueryStatistics queries;
   private final Class<? extends ServerChannel> serverChannel;
   private final Backend backend;
@@ -122,7 +132,9 @@ public final class Frontend {
         sqlPorts.put(each, first.beside(counted(sessions.beside(reached), each), share));
       }
     }
+    directReads = own == null ? (_, _) -> {} : own.directReads;
     sqlPorts.values().forEach(port -> port.parseOn(parsers));
+    sqlPorts.values().forEach(port -> port.readDirectlyThrough(directReads));
   }
 
   private Sessions counted(Sessions uncounted, EventExecutor on) {
@@ -204,6 +216,7 @@ public final class Frontend {
           SqlPort port =
               new SqlPort(
                   sessions.beside(reached), Objects.requireNonNull(allClients.get(each)), tls);
+          port.readDirectlyThrough(directReads);
           if (gateway != null) {
             port.routeWith(Routing.offstage(each, reached, gateway));
           }

@@ -103,7 +103,8 @@ public final class Node {
                     metrics.counter(
                         "tidemark_lane_moves_total",
                         "Groups of connections moved from a busy thread to an idler one")),
-                loop -> new HandedOverBackend(role.backend(), scheduler, scheduler.guarding(loop))),
+                loop -> new HandedOverBackend(role.backend(), scheduler, scheduler.guarding(loop)),
+ Lanes::readDirectly),
             metrics,
             security);
     SharedTokens sharedTokens =

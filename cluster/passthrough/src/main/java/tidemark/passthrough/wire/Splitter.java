@@ -57,6 +57,11 @@ public final class Splitter {
     return queuedBytes;
   }
 
+  /** Whether it has given out all that it was given, and that ended with a whole message. */
+  public boolean isBetweenMessages() {
+    return queuedBytes == 0 && restBytes == 0;
+  }
+
   /** A copy of the bytes that have not been given out. */
   public byte[] queued() {
     return peek(Math.toIntExact(queuedBytes));

@@ -15,9 +15,10 @@ import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Promise;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
@@ -42,7 +43,7 @@ final class Lane extends AbstractScheduledEventExecutor implements IoEventLoop {
   /** Set from when a turn is asked for until it is over. The carrier changes only meanwhile. */
   private final AtomicBoolean turnIsDue = new AtomicBoolean();
 
-  private final Set<LaneSocket> sockets = new LinkedHashSet<>();
+  private final Map<EpollIoHandle, LaneSocket> sockets = new LinkedHashMap<>();
   private volatile IoEventLoop carrier;
   private volatile boolean moving;
   private @Nullable IoEventLoop destination;
@@ -111,13 +112,13 @@ final class Lane extends AbstractScheduledEventExecutor implements IoEventLoop {
   private void depart(IoEventLoop next) {
     destination = null;
     clearAlarm();
-    sockets.forEach(LaneSocket::leaveCarrier);
+    sockets.values().forEach(LaneSocket::leaveCarrier);
     moving = true;
     next.execute(
         () -> {
           carrier = next;
           moving = false;
-          new ArrayList<>(sockets).forEach(socket -> socket.rejoin(next));
+          new ArrayList<>(sockets.values()).forEach(socket -> socket.rejoin(next));
           takeTurn();
         });
   }
@@ -196,7 +197,7 @@ final class Lane extends AbstractScheduledEventExecutor implements IoEventLoop {
     LaneSocket socket = new LaneSocket(this, handle);
     Future<IoRegistration> joined = socket.join(carrier);
     if (joined.isSuccess()) {
-      sockets.add(socket);
+      sockets.put(handle, socket);
       handle.registered();
       promise.setSuccess(socket);
     } else {
@@ -204,11 +205,15 @@ final class Lane extends AbstractScheduledEventExecutor implements IoEventLoop {
     }
   }
 
-  void forget(LaneSocket socket) {
+  LaneSocket socketOf(EpollIoHandle handle) {
+    return Objects.requireNonNull(sockets.get(handle));
+  }
+
+  void forget(EpollIoHandle handle, LaneSocket socket) {
     if (inEventLoop()) {
-      sockets.remove(socket);
+      sockets.remove(handle, socket);
     } else {
-      execute(() -> sockets.remove(socket));
+      execute(() -> sockets.remove(handle, socket));
     }
   }
 

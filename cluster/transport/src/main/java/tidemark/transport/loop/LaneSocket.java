@@ -4,7 +4,10 @@ import io.netty.channel.IoEvent;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoOps;
 import io.netty.channel.IoRegistration;
+import io.netty.channel.epoll.EpollIoEvent;
 import io.netty.channel.epoll.EpollIoHandle;
+import io.netty.channel.epoll.EpollIoOps;
+import java.util.function.BooleanSupplier;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.util.concurrent.Future;
 import java.io.UncheckedIOException;
@@ -25,6 +28,9 @@ final class LaneSocket implements IoRegistration, EpollIoHandle {
   private @Nullable IoRegistration carried;
   private @Nullable IoOps wanted;
   private volatile boolean cancelled;
+
+  /** See {@link Lanes#readDirectly}. */
+  @Nullable BooleanSupplier reader;
 
   LaneSocket(Lane lane, EpollIoHandle channel) {
     this.lane = lane;
@@ -66,7 +72,10 @@ final class LaneSocket implements IoRegistration, EpollIoHandle {
   @Override
   public void handle(IoRegistration unused, IoEvent event) {
     long startNanos = System.nanoTime();
-    channel.handle(this, event);
+    boolean hasOnlyBytes = ((EpollIoEvent) event).ops().equals(EpollIoOps.EPOLLIN);
+    if (reader == null || !hasOnlyBytes || !reader.getAsBoolean()) {
+      channel.handle(this, event);
+    }
     lane.onBusy(System.nanoTime() - startNanos);
   }
 
@@ -103,7 +112,7 @@ final class LaneSocket implements IoRegistration, EpollIoHandle {
       return false;
     }
     cancelled = true;
-    lane.forget(this);
+    lane.forget(channel, this);
     if (carried != null) {
       carried.cancel();
     }

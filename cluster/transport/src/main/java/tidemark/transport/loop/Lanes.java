@@ -1,5 +1,8 @@
 package tidemark.transport.loop;
 
+import io.netty.channel.Channel;
+import io.netty.channel.epoll.EpollIoHandle;
+import java.util.function.BooleanSupplier;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
@@ -61,6 +64,16 @@ public final class Lanes {
         return lanes.next();
       }
     };
+  }
+
+  /**
+   * Whenever a channel has bytes and no other news, its lane asks the reader first, and Netty reads
+   * only if that gives false. Call it on the channel's loop.
+   */
+  public static void readDirectly(Channel channel, BooleanSupplier reader) {
+    if (channel.eventLoop() instanceof Lane lane) {
+      lane.socketOf((EpollIoHandle) channel.unsafe()).reader = reader;
+    }
   }
 
   private void balance() {

@@ -6,7 +6,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.unix.Socket;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -21,6 +23,8 @@ import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.clients.Turn;
 import tidemark.frontend.routing.state.ClientSession;
 import tidemark.frontend.routing.state.Step;
+import tidemark.frontend.routing.local.Repeats;
+import tidemark.frontend.routing.Router;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
 
@@ -42,12 +46,15 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
   private final LongTurns.Taker longTurns;
   private final LongSupplier nanoTime;
   private final Output out;
-  private final DirectSender sender;
+  private final DirectIo io;
   private final @Nullable Socket plainSocket;
   private final Runnable wakeUp = this::wakeUp;
 
   /** Null until the client has been greeted. */
   private @Nullable ClientSession<?> greeted;
+
+  /** Null unless the session is at rest, and all that it has written has left. */
+  private @Nullable Repeats repeats;
 
   private boolean running;
   private boolean wakeUpDue;
@@ -60,11 +67,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
     this.channel = channel;
     this.account = account;
     out = port.output;
-    sender = port.sender;
-    plainSocket = DirectSender.plainSocketOf(channel);
+    io = port.io;
+    plainSocket = DirectIo.plainSocketOf(channel);
     nanoTime = port.sessions::nowNanos;
     turn = new Turn(nanoTime);
     longTurns = port.longTurns.new Taker();
+    if (plainSocket != null) {
+      port.directReads.accept(channel, this::readDirectly);
+    }
   }
 
   /** Ends the start-up. */
@@ -82,14 +92,73 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
     ByteBuf in = (ByteBuf) message;
     byte[] bytes = ByteBufUtil.getBytes(in);
     in.release();
-    if (!ended) {
+    int taken = repeat(bytes, bytes.length);
+    offer(taken == 0 ? bytes : Arrays.copyOfRange(bytes, taken, bytes.length));
+  }
+
+  /**
+   * Reads a socket that is ready without Netty's pipeline, whose dozen objects cost more than a hit
+   * does. Gives false to leave it to Netty.
+   */
+  private boolean readDirectly() {
+    int length = repeats == null || plainSocket == null ? 0 : io.receive(plainSocket);
+    if (length == 0) {
+      return false;
+    }
+    int taken = repeat(io.received, length);
+    if (taken < length) {
+      offer(Arrays.copyOfRange(io.received, taken, length));
+    }
+    runUnlessAtRest();
+    return true;
+  }
+
+  private void offer(byte[] bytes) {
+    if (bytes.length > 0 && !ended) {
+      repeats = null;
       Objects.requireNonNull(greeted).offer(bytes);
+    }
+  }
+
+  /** Gives how many of the bytes it has answered without the session. */
+  private int repeat(byte[] bytes, int length) {
+    if (repeats == null) {
+      return 0;
+    }
+    running = true;
+    try {
+      int taken = repeats.answer(bytes, length, out);
+      if (plainSocket != null) {
+        io.send(out, plainSocket);
+      }
+      if (out.size() > 0) {
+        flush();
+        repeats = hasUnsentBytes() ? null : repeats;
+      }
+      return taken;
+    } catch (RuntimeException bug) {
+      closeAfter(bug);
+      return length;
+    } finally {
+      running = false;
+    }
+  }
+
+  private boolean hasUnsentBytes() {
+    // It is null once the channel is closing.
+    ChannelOutboundBuffer queued = channel.unsafe().outboundBuffer();
+    return queued == null || queued.totalPendingWriteBytes() > 0;
+  }
+
+  private void runUnlessAtRest() {
+    if (repeats == null) {
+      run();
     }
   }
 
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
-    run();
+    runUnlessAtRest();
   }
 
   @Override
@@ -143,6 +212,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
 
   private void run() {
     ClientSession<?> session = greeted;
+    repeats = null;
     if (session == null || ended || running || easesOff()) {
       return;
     }
@@ -208,8 +278,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
   }
 
   private void flush() {
-    if (plainSocket != null && out.size() > 0) {
-      sender.offer(out, plainSocket, channel);
+    if (plainSocket != null && out.size() > 0 && !hasUnsentBytes()) {
+      io.send(out, plainSocket);
     }
     if (out.size() > 0 && channel.isActive()) {
       Sockets.send(channel, out.drain(channel.alloc()));
@@ -233,6 +303,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
         channel.config().setAutoRead(reading);
       }
       account.hold(session.heldBytes() + Clients.unsentBytes(channel));
+      if (session instanceof Router router && !ended && !isPutOff && !hasUnsentBytes()) {
+        repeats = router.rest();
+      }
     }
   }
 
@@ -258,6 +331,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
 
   private void end() {
     ended = true;
+    repeats = null;
     if (greeted != null) {
       greeted.close();
     }

@@ -2,6 +2,8 @@ package tidemark.frontend.postgres;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.builtin.Parsers;
@@ -18,11 +20,12 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   final Clients clients;
   final @Nullable Security security;
   final Output output = new Output();
-  final DirectSender sender = new DirectSender();
+  final DirectIo io = new DirectIo();
 
   final CancelKeys cancelKeys;
   @Nullable Routing routing;
   final LongTurns longTurns = new LongTurns();
+  BiConsumer<Channel, BooleanSupplier> directReads = (_, _) -> {};
   Parsers parsers = Parsers.INLINE;
 
   /** Without security, anyone may connect in the clear under any name, and write. */
@@ -46,6 +49,11 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   /** Lets it serve in front of PostgreSQL. Call it before the first connection. */
   public void routeWith(Routing given) {
     routing = given;
+  }
+
+  /** Has a connection asked first whenever its socket is ready. Call it before the first one. */
+  public void readDirectlyThrough(BiConsumer<Channel, BooleanSupplier> given) {
+    directReads = given;
   }
 
   /** Moves the parsing of long texts off its thread. Call it before the first connection. */

@@ -18,6 +18,7 @@ import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.gateway.Offstage;
 import tidemark.frontend.routing.Logins;
 import tidemark.frontend.routing.Router;
+import tidemark.frontend.routing.local.Repeats;
 import tidemark.frontend.routing.state.ClientSession;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.wire.Output;
@@ -128,7 +129,10 @@ public final class Understudy {
   }
 
   private byte[] exchange() {
-    session.offer(requests.since(0));
+    Repeats repeats = session instanceof Router router ? router.rest() : null;
+    byte[] bytes = requests.since(0);
+    int taken = repeats == null ? 0 : repeats.answer(bytes, bytes.length, port.output);
+    session.offer(requests.since(taken));
     requests.clear();
 
     boolean goesOn = true;

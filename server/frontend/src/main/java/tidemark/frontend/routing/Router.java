@@ -24,6 +24,7 @@ import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.wire.Output;
+import tidemark.frontend.wire.RowFormat;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Profile;
 
@@ -52,6 +53,7 @@ public final class Router extends RoutedSession {
   private static final int MAX_GROUPS_AHEAD = 64;
 
   private final IdleTimeouts timeouts = new IdleTimeouts(this);
+  private final Repeats repeats = new Repeats(this, timeouts::onActivity);
   final Passage passage;
 
   private Profile followedProfile;
@@ -83,6 +85,23 @@ public final class Router extends RoutedSession {
   @Override
   public boolean isBusy() {
     return passage.isBusy() || isReplying() || waitingSinceNanos != 0;
+  }
+
+  /** What answers its next groups without it. Null unless it is at rest, as it is until a step. */
+  public @Nullable Repeats rest() {
+    if (isOver() || isBusy() || !inbox.hasNoBytes() || !isPlain()) {
+      return null;
+    }
+    repeats.beginRest(followedProfile);
+    return repeats;
+  }
+
+  private boolean isPlain() {
+    return state.isBetweenTransactions()
+        && !passage.isOpen()
+        && !passage.owesToken()
+        && !passage.hasTemporaries()
+        && !routing.audits.isOn();
   }
 
   @Override
@@ -141,10 +160,10 @@ public final class Router extends RoutedSession {
 
   @Override
   protected boolean advance(Output out) {
-    return passage.receive(out) || route(out);
+    return passage.receive(out) || route();
   }
 
-  private boolean route(Output out) {
+  private boolean route() {
     inbox.fill();
     List<WaitingMessage> requests = inbox.requests();
     int length = groupLength(requests, 0);
@@ -165,7 +184,7 @@ public final class Router extends RoutedSession {
     }
     List<WaitingMessage> group = requests.subList(0, length);
     if (!passage.isBusy()) {
-      return tryHere(requests, group, out);
+      return tryHere(requests, group);
     }
     // Reads that follow a write lose no time by waiting for it, unless another write follows them.
     boolean waits =
@@ -215,7 +234,7 @@ public final class Router extends RoutedSession {
     return true;
   }
 
-  private boolean tryHere(List<WaitingMessage> requests, List<WaitingMessage> group, Output out) {
+  private boolean tryHere(List<WaitingMessage> requests, List<WaitingMessage> group) {
     if (!group.getLast().endsGroup() && !state.skipsToSync) {
       passThrough(group, Reasons.because("its pipeline is too long"), null, false);
       return true;
@@ -226,12 +245,7 @@ public final class Router extends RoutedSession {
     if (state.sharesToken && waitingSinceNanos == 0 && state.pinnedTs == 0) {
       state.raiseToken(admission.sharedToken().forAll(startNanos));
     }
-    Repeats plain = Repeats.of(this, passage, inbox);
-    if (plain != null && waitingSinceNanos == 0 && plain.answer(out)) {
-      admission.onAnswered(startNanos);
-      finish(group);
-      return true;
-    }
+    boolean mayBeRepeated = waitingSinceNanos == 0 && isPlain();
     LocalRun run = new LocalRun(this, passage, state, impatience());
     try {
       timeouts.requireUnmissed();
@@ -251,7 +265,7 @@ public final class Router extends RoutedSession {
         return true;
       }
       run = recalled;
-      plain = null;
+      mayBeRepeated = false;
     }
     if (run.reads.waits()) {
       awaitSite(run, requests, group.size());
@@ -263,8 +277,8 @@ public final class Router extends RoutedSession {
     run.commit(startNanos);
     admission.onAnswered(startNanos);
     state = run.state;
-    if (plain != null && !run.hasFailed) {
-      plain.learn();
+    if (mayBeRepeated && !run.hasFailed && RowFormat.isSmall(run.reads.bytes())) {
+      repeats.learn(inbox);
     }
     reply(run.steps);
     unsentBytes = run.reads.bytes();

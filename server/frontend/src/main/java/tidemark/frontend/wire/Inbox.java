@@ -117,6 +117,11 @@ public final class Inbox<R extends Request> {
     return requests.isEmpty();
   }
 
+  /** Whether the client's next byte starts the next request to be taken. */
+  public boolean hasNoBytes() {
+    return isEmpty() && violation == null && splitter.isBetweenMessages();
+  }
+
   public boolean isFull() {
     return requests.size() - head >= limits.requests || bytes >= limits.bytes;
   }

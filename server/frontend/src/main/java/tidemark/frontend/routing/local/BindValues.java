@@ -48,7 +48,7 @@ final class BindValues {
     return formats;
   }
 
-  private static byte[] read(Fields fields, @Nullable Verdict verdict, ZoneId zone) {
+  static byte[] read(Fields fields, @Nullable Verdict verdict, ZoneId zone) {
     List<SqlType> types = verdict == null ? List.of() : verdict.parameterTypes;
     Formats formats = Formats.read(fields);
     formats.require(types.size(), "parameters");

@@ -1,15 +1,18 @@
 package tidemark.frontend.routing.local;
 
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
 import tidemark.core.SqlException;
+import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.queries.Kind;
-import tidemark.frontend.queries.Place;
 import tidemark.frontend.queries.Tally;
-import tidemark.frontend.routing.passage.Passage;
+import tidemark.frontend.routing.state.ParameterReporter;
 import tidemark.frontend.routing.state.PostgresSettings;
 import tidemark.frontend.routing.state.RoutedSession;
 import tidemark.frontend.routing.state.RoutedStatement;
@@ -18,79 +21,110 @@ import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.state.Verdict;
 import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.Inbox;
 import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;
+import tidemark.origin.Read;
+import tidemark.origin.ReadResult;
+import tidemark.passthrough.wire.Profile;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Call;
-import tidemark.sql.ResultRows;
 import tidemark.sql.catalog.Catalog;
 
 /**
  * Answers the commonest group, {@linkplain Inbox#lengthOfCall calls} of prepared queries and a
- * Sync, with no {@link LocalRun}. It never judges a statement. It only repeats what a run has done
- * under the very same settings and catalog, for a session that has no transaction and nothing in
- * PostgreSQL. Tokens and freshness are left to {@link LocalReads}, as ever.
+ * Sync, straight from the bytes received. It never judges a statement. It only repeats what a run
+ * has done under the very same settings and catalog, and only for a session at rest: one that has
+ * no transaction, nothing queued and nothing in PostgreSQL.
  *
- * <p>It writes nothing unless it answers all, and a run that follows finds its reads on the
- * Executes.
+ * <p>A connection's objects have left the processor's cache by its next read, so it touches few of
+ * them. It leaves a group to the session, untouched, unless it can answer all of it at once.
  */
 public final class Repeats {
   private static final int MAX_CALLS = 64;
   private static final int MAX_BIND_BYTES = 4 << 10;
+  private static final int SLOTS = 16;
 
-  /** One call of the group. */
-  private record Repeat(
-      RoutedStatement statement, WaitingMessage bind, WaitingMessage execute, boolean describes) {}
+  /** Later groups are left to the session, which takes turns with the loop's other clients. */
+  private static final long MAX_NANOS = 300_000;
 
-  private record Bound(Verdict verdict, byte[] arguments, RowFormat format) {}
+  /** One call of a group. */
+  private static final class Repeat implements Reply<ReadResult> {
+    final String name;
+    final Verdict verdict;
+    final Call call;
+    final RowFormat format;
+    final boolean describes;
+    @Nullable ReadResult result;
+    long token;
 
-  private record Answered(Bound bound, ResultRows rows, long snapshot, long token, String source) {}
+    Repeat(String name, Verdict verdict, Call call, RowFormat format, boolean describes) {
+      this.name = name;
+      this.verdict = verdict;
+      this.call = call;
+      this.format = format;
+      this.describes = describes;
+    }
+
+    @Override
+    public void succeed(ReadResult value) {
+      result = value;
+    }
+
+    @Override
+    public void fail(SqlException decidedByRun) {}
+  }
 
   private final RoutedSession client;
-  private final List<Repeat> calls = new ArrayList<>(1);
+  private final Routing routing;
+  private final LoginShare admission;
+  private final ParameterReporter reporter;
+  private final Runnable onActivity;
 
-  private Repeats(RoutedSession client) {
+  // These hold for one rest.
+  private State state;
+  private @Nullable Profile profile;
+  private boolean timesOut;
+
+  /** By the hash of a name: that name, and then its statement's verdict and text. */
+  private final @Nullable Object[] known = new Object[3 * SLOTS];
+
+  /** A bit for each slot that is filled, and for each whose result the client has been told. */
+  private int filled;
+
+  private int described;
+
+  /** It tells the session's idle timeouts, if there are any, through {@code onActivity}. */
+  public Repeats(RoutedSession client, Runnable onActivity) {
     this.client = client;
+    this.onActivity = onActivity;
+    routing = client.routing;
+    admission = client.admission;
+    reporter = client.reporter;
+    state = client.state;
   }
 
-  /** Null unless the group at the front and the session are plain. */
-  public static @Nullable Repeats of(
-      RoutedSession client, Passage passage, Inbox<WaitingMessage> inbox) {
-    if (!inbox.has(0, 'B')
-        || !client.state.isBetweenTransactions()
-        || passage.isOpen()
-        || passage.owesToken()
-        || passage.hasTemporaries()
-        || client.routing.audits.isOn()) {
-      return null;
-    }
-    Repeats group = new Repeats(client);
+  /** A run has just answered the group at the front from the site's rows, with no wait or error. */
+  public void learn(Inbox<WaitingMessage> inbox) {
+    List<RoutedStatement> called = new ArrayList<>(0);
     for (int index = 0, length; !inbox.has(index, 'S'); index += length) {
       length = inbox.lengthOfCall(index);
-      if (length == 0 || group.calls.size() == MAX_CALLS) {
-        return null;
+      RoutedStatement statement =
+          length == 0
+              ? null
+              : client.namespace.get(Objects.requireNonNull(inbox.peek(index)).statement);
+      if (statement == null || !isPlain(statement)) {
+        return;
       }
-      WaitingMessage bind = Objects.requireNonNull(inbox.peek(index));
-      RoutedStatement statement = client.namespace.get(bind.statement);
-      if (statement == null) {
-        return null;
-      }
-      WaitingMessage execute = Objects.requireNonNull(inbox.peek(index + length - 1));
-      group.calls.add(new Repeat(statement, bind, execute, length == 3));
+      called.add(statement);
     }
-    return group;
-  }
-
-  /** A run has just answered the group from the site's rows, and without an error. */
-  public void learn() {
     PostgresSettings settings = client.state.settings;
-    if (settings.isolation.startsWith("read ")
-        && calls.stream().allMatch(call -> isPlain(call.statement))) {
-      for (Repeat call : calls) {
-        call.statement.precedent =
-            new Precedent(settings, Objects.requireNonNull(call.statement.verdict));
+    if (settings.isolation.startsWith("read ")) {
+      for (RoutedStatement statement : called) {
+        statement.precedent = new Precedent(settings, Objects.requireNonNull(statement.verdict));
       }
     }
   }
@@ -106,93 +140,176 @@ public final class Repeats {
         && statement.text.statements().getFirst().token() == 0;
   }
 
-  /** Gives whether it has answered the group. */
-  public boolean answer(Output out) {
-    List<Answered> answers;
-    try {
-      answers = read(new LocalReads(client, client.state, null));
-    } catch (SqlException | SessionStatements.Refusal decidedByRun) {
-      return false;
-    }
-    if (answers == null) {
-      return false;
-    }
-    for (int i = 0; i < calls.size(); i++) {
-      Answered answer = answers.get(i);
-      out.signal('2');
-      if (calls.get(i).describes) {
-        answer.bound.format.describe(out);
-      }
-      client.reporter.reportLabels(answer.snapshot, answer.token, answer.source, out);
-      answer.bound.format.writeIfSmall(answer.rows, out);
-      out.commandComplete("SELECT", answer.rows.count());
-      calls.get(i).statement.text.wasPassedThrough = false;
-      count(answer);
-    }
-    client.reporter.ready(client.state, out);
-    return true;
+  /** The session is at rest until its next step, and has followed this profile of its login. */
+  public void beginRest(Profile followed) {
+    state = client.state;
+    profile = followed;
+    timesOut = !state.settings.timeouts.isNone();
+    filled = 0;
   }
 
-  /** Null unless all are at hand, and small enough to need no back-pressure. */
-  private @Nullable List<Answered> read(LocalReads reads) {
-    State state = client.state;
-    List<Bound> all = new ArrayList<>(calls.size());
-    for (Repeat call : calls) {
-      Bound bound = bind(call, reads.requireCatalog());
-      if (bound == null) {
-        return null;
+  /** Answers groups from the start of these bytes, and gives how many bytes those took. */
+  @SuppressWarnings("ReferenceEquality") // It is replaced only when it differs.
+  public int answer(byte[] bytes, int length, Output out) {
+    Catalog catalog = routing.backend.catalogAt(0);
+    if (catalog == null || admission.profile() != profile || admission.whyEnded() != null) {
+      return 0;
+    }
+    long nowNanos = routing.nowNanos();
+    Fields in = new Fields(bytes, 0, length);
+    List<Repeat> group = new ArrayList<>(1);
+    int taken = 0;
+    int room = MAX_CALLS;
+    while (taken < length
+        && (taken == 0 || (RowFormat.isSmall(out.size()) && routing.nowNanos() - nowNanos < MAX_NANOS))
+        && bindGroup(in, catalog, group, room)
+        && read(group, catalog, nowNanos)) {
+      write(group, nowNanos, out);
+      taken = in.position();
+      room -= group.size();
+      group.clear();
+    }
+    if (taken > 0) {
+      admission.onAnswered(nowNanos);
+      if (timesOut) {
+        onActivity.run();
       }
-      all.add(bound);
     }
-    // Announced reads count as having come together, which would shift a bound that starts later.
-    if (all.size() > 2 && state.staleness.sinceNanos() == 0) {
-      client.routing.backend.expect(
-          all.stream()
-              .map(it -> new Call(it.verdict.shape, it.arguments, it.verdict.view.zoneName, 0))
-              .toList());
+    return taken;
+  }
+
+  private boolean bindGroup(Fields in, Catalog catalog, List<Repeat> group, int room) {
+    try {
+      do {
+        Repeat call = group.size() == room ? null : bind(in, catalog);
+        if (call == null) {
+          return false;
+        }
+        group.add(call);
+      } while (!skips(in, FramedMessage.SYNC));
+      return true;
+    } catch (SqlException decidedByRun) {
+      return false;
     }
-    List<Answered> answers = new ArrayList<>(all.size());
-    for (int i = 0; i < all.size(); i++) {
-      Bound bound = all.get(i);
-      ResultRows rows = reads.read(bound.verdict, bound.arguments, calls.get(i).execute, 0);
-      if (rows == null || !RowFormat.isSmall(reads.bytes()) || bound.format.hasBinaryNan(rows)) {
-        return null;
-      }
-      answers.add(new Answered(bound, rows, state.snapshot, state.token, state.source));
+  }
+
+  private @Nullable Repeat bind(Fields in, Catalog catalog) {
+    if (in.remaining() < FramedMessage.HEADER_BYTES || in.int8() != 'B') {
+      return null;
     }
-    return answers;
+    int length = in.int32() - Integer.BYTES;
+    if (length > Math.min(MAX_BIND_BYTES, in.remaining())) {
+      return null;
+    }
+    Fields bind = new Fields(in.array(), in.skip(length), in.position());
+    boolean describes = skips(in, FramedMessage.DESCRIBE);
+    if (bind.int8() != 0 || !skips(in, FramedMessage.EXECUTE)) {
+      return null;
+    }
+    String name = bind.name(StandardCharsets.ISO_8859_1);
+    Verdict verdict = verdictOn(name, describes);
+    if (verdict == null || verdict.catalogVersion != catalog.version()) {
+      return null;
+    }
+    ZoneId zone = Objects.requireNonNull(verdict.view.zone);
+    Call call =
+        new Call(verdict.shape, BindValues.read(bind, verdict, zone), verdict.view.zoneName, 0);
+    Formats formats = BindValues.resultFormats(bind, verdict.query.columns());
+    RowFormat format = routing.formats.of(verdict.query.columns(), formats, zone);
+    return new Repeat(name, verdict, call, format, describes);
+  }
+
+  private static boolean skips(Fields in, FramedMessage message) {
+    byte[] wanted = message.bytes();
+    int start = in.position();
+    boolean isNext =
+        wanted.length <= in.remaining()
+            && Arrays.equals(in.array(), start, start + wanted.length, wanted, 0, wanted.length);
+    in.skip(isNext ? wanted.length : 0);
+    return isNext;
   }
 
   @SuppressWarnings("ReferenceEquality") // Any change makes a new object.
-  private @Nullable Bound bind(Repeat call, Catalog catalog) {
-    Precedent precedent = call.statement.precedent;
-    if (precedent == null
-        || precedent.settings() != client.state.settings
-        || precedent.verdict() != call.statement.verdict
-        || precedent.verdict().catalogVersion != catalog.version()
-        || (call.describes && call.statement.resultType == 0) // A run notes what is told.
-        || call.bind.heldBytes() > MAX_BIND_BYTES) {
-      return null;
+  private @Nullable Verdict verdictOn(String name, boolean describes) {
+    int slot = name.hashCode() & (SLOTS - 1);
+    int bit = 1 << slot;
+    if ((filled & bit) == 0 || !name.equals(known[3 * slot])) {
+      RoutedStatement statement = client.namespace.get(name);
+      Precedent precedent = statement == null ? null : statement.precedent;
+      if (statement == null
+          || precedent == null
+          || precedent.settings() != state.settings
+          || precedent.verdict() != statement.verdict) {
+        return null;
+      }
+      known[3 * slot] = name;
+      known[3 * slot + 1] = precedent.verdict();
+      known[3 * slot + 2] = statement.text;
+      filled |= bit;
+      described = statement.resultType == 0 ? described & ~bit : described | bit;
     }
-    Verdict verdict = precedent.verdict();
-    ZoneId zone = Objects.requireNonNull(verdict.view.zone);
-    Fields fields = call.bind.rest();
-    byte[] arguments = BindValues.read(call.bind, fields, verdict, zone);
-    Formats formats = BindValues.resultFormats(fields, verdict.query.columns());
-    return new Bound(
-        verdict, arguments, client.routing.formats.of(verdict.query.columns(), formats, zone));
+    ((Text) Objects.requireNonNull(known[3 * slot + 2])).wasPassedThrough = false;
+    // A run has to note what the client is told.
+    return describes && (described & bit) == 0 ? null : (Verdict) known[3 * slot + 1];
   }
 
-  private void count(Answered answer) {
-    Routing routing = client.routing;
-    Tally tally = routing.tallies.of(answer.bound.verdict.shape.sql(), Kind.READ);
-    Place place = Place.named(answer.source);
-    if (place != Place.NODE) {
-      tally.add(place, routing.nowNanos() - client.triedNanos);
-    } else if (tally.wantsTime()) {
-      tally.addHit(routing.nowNanos() - client.triedNanos);
-    } else {
-      tally.addHit();
+  /** False unless all are at hand, and small enough to need no back-pressure. */
+  private boolean read(List<Repeat> group, Catalog catalog, long nowNanos) {
+    if (state.sharesToken) {
+      state.raiseToken(admission.sharedToken().forAll(nowNanos));
     }
+    // Announced reads count as having come together, which would shift a bound that starts later.
+    if (group.size() > 2 && state.staleness.sinceNanos() == 0) {
+      routing.backend.expect(group.stream().map(each -> each.call).toList());
+    }
+    long bytes = 0;
+    for (Repeat each : group) {
+      Read read = new Read(each.call, state.token, state.stalenessNanos(), 0, catalog.version());
+      if (state.sharesToken) {
+        read =
+            read.after(
+                admission
+                    .sharedToken()
+                    .forTables(each.verdict.tables, catalog, routing.isInLog, nowNanos));
+      }
+      routing.backend.readAtOnce(read, each);
+      ReadResult result = each.result;
+      bytes += result == null ? 0 : result.rows().bytes().length;
+      if (result == null
+          || result.rest() != null
+          || result.catalogVersion() != catalog.version()
+          || !RowFormat.isSmall(bytes)
+          || each.format.hasBinaryNan(result.rows())) {
+        // Its next call may well be as slow, and would be run twice.
+        Objects.requireNonNull(client.namespace.get(each.name)).precedent = null;
+        filled = 0;
+        return false;
+      }
+      state.raiseToken(result.label());
+      each.token = state.token;
+    }
+    return true;
+  }
+
+  private void write(List<Repeat> group, long startNanos, Output out) {
+    for (Repeat each : group) {
+      ReadResult result = Objects.requireNonNull(each.result);
+      state.snapshot = result.label();
+      state.source = State.nameOf(result.source());
+      out.signal('2');
+      if (each.describes) {
+        each.format.describe(out);
+      }
+      reporter.reportLabels(state.snapshot, each.token, state.source, out);
+      each.format.writeIfSmall(result.rows(), out);
+      out.commandComplete("SELECT", result.rows().count());
+      Tally tally = routing.tallies.of(each.verdict.shape.sql(), Kind.READ);
+      if (tally.wantsTime()) {
+        tally.addHit(routing.nowNanos() - startNanos);
+      } else {
+        tally.addHit();
+      }
+    }
+    reporter.ready(state, out);
   }
 }
