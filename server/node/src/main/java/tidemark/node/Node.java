@@ -27,7 +27,9 @@ import tidemark.frontend.queries.QueryStatistics;
 import tidemark.frontend.routing.state.Audits;
 import tidemark.frontend.routing.state.KeptAnswers;
 import tidemark.frontend.security.Security;
+import tidemark.net.Network;
 import tidemark.net.Peer;
+import java.util.List;
 import tidemark.node.status.Forgetting;
 import tidemark.node.status.SiteQueries;
 import tidemark.node.status.StatusExchange;
@@ -107,16 +109,18 @@ public final class Node {
  Lanes::readDirectly),
             metrics,
             security);
+    // What is passed through cannot delay the log or its proofs, nor the log a write's notices.
+    EventLoopScheduler gateway = new EventLoopScheduler("gateway");
+    Network beside = network.on(gateway);
+    Supplier<List<Peer>> neighbours = sampled(role::neighbours);
     SharedTokens sharedTokens =
-        scheduler.call(
-            () ->
-                new SharedTokens(
-                    scheduler, network, role::neighbours, () -> role.backend().catalogAt(0)));
+        gateway.call(
+            () -> new SharedTokens(gateway, beside, neighbours, () -> role.backend().catalogAt(0)));
     if (settings.memoryBytes() >= LEAST_REHEARSING_BYTES) {
       role.practiseOn(new PracticeStage(frontend, sharedTokens));
     }
     frontend.routeThrough(
-        newGateway(sharedTokens),
+        newGateway(gateway, beside, sharedTokens),
         metrics,
         new Audits(settings.auditedShare(), metrics),
         new KeptAnswers(settings.memoryBytes() / 16, metrics));
@@ -125,16 +129,14 @@ public final class Node {
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics, queries));
   }
 
-  /** On a thread of its own, so that what is passed through cannot delay the log or its proofs. */
-  private Gateway newGateway(SharedTokens sharedTokens) {
-    EventLoopScheduler own = new EventLoopScheduler("gateway");
+  private Gateway newGateway(EventLoopScheduler own, Network network, SharedTokens sharedTokens) {
     Supplier<Peer> leader = sampled(role::leader);
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     return own.call(
         () ->
             new Gateway(
                 own,
-                wiring.network().on(own),
+                network,
                 settings.replicas(),
                 leader,
                 role::mode,

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
@@ -51,18 +50,27 @@ public final class SharedToken {
     }
   }
 
+  /** The site's other nodes. */
+  interface Neighbours {
+    /**
+     * Gives false if there are none. Otherwise another thread runs {@code onSent} once it has
+     * written to their sockets, or found that it cannot. That waits for none of them.
+     */
+    boolean tell(Committed write, Runnable onSent);
+  }
+
   private final AtomicReferenceArray<@Nullable Slot> slots =
       new AtomicReferenceArray<>(ANY_TABLE + 1);
-  private final Consumer<Committed> neighbours;
+  private final Neighbours neighbours;
 
-  SharedToken(Consumer<Committed> neighbours) {
+  SharedToken(Neighbours neighbours) {
     this.neighbours = neighbours;
   }
 
-  /** Notes a write that was made through this node, and has the site's other nodes told. */
-  public void share(Committed write, long nowNanos) {
-    neighbours.accept(write);
+  /** Notes a write that was made through this node, and {@linkplain Neighbours#tell tells}. */
+  public boolean share(Committed write, long nowNanos, Runnable onSent) {
     note(write, nowNanos);
+    return neighbours.tell(write, onSent);
   }
 
   void note(Committed write, long nowNanos) {

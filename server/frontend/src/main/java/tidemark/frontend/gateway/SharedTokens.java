@@ -17,8 +17,8 @@ import tidemark.sql.catalog.Catalog;
 
 /**
  * Each role's {@link SharedToken}. The nodes of a site tell each other of their writes, so that an
- * application behind a load balancer reads its own too. Nothing waits for those messages, so a read
- * can be quicker than one. Messages come and go on the node's thread, and any may ask for a token.
+ * application behind a load balancer reads its own too. Nothing waits for those messages to arrive,
+ * so a read can be quicker than one. They come and go on one thread, and any may ask for a token.
  */
 public final class SharedTokens {
   private final Scheduler scheduler;
@@ -28,6 +28,7 @@ public final class SharedTokens {
   private final Map<Role, SharedToken> tokens = new ConcurrentHashMap<>();
   private volatile @Nullable SharedToken echo;
 
+  /** Any thread may call the suppliers. */
   public SharedTokens(
       Scheduler scheduler,
       Network network,
@@ -42,7 +43,7 @@ public final class SharedTokens {
 
   SharedToken of(Role role) {
     return tokens.computeIfAbsent(
-        role, _ -> new SharedToken(write -> scheduler.execute(() -> tell(role, write))));
+        role, _ -> new SharedToken((write, onSent) -> tell(role, write, onSent)));
   }
 
   /** Has a rehearsal's token note the writes of all roles at other nodes, or null for no more. */
@@ -59,14 +60,21 @@ public final class SharedTokens {
             token -> !roles.contains(token.getKey()) && token.getValue().forAny(nowNanos) == 0);
   }
 
-  private void tell(Role role, Committed write) {
+  private boolean tell(Role role, Committed write, Runnable onSent) {
     List<Peer> peers = neighbours.get();
-    if (!peers.isEmpty()) {
-      ByteWriter out = new ByteWriter().string(role.user()).string(role.database());
-      write.writeTo(out);
-      byte[] message = out.toBytes();
-      peers.forEach(peer -> network.send(peer, Network.Service.WRITES, Network.Lane.LIVE, message));
+    if (peers.isEmpty()) {
+      return false;
     }
+    ByteWriter out = new ByteWriter().string(role.user()).string(role.database());
+    write.writeTo(out);
+    byte[] message = out.toBytes();
+    scheduler.execute(
+        () -> {
+          peers.forEach(to -> network.send(to, Network.Service.WRITES, Network.Lane.LIVE, message));
+          // The network writes in tasks of its own, which are queued by now.
+          scheduler.execute(onSent);
+        });
+    return true;
   }
 
   private void onMessage(Peer from, byte[] message) {

@@ -370,7 +370,7 @@ public final class Passage implements Pipe.Listener {
   /** Passes on the next reply, if one has come. */
   public boolean receive(Output out) {
     Pipe current = pipe;
-    if (current == null) {
+    if (current == null || reckoning.hasUnsentNotices()) {
       return false;
     }
     if (check != null) {

@@ -46,6 +46,7 @@ final class Reckoning {
 
   /** The token for the commit that the next reply tells of; 0 if it tells of none. */
   private long coveredToken;
+  private int unsentNotices;
 
   Reckoning(RoutedSession client) {
     this.client = client;
@@ -139,8 +140,21 @@ final class Reckoning {
   private void share(long token, Doings doings) {
     if (client.state.sharesToken && token != 0 && doings.mayHaveWritten()) {
       Committed write = writes.committed(token, doings, client.routing);
-      client.admission.sharedToken().share(write, client.routing.nowNanos());
+      Runnable onSent = () -> client.routing.loop.execute(this::onNoticeSent);
+      if (client.admission.sharedToken().share(write, client.routing.nowNanos(), onSent)) {
+        unsentNotices++;
+      }
     }
+  }
+
+  private void onNoticeSent() {
+    unsentNotices--;
+    client.wake.run();
+  }
+
+  /** A write's reply leaves behind its notices, so that they start ahead of the client's read. */
+  boolean hasUnsentNotices() {
+    return unsentNotices > 0 && !Boolean.getBoolean("nohold");
   }
 
   private void adopt(Map<String, String> found, State state) {
