@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLongFieldUpdater;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
+import tidemark.core.Prefetch;
 import tidemark.log.KeyChange;
 import tidemark.sql.RowRewrite;
 
@@ -138,7 +139,7 @@ final class Page {
     return endsAfter(key) && !startsAfter(key);
   }
 
-  private boolean startsAfter(byte[] key) {
+  boolean startsAfter(byte[] key) {
     long prefix = SortedRun.prefix(key, 0);
     return prefix < lowPrefix || (prefix == lowPrefix && Arrays.compareUnsigned(key, low) < 0);
   }
@@ -158,7 +159,11 @@ final class Page {
   /** Leaves {@code entries} just before the first one at or above a key within the page's range. */
   void seek(byte[] key, Entries entries) {
     long wanted = SortedRun.prefix(key, shared);
-    entries.reset(data, markBelow(key, wanted, entries), size);
+    // Waits for memory overlap only if no comparison lies between them.
+    Prefetch.keep(touchMarks());
+    int mark = markBelow(key, wanted, entries);
+    Prefetch.keep(touchFrom(mark));
+    entries.reset(data, mark, size);
     boolean more = entries.next();
     while (more && entries.isKeyBelow(key, wanted, shared)) {
       more = entries.next();

@@ -189,7 +189,7 @@ abstract sealed class PageCursor implements RowCursor {
 
   static final class Descending extends PageCursor {
     /** Where the page's entries that are in the range, and not yet read, start. */
-    private int[] starts = new int[64];
+    private int[] starts = new int[8];
 
     private int left;
 
@@ -210,12 +210,15 @@ abstract sealed class PageCursor implements RowCursor {
         if (rows == null) {
           return snapshot.missing(rest, true);
         }
+        if (rows.startsAfter(range.low())) {
+          entry.reset(rows.data, 0, rows.size);
+        } else {
+          rows.seek(range.low(), entry);
+        }
         // A page that was fetched again since the last one was read may reach into that one.
-        for (entry.reset(rows.data, 0, rows.size); entry.next(); ) {
-          if (rest.contains(entry.data, entry.keyOffset, entry.keyLength)) {
-            starts = left == starts.length ? Arrays.copyOf(starts, 2 * left) : starts;
-            starts[left++] = entry.start;
-          }
+        for (long end = Entries.prefixOf(reached); entry.next() && entry.isKeyBelow(reached, end); ) {
+          starts = left == starts.length ? Arrays.copyOf(starts, 2 * left) : starts;
+          starts[left++] = entry.start;
         }
       }
       entry.reset(entry.data, starts[--left], entry.data.length);

@@ -3,6 +3,7 @@ package tidemark.rows;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Prefetch;
 
 /**
  * Pages by their low keys, in a B-tree that one thread changes while others search it. A node's
@@ -111,6 +112,7 @@ final class PageTree {
   /** The last page that starts at or below a key. While pages come and go it may be a neighbour. */
   @Nullable Page floor(byte[] key) {
     SortedRun<Object> leaf = leafOf(key);
+    Prefetch.keep(leaf.touchAll());
     int position = leaf.floor(key);
     if (position >= 0) {
       return (Page) leaf.value(position);

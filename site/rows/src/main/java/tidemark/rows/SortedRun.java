@@ -122,6 +122,15 @@ public final class SortedRun<T> {
     return (int) (prefixes[size / 4] + prefixes[size / 2] + prefixes[size * 3 / 4]) + values.length;
   }
 
+  /** Likewise for nearly all that a lone search can need. */
+  long touchAll() {
+    long sum = values.length;
+    for (int i = 0; i < size; i += 8) {
+      sum += prefixes[i];
+    }
+    return sum;
+  }
+
   public void insert(int position, byte[] key, T value) {
     if (size == keys.length) {
       prefixes = Arrays.copyOf(prefixes, 2 * size);

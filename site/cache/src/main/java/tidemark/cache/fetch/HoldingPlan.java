@@ -265,7 +265,11 @@ public final class HoldingPlan {
 
   private void adopt(IndexPlan plan, Layout layout) {
     Blocks blocks = new Blocks(layout);
-    version += plan.blocks == null || plan.blocks.count() != blocks.count() ? 1 : 0;
+    // Other blocks change nothing for a node that holds them all, and a round visits every page.
+    boolean mayMove =
+        plan.blocks == null
+            || (plan.blocks.count() != blocks.count() && !plan.share.equals(Share.ALL));
+    version += mayMove ? 1 : 0;
     plan.blocks = blocks;
     plan.layoutDueNanos =
         scheduler.nowNanos() + MIN_LAYOUT_AGE_NANOS + LAYOUT_AGE_PER_BLOCK_NANOS * blocks.count();
