@@ -49,7 +49,9 @@ class SqlLoopsTest {
   void start() throws IOException {
     Frontend.SqlLoops loops =
         new Frontend.SqlLoops(
-            own, loop -> backends.computeIfAbsent(loop, _ -> FakeBackend.withHotels()), (_, _) -> {});
+            own,
+            loop -> backends.computeIfAbsent(loop, _ -> FakeBackend.withHotels()),
+            (_, _) -> {});
     frontend =
         new Frontend(
             main,

@@ -29,7 +29,6 @@ import tidemark.frontend.routing.state.KeptAnswers;
 import tidemark.frontend.security.Security;
 import tidemark.net.Network;
 import tidemark.net.Peer;
-import java.util.List;
 import tidemark.node.status.Forgetting;
 import tidemark.node.status.SiteQueries;
 import tidemark.node.status.StatusExchange;
@@ -106,7 +105,7 @@ public final class Node {
                         "tidemark_lane_moves_total",
                         "Groups of connections moved from a busy thread to an idler one")),
                 loop -> new HandedOverBackend(role.backend(), scheduler, scheduler.guarding(loop)),
- Lanes::readDirectly),
+                Lanes::readDirectly),
             metrics,
             security);
     // What is passed through cannot delay the log or its proofs, nor the log a write's notices.
@@ -135,13 +134,7 @@ public final class Node {
     return own.call(
         () ->
             new Gateway(
-                own,
-                network,
-                settings.replicas(),
-                leader,
-                role::mode,
-                sharedTokens,
-                random));
+                own, network, settings.replicas(), leader, role::mode, sharedTokens, random));
   }
 
   /** Lets any thread see what only the node's may ask, a moment late. */

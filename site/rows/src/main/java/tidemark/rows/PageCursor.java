@@ -216,7 +216,8 @@ abstract sealed class PageCursor implements RowCursor {
           rows.seek(range.low(), entry);
         }
         // A page that was fetched again since the last one was read may reach into that one.
-        for (long end = Entries.prefixOf(reached); entry.next() && entry.isKeyBelow(reached, end); ) {
+        for (long end = Entries.prefixOf(reached);
+            entry.next() && entry.isKeyBelow(reached, end); ) {
           starts = left == starts.length ? Arrays.copyOf(starts, 2 * left) : starts;
           starts[left++] = entry.start;
         }

@@ -1,12 +1,11 @@
 package tidemark.transport.loop;
 
 import io.netty.channel.Channel;
-import io.netty.channel.epoll.EpollIoHandle;
-import java.util.function.BooleanSupplier;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.MultithreadEventLoopGroup;
+import io.netty.channel.epoll.EpollIoHandle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 
 /**
  * Spreads clients over a group's threads, and keeps them spread. Connections are dealt to several
@@ -38,7 +38,8 @@ public final class Lanes {
   private Lanes(EventLoopGroup group, LongAdder moves) {
     this.moves = moves;
     group.forEach(thread -> threads.add((IoEventLoop) thread));
-    int each = Math.clamp(MOST_LANES / threads.size(), 1, LANES_PER_THREAD);
+    int each =
+        threads.size() == 1 ? 1 : Math.clamp(MOST_LANES / threads.size(), 1, LANES_PER_THREAD);
     threadOfLane = new int[each * threads.size()];
     Arrays.setAll(threadOfLane, lane -> lane % threads.size());
     Arrays.stream(threadOfLane).forEach(thread -> lanes.add(new Lane(group, threads.get(thread))));
@@ -49,14 +50,16 @@ public final class Lanes {
   /** The loops to deal connections to. Without epoll they are the threads themselves. */
   public static EventLoopGroup over(EventLoopGroup group, LongAdder moves) {
     Lanes all = new Lanes(group, moves);
-    if (all.threads.size() == 1 || !SocketTypes.EPOLL) {
+    if (!SocketTypes.EPOLL) {
       return group;
     }
-    var _ =
-        all.threads
-            .getFirst()
-            .scheduleWithFixedDelay(
-                all::balance, PERIOD_MILLIS, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+    if (all.threads.size() > 1) {
+      var _ =
+          all.threads
+              .getFirst()
+              .scheduleWithFixedDelay(
+                  all::balance, PERIOD_MILLIS, PERIOD_MILLIS, TimeUnit.MILLISECONDS);
+    }
     Iterator<Lane> lanes = all.lanes.iterator();
     return new MultithreadEventLoopGroup(all.lanes.size(), group) {
       @Override

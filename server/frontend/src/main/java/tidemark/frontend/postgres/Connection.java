@@ -21,10 +21,10 @@ import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.clients.Turn;
+import tidemark.frontend.routing.Router;
+import tidemark.frontend.routing.local.Repeats;
 import tidemark.frontend.routing.state.ClientSession;
 import tidemark.frontend.routing.state.Step;
-import tidemark.frontend.routing.local.Repeats;
-import tidemark.frontend.routing.Router;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
 

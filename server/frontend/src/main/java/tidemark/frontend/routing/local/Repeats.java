@@ -29,8 +29,8 @@ import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
-import tidemark.passthrough.wire.Profile;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Profile;
 import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
 
@@ -161,7 +161,8 @@ public final class Repeats {
     int taken = 0;
     int room = MAX_CALLS;
     while (taken < length
-        && (taken == 0 || (RowFormat.isSmall(out.size()) && routing.nowNanos() - nowNanos < MAX_NANOS))
+        && (taken == 0
+            || (RowFormat.isSmall(out.size()) && routing.nowNanos() - nowNanos < MAX_NANOS))
         && bindGroup(in, catalog, group, room)
         && read(group, catalog, nowNanos)) {
       write(group, nowNanos, out);
@@ -295,7 +296,7 @@ public final class Repeats {
     for (Repeat each : group) {
       ReadResult result = Objects.requireNonNull(each.result);
       state.snapshot = result.label();
-      state.source = State.nameOf(result.source());
+      state.answeredAt(result.source());
       out.signal('2');
       if (each.describes) {
         each.format.describe(out);

@@ -46,6 +46,7 @@ final class Reckoning {
 
   /** The token for the commit that the next reply tells of; 0 if it tells of none. */
   private long coveredToken;
+
   private int unsentNotices;
 
   Reckoning(RoutedSession client) {
@@ -154,7 +155,7 @@ final class Reckoning {
 
   /** A write's reply leaves behind its notices, so that they start ahead of the client's read. */
   boolean hasUnsentNotices() {
-    return unsentNotices > 0 && !Boolean.getBoolean("nohold");
+    return unsentNotices > 0;
   }
 
   private void adopt(Map<String, String> found, State state) {

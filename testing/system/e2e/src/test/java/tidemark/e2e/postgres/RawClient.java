@@ -95,7 +95,11 @@ final class RawClient implements AutoCloseable {
     for (FramedMessage message : messages) {
       all.raw(message.bytes());
     }
-    socket.getOutputStream().write(all.toBytes());
+    send(all.toBytes());
+  }
+
+  void send(byte[] bytes) throws IOException {
+    socket.getOutputStream().write(bytes);
   }
 
   /** Sends messages, and gives the answers up to the ReadyForQuery of the last Sync or Query. */

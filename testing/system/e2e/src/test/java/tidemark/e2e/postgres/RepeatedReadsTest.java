@@ -8,7 +8,10 @@ import static tidemark.passthrough.wire.FramedMessage.SYNC;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -17,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.ByteWriter;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
 
@@ -36,7 +40,8 @@ class RepeatedReadsTest {
             4,
             """
             CREATE TABLE note (id int PRIMARY KEY, at timestamptz, body text);
-            INSERT INTO note VALUES (1, '2024-01-01Z', 'a'), (3, NULL, repeat('long', 50000));
+            INSERT INTO note VALUES (1, '2024-01-01Z', 'a'), (3, NULL, repeat('long', 50000)),
+              (4, NULL, repeat('four', 3000)), (5, NULL, repeat('five', 3000));
             CREATE TABLE counter (id int PRIMARY KEY, n varchar(10));
             INSERT INTO counter VALUES (1, 'one');
             CREATE SCHEMA other;
@@ -105,6 +110,47 @@ class RepeatedReadsTest {
     assertSame(RawClient.query(sql));
     assertSameRead("1");
     assertSame(RawClient.query("ROLLBACK; RESET ALL"));
+    assertSameRead("1");
+  }
+
+  @Test
+  void requestsMayBeTornAnywhere() throws Exception {
+    FramedMessage[] group = {RawClient.bind("", "s", "1"), DESCRIBE, EXECUTE, SYNC};
+    List<String> expected = direct.exchange(group);
+    ByteWriter twice = new ByteWriter();
+    Stream.of(group, group).flatMap(Stream::of).forEach(message -> twice.raw(message.bytes()));
+    byte[] bytes = twice.toBytes();
+    for (int tear = 1; tear < bytes.length; tear++) {
+      far.send(Arrays.copyOf(bytes, tear));
+      Thread.sleep(2);
+      far.send(Arrays.copyOfRange(bytes, tear, bytes.length));
+      assertEquals(expected, far.until("Z"));
+      assertEquals(expected, far.until("Z"));
+    }
+  }
+
+  @Test
+  void groupsThatComeTogetherRunInOrder() throws IOException {
+    FramedMessage read = RawClient.bind("", "s", "1");
+    FramedMessage write = RawClient.query("UPDATE note SET body = body || 'c' WHERE id = 1");
+    List<String> expected = new ArrayList<>(direct.exchange(read, EXECUTE, SYNC));
+    List<String> lines = far.exchange(read, EXECUTE, SYNC, write, read, EXECUTE, SYNC);
+    expected.addAll(lines.subList(expected.size(), expected.size() + 2));
+    expected.addAll(direct.exchange(read, EXECUTE, SYNC));
+    assertEquals(expected, lines);
+  }
+
+  @Test
+  void repliesKeepTheirOrderForAClientThatReadsLate() throws Exception {
+    List<FramedMessage> binds = List.of(RawClient.bind("", "s", "4"), RawClient.bind("", "s", "5"));
+    int moreThanASocketHolds = 600;
+    for (int i = 0; i < moreThanASocketHolds; i++) {
+      far.send(binds.get(i % 2), EXECUTE, SYNC);
+      Thread.sleep(1);
+    }
+    for (int i = 0; i < moreThanASocketHolds; i++) {
+      assertEquals(direct.exchange(binds.get(i % 2), EXECUTE, SYNC), far.until("Z"));
+    }
     assertSameRead("1");
   }
 
