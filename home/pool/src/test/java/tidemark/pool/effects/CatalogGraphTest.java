@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
@@ -241,6 +242,27 @@ record CatalogGraphTest(Path programs) {
     admin.execute("CREATE TEMP TABLE passing (id serial PRIMARY KEY); DROP TABLE passing");
     admin.execute("TRUNCATE log; ANALYZE log; ALTER TABLE parent ADD note int DEFAULT 0");
     assertEquals(before, lookout.look().blindSpots());
+  }
+
+  /** In a database of its own, which has no traces of the other tests. */
+  @Test
+  void aKnownDefaultGoesUnremarkedAndHidesNoOther() throws SQLException {
+    admin.execute("CREATE DATABASE fresh");
+    PostgresUrl url =
+        PostgresUrl.parse("postgresql://tidemark@127.0.0.1:" + server.port() + "/fresh", _ -> null);
+    try (Link link = Link.open(url);
+        Lookout own = new Lookout(url)) {
+      link.execute("CREATE TABLE public.t (a int DEFAULT 1 CHECK (a > 0), b int DEFAULT 2, c int)");
+      own.look();
+      long before = own.look().blindSpots();
+      for (String change : List.of("DROP a", "ADD d int")) {
+        link.execute("ALTER TABLE public.t " + change);
+        assertEquals(before, own.look().blindSpots(), change);
+      }
+      link.execute("ALTER TABLE public.t ALTER c SET DEFAULT 3");
+      link.execute("ALTER TABLE public.t DROP b, ALTER c DROP DEFAULT");
+      assertTrue(own.look().blindSpots() > before);
+    }
   }
 
   /** Once the traces of earlier tests no longer count. */
