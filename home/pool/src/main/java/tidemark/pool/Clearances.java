@@ -125,13 +125,9 @@ final class Clearances {
     List.of(
             close,
             FramedMessage.parse(OUR_NAME, sql, List.of()),
-            FramedMessage.of(
-                'B',
-                out ->
-                    FramedMessage.put(FramedMessage.put(out, OUR_NAME), OUR_NAME).bigEndian(0, 6)),
+            FramedMessage.bind(OUR_NAME, OUR_NAME, List.of()),
             close,
-            FramedMessage.of(
-                'E', out -> FramedMessage.put(out, OUR_NAME).bigEndian(0, Integer.BYTES)),
+            FramedMessage.execute(OUR_NAME),
             FramedMessage.about('C', 'P', OUR_NAME))
         .forEach(ours -> line.sendUnseen(ours, _ -> {}));
   }

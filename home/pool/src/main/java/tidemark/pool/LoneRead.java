@@ -40,10 +40,7 @@ record LoneRead(
 
   private static final Pattern EXTENDED = Pattern.compile("D?BD?ES");
   private static final List<FramedMessage> AS_QUERY =
-      List.of(
-          FramedMessage.of('B', out -> out.raw(new byte[2 + 3 * Short.BYTES])),
-          FramedMessage.DESCRIBE,
-          FramedMessage.EXECUTE);
+      List.of(FramedMessage.bind("", "", List.of()), FramedMessage.DESCRIBE, FramedMessage.EXECUTE);
 
   /** Null unless it is exactly such a group. */
   static @Nullable LoneRead of(Opener opener) {

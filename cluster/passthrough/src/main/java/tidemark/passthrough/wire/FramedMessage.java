@@ -23,7 +23,7 @@ public record FramedMessage(char type, byte[] bytes, boolean isFirst, boolean is
   public static final FramedMessage FLUSH = of('H', _ -> {});
 
   /** Of the unnamed portal, and for all of its rows. */
-  public static final FramedMessage EXECUTE = of('E', out -> out.raw(new byte[1 + Integer.BYTES]));
+  public static final FramedMessage EXECUTE = execute("");
 
   /** Of the unnamed portal. */
   public static final FramedMessage DESCRIBE = about('D', 'P', "");
@@ -47,6 +47,27 @@ public record FramedMessage(char type, byte[] bytes, boolean isFirst, boolean is
           put(put(out, name), sql).bigEndian(types.size(), Short.BYTES);
           types.forEach(type -> out.bigEndian(type, Integer.BYTES));
         });
+  }
+
+  /** With all values and results as text. */
+  public static FramedMessage bind(
+      String portal, String statement, List<? extends @Nullable String> values) {
+    return of(
+        'B',
+        out -> {
+          put(put(out, portal), statement).bigEndian(0, Short.BYTES);
+          out.bigEndian(values.size(), Short.BYTES);
+          for (String value : values) {
+            out.bigEndian(value == null ? -1 : value.length(), Integer.BYTES);
+            out.raw((value == null ? "" : value).getBytes(StandardCharsets.ISO_8859_1));
+          }
+          out.bigEndian(0, Short.BYTES);
+        });
+  }
+
+  /** For all of its rows. */
+  public static FramedMessage execute(String portal) {
+    return of('E', out -> put(out, portal).bigEndian(0, Integer.BYTES));
   }
 
   /** A Describe or a Close, of a statement ({@code S}) or a portal ({@code P}). */

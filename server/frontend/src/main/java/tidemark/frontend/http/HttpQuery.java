@@ -1,7 +1,6 @@
 package tidemark.frontend.http;
 
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -101,20 +100,10 @@ final class HttpQuery {
     if (values.size() > Limits.PARAMETERS) {
       throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "there are too many \"params\"");
     }
-    return FramedMessage.of(
-        'B',
-        body -> {
-          body.int8(0).int8(0).bigEndian(0, Short.BYTES).bigEndian(values.size(), Short.BYTES);
-          for (JsonNode value : values) {
-            byte[] text = textOf(value).getBytes(StandardCharsets.UTF_8);
-            if (value.isNull()) {
-              body.bigEndian(-1, Integer.BYTES);
-            } else {
-              body.bigEndian(text.length, Integer.BYTES).raw(text);
-            }
-          }
-          body.bigEndian(0, Short.BYTES);
-        });
+    List<@Nullable String> texts = new ArrayList<>();
+    values.forEach(
+        value -> texts.add(value.isNull() ? null : FramedMessage.fromText(textOf(value))));
+    return FramedMessage.bind("", "", texts);
   }
 
   /** A JSON array is an SQL array, and an object is its JSON text. */
@@ -185,7 +174,7 @@ final class HttpQuery {
         case 'T' -> describe(body);
         case 'D' -> current.rows.add(reply);
         case 'C' -> complete(FramedMessage.string(body));
-        case 'E' -> error = reply.asError();
+        case 'E' -> error = withFields(reply);
         case 'Z' -> {
           return true;
         }
@@ -193,6 +182,15 @@ final class HttpQuery {
       }
     }
     return false;
+  }
+
+  private static SqlException withFields(FramedMessage reply) {
+    SqlException error = reply.asError();
+    for (SqlException.Field field : SqlException.Field.values()) {
+      String value = reply.field(field.code());
+      error = value.isEmpty() ? error : error.with(field, value);
+    }
+    return error;
   }
 
   private void describe(ByteBuffer body) {

@@ -139,6 +139,13 @@ class HttpPortTest {
   }
 
   @Test
+  void anErrorNamesWhatWasViolated() {
+    String response = query("{\"sql\": \"INSERT INTO hotels VALUES (1, 'x')\"}");
+    assertTrue(response.contains("\"detail\":\"Key (id)=(1) already exists.\""), response);
+    assertTrue(response.contains("\"constraint\":\"hotels_pkey\""), response);
+  }
+
+  @Test
   void pipelinedRequestsAreAnsweredInOrder() {
     backend.holding = true;
     assertEquals(

@@ -295,9 +295,7 @@ final class Outbound {
     sendUnseen(
         sql,
         name,
-        List.of(
-            FramedMessage.of('E', out -> FramedMessage.put(out, name).bigEndian(0, Integer.BYTES)),
-            FramedMessage.about('C', 'P', name)),
+        List.of(FramedMessage.execute(name), FramedMessage.about('C', 'P', name)),
         described);
   }
 
@@ -311,9 +309,7 @@ final class Outbound {
     FramedMessage closeStatement = FramedMessage.about('C', 'S', name);
     List<FramedMessage> messages = new ArrayList<>(List.of(closeStatement));
     messages.add(FramedMessage.parse(name, sql, List.of()));
-    messages.add(
-        FramedMessage.of(
-            'B', out -> FramedMessage.put(FramedMessage.put(out, portal), name).raw(new byte[6])));
+    messages.add(FramedMessage.bind(portal, name, List.of()));
     messages.addAll(afterBind);
     messages.add(closeStatement);
     for (FramedMessage message : messages) {

@@ -73,7 +73,7 @@ final class SnapshotCheck {
               .message()
               .bytes());
       out.raw(bindOf(read.bind()).bytes());
-      out.raw(FramedMessage.of('E', body -> body.raw(new byte[1 + Integer.BYTES])).bytes());
+      out.raw(FramedMessage.EXECUTE.bytes());
     }
     out.raw(new Note.Forget(NAME).message().bytes()).raw(FramedMessage.SYNC.bytes());
   }
