@@ -59,10 +59,43 @@ If that has to wait or fails, nothing has been written, and the general path fin
 
 That is 3% of a single read and about a fifth of a pipelined one, where the built-in database's shortcut had doubled pipelined hits. The general path had been made cheap already, and waits for memory only move to whatever touches the object next.
 
+## Repeating it from the bytes
+
+The waits move only if the object is still touched. A third of a read's time outside the kernel went to Netty's pipeline, the session's queue of messages and the checks between them, nearly
+all of it as first touches. So a session that is **at rest**, with no transaction, nothing queued, nothing unsent and nothing in PostgreSQL, now leaves a `Repeats` with its connection. The lane asks
+the connection before Netty, which receives into its loop's buffer, answers from those bytes and sends. That touches about eight of the connection's objects. Any other turn ends the rest, and a
+group that cannot be answered at once goes to the session untouched. Its statement then has to be learnt again, so that a slow one is not run twice each time.
+
+Two caches shared two cores and were both saturated, each by its own generator with 256 connections. These are µs of the loops' time for a read, in four samples of 5 s, between which the machine's speed changed:
+
+| | before | after | gain |
+|---|---|---|---|
+| Brokerage | 46.3, 43.2, 37.4, 24.9 | 33.9, 31.4, 27.8, 21.7 | 13 to 27% |
+| Tracker | 25.2, 27.4, 25.0, 33.0 | 20.8, 21.7, 20.7, 29.0 | 12 to 21% |
+
+The kernel then had half of the loops' time, finding the result 30%, and all the rest a fifth.
+
+A lone look-up waits for memory about twelve times in a row. It now reads a leaf's prefixes, a page's marks and the bytes after the mark each in one go, before it compares any, and a scan backwards
+seeks its start. That gained about 3%, in 15 of 16 samples, and lost 1.5% in the other.
+
+## What ends the search for the rate
+
+On two cores of those machines it was not the processor. The brokerage's search ended at 29,000 to 31,000 with 1.5 to 1.7 cores busy, and the same process then held 42,000 for 30 s with a p99 of 1.8 ms.
+
+| Suspect | What we saw |
+|---|---|
+| The compiler | It took 0.1 to 0.35 of a core all through the search, which ends 90 s after the start. Code that runs 75 times a second, such as passing a write through, gets hot only then, and the planner's drill runs then too. |
+| Threads beside the loops | A loop waited for its core for over 1 ms about 25 times a second. The disk's writer had the core for a quarter of that time, and the collector and compiler for about as long between them. The machine's own daemons had 7 to 20%. |
+| Going round all pages | In some runs the log's thread took 0.1 s more every 10 s, and most failed steps fell there. We blame a refreshed layout, which set off a round of fetching ahead even on a node that holds every block, and no longer does. No profile caught it. |
+| The collector | It takes 2 to 3% of the processor. Close to saturation a cycle lasts 1 to 2 s, and the tracker's p99 was then 100 to 200 ms. |
+| Applying the log | It takes 0.05 of a core, but QUIC takes 0.1 to 0.15, for about 570 wake-ups a second. |
+| The generator | It was under 0.3 ms late at p99, except while we traced the scheduler. |
+
 ## What did not pay
 
 | Tried, side by side unless said | Result |
 |---|---|
+| Promoting rows after one cycle of the collector, with no proactive cycles | 1.4 against 1.7 s of collecting on the brokerage, and 2.9 against 2.5 on the tracker. Not committed. |
 | Huge pages for compiled code | 22.8 against 23.2 µs in the loops |
 | The JVM's usual inlining | 21.2 against 21.2 µs, and more compiling |
 | One shared mark for equal row formats, to spare a hit the comparison of columns that led a cold profile | 2.6 against 2.4 µs for a pipelined hit, and no better while cold. Not committed. |

@@ -77,6 +77,18 @@ a write when it is sent, so that a neighbour could ask whether it had been confi
 writes would be pending at 250 ms, and every read that met one would take a hop. With both nodes and the client on one machine of 8 cores, a read sent to the other node
 straight after the reply missed the write in 35 and 26 of 400 tries. After 0.2 ms it missed 10, and after 1 ms 2. Only holding the reply for the neighbours would close that gap, and a write may wait for no cache.
 
+The notice had started behind the reply: it still had to wake the node's thread, and the reply did not. These are misses in 600 tries, in two rounds, on four cores that also ran PostgreSQL and
+home, with a client that reads about 20 µs after the reply:
+
+| | missed |
+|---|---|
+| Notices on the log's thread | 288, 323 |
+| On the gateway's thread, which has less to do | 277, 286 |
+| **And the reply leaves once that thread has written them to its sockets** | **90, 89** |
+
+The reply waits only for its own process, through a thread that it has just come through, and the write's median did not show it. The other node still has to wake a thread, so the race remains.
+A fixed head start of a millisecond would win nearly all the rest, but is a wait that exists only for other caches, and was not built.
+
 ## What went wrong
 
 The first runs of `bench --no-tokens` showed the released build meeting the target. Its connections still started with
