@@ -121,6 +121,12 @@ public final class CheckCommand implements Callable<Integer> {
   private boolean migrates;
 
   @Option(
+      names = "--listen",
+      description =
+          "In front of PostgreSQL, give each cache a client that writes to the table checked_letters by COPY and over HTTP, and a pinned one that must hear of every such write once.")
+  private boolean listens;
+
+  @Option(
       names = "--history",
       paramLabel = "FILE",
       description = "Where to record. Default: history.jsonl, in --dir if given.")
@@ -194,6 +200,9 @@ public final class CheckCommand implements Callable<Integer> {
     try (Recorder recorder = new Recorder(history, seed);
         Load load = new Load(login, recorder, seed, speed, hasRereaders, isWide)) {
       load.start(endpoints);
+      if (listens) {
+        load.listen(seed);
+      }
       if (migrates) {
         load.migrate(seed);
       }
@@ -213,7 +222,10 @@ public final class CheckCommand implements Callable<Integer> {
       if (migrates) {
         out.printf("%d migrations were confirmed.%n", load.migrations());
       }
-      return !migrates || load.migrations() > 0;
+      if (listens) {
+        out.printf("%d letters were confirmed.%n", load.letters());
+      }
+      return (!migrates || load.migrations() > 0) && (!listens || load.letters() > 0);
     } catch (ExecutionException e) {
       out.println("The run was cut short: " + e.getCause());
       return false;

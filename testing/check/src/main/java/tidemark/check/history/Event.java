@@ -156,6 +156,15 @@ public sealed interface Event {
   /** A client repeats this query without a token, which makes it easy to serve. */
   record Repeated(Statement query) implements Event {}
 
+  /** A client has judged something by itself. {@code breach} says what was wrong, if anything. */
+  record Observed(String node, long seenUs, Subject subject, @Nullable String breach)
+      implements Event {
+    public enum Subject {
+      NEWS,
+      STATE
+    }
+  }
+
   /** A cache reported a new recovered watermark. */
   record Watermark(String node, long seenUs, long ts) implements Event {}
 }

@@ -1,5 +1,6 @@
 package tidemark.check.judge;
 
+import tidemark.check.history.Event.Observed;
 import tidemark.check.history.History;
 
 /** Judges a history against every promise. */
@@ -15,6 +16,12 @@ public final class Judge {
     } else {
       Labels.judgeCommits(history, findings);
       Replay.judge(history, Receipts.judge(history, findings), findings);
+    }
+    for (Observed seen : history.all(Observed.class)) {
+      findings.check(
+          seen.subject() == Observed.Subject.NEWS ? Promise.NEWS : Promise.STATE,
+          seen.breach() == null,
+          seen::toString);
     }
     Service.judge(history, findings);
     return findings;

@@ -4,8 +4,10 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -44,6 +46,7 @@ public final class Load implements AutoCloseable {
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().factory());
   private final List<Future<?>> tasks = new CopyOnWriteArrayList<>();
   private final LongAdder migrations = new LongAdder();
+  private final Queue<Sender.Letter> letters = new ConcurrentLinkedQueue<>();
   private @Nullable Witness witness;
   private volatile boolean isRunning = true;
 
@@ -91,6 +94,29 @@ public final class Load implements AutoCloseable {
       throw new IllegalArgumentException("--migrate needs a cluster in front of PostgreSQL");
     }
     run(endpoints.getFirst(), true, 2500, new Migrator(new SplittableRandom(seed), migrations));
+  }
+
+  /** Gives each cache a {@link Sender} and a {@link Listener}. Call it after {@link #start}. */
+  public void listen(long seed) throws SQLException {
+    if (witness == null) {
+      throw new IllegalArgumentException("--listen needs a cluster in front of PostgreSQL");
+    }
+    try (Session session = new Session(endpoints.getFirst(), login, recorder, true)) {
+      for (String definition : Sender.SCHEMA) {
+        session.execute(definition);
+      }
+    }
+    SplittableRandom own = new SplittableRandom(seed);
+    for (Endpoint node : endpoints) {
+      if (node.node().cache()) {
+        run(node, false, 100, new Sender(node, monitor, recorder, own.split(), letters));
+        run(node, false, 100, new Listener(recorder, letters));
+      }
+    }
+  }
+
+  public int letters() {
+    return letters.size();
   }
 
   public long migrations() {

@@ -12,15 +12,18 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
+import tools.jackson.databind.json.JsonMapper;
 
-/** Asks nodes about themselves, over HTTP. */
+/** Speaks to nodes over HTTP. */
 final class Monitor implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(12);
 
   private final Login login;
   private final HttpClient http;
@@ -50,21 +53,37 @@ final class Monitor implements AutoCloseable {
         .orElse(0);
   }
 
-  private Optional<String> get(Endpoint node, String path) throws InterruptedException {
-    String scheme = login.authority() == null ? "http" : "https";
-    byte[] credentials = (login.user() + ":" + login.password()).getBytes(StandardCharsets.UTF_8);
+  /** Runs a statement that has no double quotes or backslashes. */
+  void query(Endpoint node, String sql) throws IOException, InterruptedException, SQLException {
     HttpRequest request =
-        HttpRequest.newBuilder(
-                URI.create("%s://%s:%d%s".formatted(scheme, node.host(), node.httpPort(), path)))
-            .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials))
-            .timeout(TIMEOUT)
+        request(node, "/v1/query")
+            .timeout(QUERY_TIMEOUT)
+            .POST(HttpRequest.BodyPublishers.ofString("{\"sql\": \"%s\"}".formatted(sql)))
             .build();
+    HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+    if (response.statusCode() != 200) {
+      throw new SQLException(
+          response.body(), JsonMapper.shared().readTree(response.body()).path("code").asString());
+    }
+  }
+
+  private Optional<String> get(Endpoint node, String path) throws InterruptedException {
     try {
-      HttpResponse<String> response = http.send(request, HttpResponse.BodyHandlers.ofString());
+      HttpResponse<String> response =
+          http.send(
+              request(node, path).timeout(TIMEOUT).build(), HttpResponse.BodyHandlers.ofString());
       return response.statusCode() == 200 ? Optional.of(response.body()) : Optional.empty();
     } catch (IOException _) {
       return Optional.empty();
     }
+  }
+
+  private HttpRequest.Builder request(Endpoint node, String path) {
+    String scheme = login.authority() == null ? "http" : "https";
+    byte[] credentials = (login.user() + ":" + login.password()).getBytes(StandardCharsets.UTF_8);
+    return HttpRequest.newBuilder(
+            URI.create("%s://%s:%d%s".formatted(scheme, node.host(), node.httpPort(), path)))
+        .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(credentials));
   }
 
   private static SSLContext trusting(Path authority) throws IOException {

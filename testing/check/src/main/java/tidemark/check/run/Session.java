@@ -1,5 +1,7 @@
 package tidemark.check.run;
 
+import java.io.IOException;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -12,6 +14,7 @@ import java.util.Properties;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.PGNotification;
 import tidemark.check.history.Event;
 import tidemark.check.history.Event.Failure;
 import tidemark.check.history.Event.Read;
@@ -87,6 +90,23 @@ final class Session implements AutoCloseable {
     try (var statement = connection.createStatement()) {
       statement.execute(sql);
     }
+  }
+
+  long number(String sql) throws SQLException {
+    try (var statement = connection.createStatement()) {
+      return rows(statement.executeQuery(sql)).getFirst().getFirst();
+    }
+  }
+
+  void copy(String sql, String rows) throws SQLException, IOException {
+    connection.unwrap(PGConnection.class).getCopyAPI().copyIn(sql, new StringReader(rows));
+  }
+
+  /** The payloads of those that have arrived. */
+  List<String> notifications() throws SQLException {
+    return Stream.of(connection.unwrap(PGConnection.class).getNotifications())
+        .map(PGNotification::getParameter)
+        .toList();
   }
 
   void replaceToken(long ts) throws SQLException {
