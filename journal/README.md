@@ -123,6 +123,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 
 - [The simulator, and what it found](simulator.md)
 - [Judging a real cluster from the outside](fault-checks.md)
+- [Faults under TLS, HTTP, COPY, LISTEN and power cuts](faults-around-the-core.md)
 - [Comparing answers with PostgreSQL](comparing-with-postgresql.md)
 - [Generated sessions](generated-sessions.md)
 - [Values against PostgreSQL's regression SQL](values-against-postgresql.md)
