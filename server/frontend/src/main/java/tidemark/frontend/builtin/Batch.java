@@ -152,7 +152,11 @@ final class Batch {
     SystemQuery system = local.prepared.command.systemQuery();
     // Each look ahead would otherwise wait for it anew, and never get past the second such query.
     boolean isKnown = local.isForeseen && system != null && !system.changesSession();
-    local.isForeseen = isKnown || LocalStatements.run(local, fork) != null;
+    // An EXPLAIN changes nothing, and the backend is asked for it only in its turn.
+    local.isForeseen =
+        isKnown
+            || local.statement() instanceof Statement.Explain
+            || LocalStatements.run(local, fork) != null;
     return local.isForeseen;
   }
 

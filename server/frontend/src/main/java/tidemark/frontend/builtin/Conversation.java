@@ -42,6 +42,8 @@ final class Conversation extends BuiltInRun implements Script {
 
   @Override
   public Cursor lookAhead(StatementContext fork) {
+    // It starts from the session's names, which a Query has changed before its first statement.
+    keepStatements();
     return new LookAhead(client, fork, client.query(), copy == null ? position + 1 : position);
   }
 

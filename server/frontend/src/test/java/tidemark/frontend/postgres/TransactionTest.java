@@ -36,6 +36,22 @@ class TransactionTest extends WireTest {
   }
 
   @Test
+  void noWriteIsForeseenThroughAStatementThatAQueryHasClosed() {
+    client.query("BEGIN").parse("", WRITE).sync().send();
+    String transcript = client.query(READ).call("").sync().query("COMMIT").send();
+    assertTrue(transcript.endsWith("E(26000) Z(E) C(ROLLBACK) Z(I)"), transcript);
+    assertEquals("", backend.parts());
+  }
+
+  @Test
+  void anExplainMayFollowAWriteInOneMessage() {
+    assertEquals(
+        "C(INSERT 0 1) T(QUERY PLAN) D(explained) C(EXPLAIN) Z(I)",
+        client.ask(WRITE + "; EXPLAIN " + READ));
+    assertEquals("1:COMMIT", backend.parts());
+  }
+
+  @Test
   void aPipelineIsOneWriteHoweverItsBytesArrive() {
     assertEquals(
         "1 2 D(Ritz) C(SELECT 1) 1 2 C(INSERT 0 1) 2 C(INSERT 0 1) Z(I)",
