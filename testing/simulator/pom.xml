@@ -13,32 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>tidemark</groupId>
-      <artifactId>tidemark-home</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>tidemark</groupId>
-      <artifactId>tidemark-cache</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>tidemark</groupId>
-      <artifactId>tidemark-feed</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>tidemark</groupId>
-      <artifactId>tidemark-frontend</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>tidemark</groupId>
-      <artifactId>tidemark-postgres</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>tidemark</groupId>
-      <artifactId>tidemark-store</artifactId>
+      <artifactId>tidemark-node</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -53,7 +28,6 @@
     <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
-      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>tidemark</groupId>

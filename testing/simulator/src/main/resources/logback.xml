@@ -1,4 +1,5 @@
 <configuration>
+  <turboFilter class="tidemark.simulator.UnexpectedExceptions"/>
   <appender name="out" class="ch.qos.logback.core.ConsoleAppender">
     <encoder>
       <pattern>%msg%n</pattern>

@@ -3,6 +3,7 @@ package tidemark.pool;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -84,7 +85,7 @@ final class Pool {
   private final String database;
   private final int fixedSize;
   private final Map<Borrower, Queue.Line> dialling = new HashMap<>();
-  private final Map<ServerConnection, Queue.Line> lent = new HashMap<>();
+  private final Map<ServerConnection, Queue.Line> lent = new LinkedHashMap<>();
 
   private final Set<ServerConnection> pinned = new HashSet<>();
 

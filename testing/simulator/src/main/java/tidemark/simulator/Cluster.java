@@ -71,7 +71,14 @@ final class Cluster {
     this.diary = diary;
     random = world.newRandom();
     disks = new CacheDisks(scenario, world.newRandom());
-    consensus = new Consensus(world, diary, ledger, scenario, new MemoryStorage());
+    consensus =
+        new Consensus(
+            world,
+            diary,
+            scenario.replicas(),
+            scenario.store(),
+            new MemoryStorage(),
+            ledger::onFrame);
     for (int i = 1; i <= scenario.replicas(); i++) {
       replicas.add(new Peer("db-" + i, Links.HOME, "db-" + i));
       machines.put(replicas.getLast(), new DatabaseMachine());
@@ -181,7 +188,9 @@ final class Cluster {
     ledger.restoreTo(backup.ts);
     backup = null;
     machines.values().forEach(machine -> machine.disk = restored);
-    consensus = new Consensus(world, diary, ledger, scenario, restored);
+    consensus =
+        new Consensus(
+            world, diary, scenario.replicas(), scenario.store(), restored, ledger::onFrame);
     return true;
   }
 

@@ -4,14 +4,21 @@ import static tidemark.core.Scheduler.MILLIS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
+import tidemark.log.Frame;
+import tidemark.sql.catalog.Catalog;
 import tidemark.store.commit.Replica;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.MemoryStorage;
+import tidemark.store.rows.StoreLimits;
 import tidemark.store.state.ReplicatedLog;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
@@ -21,17 +28,18 @@ import tidemark.testkit.World;
  * leader has reached a majority. When the leader changes, some prefix of the entries that were not
  * yet durable survives. A deposed leader believes that it leads until it hears from the new one.
  */
-final class Consensus {
+public final class Consensus {
   private static final long CHECK_NANOS = 50 * MILLIS;
   private static final int SNAPSHOT_LAG_ENTRIES = 40;
 
   private record Proposal(byte[] entry, long dueNanos, Runnable onDoubt) {}
 
   /** One life of a replica. */
-  final class Member implements ReplicatedLog {
+  public final class Member implements ReplicatedLog {
     private final SimNode node;
     private final Replica replica;
     private final List<Runnable> doubts = new ArrayList<>();
+    private final Set<byte[]> unapplied = Collections.newSetFromMap(new IdentityHashMap<>());
     private MemoryStorage storage;
     private long nextIndex;
     private long sentEnd;
@@ -51,6 +59,7 @@ final class Consensus {
 
     @Override
     public void append(byte[] entry, Runnable onDoubt) {
+      unapplied.add(entry);
       if (equals(leader) && knownTerm == term) {
         long delayNanos = random.nextLong(random.nextInt(50) == 0 ? 100 * MILLIS : 3 * MILLIS);
         proposals.add(new Proposal(entry, world.nowNanos() + delayNanos, onDoubt));
@@ -64,6 +73,7 @@ final class Consensus {
     private void receive(long ofTerm, String leaderName, long end) {
       boolean mustTell = ofTerm > knownTerm;
       if (mustTell) {
+        unapplied.clear();
         knownTerm = ofTerm;
         replica.onLeader(null);
       }
@@ -79,7 +89,9 @@ final class Consensus {
         mustTell = true;
       }
       for (; nextIndex < end; nextIndex++) {
-        replica.apply(nextIndex, entries.get((int) (nextIndex - firstIndex)), end - nextIndex < 64);
+        byte[] entry = entries.get((int) (nextIndex - firstIndex));
+        unapplied.remove(entry);
+        replica.apply(nextIndex, entry, end - nextIndex < 64);
       }
       if (mustTell && ofTerm == knownTerm) {
         replica.onLeader(leaderName);
@@ -104,28 +116,42 @@ final class Consensus {
   /**
    * @param start what every replica's storage holds before the first entry
    */
-  Consensus(World world, Diary diary, Ledger ledger, Scenario scenario, MemoryStorage start) {
+  public Consensus(
+      World world,
+      Diary diary,
+      int size,
+      StoreLimits limits,
+      MemoryStorage start,
+      BiConsumer<Frame, Catalog> onDurable) {
     this.world = world;
     this.diary = diary;
     random = world.newRandom();
-    size = scenario.replicas();
+    this.size = size;
     observed = start.copy();
     // It never leads, and applies each entry in the instant that it becomes durable.
     observer =
         new Replica(
             "observer",
             Environment.on(new Instantly(world), () -> 0, random),
-            scenario.store(),
+            limits,
             Metrics.NONE);
     firstIndex = observer.load(observed, (_, onDoubt) -> onDoubt.run()) + 1;
-    observer.follow(frame -> ledger.onFrame(frame, observer.catalog()));
+    observer.follow(frame -> onDurable.accept(frame, observer.catalog()));
     check();
   }
 
-  Member join(SimNode node, Replica replica, MemoryStorage storage) {
+  public Member join(SimNode node, Replica replica, MemoryStorage storage) {
     Member member = new Member(node, replica, storage);
     members.add(member);
     return member;
+  }
+
+  /** How many entries a replica has appended in this term, and has yet to apply. */
+  public int unapplied(SimNode node) {
+    return members.stream()
+        .filter(each -> each.node.equals(node))
+        .mapToInt(each -> each.unapplied.size())
+        .sum();
   }
 
   /** The database as it is durable now. */
@@ -133,7 +159,7 @@ final class Consensus {
     return observed.copy();
   }
 
-  @Nullable String leaderName() {
+  public @Nullable String leaderName() {
     return leader == null ? null : leader.node.self().name();
   }
 

@@ -8,28 +8,28 @@ import org.slf4j.LoggerFactory;
 import tidemark.testkit.World;
 
 /** Counts what happens in a run, and tells it in order if asked to. */
-final class Diary {
+public final class Diary {
   private static final Logger LOG = LoggerFactory.getLogger(Diary.class);
 
   private final World world;
   private final Map<String, Long> counts = new TreeMap<>();
 
-  Diary(World world) {
+  public Diary(World world) {
     this.world = world;
   }
 
-  void count(String what, long times) {
+  public void count(String what, long times) {
     counts.merge(what, times, Long::sum);
   }
 
-  void note(String what, Supplier<String> detail) {
+  public void note(String what, Supplier<String> detail) {
     count(what, 1);
     if (LOG.isInfoEnabled()) {
       LOG.info("{} {}: {}", "%.4f".formatted(world.nowNanos() / 1e9), what, detail.get());
     }
   }
 
-  Map<String, Long> counts() {
+  public Map<String, Long> counts() {
     return counts;
   }
 }

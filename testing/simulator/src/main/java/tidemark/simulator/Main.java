@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tidemark.simulator.routed.RoutedRun;
 import tidemark.simulator.sealing.Sealing;
 
 /** Runs many seeds, or replays one. */
@@ -39,6 +40,11 @@ public final class Main implements Callable<Integer> {
 
   @Option(names = "--sealing", description = "Run a home that follows a model of PostgreSQL.")
   boolean isSealing;
+
+  @Option(
+      names = "--postgres",
+      description = "Run sessions, the pool and the mirror in front of a model of PostgreSQL.")
+  boolean isRouted;
 
   @Option(names = "--threads", description = "How many seeds run at a time.")
   int threads = Runtime.getRuntime().availableProcessors();
@@ -93,7 +99,7 @@ public final class Main implements Callable<Integer> {
         run(seed).forEach((what, count) -> totals.merge(what, count, Long::sum));
       } catch (Promise.Broken e) {
         fail(seed, e.promise().name(), e.getMessage());
-      } catch (RuntimeException | AssertionError | StackOverflowError e) {
+      } catch (RuntimeException | Error e) {
         fail(
             seed,
             e.getClass().getSimpleName(),
@@ -103,6 +109,9 @@ public final class Main implements Callable<Integer> {
   }
 
   private Map<String, Long> run(long seed) {
+    if (isRouted) {
+      return RoutedRun.run(seed);
+    }
     if (isSealing) {
       return Sealing.run(seed);
     }

@@ -8,6 +8,12 @@ public enum Promise {
   RESULT_MATCHES_LABEL,
   /** A label is at or above the token, and is the pinned snapshot if there is one. */
   LABEL_COVERS_TOKEN,
+  /** Without a token, a read reflects every write that its cache has confirmed to its role. */
+  SHARED_TOKEN_COVERS_WRITES,
+
+  /** A session has the settings and locks that it has made, and no other session's. */
+  SESSION_IS_ITS_OWN,
+
   /** A label covers every commit that was durable {@code max_staleness} before the read began. */
   STALENESS_BOUND,
   /** A catalog query covers the token and the staleness bound, and a description the token. */
@@ -55,7 +61,7 @@ public enum Promise {
     }
   }
 
-  Broken broken(String detail) {
+  public Broken broken(String detail) {
     return new Broken(this, detail);
   }
 }

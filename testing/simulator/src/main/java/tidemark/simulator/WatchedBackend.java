@@ -7,7 +7,7 @@ import tidemark.core.SqlException;
 import tidemark.origin.Backend;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
-import tidemark.simulator.wire.SimulatedPort;
+import tidemark.simulator.machine.Proxies;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 
@@ -29,10 +29,10 @@ final class WatchedBackend {
   }
 
   Backend around(Backend backend) {
-    return SimulatedPort.proxy(
+    return Proxies.of(
         Backend.class,
         (method, arguments) -> {
-          if (arguments != null && arguments[arguments.length - 1] instanceof Reply<?> reply) {
+          if (arguments.length > 0 && arguments[arguments.length - 1] instanceof Reply<?> reply) {
             Watched<?> watched = new Watched<>(arguments[0], reply);
             arguments[arguments.length - 1] = watched;
             if (arguments[0] instanceof Read) {

@@ -37,18 +37,21 @@ public final class HostWatch implements AutoCloseable {
     this.url = url;
     List<Host> hosts = url.hosts().size() > 1 ? url.hosts() : List.of();
     unseen = new AtomicInteger(hosts.size());
-    threads = url.machine().newThreads("postgres-watch", hosts.size());
+    // One is left for timeouts.
+    threads = url.machine().newThreads("postgres-watch", hosts.size() + 1);
     hosts.forEach(host -> threads.execute(() -> watch(host)));
     try {
       url.machine().await(allSeen, hosts.isEmpty() ? Duration.ZERO : FIRST_LOOK);
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+    } catch (InterruptedException e) {
+      close();
+      throw new IllegalStateException(e);
     }
   }
 
   private void watch(Host host) {
     boolean isFirst = true;
-    Standby standby = url.succession().newStandby(url.machine());
+    Standby standby = new Standby(url.machine(), threads);
+    url.succession().watchWith(standby);
     try {
       while (true) {
         try (Link link = Link.openUnguarded(url, host)) {

@@ -1,9 +1,8 @@
 package tidemark.postgres.connect;
 
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** Lets any thread have one host looked at now, for as long as that is a standby which answers. */
@@ -12,15 +11,17 @@ final class Standby {
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Machine machine;
+  private final ScheduledExecutorService timer;
   private CompletableFuture<Boolean> asked = new CompletableFuture<>();
-  private List<CompletableFuture<Boolean>> waiting = new ArrayList<>();
-  private List<CompletableFuture<Boolean>> served = List.of();
+  private CompletableFuture<Boolean> nextLook = new CompletableFuture<>();
+  private CompletableFuture<Boolean> thisLook = new CompletableFuture<>();
   private boolean isStandby;
   private boolean isLooking;
   private long beganNanos;
 
-  Standby(Machine machine) {
+  Standby(Machine machine, ScheduledExecutorService timer) {
     this.machine = machine;
+    this.timer = timer;
   }
 
   /** Completes once the {@link Succession} has had a look that began after this call. */
@@ -28,27 +29,28 @@ final class Standby {
     if (!isStandby || (isLooking && machine.nowNanos() - beganNanos > PATIENCE_NANOS)) {
       return CompletableFuture.completedFuture(false);
     }
-    CompletableFuture<Boolean> question = new CompletableFuture<>();
-    waiting.add(question);
-    asked.complete(true);
-    return question.completeOnTimeout(false, 2 * PATIENCE_NANOS, TimeUnit.NANOSECONDS);
+    CompletableFuture<Boolean> look = nextLook;
+    if (asked.complete(true)) {
+      Runnable giveUp = () -> look.complete(false);
+      var _ = timer.schedule(giveUp, 2 * PATIENCE_NANOS, TimeUnit.NANOSECONDS);
+    }
+    return look;
   }
 
   synchronized void beginLook() {
     isLooking = true;
     beganNanos = machine.nowNanos();
+    thisLook = nextLook;
+    nextLook = new CompletableFuture<>();
     asked = new CompletableFuture<>();
-    served = waiting;
-    waiting = new ArrayList<>();
   }
 
   synchronized void endLook(boolean foundStandby) {
     isLooking = false;
     isStandby = foundStandby;
-    served.forEach(question -> question.complete(true));
+    thisLook.complete(true);
     if (!foundStandby) {
-      waiting.forEach(question -> question.complete(true));
-      waiting.clear();
+      nextLook.complete(true);
     }
   }
 

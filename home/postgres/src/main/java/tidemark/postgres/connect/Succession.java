@@ -2,6 +2,7 @@ package tidemark.postgres.connect;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -30,14 +31,12 @@ public final class Succession {
   /** As each host was when it was last seen as a primary, so that an outage revives nobody. */
   private final Map<Host, Reign> reigns = new HashMap<>();
 
-  private final Map<Object, Use> uses = new HashMap<>();
+  private final Map<Object, Use> uses = new LinkedHashMap<>();
 
   private final List<Standby> standbys = new CopyOnWriteArrayList<>();
 
-  Standby newStandby(Machine machine) {
-    Standby standby = new Standby(machine);
+  void watchWith(Standby standby) {
     standbys.add(standby);
-    return standby;
   }
 
   /** Whether a host may be used, by what every standby within reach says after this call. */

@@ -1,5 +1,6 @@
 package tidemark.postgres.mirror;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -7,12 +8,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.postgres.connect.Machine;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Draft;
 import tidemark.store.intake.RowKey;
@@ -33,6 +36,7 @@ import tidemark.store.intake.RowKey;
  */
 final class Comparison extends Reading {
   private static final int BYTES_PER_SUSPECT = 200;
+  private static final Duration ABANDONMENT_PERIOD = Duration.ofMillis(20);
   private static final BitSet NO_COLUMNS = new BitSet();
 
   /** It is opened before a snapshot is taken. */
@@ -66,11 +70,13 @@ final class Comparison extends Reading {
   }
 
   /** Rows as a window's snapshots had them, and a draft of the same if they are many. */
-  private record Report(Window window, Delta rows, @Nullable Draft draft) {}
+  private record Report(
+      Window window, Delta rows, @Nullable Draft draft, CompletableFuture<Boolean> taken) {}
 
   final SeenKeys seen;
 
   private final LongAdder allComparedRows;
+  private final Machine machine;
   private final boolean trustsStore;
   private final long maxSuspects;
   private final List<Window> windows = new ArrayList<>();
@@ -83,7 +89,13 @@ final class Comparison extends Reading {
   private boolean isRead;
 
   /** It must begin just after a seal. */
-  Comparison(boolean trustsStore, long maxBytes, AtomicLong freeBytes, LongAdder allComparedRows) {
+  Comparison(
+      boolean trustsStore,
+      long maxBytes,
+      AtomicLong freeBytes,
+      LongAdder allComparedRows,
+      Machine machine) {
+    this.machine = machine;
     this.allComparedRows = allComparedRows;
     this.trustsStore = trustsStore;
     maxSuspects = maxBytes / BYTES_PER_SUSPECT;
@@ -139,16 +151,19 @@ final class Comparison extends Reading {
   }
 
   /** Hands rows to the next seal, and waits for that. The stream must have passed the snapshot. */
-  synchronized void report(Window window, Delta rows, @Nullable Draft draft)
-      throws InterruptedException {
-    Report report = new Report(window, rows, draft);
-    waiting.add(report);
+  void report(Window window, Delta rows, @Nullable Draft draft) throws InterruptedException {
+    Report report = new Report(window, rows, draft, new CompletableFuture<>());
+    synchronized (this) {
+      waiting.add(report);
+    }
     try {
-      while (waiting.contains(report) && !isAbandoned()) {
-        wait();
+      while (!report.taken.isDone() && !isAbandoned()) {
+        machine.await(report.taken, ABANDONMENT_PERIOD);
       }
     } finally {
-      waiting.remove(report);
+      synchronized (this) {
+        waiting.remove(report);
+      }
     }
   }
 
@@ -168,7 +183,7 @@ final class Comparison extends Reading {
         correctOneByOne(table, report, budget, nowNanos);
       }
       waiting.remove(report);
-      notifyAll();
+      report.taken.complete(true);
     }
     return (int) (correctedRows - before);
   }

@@ -58,7 +58,8 @@ final class Comparisons {
 
   private Comparison begin(MirroredTable table) {
     Comparison comparison =
-        new Comparison(table.isServed(), maxBytes, freeBytes, counters.comparedRows());
+        new Comparison(
+            table.isServed(), maxBytes, freeBytes, counters.comparedRows(), copier.url.machine());
     table.beginComparison(comparison);
     return comparison;
   }

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -60,7 +61,7 @@ final class Copier implements AutoCloseable {
 
   // Guarded by this.
   private final ArrayDeque<Link> idle = new ArrayDeque<>();
-  private final Set<Link> busy = new HashSet<>();
+  private final Set<Link> busy = new LinkedHashSet<>();
   private final Set<Reading> copies = new HashSet<>();
   private boolean wasUsed;
   private boolean isClosed;

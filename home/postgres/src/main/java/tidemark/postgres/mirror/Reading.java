@@ -22,7 +22,6 @@ abstract class Reading {
 
   final synchronized void abandon() {
     isAbandoned = true;
-    notifyAll();
   }
 
   final boolean isAbandoned() {

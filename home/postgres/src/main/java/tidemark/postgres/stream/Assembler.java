@@ -25,7 +25,7 @@ import tidemark.postgres.catalog.Snapshot;
  * shed: comparing the table afterwards holds up no other.
  */
 @SuppressWarnings("ByteBufferBackingArray") // Each message wraps a whole array.
-final class Assembler {
+public final class Assembler {
   /** Most bulk changes end within two seconds, and a table that is shed is out for far longer. */
   private static final int YOUNG_WINDOWS = 13;
 
@@ -43,13 +43,13 @@ final class Assembler {
   private long otherBytes;
 
   /** The listener is told, at each change, which tables the server had better not send. */
-  Assembler(StreamLimits limits, Consumer<Set<Long>> onShedding) {
+  public Assembler(StreamLimits limits, Consumer<Set<Long>> onShedding) {
     this.limits = limits;
     this.onShedding = onShedding;
   }
 
   /** Takes the next message, and gives the commit that it completes, if any. */
-  @Nullable StreamedCommit accept(ByteBuffer in) {
+  public @Nullable StreamedCommit accept(ByteBuffer in) {
     byte kind = in.get();
     switch (kind) {
       case 'B' -> enter(in.getInt(in.position() + 2 * Long.BYTES), false);

@@ -8,9 +8,9 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -82,6 +82,9 @@ public final class Intake {
   private final Storage storage;
   private final long lineage;
 
+  /** It belongs to the thread that seals. */
+  private final SplittableRandom histories;
+
   /** That of the last {@link Clock}. It belongs to the thread that seals. */
   private long loggedMicros;
 
@@ -124,6 +127,7 @@ public final class Intake {
     this.tenure = tenure;
     this.environment = environment;
     this.limits = limits;
+    histories = new SplittableRandom(environment.random().nextLong());
     this.log = log;
     this.replicas = replicas;
     this.storage = storage;
@@ -320,7 +324,7 @@ public final class Intake {
    */
   public void startOver(Seal.Schema schema, byte[] newPosition, boolean isNewHistory)
       throws InterruptedException {
-    UUID history = isNewHistory ? new UUID(lineage, ThreadLocalRandom.current().nextLong()) : null;
+    UUID history = isNewHistory ? new UUID(lineage, histories.nextLong()) : null;
     Set<Integer> kept = new TreeSet<>();
     schema
         .catalog()

@@ -1,8 +1,5 @@
 package tidemark.simulator.wire;
 
-import java.lang.reflect.InvocationTargetException;
-import java.lang.reflect.Method;
-import java.lang.reflect.Proxy;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +10,7 @@ import tidemark.frontend.clients.Clients;
 import tidemark.frontend.postgres.SqlPort;
 import tidemark.origin.Backend;
 import tidemark.origin.Write;
+import tidemark.simulator.machine.Proxies;
 import tidemark.testkit.SimNode;
 
 /** A node's shipped SQL port. It tells each connection's {@link Observer} what its session asks. */
@@ -28,10 +26,10 @@ public final class SimulatedPort {
   public SimulatedPort(SimNode node, Backend backend, RandomGenerator random) {
     this.node = node;
     Backend watched =
-        proxy(
+        Proxies.of(
             Backend.class,
             (method, arguments) -> {
-              if (serving != null && arguments != null) {
+              if (serving != null && arguments.length > 0) {
                 observe(arguments, serving);
               }
               return method.invoke(backend, arguments);
@@ -67,25 +65,5 @@ public final class SimulatedPort {
           }
           reply.fail(error);
         });
-  }
-
-  public interface Interceptor {
-    @Nullable Object call(Method method, Object @Nullable [] arguments)
-        throws ReflectiveOperationException;
-  }
-
-  /** For changing one or two methods of a wide interface. */
-  public static <T> T proxy(Class<T> type, Interceptor interceptor) {
-    return type.cast(
-        Proxy.newProxyInstance(
-            type.getClassLoader(),
-            new Class<?>[] {type},
-            (_, method, arguments) -> {
-              try {
-                return interceptor.call(method, arguments);
-              } catch (InvocationTargetException e) {
-                throw e.getCause();
-              }
-            }));
   }
 }

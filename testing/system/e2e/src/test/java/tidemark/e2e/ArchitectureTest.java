@@ -26,6 +26,14 @@ class ArchitectureTest {
   private static final String[] SIMULATED =
       packages("log results net origin protocol feed home rows cache passthrough");
 
+  /** It runs these too, and hands them their sockets and their threads as well. */
+  private static final String[] SIMULATED_WITH_IO =
+      packages("frontend.routing frontend.gateway pool postgres.mirror postgres.connect");
+
+  /** The real machine, and what the simulator has a model of instead. */
+  private static final String REAL_EDGES =
+      ".*[.](RealMachine|PacedSockets|PoolServer|Pulse|ServerSource|Foreworks|SeenKeys)([$].*)?";
+
   private static final Pattern AMBIENT =
       Pattern.compile(
           String.join(
@@ -36,6 +44,7 @@ class ArchitectureTest {
               "java\\.util\\.UUID\\.randomUUID\\(.*",
               "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
               "java\\.util\\.concurrent\\.(ThreadLocalRandom|Executors|ForkJoinPool)\\..*",
+              "java\\.lang\\.Object\\.wait\\(.*",
               "java\\.lang\\.Thread\\..*"));
 
   @Test
@@ -89,7 +98,9 @@ class ArchitectureTest {
         .that()
         .resideInAnyPackage(SIMULATED)
         .or()
-        .resideInAnyPackage(packages("frontend.routing frontend.gateway"))
+        .resideInAnyPackage(SIMULATED_WITH_IO)
+        .and()
+        .haveNameNotMatching(REAL_EDGES)
         .should()
         .accessTargetWhere(
             DescribedPredicate.<JavaAccess<?>>describe(

@@ -200,7 +200,8 @@ public final class Passage implements Pipe.Listener {
               state.settingsOutside().changed,
               need,
               client.admission.readers(),
-              state.token));
+              // One of our own making may lie in WAL that the new primary never got.
+              state.sharesToken ? 0 : state.token));
       outbound.handOver(state.cursors);
     } else if (hold == Hold.ENDING && !isBusy()) {
       String missed = state.settingsOutside().statementsSince(settingsAtEnd);

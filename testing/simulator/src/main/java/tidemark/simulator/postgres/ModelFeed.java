@@ -1,0 +1,83 @@
+package tidemark.simulator.postgres;
+
+import static tidemark.core.Scheduler.MILLIS;
+
+import java.sql.SQLException;
+import java.util.List;
+import tidemark.postgres.admin.Requirements.Lack;
+import tidemark.postgres.admin.Slot;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.mirror.Feed;
+import tidemark.postgres.stream.StreamLimits;
+import tidemark.testkit.SimNode;
+
+/** The model's catalog, publication and stream, for one tenure of the shipped mirror. */
+public final class ModelFeed implements Feed {
+  private static final long KEEPING_NANOS = 200 * MILLIS;
+
+  private final Postgres postgres;
+  private final SimNode node;
+  private final StreamLimits limits;
+  private Catalogs catalogs = new Catalogs();
+  private boolean isClosed;
+
+  public ModelFeed(Postgres postgres, SimNode node, StreamLimits limits, String streamName) {
+    this.postgres = postgres;
+    this.node = node;
+    this.limits = limits;
+    postgres.streamName = streamName;
+    node.schedule(KEEPING_NANOS, this::publish);
+  }
+
+  /** Does the keeper's job. */
+  private void publish() {
+    if (isClosed) {
+      return;
+    }
+    node.schedule(KEEPING_NANOS, this::publish);
+    Server server = postgres.primary();
+    Commit commit = server.begin();
+    for (Table table : commit.contents.tables().values()) {
+      if (table.published == 0 && postgres.isUp() && !server.isMigrating()) {
+        Table published = table.copy();
+        published.published = commit.xid;
+        commit.alter(published);
+        server.commit(commit, () -> {});
+      }
+    }
+  }
+
+  @Override
+  public List<Lack> lacks(Link link) {
+    return List.of();
+  }
+
+  @Override
+  public ServerCatalog readCatalog(Link link) throws SQLException {
+    catalogs = new Catalogs();
+    OwnConnection connection = link.jdbc().unwrap(OwnConnection.class);
+    return connection.ask(() -> catalogs.read(connection.server));
+  }
+
+  @Override
+  public Stream open(Link link, Slot slot, long position) throws SQLException {
+    OwnConnection connection = link.jdbc().unwrap(OwnConnection.class);
+    Server server = connection.ask(() -> connection.server);
+    if (server.slotPosition == null || server.slotHolder != null) {
+      throw new SQLException(
+          "the slot cannot be had", server.slotHolder == null ? "42704" : "55006");
+    }
+    return new ModelStream(link, catalogs, limits, Math.max(position, server.slotPosition));
+  }
+
+  @Override
+  public Slot.Usage usage() {
+    return Slot.Usage.NONE;
+  }
+
+  @Override
+  public void close() {
+    isClosed = true;
+  }
+}

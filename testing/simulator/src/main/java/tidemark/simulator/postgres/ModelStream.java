@@ -1,0 +1,251 @@
+package tidemark.simulator.postgres;
+
+import static tidemark.core.Scheduler.MILLIS;
+
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.catalog.Fingerprint;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.Tripwires;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.mirror.Feed;
+import tidemark.postgres.seal.Demands;
+import tidemark.postgres.stream.Anchor;
+import tidemark.postgres.stream.Assembler;
+import tidemark.postgres.stream.Preview;
+import tidemark.postgres.stream.Rollbacks;
+import tidemark.postgres.stream.StreamLimits;
+import tidemark.postgres.stream.StreamedCommit;
+import tidemark.testkit.SimNode;
+
+/** A WAL sender, which needs the server's processors as any query does, and the heartbeats. */
+final class ModelStream implements Feed.Stream, Server.Worker {
+  private static final Duration POLL = Duration.ofMillis(20);
+  private static final long STEP_NANOS = 2 * MILLIS;
+  private static final long IDLE_PERIOD_NANOS = 50 * MILLIS;
+  private static final long LAGGING_PERIOD_NANOS = 100 * MILLIS;
+  private static final int LANES = 2;
+  private static final int MAX_UNTAKEN = 20;
+
+  private final Link link;
+  private final OwnConnection connection;
+  private final Server server;
+  private final Postgres postgres;
+  private final Catalogs catalogs;
+  private final Assembler assembler;
+  private final PgOutput output = new PgOutput();
+  private final ArrayDeque<Commit> arrived = new ArrayDeque<>();
+  private final ArrayDeque<Beat> beats = new ArrayDeque<>();
+  private CompletableFuture<Boolean> news = new CompletableFuture<>();
+  private @Nullable Demands demands;
+  private int nextToSend;
+  private int untaken;
+  private long sentNanos;
+  private long horizon;
+  private long latestMicros;
+  private long stirredVersion;
+  private long seenVersion;
+  private boolean isSending;
+  private boolean isEnded;
+
+  ModelStream(Link link, Catalogs catalogs, StreamLimits limits, long position)
+      throws SQLException {
+    this.link = link;
+    this.catalogs = catalogs;
+    connection = link.jdbc().unwrap(OwnConnection.class);
+    server = connection.server;
+    postgres = server.postgres;
+    assembler = new Assembler(limits, _ -> {});
+    nextToSend = (int) server.wal.stream().filter(commit -> commit.start < position).count();
+    server.slotHolder = this;
+    server.processes.add(this);
+    step();
+  }
+
+  private void step() {
+    if (!isEnded) {
+      postgres.world.after(STEP_NANOS, this::step);
+      maybeSend();
+      if (demands != null && client().isRunning()) {
+        maybeBeat(demands);
+      }
+    }
+  }
+
+  /** It keeps a core for as many commits as fit into one slice. */
+  private void maybeSend() {
+    long sendNanos = postgres.shape.sendNanos();
+    int count = (int) Math.min(server.wal.size() - nextToSend, Math.max(1, MILLIS / sendNanos));
+    if (!isSending && !isEnded && count > 0 && !postgres.isStreamStalled()) {
+      isSending = true;
+      List<Commit> sent = List.copyOf(server.wal.subList(nextToSend, nextToSend + count));
+      nextToSend += count;
+      server.processors.work(
+          count * sendNanos,
+          () -> {
+            isSending = false;
+            client().schedule(postgres.shape.oneWayNanos(), () -> onArrival(sent));
+            maybeSend();
+          });
+    }
+  }
+
+  private void onArrival(List<Commit> commits) {
+    commits.stream()
+        .filter(each -> each.mark != 0 || !each.changes.isEmpty())
+        .forEach(arrived::add);
+    news.complete(true);
+  }
+
+  private void maybeBeat(Demands asked) {
+    long sinceNanos = nanos() - sentNanos;
+    boolean isDue =
+        untaken < LANES
+            ? asked.isHurried() || sinceNanos > IDLE_PERIOD_NANOS
+            : untaken < MAX_UNTAKEN && sinceNanos > LAGGING_PERIOD_NANOS;
+    if (isDue) {
+      untaken++;
+      sentNanos = nanos();
+      long taken = asked.take();
+      long ownNanos = sentNanos;
+      postgres.world.after(postgres.shape.oneWayNanos(), () -> beat(taken, ownNanos));
+    }
+  }
+
+  private void beat(long taken, long ownNanos) {
+    if (!isEnded) {
+      Commit commit = server.begin();
+      commit.mark = postgres.random.nextLong(1, Long.MAX_VALUE);
+      Beat beat =
+          new Beat(new Heartbeat((int) commit.xid, commit.mark), commit.start + 1, taken, ownNanos);
+      server.commit(
+          commit, () -> client().schedule(postgres.shape.oneWayNanos(), () -> onBeat(beat)));
+      maybeSend();
+    }
+  }
+
+  private void onBeat(Beat beat) {
+    beats.add(beat);
+    news.complete(true);
+  }
+
+  private <T> @Nullable T take(ArrayDeque<T> queue) throws SQLException, InterruptedException {
+    if (queue.isEmpty()) {
+      news = new CompletableFuture<>();
+      connection.machine.await(news, POLL);
+    }
+    if (connection.isClosed() || (isEnded && queue.isEmpty())) {
+      // This finds out in its own time if the server's machine is dead.
+      connection.ask(server::run);
+      throw new SQLException("the stream has ended");
+    }
+    return queue.poll();
+  }
+
+  @Override
+  public @Nullable Beat nextBeat(Demands asked) throws SQLException, InterruptedException {
+    demands = asked;
+    Beat beat = take(beats);
+    untaken -= beat == null ? 0 : 1;
+    return beat;
+  }
+
+  @Override
+  public @Nullable StreamedCommit poll() throws SQLException, InterruptedException {
+    Commit commit = take(arrived);
+    if (commit == null) {
+      return null;
+    }
+    horizon = commit.xid;
+    latestMicros = commit.micros;
+    StreamedCommit assembled = null;
+    for (byte[] message : output.encode(commit)) {
+      assembled = assembler.accept(ByteBuffer.wrap(message));
+    }
+    return Rollbacks.without(link, Objects.requireNonNull(assembled));
+  }
+
+  @Override
+  public void pause(int millis) throws InterruptedException {
+    connection.machine.sleep(Duration.ofMillis(millis));
+  }
+
+  @Override
+  public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
+    return connection.ask(
+        () -> {
+          seenVersion = server.visible().contents.catalogVersion();
+          return new Fingerprint.Sighting(server.snapshot(), Catalogs.fingerprint(server));
+        });
+  }
+
+  @Override
+  public ServerCatalog readChangedCatalog() throws SQLException {
+    return connection.ask(() -> catalogs.read(server));
+  }
+
+  @Override
+  public void confirm(Anchor anchor) {
+    if (!isEnded && server.slotPosition != null) {
+      server.slotPosition = Math.max(server.slotPosition, anchor.position());
+    }
+  }
+
+  @Override
+  public long nanos() {
+    return client().nowNanos();
+  }
+
+  @Override
+  public long takeMicros() {
+    return latestMicros;
+  }
+
+  @Override
+  public Set<Tripwires.Stir> takeStirs() {
+    boolean isStirred = stirredVersion != seenVersion;
+    stirredVersion = seenVersion;
+    return isStirred ? Set.of(Tripwires.Stir.RELATIONS) : Set.of();
+  }
+
+  @Override
+  public @Nullable Preview pollPreview() {
+    return null;
+  }
+
+  @Override
+  public long horizon() {
+    return horizon;
+  }
+
+  @Override
+  public void close() {
+    end(0);
+  }
+
+  @Override
+  public SimNode client() {
+    return connection.client();
+  }
+
+  @Override
+  public boolean locks(long table) {
+    return false;
+  }
+
+  @Override
+  public void end(long delayNanos) {
+    if (!isEnded) {
+      isEnded = true;
+      server.slotHolder = null;
+      server.processes.remove(this);
+    }
+  }
+}

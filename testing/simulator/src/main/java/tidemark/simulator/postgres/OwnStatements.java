@@ -1,0 +1,231 @@
+package tidemark.simulator.postgres;
+
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
+import tidemark.postgres.connect.Link;
+
+/** Answers what the pool and the mirror ask on one connection of their own. */
+final class OwnStatements {
+  private static final Pattern LOCK = Pattern.compile("LOCK TABLE ONLY \"public\"\\.\"(\\w+)\"");
+  private static final Pattern WANTED_VALUE =
+      Pattern.compile("\\((\\d+), (\\d+), E'(\\d+)', (\\d+)\\)");
+  private static final Pattern HORIZON =
+      Pattern.compile("SELECT \\(pg_snapshot_xmax\\S* - (\\d+) BETWEEN[^']*'([\\d.]+)'\\)");
+  private static final Pattern OLD_ROW =
+      Pattern.compile("AND EXISTS \\(\\s*SELECT FROM ONLY \\S*(t\\d).*tableoid = (\\d+) AND (.*)");
+  private static final List<List<@Nullable Object>> NONE = List.of();
+
+  private final Server server;
+  private boolean isInTransaction;
+
+  /** What its transaction sees, from its first query on. */
+  private @Nullable Commit snapshot;
+
+  private long lockedTable;
+
+  OwnStatements(Server server) {
+    this.server = server;
+  }
+
+  boolean locks(long table) {
+    return table == lockedTable;
+  }
+
+  List<List<@Nullable Object>> run(String sql, List<Object> arguments, long waitedNanos)
+      throws SQLException {
+    Matcher lock = LOCK.matcher(sql);
+    if (sql.startsWith("BEGIN") || sql.equals("COMMIT") || sql.equals("ROLLBACK")) {
+      isInTransaction = sql.startsWith("BEGIN");
+      snapshot = null;
+      lockedTable = 0;
+      return NONE;
+    } else if (lock.lookingAt()) {
+      if (server.isMigrating()) {
+        throw new SQLException("could not obtain lock", Link.LOCKED);
+      }
+      lockedTable = server.visible().contents.table(lock.group(1)).oid;
+      return NONE;
+    } else if (sql.startsWith("SET ") || sql.startsWith("RESET ")) {
+      return NONE;
+    } else if (sql.contains("pg_sleep")) {
+      return one(waitedNanos);
+    }
+    Commit seen = snapshot == null ? server.visible() : snapshot;
+    snapshot = isInTransaction ? seen : null;
+    List<List<@Nullable Object>> rows = answerPool(sql, seen.contents);
+    rows = rows != null ? rows : answerAboutSlot(sql);
+    rows = rows != null ? rows : answerTables(sql, arguments, seen.contents);
+    return rows != null ? rows : answerAboutServer(sql, seen.contents);
+  }
+
+  private @Nullable List<List<@Nullable Object>> answerPool(String sql, Contents contents) {
+    long xid = server.snapshot().xmax();
+    Stream<Table> tables = contents.tables().values().stream();
+    if (sql.contains("'now'::timestamptz")) {
+      return one(0, 0, true, server.printedPosition(), contents.catalogVersion(), 0, 0, 0, xid);
+    } else if (sql.startsWith("WITH relations") && sql.contains("pg_current_wal_insert_lsn")) {
+      return one(contents.catalogVersion(), 0, server.printedPosition());
+    } else if (sql.startsWith("WITH relations")) {
+      return tables.map(OwnStatements::stamped).toList();
+    } else if (sql.startsWith("WITH newest")) {
+      return one(0, "", false, contents.triggersVersion(), xid, xid);
+    } else if (sql.contains("'pg_prepared_statements'::regclass")) {
+      return one(12_000);
+    } else if (sql.contains("proargdefaults")) {
+      return Stream.of(Routine.BUILT_IN, Routine.CALLABLE, List.of(Routine.ECHO))
+          .flatMap(List::stream)
+          .map(
+              it ->
+                  row(
+                      it.oid(),
+                      it.name(),
+                      it.volatility(),
+                      it.language(),
+                      it.source(),
+                      "",
+                      new String[0],
+                      ""))
+          .toList();
+    } else if (sql.contains("AS trees")) {
+      return tables
+          .filter(table -> table.trigger != 0)
+          .map(table -> row(table.oid, "rule", ":funcid " + Routine.ECHO.oid(), table.trigger))
+          .toList();
+    } else if (sql.contains("AS spreads") || sql.contains("'anywhere'")) {
+      return NONE;
+    } else if (sql.contains("pg_conf_load_time()")) {
+      return one(server.run(), true, false);
+    } else if (sql.contains("FROM pg_roles")) {
+      return one(
+          Postgres.USER, "", new Long[] {0L, 0L, 0L}, true, Catalogs.ROLE, new Long[0], true);
+    }
+    return null;
+  }
+
+  private static List<@Nullable Object> stamped(Table table) {
+    Long[] columns = new Long[table.width];
+    Arrays.fill(columns, 0L);
+    table.columns.forEach(column -> columns[column.number() - 1] = column.version());
+    return row(table.oid, table.name, "r", false, table.oid * 31 + table.named, columns);
+  }
+
+  private @Nullable List<List<@Nullable Object>> answerAboutSlot(String sql) throws SQLException {
+    if (sql.startsWith("SELECT 'tidemark_'")) {
+      return one("tidemark_1");
+    } else if (sql.contains("wal_status")) {
+      return server.slotPosition == null
+          ? NONE
+          : one(
+              true,
+              server.slotPosition,
+              server.slotHolder == null ? 0 : 1,
+              server.postgres.streamName);
+    } else if (sql.contains("pg_terminate_backend")) {
+      server.evictSlotHolder();
+      return one(true);
+    } else if (sql.contains("pg_drop_replication_slot")) {
+      if (server.slotHolder != null) {
+        throw new SQLException("the slot is active", "55006");
+      }
+      server.slotPosition = null;
+      return NONE;
+    } else if (sql.startsWith("CREATE_REPLICATION_SLOT")) {
+      if (server.slotPosition != null) {
+        throw new SQLException("the slot exists already", "42710");
+      }
+      server.slotPosition = server.position();
+      return NONE;
+    }
+    return null;
+  }
+
+  private @Nullable List<List<@Nullable Object>> answerTables(
+      String sql, List<Object> arguments, Contents contents) throws SQLException {
+    if (sql.startsWith("COPY")) {
+      return Pages.copy(sql, contents).stream().map(message -> row((Object) message)).toList();
+    } else if (sql.contains("?::regclass")) {
+      return one(
+          contents.table(arguments.getFirst().toString().replaceAll("\"public\"\\.|\"", "")).oid);
+    } else if (sql.contains("pg_table_size")) {
+      // As if each page were a range of its own.
+      return one(Table.PAGES, 1L << 30);
+    } else if (sql.contains("attmissingval")) {
+      return missingValues(sql, contents);
+    } else if (sql.contains("pg_xact_status")) {
+      return Pattern.compile("-?\\d+")
+          .matcher(arguments.getFirst().toString())
+          .results()
+          .map(id -> row(Integer.parseInt(id.group()), false))
+          .toList();
+    } else if (sql.contains("FROM pg_locks") || sql.contains("pg_stat")) {
+      // Edits take effect at their commit, so no writer is earlier than a publication.
+      return NONE;
+    }
+    return null;
+  }
+
+  private static List<List<@Nullable Object>> missingValues(String sql, Contents contents) {
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    for (Matcher wanted = WANTED_VALUE.matcher(sql); wanted.find(); ) {
+      Optional<Table> table = contents.table(Long.parseLong(wanted.group(1)));
+      for (Table.Column column : table.map(found -> found.columns).orElse(List.of())) {
+        if (column.number() == Integer.parseInt(wanted.group(2))
+            && column.version() == Long.parseLong(wanted.group(3))) {
+          Integer value = column.missing();
+          ByteWriter array = new ByteWriter().raw(new byte[Pages.ARRAY_HEADER_BYTES]);
+          rows.add(
+              row(
+                  Integer.parseInt(wanted.group(4)),
+                  value == null ? null : column.write(value, array).toBytes()));
+        }
+      }
+    }
+    return rows;
+  }
+
+  private List<List<@Nullable Object>> answerAboutServer(String sql, Contents contents) {
+    Matcher horizon = HORIZON.matcher(sql);
+    Matcher oldRow = OLD_ROW.matcher(sql);
+    if (horizon.lookingAt()) {
+      boolean isKnown =
+          server.snapshot().xmax() >= Long.parseLong(horizon.group(1))
+              && server.run().equals(horizon.group(2));
+      if (horizon.end() == sql.length()) {
+        return one(isKnown);
+      } else if (oldRow.find()) {
+        Table table = contents.table(oldRow.group(1));
+        return one(
+            isKnown
+                && table.oid == Long.parseLong(oldRow.group(2))
+                && table.rows.values().stream().anyMatch(row -> Pages.holds(oldRow.group(3), row)));
+      }
+    } else if (sql.matches("SELECT [\\w.( ]*pg_postmaster_start_time[^ ]*( 'hex'.)?")) {
+      return one(server.run());
+    } else if (sql.contains("pg_walfile_name")) {
+      return one(server.role == Server.Role.STANDBY ? 0 : server.timeline);
+    } else if (sql.startsWith("SELECT has_function_privilege")) {
+      return one(false);
+    } else if (sql.equals("SELECT pg_current_wal_insert_lsn()")) {
+      return one(server.printedPosition());
+    } else if (sql.equals("SELECT (pg_current_wal_insert_lsn() - '0/0')::int8")) {
+      return one(server.position());
+    }
+    throw new AssertionError("the model of PostgreSQL does not know this statement: " + sql);
+  }
+
+  private static List<@Nullable Object> row(@Nullable Object... values) {
+    return Arrays.asList(values);
+  }
+
+  private static List<List<@Nullable Object>> one(@Nullable Object... values) {
+    return List.of(row(values));
+  }
+}

@@ -1,0 +1,108 @@
+package tidemark.simulator.routed;
+
+import java.util.List;
+import java.util.function.Consumer;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.simulator.Diary;
+import tidemark.simulator.Promise;
+import tidemark.simulator.postgres.DirectUser;
+import tidemark.simulator.postgres.History;
+import tidemark.testkit.SimNode;
+import tidemark.testkit.World;
+
+/** One session. It sends what it is given, and has each reply judged. */
+final class Client {
+  private static final long DEADLINE_NANOS = 5 * Scheduler.SECONDS;
+
+  /** What all the clients of a run share. */
+  record Context(World world, History history, Diary diary, FaultCount faults) {}
+
+  final Ledger ledger;
+  final Line line;
+  private final Context context;
+  private final String name;
+  private int replies;
+
+  /** Of its transaction. */
+  char status = 'I';
+
+  /** As of its last success, for another client to carry. */
+  DirectUser.Token token = new DirectUser.Token("0", 0);
+
+  /** The task is also run if the login fails, and the line is then closed. */
+  Client(Context context, Deployment.Door door, String name, Consumer<Client> onLogin) {
+    this.context = context;
+    this.name = name + "@" + door.node.self().name();
+    ledger = new Ledger(context.history, door);
+    line =
+        new Line(
+            context.world,
+            door,
+            write -> {
+              context.diary.note("notifications", () -> name + " of write " + write);
+              ledger.onNotification(write);
+            },
+            reply -> {
+              replies++;
+              context.diary.note(
+                  reply.status() == 'I' ? "logins" : "logins refused", () -> name + " " + reply);
+              onLogin.accept(this);
+            });
+    watch("a login", 2 * DEADLINE_NANOS);
+  }
+
+  void send(List<Step> steps, Line.Form form, Consumer<Line.Reply> then) {
+    Ledger.Floors floors = ledger.floorsAt(context.world.nowNanos());
+    boolean mayCommit =
+        status == 'I' || steps.stream().anyMatch(step -> step.meaning() == Step.Plain.COMMIT);
+    context.diary.note("requests " + form, () -> name + " " + steps + " " + floors);
+    watch(steps, DEADLINE_NANOS);
+    line.send(
+        steps,
+        form,
+        reply -> {
+          replies++;
+          status = reply.status();
+          SqlException error = reply.error();
+          context.diary.note(
+              error != null ? "errors " + error.state() : "answers from " + line.source,
+              () -> name + " " + reply + " token " + line.token);
+          ledger.judge(steps, floors, mayCommit, reply);
+          if (error == null && status == 'I') {
+            token = new DirectUser.Token(line.token, ledger.committedMoment);
+          }
+          then.accept(reply);
+        });
+  }
+
+  /** A second fault can strike just as a site has learnt that the first has spared a statement. */
+  private void watch(Object request, long nanos) {
+    int before = replies;
+    int endedFaults = context.faults.ended;
+    SimNode node = line.door.node;
+    int resumes = node.resumeCount();
+    Runnable fail =
+        () -> {
+          if (replies == before) {
+            Promise.ANSWER_IN_TIME.require(
+                !node.isRunning() || node.resumeCount() > resumes,
+                () -> name + " has no answer to " + request);
+            line.close();
+          }
+        };
+    context.world.after(
+        nanos,
+        () -> {
+          if (replies == before
+              && node.isRunning()
+              && node.resumeCount() == resumes
+              && context.faults.begun - endedFaults > 1) {
+            context.diary.note("requests late after several faults", () -> name + " " + request);
+            context.world.after(nanos, fail);
+          } else {
+            fail.run();
+          }
+        });
+  }
+}

@@ -1,0 +1,241 @@
+package tidemark.simulator.routed;
+
+import static tidemark.core.Scheduler.MILLIS;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import tidemark.cache.CacheNode;
+import tidemark.cache.fetch.CacheSettings;
+import tidemark.core.Metrics;
+import tidemark.feed.FeedServer;
+import tidemark.feed.SiteFeed;
+import tidemark.frontend.builtin.Sessions;
+import tidemark.frontend.clients.Clients;
+import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.gateway.SharedTokens;
+import tidemark.frontend.postgres.SqlPort;
+import tidemark.frontend.queries.Tallies;
+import tidemark.frontend.routing.state.Audits;
+import tidemark.frontend.routing.state.KeptAnswers;
+import tidemark.frontend.routing.state.Routing;
+import tidemark.home.HomeLimits;
+import tidemark.home.HomeServer;
+import tidemark.net.Peer;
+import tidemark.node.MirrorTimeline;
+import tidemark.origin.HandedOverBackend;
+import tidemark.pool.PoolService;
+import tidemark.postgres.admin.Requirements;
+import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.connect.HostWatch;
+import tidemark.postgres.connect.Positions;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.postgres.connect.Succession;
+import tidemark.postgres.mirror.Mirror;
+import tidemark.postgres.mirror.MirrorSettings;
+import tidemark.simulator.Consensus;
+import tidemark.simulator.Diary;
+import tidemark.simulator.machine.Baton;
+import tidemark.simulator.machine.NodeChannel;
+import tidemark.simulator.machine.Strands;
+import tidemark.simulator.postgres.Jdbc;
+import tidemark.simulator.postgres.ModelFeed;
+import tidemark.simulator.postgres.Postgres;
+import tidemark.store.commit.Replica;
+import tidemark.store.intake.Upstream;
+import tidemark.store.rows.Environment;
+import tidemark.store.rows.MemoryStorage;
+import tidemark.store.rows.StoreLimits;
+import tidemark.testkit.Links;
+import tidemark.testkit.RecordedMetrics;
+import tidemark.testkit.SimNode;
+import tidemark.testkit.World;
+
+/** The home nodes and the caches of one far site, wired as a real node wires them. */
+final class Deployment {
+  static final String FAR = "far";
+
+  /** The store's intake blocks at 16, on a monitor that the simulator cannot hand on. */
+  private static final int MAX_UNAPPLIED = 6;
+
+  private static final StoreLimits STORE =
+      new StoreLimits(600, 2_000, 256 << 10, 64 << 20, 300_000_000, 512 << 20);
+
+  /** One life of a node that takes clients. */
+  static final class Door {
+    final SimNode node;
+    final SqlPort port;
+
+    /** The writes that this process has confirmed to sessions that share a token, in that order. */
+    final List<Integer> confirmed = new ArrayList<>();
+
+    Door(SimNode node, SqlPort port) {
+      this.node = node;
+      this.port = port;
+    }
+  }
+
+  final List<Peer> replicas = new ArrayList<>();
+  final List<Peer> caches = new ArrayList<>();
+  final RecordedMetrics metrics = new RecordedMetrics();
+  private final World world;
+  private final Setup setup;
+  private final Postgres postgres;
+  private final Baton baton;
+  private final Consensus consensus;
+  private final Map<Peer, SimNode> nodes = new HashMap<>();
+  private final Map<Peer, Door> doors = new HashMap<>();
+
+  Deployment(World world, Setup setup, Postgres postgres, Baton baton, Diary diary) {
+    this.world = world;
+    this.setup = setup;
+    this.postgres = postgres;
+    this.baton = baton;
+    consensus =
+        new Consensus(world, diary, setup.replicas(), STORE, new MemoryStorage(), (_, _) -> {});
+    world.links().setRoundTrip(FAR, setup.roundTripNanos());
+    for (int i = 1; i <= setup.replicas(); i++) {
+      replicas.add(new Peer("db-" + i, Links.HOME, "db-" + i));
+    }
+    for (int i = 1; i <= setup.caches(); i++) {
+      caches.add(new Peer("far-" + i, FAR, "far-" + i + ":1"));
+    }
+    replicas.forEach(this::start);
+    caches.forEach(this::start);
+  }
+
+  /** The machine's latest process, which may be dead. */
+  SimNode node(Peer peer) {
+    return Objects.requireNonNull(nodes.get(peer));
+  }
+
+  Door door(Peer cache) {
+    return Objects.requireNonNull(doors.get(cache));
+  }
+
+  Peer leader() {
+    String name = consensus.leaderName();
+    return replicas.stream()
+        .filter(peer -> peer.name().equals(name))
+        .findAny()
+        .orElse(replicas.getFirst());
+  }
+
+  /** Does nothing if the machine has a process. */
+  void start(Peer peer) {
+    if (!nodes.containsKey(peer) || !node(peer).isAlive()) {
+      SimNode node = world.start(peer);
+      nodes.put(peer, node);
+      if (replicas.contains(peer)) {
+        startReplica(node);
+      } else {
+        doors.put(peer, startCache(node));
+      }
+    }
+  }
+
+  private void startReplica(SimNode node) {
+    Succession succession = new Succession();
+    BooleanSupplier hasRoom = () -> consensus.unapplied(node) < MAX_UNAPPLIED;
+    PostgresUrl url = url(node, succession, () -> true);
+    Mirror mirror =
+        new Mirror(
+            new MirrorSettings(
+                url(node, succession, hasRoom), TableFilter.ALL, setup.streamLimits()),
+            metrics);
+    Upstream upstream =
+        intake ->
+            mirror.follow(
+                intake,
+                new ModelFeed(
+                    postgres,
+                    node,
+                    setup.streamLimits(),
+                    Requirements.streamName(intake.lineage())));
+    Runnable serve =
+        () -> {
+          Environment environment = Environment.on(node, node::wallMicros, world.newRandom());
+          Replica replica = new Replica(node.self().name(), environment, STORE, metrics, upstream);
+          consensus.join(node, replica, new MemoryStorage());
+          FeedServer feed = new FeedServer(node, node, replica, metrics);
+          var _ = new HomeServer(node, node, replica, metrics, HomeLimits.DEFAULT, feed::hurry);
+          var _ =
+              new PoolService(
+                  new SimulatedPoolThread(node, url.machine(), postgres),
+                  node,
+                  url,
+                  new MirrorTimeline(
+                      new Positions(url), node, replica, node.self().name(), feed::hurry),
+                  setup.poolSize(),
+                  /* requiresPassword= */ false,
+                  metrics);
+        };
+    url.machine()
+        .start(
+            "main",
+            () -> {
+              var _ = new HostWatch(url);
+              node.execute(serve);
+            });
+  }
+
+  private PostgresUrl url(SimNode node, Succession succession, BooleanSupplier mayRun) {
+    Strands.Dialler dialler =
+        (machine, address, properties) ->
+            Jdbc.connect(postgres, node, machine, address, properties);
+    return new PostgresUrl(
+        postgres.hosts(),
+        Postgres.DATABASE,
+        Postgres.USER,
+        null,
+        Map.of("sslmode", "disable"),
+        succession,
+        new Strands(baton, node, world.newRandom(), dialler, mayRun));
+  }
+
+  private Door startCache(SimNode node) {
+    RandomGenerator random = world.newRandom();
+    SiteFeed feed = new SiteFeed(node, node, replicas, random, metrics);
+    Executor workers = task -> node.schedule(random.nextLong(MILLIS), task);
+    CacheSettings settings = new CacheSettings(16 << 20, Set.of(), Set.of(), true);
+    CacheNode cache = new CacheNode(node, workers, node, feed, random, metrics, settings, null);
+    HandedOverBackend backend = new HandedOverBackend(cache, node, node);
+    Supplier<List<Peer>> neighbours =
+        () ->
+            feed.members().stream()
+                .filter(peer -> !peer.name().equals(node.self().name()))
+                .toList();
+    Gateway gateway =
+        new Gateway(
+            node,
+            node,
+            replicas,
+            feed::leader,
+            () -> cache.catalogAt(0) == null ? Gateway.Mode.UNKNOWN : Gateway.Mode.POSTGRES,
+            new SharedTokens(node, node, neighbours, () -> cache.catalogAt(0)),
+            random);
+    SqlPort port =
+        new SqlPort(
+            new Sessions(backend, node::nowNanos, node::wallMicros, random),
+            new Clients(Integer.MAX_VALUE, Long.MAX_VALUE, Metrics.NONE),
+            null);
+    port.routeWith(
+        new Routing(
+            new NodeChannel(node).eventLoop(),
+            backend,
+            gateway,
+            Tallies.alone(),
+            metrics,
+            new Audits(0, metrics),
+            new KeptAnswers(1 << 20, metrics),
+            random));
+    return new Door(node, port);
+  }
+}

@@ -1,0 +1,242 @@
+package tidemark.simulator.routed;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.simulator.Promise;
+import tidemark.simulator.postgres.Answer;
+import tidemark.simulator.postgres.Edit;
+import tidemark.simulator.postgres.History;
+import tidemark.simulator.postgres.Query;
+import tidemark.simulator.routed.Step.HandToken;
+import tidemark.simulator.routed.Step.Lock;
+import tidemark.simulator.routed.Step.Plain;
+import tidemark.simulator.routed.Step.Read;
+import tidemark.simulator.routed.Step.SetTenant;
+import tidemark.simulator.routed.Step.Write;
+
+/** What one session has been promised. It holds each reply against that and against the history. */
+final class Ledger {
+  private static final long STALENESS_NANOS = 2 * Scheduler.SECONDS;
+
+  /** Those that trouble can explain. A migration explains the last. */
+  private static final Set<String> ERRORS =
+      Set.of("53000", "72000", "08007", "08006", "57P01", "0A000");
+
+  /** A setting that has never been given a value. */
+  private static final String UNSET = "unset";
+
+  /** The earliest moments that a request may see, and how many writes its cache had confirmed. */
+  record Floors(int token, int fresh, int confirmed) {}
+
+  private final History history;
+  private final Deployment.Door door;
+
+  /** The moment that the session's token covers, as far as the client can tell. */
+  private int tokenMoment;
+
+  /** That of its last commit. */
+  int committedMoment;
+
+  private boolean sharesToken = true;
+
+  // More than one if the client could not be told what became of a statement.
+  private final Set<String> tenants = new TreeSet<>(Set.of(UNSET));
+  private final Set<Integer> locks = new TreeSet<>(Set.of(0));
+
+  // Of the open transaction.
+  private final List<Integer> writes = new ArrayList<>();
+  private final List<SetTenant> sets = new ArrayList<>();
+
+  Ledger(History history, Deployment.Door door) {
+    this.history = history;
+    this.door = door;
+  }
+
+  Floors floorsAt(long nowNanos) {
+    return new Floors(
+        tokenMoment, history.confirmedBy(nowNanos - STALENESS_NANOS), door.confirmed.size());
+  }
+
+  void onNotification(int write) {
+    tokenMoment = Math.max(tokenMoment, history.onConfirmed(write));
+  }
+
+  /**
+   * @param mayCommit false if the request is inside a transaction that it does not end
+   */
+  void judge(List<Step> steps, Floors floors, boolean mayCommit, Line.Reply reply) {
+    int notified = tokenMoment;
+    tokenMoment = floors.token;
+    for (int i = 0; i < reply.results().size(); i++) {
+      take(steps.get(i), reply.results().get(i), floors);
+    }
+    tokenMoment = Math.max(tokenMoment, notified);
+    SqlException error = reply.error();
+    if (error != null || reply.status() == Line.Reply.CLOSED) {
+      takeFailure(steps.subList(reply.results().size(), steps.size()), error, mayCommit);
+    } else if (reply.results().size() != steps.size()) {
+      throw Promise.ERROR_HAS_CAUSE.broken("only " + reply.results() + " answer " + steps);
+    } else if (reply.status() == 'I') {
+      commit();
+    }
+  }
+
+  private void take(Step step, Line.Result result, Floors floors) {
+    switch (step.meaning()) {
+      case Read read -> judgeRead(step, read.query(), result.answer(), floors);
+      case Write write -> writes.add(write.number());
+      case SetTenant set -> sets.add(set);
+      case HandToken token -> {
+        sharesToken = false;
+        tokenMoment = Math.max(tokenMoment, token.moment());
+      }
+      case Lock lock -> {
+        List<Integer> held =
+            locks.stream()
+                .map(old -> lock.number() == 0 ? 0 : Math.max(old, lock.number()))
+                .toList();
+        locks.clear();
+        locks.addAll(held);
+      }
+      case Plain.SHOW_LOCK -> {
+        int shown =
+            Integer.parseInt(Objects.requireNonNull(result.answer().rows().getFirst().getFirst()));
+        Promise.SESSION_IS_ITS_OWN.require(
+            locks.contains(shown),
+            () -> "a session with lock " + locks + " finds that it has " + shown);
+      }
+      case Plain.COMMIT -> {
+        if (result.tag().equals("COMMIT")) {
+          commit();
+        } else {
+          rollBack();
+        }
+      }
+      case Plain.ROLLBACK -> rollBack();
+      case Plain.OTHER -> {}
+    }
+  }
+
+  private void takeFailure(List<Step> unanswered, @Nullable SqlException error, boolean mayCommit) {
+    for (Step step : unanswered) {
+      switch (step.meaning()) {
+        case Write write -> writes.add(write.number());
+        case SetTenant set -> sets.add(set);
+        case Lock lock -> locks.add(lock.number());
+        case HandToken _ -> sharesToken = false;
+        default -> {}
+      }
+    }
+    String state = error == null ? "08007" : error.state();
+    Promise.ERROR_HAS_CAUSE.require(
+        ERRORS.contains(state) || (state.equals("22023") && !sharesToken && history.hasLostWal()),
+        () -> unanswered + " fails with " + state + ": " + error);
+    if (!state.equals("08007")) {
+      rollBack();
+      return;
+    }
+    Promise.ERROR_HAS_CAUSE.require(
+        error == null || mayCommit, () -> unanswered + " cannot have committed, but gets " + error);
+    sets.forEach(
+        set ->
+            tenants.addAll(
+                List.of(
+                    set.isLocal() ? "" : set.tenant(),
+                    tenants.contains(UNSET) ? "" : set.tenant())));
+    sets.clear();
+    writes.clear();
+  }
+
+  private void commit() {
+    for (int write : writes) {
+      int moment = history.onConfirmed(write);
+      committedMoment = moment;
+      tokenMoment = Math.max(tokenMoment, moment);
+      if (sharesToken) {
+        door.confirmed.add(write);
+      }
+    }
+    writes.clear();
+    for (SetTenant set : sets) {
+      if (!set.isLocal()) {
+        tenants.clear();
+        tenants.add(set.tenant());
+      } else if (tenants.remove(UNSET)) {
+        tenants.add("");
+      }
+    }
+    sets.clear();
+  }
+
+  private void rollBack() {
+    writes.forEach(history::onRefused);
+    writes.clear();
+    if (!sets.isEmpty() && tenants.contains(UNSET)) {
+      tenants.add("");
+    }
+    sets.clear();
+  }
+
+  private void judgeRead(Step step, Query.Asked query, Answer answer, Floors floors) {
+    Set<String> possible = sets.isEmpty() ? tenants : Set.of(sets.getLast().tenant());
+    BiPredicate<Integer, List<Integer>> fitsWith =
+        (moment, applied) ->
+            possible.stream()
+                .anyMatch(tenant -> answer.equals(expected(query, moment, applied, tenant)));
+    IntPredicate fits = moment -> fitsWith.test(moment, writes);
+    int floor = Math.max(tokenMoment, floors.fresh);
+    int first = IntStream.rangeClosed(floor, history.last()).filter(fits).findFirst().orElse(-1);
+    Promise promise;
+    if (first < 0) {
+      int seen = IntStream.range(0, floor).filter(fits).max().orElse(-1);
+      promise = seen >= tokenMoment ? Promise.STALENESS_BOUND : Promise.LABEL_COVERS_TOKEN;
+      promise =
+          seen >= 0
+              ? promise
+              : query.readsTenant() ? Promise.SESSION_IS_ITS_OWN : Promise.RESULT_MATCHES_LABEL;
+    } else if (IntStream.rangeClosed(first, history.last())
+        .anyMatch(
+            moment -> fits.test(moment) && fitsWith.test(moment, withShared(moment, floors)))) {
+      tokenMoment = first;
+      return;
+    } else {
+      promise = Promise.SHARED_TOKEN_COVERS_WRITES;
+    }
+    throw promise.broken(
+        "%s as tenant %s gives %s. It had to see moment %d of %d, which gives %s"
+            .formatted(
+                step,
+                possible,
+                answer,
+                floor,
+                history.last(),
+                expected(query, floor, withShared(floor, floors), possible.iterator().next())));
+  }
+
+  /** A result may be older than a shared write, if it is the same with that write applied. */
+  private List<Integer> withShared(int moment, Floors floors) {
+    return Stream.concat(
+            door.confirmed.stream()
+                .limit(sharesToken ? floors.confirmed : 0)
+                .filter(write -> history.onConfirmed(write) > moment)
+                .sorted(Comparator.comparingInt(history::onConfirmed)),
+            writes.stream())
+        .toList();
+  }
+
+  private Answer expected(Query.Asked query, int moment, List<Integer> applied, String tenant) {
+    List<Edit> edits = applied.stream().flatMap(write -> history.editsOf(write).stream()).toList();
+    return query.on(history.at(moment).contents(), edits, tenant.equals(UNSET) ? null : tenant);
+  }
+}

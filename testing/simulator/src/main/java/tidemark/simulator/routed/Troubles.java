@@ -1,0 +1,196 @@
+package tidemark.simulator.routed;
+
+import static tidemark.core.Scheduler.MILLIS;
+import static tidemark.core.Scheduler.SECONDS;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import tidemark.net.Peer;
+import tidemark.simulator.Diary;
+import tidemark.simulator.postgres.Postgres;
+import tidemark.simulator.postgres.Postgres.Fate;
+import tidemark.testkit.SimNode;
+import tidemark.testkit.Weather;
+import tidemark.testkit.World;
+
+/** Strikes at random until it is told to end, and then undoes all that it has done. */
+final class Troubles {
+  private enum Kind {
+    CONNECTIONS_BREAK,
+    STRIKE_AT_COMMIT,
+    POSTGRES_RESTARTS,
+    POSTGRES_FAILS_OVER,
+    POSTGRES_GOES_BACK,
+    SLOT_IS_LOST,
+    STREAM_STALLS,
+    HOME_DIES,
+    HOME_LOSES_POWER,
+    CACHE_DIES,
+    NODE_PAUSES,
+    SITE_IS_CUT,
+    HOME_IS_CUT,
+    BAD_WEATHER
+  }
+
+  /** By when PostgreSQL's keepalives have found that a machine is dead. */
+  private static final long KEEPALIVE_NANOS = 10 * SECONDS;
+
+  private final World world;
+  private final Setup setup;
+  private final Postgres postgres;
+  private final Deployment deployment;
+  private final Users users;
+  private final Diary diary;
+  private final FaultCount count;
+  private final RandomGenerator random;
+  private final List<Kind> kinds = new ArrayList<>();
+  private final Set<Runnable> repairs = new LinkedHashSet<>();
+  private boolean isOver;
+
+  Troubles(
+      Client.Context context, Setup setup, Postgres postgres, Deployment deployment, Users users) {
+    world = context.world();
+    this.setup = setup;
+    this.postgres = postgres;
+    this.deployment = deployment;
+    this.users = users;
+    diary = context.diary();
+    count = context.faults();
+    random = world.newRandom();
+    for (int i = random.nextInt(1, 5); i > 0; i--) {
+      kinds.add(any(List.of(Kind.values())));
+    }
+  }
+
+  void start() {
+    world.after(
+        (long) (random.nextExponential() * setup.faultGapNanos()),
+        () -> {
+          if (!isOver) {
+            Kind kind = any(kinds);
+            diary.note("faults " + kind, () -> "");
+            strike(kind);
+            start();
+          }
+        });
+  }
+
+  void end() {
+    isOver = true;
+    postgres.setAtCommit(() -> {});
+    postgres.stallStream(0);
+    List.copyOf(repairs).forEach(this::repair);
+  }
+
+  private void strike(Kind kind) {
+    switch (kind) {
+      case CONNECTIONS_BREAK -> postgres.breakConnections(random.nextInt(1, 4));
+      case STRIKE_AT_COMMIT -> postgres.setAtCommit(this::maybeStrikeAtCommit);
+      case POSTGRES_RESTARTS -> replacePrimary(false, 0);
+      case POSTGRES_FAILS_OVER -> replacePrimary(setup.postgres().hosts() > 1, 0);
+      case POSTGRES_GOES_BACK ->
+          replacePrimary(setup.postgres().hosts() > 1, random.nextInt(1, 40));
+      case SLOT_IS_LOST -> postgres.loseSlot();
+      case STREAM_STALLS -> postgres.stallStream(duration());
+      case HOME_DIES -> kill(deployment.leader(), false);
+      case HOME_LOSES_POWER -> kill(any(deployment.replicas), true);
+      case CACHE_DIES -> kill(any(deployment.caches), false);
+      case NODE_PAUSES -> {
+        SimNode node =
+            deployment.node(random.nextInt(3) == 0 ? any(deployment.caches) : deployment.leader());
+        if (node.isRunning()) {
+          node.pause();
+          undoLater(node::resume);
+        }
+      }
+      case SITE_IS_CUT -> undoLater(world.links().cutSite(Deployment.FAR));
+      case HOME_IS_CUT -> {
+        Peer leader = deployment.leader();
+        undoLater(world.links().cut((from, to) -> from.equals(leader) != to.equals(leader)));
+      }
+      case BAD_WEATHER -> {
+        world.links().setWeather(Weather.CALM, new Weather(0.05, 0.03, 0.03, 30 * MILLIS));
+        undoLater(() -> world.links().setWeather(Weather.CALM, Weather.CALM));
+      }
+    }
+  }
+
+  private void maybeStrikeAtCommit() {
+    if (random.nextInt(3) == 0) {
+      postgres.setAtCommit(() -> {});
+      Kind kind =
+          any(
+              List.of(
+                  Kind.CONNECTIONS_BREAK,
+                  Kind.HOME_DIES,
+                  Kind.SITE_IS_CUT,
+                  Kind.POSTGRES_FAILS_OVER));
+      diary.note("faults at a commit", kind::name);
+      strike(kind);
+    }
+  }
+
+  private void replacePrimary(boolean promotes, int lostCommits) {
+    if (postgres.isUp()) {
+      // Without a synchronous standby, an old primary that runs on is beyond the promises.
+      Fate fate =
+          any(
+              promotes && lostCommits == 0
+                  ? List.of(Fate.values())
+                  : List.of(Fate.STOPPED, Fate.SILENT));
+      diary.note("primaries " + fate, () -> "");
+      postgres.stop(fate);
+      boolean keepsSlot = (!promotes && lostCommits == 0) || random.nextBoolean();
+      undoAfter(
+          random.nextLong(fate == Fate.STILL_RUNNING ? 50 * MILLIS : 2 * SECONDS),
+          () -> {
+            diary.note("primaries started", () -> "without " + lostCommits + " commits");
+            postgres.start(promotes, lostCommits, keepsSlot);
+          });
+    }
+  }
+
+  private void kill(Peer peer, boolean isSilent) {
+    SimNode node = deployment.node(peer);
+    if (node.isAlive()) {
+      diary.note("nodes killed", peer::name);
+      if (isSilent) {
+        node.powerOff();
+      } else {
+        node.kill();
+      }
+      postgres.onDeath(node, isSilent ? KEEPALIVE_NANOS : 0);
+      users.onDeath(node);
+      undoLater(() -> deployment.start(peer));
+    }
+  }
+
+  private long duration() {
+    return random.nextLong(any(List.of(300 * MILLIS, 3 * SECONDS, 8 * SECONDS)));
+  }
+
+  private void undoLater(Runnable undo) {
+    undoAfter(duration(), undo);
+  }
+
+  private void undoAfter(long nanos, Runnable undo) {
+    repairs.add(undo);
+    count.begun++;
+    world.after(nanos, () -> repair(undo));
+  }
+
+  private void repair(Runnable undo) {
+    if (repairs.remove(undo)) {
+      diary.note("repairs", () -> "");
+      count.ended++;
+      undo.run();
+    }
+  }
+
+  private <T> T any(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

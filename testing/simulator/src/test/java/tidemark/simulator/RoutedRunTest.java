@@ -1,0 +1,45 @@
+package tidemark.simulator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import tidemark.simulator.routed.RoutedRun;
+
+class RoutedRunTest {
+  private static final int SEEDS = 40;
+
+  /** A run that served nothing, or met no trouble, would keep every promise too. */
+  @Test
+  void everyPromiseIsKeptInFrontOfPostgres() {
+    Map<String, Long> totals = new TreeMap<>();
+    for (long seed = 1; seed <= SEEDS; seed++) {
+      try {
+        RoutedRun.run(seed).forEach((what, count) -> totals.merge(what, count, Long::sum));
+      } catch (RuntimeException | AssertionError e) {
+        throw new AssertionError("see ./tidemark simulate --postgres --replay " + seed, e);
+      }
+    }
+    for (String what :
+        List.of(
+            "answers from node",
+            "answers from postgres",
+            "errors 08006",
+            "errors 08007",
+            "errors 72000",
+            "migrations ADD_COLUMN",
+            "primaries started",
+            "tidemark_postgres_repaired_rows_total",
+            "tidemark_postgres_restarts_total")) {
+      assertTrue(totals.getOrDefault(what, 0L) > 0, what + " in " + totals);
+    }
+  }
+
+  @Test
+  void aSeedGivesTheSameRunAgain() {
+    assertEquals(RoutedRun.run(1), RoutedRun.run(1));
+  }
+}
