@@ -15,8 +15,7 @@ import tidemark.sql.syntax.Literals;
 /**
  * Statements that take a table out of the publication just where a migration would trip over it.
  * They must run in the migration's own transaction, whose locks would keep the {@link Keeper} out,
- * and are undone with it. The words only say where to look: the catalog decides, and a role that
- * does not own the publication changes nothing.
+ * and are undone with it. The words only say where to look: the catalog decides.
  *
  * @param insertions in the order of the text
  * @param blocks for each {@code DO} that PostgreSQL will report, whether it is one of ours
@@ -202,15 +201,21 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
   private void add(int offset, Place place, boolean isNested, String condition) {
     String body =
         """
-      DECLARE t pg_catalog.regclass; BEGIN FOR t IN
-        SELECT prrelid FROM pg_catalog.pg_publication_rel
-        JOIN pg_catalog.pg_publication p ON p.oid = prpubid JOIN pg_catalog.pg_class c ON c.oid = prrelid
-        WHERE pubname = '%1$s' AND pg_catalog.pg_has_role(pubowner, 'USAGE')
-          AND pg_catalog.pg_has_role(relowner, 'USAGE') AND %2$s
-      LOOP BEGIN EXECUTE pg_catalog.format('ALTER PUBLICATION %1$s DROP TABLE ONLY %%s', t);
-      EXCEPTION WHEN undefined_object THEN END; END LOOP; END
-      """
-            .formatted(ServerCatalog.PUBLICATION, condition)
+      DECLARE t pg_catalog.regclass; own boolean; BEGIN FOR t, own IN
+        SELECT prrelid, pg_catalog.pg_has_role(pubowner, 'USAGE')
+        FROM pg_catalog.pg_publication_rel JOIN pg_catalog.pg_publication p ON p.oid = prpubid
+        JOIN pg_catalog.pg_class c ON c.oid = prrelid
+        WHERE pubname = '%1$s' AND (pg_catalog.pg_has_role(pubowner, 'USAGE') OR %3$s)
+        AND pg_catalog.pg_has_role(relowner, 'USAGE') AND %2$s LOOP BEGIN
+        IF own THEN EXECUTE pg_catalog.format('ALTER PUBLICATION %1$s DROP TABLE ONLY %%s', t);
+        ELSE PERFORM %4$s(t); END IF;
+        EXCEPTION WHEN undefined_object OR undefined_function THEN END; END LOOP; END
+        """
+            .formatted(
+                ServerCatalog.PUBLICATION,
+                condition,
+                UnpublishFunction.EXISTS,
+                UnpublishFunction.NAME)
             .replace('\n', ' ');
     String sql = "DO " + Link.literal(body).replace("$", "\\044");
     insertions.add(new Insertion(offset, place, isNested, sql));

@@ -118,12 +118,13 @@ public final class Publisher {
         steps.add(new Step("publish " + table.name(), publish, table.oid(), true));
       }
     }
+    steps.addAll(UnpublishFunction.making(link));
     return steps;
   }
 
   /** The steps that undo all of those. */
   static List<Step> removal(Link link, ServerCatalog server) throws SQLException {
-    List<Step> steps = new ArrayList<>();
+    List<Step> steps = new ArrayList<>(UnpublishFunction.dropping(link));
     if (server.publication() != null) {
       steps.add(new Step("drop the publication " + PUBLICATION, "DROP PUBLICATION " + PUBLICATION));
     }

@@ -146,6 +146,26 @@ class SessionsTest {
     }
   }
 
+  @Test
+  void soItDoesForAnOwnerWhoDoesNotOwnThePublication() throws Exception {
+    fronted.direct(
+        """
+        CREATE ROLE migrator LOGIN PASSWORD 'secret' ROLE app;
+        CREATE TABLE theirs (id int PRIMARY KEY); CREATE TABLE scratch (id int PRIMARY KEY);
+        ALTER TABLE theirs OWNER TO migrator; ALTER TABLE scratch OWNER TO migrator""");
+    String ready =
+        "SELECT count(*) FROM pg_publication_tables, pg_proc WHERE tablename IN ('theirs', 'scratch')"
+            + " AND proname = 'tidemark_unpublish'";
+    Eventually.expect("them to be published", () -> fronted.direct(ready).equals("2"));
+    try (Connection far = logIn("migrator", "secret");
+        Statement sql = far.createStatement()) {
+      sql.execute("ALTER TABLE theirs DROP CONSTRAINT theirs_pkey; UPDATE theirs SET id = 2");
+      sql.execute("ALTER TABLE scratch SET UNLOGGED");
+      assertFails(
+          "42501", () -> sql.execute("SELECT tidemark_migrations.tidemark_unpublish('item')"));
+    }
+  }
+
   private static void assertFails(String state, Executable action) {
     Exception thrown = assertThrows(Exception.class, action);
     Throwable cause = thrown instanceof ExecutionException ? thrown.getCause() : thrown;
