@@ -232,10 +232,13 @@ final class Queue<T extends Queue.Waiter> {
     }
     int fallbacks = kind(Need.FALLBACK).running;
     int reads = reads();
+    int ofSite = readsBySite.getOrDefault(line.site, 0);
     return reads < eighths(6)
-        && readsBySite.getOrDefault(line.site, 0) < eighths(5)
+        && ofSite < eighths(5)
         && (line.need == Need.READ || fallbacks < eighths(4))
         && (!isLimited(line.need)
+            // Another site's long results may fill the limit, and only be waiting for its link.
+            || (line.need == Need.READ && ofSite == 0)
             || limit.allows(
                 (line.need == Need.READ ? reads : fallbacks)
                     - (isOverdue ? OVERDUE_BEYOND_LIMIT : 0)));
