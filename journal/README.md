@@ -33,6 +33,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [One connection for both kinds of database](one-connection.md)
 - [Judging a transaction by the catalog](judging-by-the-catalog.md)
 - [What a reply from PostgreSQL waits for](what-a-reply-waits-for.md)
+- [Writers that wait for locks](lock-waits.md)
 - [What a write costs PostgreSQL](cost-of-a-write.md)
 - [Falling back without feeding on itself](falling-back.md)
 - [Convoys: many sessions' reads on one connection](convoys.md)

@@ -173,7 +173,7 @@ public final class HomeClient {
       Reply<T> reply) {
     long nowNanos = scheduler.nowNanos();
     if (nowNanos >= deadlineNanos) {
-      reply.fail(explained(refusal()));
+      reply.fail(explained(outOfTime()));
       return;
     }
     if (hasNoRoomFor(read.call().shape().weight() + read.call().arguments().length)) {
@@ -290,6 +290,13 @@ public final class HomeClient {
     return new SqlException(
         SqlState.READ_REFUSED,
         "read refused: this node cannot prove a fresh enough answer, and home is out of reach");
+  }
+
+  /** For a read that has used up its time in the site, which is no fault of a home that answers. */
+  public SqlException outOfTime() {
+    return isLinkDown() || !route.hasFreshProof()
+        ? refusal()
+        : new SqlException(SqlState.OVERLOADED, "this site is too busy to answer the read in time");
   }
 
   /** Why a replica has lately said that it waits, unless home has answered since. */
@@ -414,7 +421,10 @@ public final class HomeClient {
       }
       case HomeProtocol.RUNNING -> {
         request.resendNanos = scheduler.nowNanos() + resendDelay(request);
-        request.extendTo(scheduler.nowNanos() + Scheduler.SECONDS);
+        // One that has outrun its five seconds anyway is not given up for a busy home's pause.
+        boolean isLong =
+            scheduler.nowNanos() - request.startedNanos > PATIENCE_NANOS + Scheduler.SECONDS;
+        request.extendTo(scheduler.nowNanos() + (isLong ? LINK_DOWN_NANOS : Scheduler.SECONDS));
       }
       case HomeProtocol.SHED -> {
         takeGrant(in);
@@ -531,9 +541,10 @@ public final class HomeClient {
         : replicas.get((replicas.indexOf(leader) + 1 + request.attempts / 2) % replicas.size());
   }
 
-  private static SqlException timeout(Request<?> request) {
+  private SqlException timeout(Request<?> request) {
     if (request.kind != HomeProtocol.WRITE) {
-      return refusal();
+      boolean leftLate = scheduler.nowNanos() - request.startedNanos < LINK_DOWN_NANOS;
+      return request.isRead() && leftLate ? outOfTime() : refusal();
     }
     return request.attempts == 0
         ? new SqlException(SqlState.OVERLOADED, "home is out of reach, so the write was not sent")

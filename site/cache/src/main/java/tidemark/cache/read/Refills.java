@@ -77,7 +77,7 @@ final class Refills {
   /** The gaps are those that a run over held rows has just met. */
   void refill(Holdings held, Query query, ResultKey key, Demand demand, List<Gap> gaps) {
     if (timeLeft(demand) <= 0) {
-      demand.sink.fail(HomeClient.refusal());
+      demand.sink.fail(parts.home().outOfTime());
       return;
     }
     if (waiterCount >= MAX_WAITERS) {

@@ -16,11 +16,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** In a mirror a timestamp counts bytes of WAL, and only its name tells it from a time. */
 class TimestampsTest {
-  private static final List<String> PRODUCT = List.of("engine", "cluster", "home", "site", "server");
+  private static final List<String> PRODUCT =
+      List.of("engine", "cluster", "home", "site", "server");
 
   /** These do so only for the built-in database, whose timestamps are times. */
   private static final Pattern BUILT_IN =
-      Pattern.compile(".*/(store/commit/\\w+|Outcomes|KeptLog|DirectBackend|Proofs|HomeRoute)\\.java");
+      Pattern.compile(
+          ".*/(store/commit/\\w+|Outcomes|KeptLog|DirectBackend|Proofs|HomeRoute)\\.java");
 
   private static final String TS = "\\b(ts|\\w+Ts)\\b(\\(\\))?";
   private static final Pattern RECKONS =
