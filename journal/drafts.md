@@ -102,4 +102,4 @@ so the oldest proof then reaches 2 s for a moment. Those that were sent after th
 
 While an update holds the locks of popular rows, their writers fill the pool. In our runs the site then answered almost nothing until they timed out, although the
 mirror was 0.1 to 0.5 s behind and the table was served. `VACUUM FULL`, which costs the mirror nothing, did the same for its 8 s. Yet a lock of 4 s left the reads alone once the
-application had all its 600 connections open. So we suspect that new connections wait behind the full pool.
+application had all its 600 connections open. [Lock waits](lock-waits.md) has the cause and the remedy.

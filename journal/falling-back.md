@@ -124,6 +124,9 @@ sent at once, and those queued too.
 
 The exports also took every connection that reads may have, and another site's small reads failed. One site's reads may now hold five eighths of the pool.
 
+On eight cores they later failed again, 38 to 73 of 400 in three runs. The exports' start made the mirror lag, which puts all reads under the limit, and 31 exports filled that while they only waited for their link. A site may now
+always run one read that only PostgreSQL can answer. None failed in two runs.
+
 ## One Parse in flight
 
 When 4,000 new connections each prepared the same 20 writes, every one that came before the first answer went home too: 81,216 trips.
@@ -153,4 +156,7 @@ an I/O thread would have added a hop to every Raft message. A test has the tunne
 ## Positions and microseconds
 
 In a mirror a timestamp counts bytes of WAL, and three classes took it for a time. They now ask the log's clock. We searched for every other sum or comparison of a timestamp with a duration, and
-found them only in the built-in database's commits and outcomes, where a timestamp is a time. A type of its own for positions was not built.
+found them only in the built-in database's commits and outcomes, where a timestamp is a time.
+
+A type of its own for positions was not built. Timestamps are declared in 491 places in 171 files, many in arrays, atomics and the hit path, where Java 25 would box them. And they are positions only in a mirror: the same code
+serves the built-in database, where they are times. So `TimestampsTest` reads the sources instead, and fails if shared code adds a duration to a timestamp or converts one. It finds the three old mistakes. It goes by names, so it is weaker than a type.

@@ -36,8 +36,29 @@ The pool in front of PostgreSQL later got a second class that found a capacity f
 both, and each user supplies only its own measure of delay. The first merger stepped the rate whenever the thread's probe came back. Under a long queue that is once in seconds, and
 `SpikeTest` got no useful answer at all. It is now stepped by the reads themselves.
 
-The other limits were left apart, since each guards something different by a different signal: PostgreSQL's cores (`ReadLimit`), the pool (`Queue`), the application's connections (`Occupancy`),
-home's workers (`ReadLoad`), and the link (`FetchWindow`, `LogBudget`, `LongTransfers`).
+Later `FairRate` took over the wishes and the division within a site, which home had done in a class of its own and the pool not at all. The two classes that measured a thread's delay became one, and the tunnel
+holds its two rations itself. That removed five classes and 74 lines, and the simulated spikes and stalls pass as before. These are left, in the order in which a read meets them:
+
+| what is short | who limits it |
+|---|---|
+| A cache that has lost the log, or whose thread is behind | `CatchUpGate`; `ThreadDelay` |
+| The application's connections | `Occupancy` |
+| Whatever home has said is short | `Ration` at the site, granted by `FairRate` |
+| Home's workers | `ReadLoad` |
+| The pool, and PostgreSQL's cores and locks | `Queue`, which states the order and asks `ReadLimit` and `LockWaits` |
+| The link, which refuses no read | `FetchWindow`, `LogBudget`, `LongTransfers` |
+
+We did not merge further. Each of these guards something different by a different signal, on a different machine or thread.
+
+## Planning on the thread that sends proofs
+
+`GreedyClientsTest` got `72000` on a busy machine. We ran its forty sorts on two cores beside four busy loops, where home's thread got 4 to 7% of a core. The guess was the collector, but its log had no stall. Thread dumps showed
+that thread in the planner: it plans each forwarded query, to find out whether another's result will do. Forty new ones kept it for 3 s, and every cache lost its proofs, in three runs of three.
+
+It now plans for a tenth of its time at most, and beyond that a query goes to its worker unshared. In nine runs since, no cache lost its proofs.
+
+Two more causes then showed. A read that had spent its time in its own busy cache was told that home was out of reach, and now gets `53000`. And a read that had run for 17 s was given up after one second without word of it, and now waits the two
+for which the link does.
 
 ## How it is checked
 
