@@ -54,7 +54,6 @@ final class Line {
   }
 
   final Deployment.Door door;
-  private final World world;
   private final IntConsumer onNotification;
   private final NodeChannel socket;
   private final Splitter input = new Splitter("", Integer.MAX_VALUE);
@@ -74,7 +73,6 @@ final class Line {
 
   /** It starts to log in. */
   Line(World world, Deployment.Door door, IntConsumer onNotification, Consumer<Reply> onLogin) {
-    this.world = world;
     this.door = door;
     this.onNotification = onNotification;
     socket =
@@ -154,7 +152,11 @@ final class Line {
   void close() {
     if (!isClosed) {
       isClosed = true;
-      door.node.schedule(DELAY_NANOS, socket::close);
+      door.node.schedule(
+          DELAY_NANOS,
+          () -> {
+            var _ = socket.close();
+          });
       finish(Reply.CLOSED);
     }
   }
