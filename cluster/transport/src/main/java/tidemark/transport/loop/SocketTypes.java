@@ -9,8 +9,11 @@ import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
+import io.netty.channel.IoEventLoop;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SelectStrategyFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollDatagramChannel;
@@ -25,8 +28,10 @@ import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 
 /** Netty's classes for this system: epoll, or NIO where there is none. */
@@ -45,6 +50,12 @@ public final class SocketTypes {
 
   private static final int MAX_DATAGRAM_BYTES = 2048;
   private static final int DATAGRAMS_PER_READ = 32;
+
+  /**
+   * By default a stream of tasks keeps a loop from its sockets and timers for a whole second, which
+   * neighbours take for a death.
+   */
+  private static final long TASK_TURN_MILLIS = 2;
 
   private SocketTypes() {}
 
@@ -94,7 +105,18 @@ public final class SocketTypes {
     return new MultiThreadIoEventLoopGroup(
         count,
         new DefaultThreadFactory(threadName),
-        EPOLL ? EpollIoHandler.newFactory(0, waiting) : NioIoHandler.newFactory());
+        EPOLL ? EpollIoHandler.newFactory(0, waiting) : NioIoHandler.newFactory()) {
+      @Override
+      protected IoEventLoop newChild(Executor thread, IoHandlerFactory io, Object... unused) {
+        return new SingleThreadIoEventLoop(
+            this,
+            thread,
+            io,
+            Integer.MAX_VALUE,
+            RejectedExecutionHandlers.reject(),
+            TASK_TURN_MILLIS);
+      }
+    };
   }
 
   /** Closes the loops and their channels, and waits unless called on one of them. */

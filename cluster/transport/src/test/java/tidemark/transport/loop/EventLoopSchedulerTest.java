@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Scheduler;
@@ -40,6 +42,26 @@ class EventLoopSchedulerTest {
     long startNanos = scheduler.nowNanos();
     scheduler.schedule(20 * Scheduler.MILLIS, () -> ranAt.add(scheduler.nowNanos()));
     assertTrue(TestNode.next(ranAt) - startNanos >= 20 * Scheduler.MILLIS);
+  }
+
+  @Test
+  void aStreamOfTasksLetsATimerIn() throws InterruptedException {
+    BlockingQueue<Integer> ranAfter = new LinkedBlockingQueue<>();
+    AtomicInteger tasks = new AtomicInteger();
+    scheduler.execute(
+        new Runnable() {
+          @Override
+          public void run() {
+            if (tasks.incrementAndGet() == 1) {
+              scheduler.schedule(1, () -> ranAfter.add(tasks.get()));
+            }
+            LockSupport.parkNanos(Scheduler.MILLIS / 10);
+            if (tasks.get() < 1_000) {
+              scheduler.execute(this);
+            }
+          }
+        });
+    assertTrue(TestNode.next(ranAfter) < 200);
   }
 
   @Test
