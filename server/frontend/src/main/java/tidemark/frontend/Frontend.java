@@ -94,6 +94,7 @@ public final class Frontend {
   private final Parsers parsers =
       Parsers.threads(Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
   private final Probes probes = new Probes();
+  private BooleanSupplier passesThrough = () -> false;
   private final List<Channel> sqlListeners = new CopyOnWriteArrayList<>();
   private final List<Channel> httpListeners = new CopyOnWriteArrayList<>();
 
@@ -243,6 +244,7 @@ public final class Frontend {
     HttpPort port = new HttpPort(sessions, clients, security, names, backend, routes);
     port.parseOn(parsers);
     port.countIn(probes);
+    port.stayReadyWhile(passesThrough);
     Optional.ofNullable(routings.get(loop.next())).ifPresent(port::routeWith);
     return listen(address, loop, port, httpListeners);
   }
@@ -272,6 +274,11 @@ public final class Frontend {
     }
     listeners.add(bound.channel());
     return ((InetSocketAddress) bound.channel().localAddress()).getPort();
+  }
+
+  /** Call it before it listens. Any thread may ask the supplier. */
+  public void stayReadyWhile(BooleanSupplier given) {
+    passesThrough = given;
   }
 
   /** Fails {@code /readyz}, and serves on until a load balancer that probes it has noticed. */

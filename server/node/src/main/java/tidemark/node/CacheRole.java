@@ -13,6 +13,7 @@ import tidemark.core.Keys;
 import tidemark.disk.Disk;
 import tidemark.disk.DiskSettings;
 import tidemark.feed.SiteFeed;
+import tidemark.frontend.gateway.Gateway;
 import tidemark.net.Peer;
 import tidemark.origin.Backend;
 import tidemark.transport.loop.EventLoopScheduler;
@@ -35,6 +36,7 @@ final class CacheRole implements Role {
   private final EventLoopScheduler scheduler;
   private final int threads;
   private final @Nullable FaultyDisk disk;
+  private volatile @Nullable Gateway gateway;
 
   CacheRole(Wiring wiring, CacheSettings settings, int threads, @Nullable Disk disk) {
     this.threads = threads;
@@ -68,6 +70,17 @@ final class CacheRole implements Role {
         scheduler.newWorkers("disk-reader", Math.max(MIN_DISK_READERS, 4 * threads)),
         scheduler.newWorkers("disk-loader", Math.max(MIN_WORKERS, threads)),
         DISK_QUEUE_BYTES);
+  }
+
+  @Override
+  public void fallBackOn(Gateway given) {
+    gateway = given;
+  }
+
+  @Override
+  public boolean canPassThrough() {
+    Gateway way = gateway;
+    return way != null && mode() == Gateway.Mode.POSTGRES && way.isReachable();
   }
 
   @Override

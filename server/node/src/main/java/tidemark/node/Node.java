@@ -118,8 +118,11 @@ public final class Node {
     if (settings.memoryBytes() >= LEAST_REHEARSING_BYTES) {
       role.practiseOn(new PracticeStage(frontend, sharedTokens));
     }
+    Gateway wayHome = newGateway(gateway, beside, sharedTokens);
+    role.fallBackOn(wayHome);
+    frontend.stayReadyWhile(role::canPassThrough);
     frontend.routeThrough(
-        newGateway(gateway, beside, sharedTokens),
+        wayHome,
         metrics,
         new Audits(settings.auditedShare(), metrics),
         new KeptAnswers(settings.memoryBytes() / 16, metrics));

@@ -38,6 +38,8 @@ interface Role extends Observed {
     return backend().obstacle();
   }
 
+  default void fallBackOn(Gateway gateway) {}
+
   default void practiseOn(Practice.Stage stage) {}
 
   /** On the scheduler thread. */

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
@@ -29,6 +30,7 @@ public final class HttpPort extends ChannelInitializer<Channel> {
   Parsers parsers = Parsers.INLINE;
   final List<HttpRoute> routes = new ArrayList<>();
   private Probes probes = new Probes();
+  private BooleanSupplier passesThrough = () -> false;
 
   public HttpPort(
       Sessions sessions,
@@ -61,6 +63,11 @@ public final class HttpPort extends ChannelInitializer<Channel> {
     probes = given;
   }
 
+  /** A balancer that dropped every node while reads fall back would make that an outage. */
+  public void stayReadyWhile(BooleanSupplier given) {
+    passesThrough = given;
+  }
+
   private static HttpRoute probe(String path, Supplier<Response> answer) {
     return new HttpRoute("GET", path, true, (request, respond) -> respond.accept(answer.get()));
   }
@@ -69,7 +76,7 @@ public final class HttpPort extends ChannelInitializer<Channel> {
     if (probes.onProbe(System.nanoTime())
         && !clients.isDraining()
         && (security == null || security.users().isReadable())
-        && backend.isReady()) {
+        && (backend.isReady() || passesThrough.getAsBoolean())) {
       return backend.isCold()
           ? QueryJson.error(
               new SqlException("57P03", "the node is still warming, and a neighbour is ready"), 0)

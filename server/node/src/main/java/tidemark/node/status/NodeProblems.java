@@ -127,6 +127,16 @@ final class NodeProblems {
   }
 
   private void findUnready() {
+    List<NodeState> passing = where(node -> node.state() == State.PASSING_THROUGH);
+    if (!passing.isEmpty()) {
+      add(
+          "passing through",
+          CRITICAL,
+          passing,
+          "%s %s every read through to PostgreSQL."
+              .formatted(names(passing), agreeing(passing, "passes", "pass")),
+          "A cache does so while it has no word from home to prove its answers fresh.");
+    }
     List<NodeState> unready = where(node -> node.state() == State.NOT_READY);
     if (!unready.isEmpty()) {
       String usual =

@@ -31,6 +31,8 @@ public record NodeState(
     READY,
     /** It answers, but {@code /readyz} sends clients to a neighbour that has more rows. */
     WARMING,
+    /** It can prove no answer fresh, so PostgreSQL gets its reads. */
+    PASSING_THROUGH,
     NOT_READY,
     /** The leader has had no report from it lately. */
     MISSING,

@@ -14,6 +14,11 @@ public interface Observed {
 
   boolean isReady();
 
+  /** Whether it is a cache that has joined the log, and reaches PostgreSQL's pool. */
+  default boolean canPassThrough() {
+    return false;
+  }
+
   /** Whether it can answer, but still lacks rows that a neighbour has. */
   default boolean isCold() {
     return false;

@@ -66,7 +66,7 @@ final class Reporter {
             self,
             node.isReplica(),
             node.hasDuty(),
-            !isReady ? State.NOT_READY : node.isCold() ? State.WARMING : State.READY,
+            state(isReady),
             isReady ? null : node.obstacle(),
             node.partitionLagMillis(),
             plansRows ? (int) (100 * meters.value("tidemark_warmth")) : null,
@@ -78,6 +78,13 @@ final class Reporter {
     lastTraffic = traffic;
     lastNanos = nowNanos;
     return report;
+  }
+
+  private State state(boolean isReady) {
+    if (!isReady) {
+      return node.canPassThrough() ? State.PASSING_THROUGH : State.NOT_READY;
+    }
+    return node.isCold() ? State.WARMING : State.READY;
   }
 
   private @Nullable DiskState disk(long nowNanos) {

@@ -77,7 +77,8 @@ class MirrorStatusTest {
       fronted.direct(
           "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'app'");
       page.await("#problems", "^Home is not following PostgreSQL: [^\n]*not permitted to log in");
-      page.await("#nodes", "eu-1\teu\trelay\tnot ready");
+      page.await("#nodes", "eu-1\teu\trelay\tpassing through");
+      assertEquals(200, fronted.cluster().get(Fronted.FAR, "/readyz").statusCode());
       assertEquals(1, page.count("#problems .critical"), page.text("#problems"));
       page.await("#mirror tbody", "^not following");
     }
