@@ -68,6 +68,7 @@ public final class Router extends RoutedSession {
   private int overdue;
 
   private boolean willLook;
+  private boolean awaitsOthers;
   private boolean isCancelled;
 
   Router(Routing routing, LoginShare admission, State initial, Runnable wake) {
@@ -354,14 +355,9 @@ public final class Router extends RoutedSession {
     if (waitingSinceNanos == 0) {
       waitingSinceNanos = routing.nowNanos() | 1;
     }
+    awaitsOthers = run.reads.awaitsOthers;
     if (!willLook) {
-      willLook = true;
-      Runnable look =
-          () -> {
-            willLook = false;
-            wake.run();
-          };
-      var _ = routing.loop.schedule(look, LOOK_NANOS, TimeUnit.NANOSECONDS);
+      lookLater();
     }
     run.reads.isAhead = true;
     try {
@@ -373,6 +369,21 @@ public final class Router extends RoutedSession {
       }
     } catch (SqlException decidedInItsTurn) {
       // What follows it has to wait for its token.
+    }
+  }
+
+  private void lookLater() {
+    willLook = true;
+    var _ = routing.loop.schedule(this::look, LOOK_NANOS, TimeUnit.NANOSECONDS);
+  }
+
+  /** Trying each waiting group again would cost a cold site more than all its other reads. */
+  private void look() {
+    willLook = false;
+    if (awaitsOthers || impatience() != null) {
+      wake.run();
+    } else if (waitingSinceNanos != 0 && !isOver()) {
+      lookLater();
     }
   }
 

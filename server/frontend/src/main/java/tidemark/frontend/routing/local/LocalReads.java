@@ -57,6 +57,9 @@ public final class LocalReads {
   /** Set if the site could have answered, had the log or home kept up. */
   public boolean hasFallenBack;
 
+  /** Set if it waits for another session, which will not wake it. */
+  public boolean awaitsOthers;
+
   /** Set once the run has gone on to groups whose turn has not come. */
   public boolean isAhead;
 
@@ -285,6 +288,7 @@ public final class LocalReads {
     if (impatience != null) {
       throw impatience;
     }
+    awaitsOthers = true;
     pending++;
   }
 
