@@ -131,3 +131,40 @@ changed neither. Under this traffic the reads that go home meanwhile take two an
 
 Five new sites at once, sharing one machine and its link, were warm after 33 to 54 s, which is again 34 MB/s in all. Home read 40% of their ranges from the store. A warm site with 24,000 reads a second
 noticed nothing: its p99 was 3 to 6 ms in every second but one, which had 13.
+
+## What the link had hidden
+
+The link was not what made reads fail. We killed both caches of a site under 32,000 reads a second, emptied their disks and started them, and
+logged each thread's time and the fetcher's state several times a second. The set-up is the one above, with one home node that also takes 3,000 writes a second. Each cache has six cores
+and 2,000 connections, and its generator has two. A read fails if it waits 5 s for a connection. Times are from the start command.
+
+Three quarters of the reads need only the hotels and their nights, which are a third of the rows and a fifth of the bytes on the link. So the race is for one index, and these lost it:
+
+1. **The hottest index came last.** Home remembered which indexes sites read, but not how much, and a round kept the order that it began with. Home now keeps the rates, every node asks for them,
+   and each step goes on with the most worthwhile index. Fetching waits up to a second for all the layouts, since one that is asked for later queues behind rows.
+2. **Every new connection crossed to PostgreSQL,** because it prepared its statements in one group. Pools refilled at 600 connections a second. Such a group is now answered from kept descriptions.
+3. **A waiting read was run again every 50 ms,** to see whether it had waited too long. With 2,000 waiting, that was more runs than the node had reads, and half of the loops' time.
+4. **A miss was passed to a neighbour that was as cold,** which ran it again and asked back for rows. In a cold site it now goes straight home.
+5. **A block whose fetch failed waited for the next round.** A search reads a hundred blocks, so a few holes sent all searches home for another ten seconds. A cold site now looks back over the indexes that it has finished.
+6. **Netty gives a loop's tasks a whole second** before it looks at its sockets or timers again. When clients came, the thread that follows the log took no step of fetching for 1.07 s. Its neighbour
+   took it for dead, the site split, and the blocks changed owners. The turn is now 2 ms, on every loop of every node.
+7. **Searches took half of home's processor from the copy that would end them.** While copies wait, cold sites' costly queries now get half a core. A read for which home has no room waits 400 ms in a warming
+   node and tries again, rows first, where it used to be refused.
+
+| build, one run for each figure | reads that failed after the first answer | backlog gone, s |
+|---|---|---|
+| before | 73,000 | 21 |
+| 1 and 2, and Zstandard's level 1 | 88,000 | 25 |
+| also 3 and 4 | 49,000 | 21 |
+| also the retry, with home's readers at a low priority | 65,000 and 34,000 | 16 and 19 |
+| half a core in place of that priority | over 270,000, and 6,100 | over 27, and 16 |
+| also 5 | 122,000, 29,000 and 72,000 | 18, 19 and 21 |
+| **also 6** | **0 and 4,100** | **10 and 16** |
+| that, with the log's thread at a high priority | 640 and 12,000 | 14 and 16 |
+
+Nothing showed until the last, which we found last. So the table cannot say what each of the others gains beside it, and the case for those rests on the profiles.
+
+A low priority for home's readers was the simpler design, and starved the cheap reads too, for as long as any copy ran. A higher one for the log's thread needs a privilege, and gained nothing.
+Level 1 sends 6% more bytes than level 3. It took compression from a quarter of the copying threads' time to a tenth, though the second profile had more nights in it.
+
+In one run the workers spent three cores interpreting the loop that unpacks rows. It did not come again with the compiler's log on. The loop's body is now a method, which is compiled by its calls.

@@ -51,3 +51,13 @@ calls the same code directly, so its nodes do not pay for this.
 Once, `dev --db-nodes 3` was not ready after 270 s, and once a killed replica did not start again. We started that cluster
 178 times at a low priority, on a machine whose load was between 10 and 110, half of the times with the sample, and each time killed and
 started two replicas at random. Every start was ready, the slowest after 34 s, and so was each of the 356 restarts. Neither failure is explained.
+
+## Side by side
+
+A cache's start had grown to 2.5 s before its first packet was answered, and that time counts in every restart. A log of class loading showed a chain: the command line 0.35 s, Logback 0.3 s, Netty's
+two native libraries 0.5 s, and Zstandard's bindings 0.15 s in the middle of joining. These now load on threads of their own from the first line of `main`, and so does the parser. On separate machines the first answer came
+at about 2.8 s in place of 3.4, in one pair of runs, and later builds took 2.9 to 3.4.
+
+An AOT cache recorded from a real run took 1.3 s off the same start, on a busy machine. It is still good for only one build and one JDK, and so is missing at an upgrade and on a new machine. We did not build it.
+
+The QUIC handshake takes two round trips where one should do: the server sends the first 1,200 bytes of its reply, and the rest only when it hears again. We did not find out why.

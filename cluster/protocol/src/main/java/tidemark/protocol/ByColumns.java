@@ -34,6 +34,9 @@ final class ByColumns {
 
   private final int[] lastSize = new int[MAX_COLUMNS];
 
+  private int lastKeyAt;
+  private int lastKeySize;
+
   private ByColumns() {}
 
   static void split(byte[] entries, ByteWriter out) {
@@ -68,8 +71,6 @@ final class ByColumns {
     for (; used < FIRST_COLUMN; used++) {
       streams[used] = new ByteWriter(entries.length / 8 + 16);
     }
-    int lastKeyAt = 0;
-    int lastKeySize = 0;
     for (ByteReader in = new ByteReader(entries); in.remaining() > 0; ) {
       int keySize = in.varInt();
       int keyAt = in.skip(keySize);
@@ -123,29 +124,32 @@ final class ByColumns {
   }
 
   private byte[] join(ByteReader[] streams, byte[] entries) {
-    int at = 0;
-    int lastKeyAt = 0;
-    int lastKeySize = 0;
-    while (at < entries.length) {
-      int shared = streams[LENGTHS].varInt();
-      int rest = streams[LENGTHS].varInt();
-      int rowSize = streams[LENGTHS].varInt();
-      at = putLength(entries, at, shared + rest);
-      System.arraycopy(entries, lastKeyAt, entries, at, shared);
-      System.arraycopy(streams[KEYS].array(), streams[KEYS].skip(rest), entries, at + shared, rest);
-      if (rest > 0 && shared < lastKeySize) {
-        entries[at + shared] += entries[lastKeyAt + shared];
-      }
-      lastKeyAt = at;
-      lastKeySize = shared + rest;
-      at = putLength(entries, at + lastKeySize, rowSize);
-      int end = Math.addExact(at, rowSize);
-      for (int column = 0; at < end; column = Math.min(column + 1, MAX_COLUMNS - 1)) {
-        int stream = FIRST_COLUMN + 2 * column;
-        at += joinValue(entries, at, column, streams[stream].int8(), streams[stream + 1]);
-      }
+    for (int at = 0; at < entries.length; ) {
+      at = joinEntry(streams, entries, at);
     }
     return entries;
+  }
+
+  /** Apart from the loop, which a starting JVM may go on interpreting. Gives where it ends. */
+  private int joinEntry(ByteReader[] streams, byte[] entries, int from) {
+    int shared = streams[LENGTHS].varInt();
+    int rest = streams[LENGTHS].varInt();
+    int rowSize = streams[LENGTHS].varInt();
+    int at = putLength(entries, from, shared + rest);
+    System.arraycopy(entries, lastKeyAt, entries, at, shared);
+    System.arraycopy(streams[KEYS].array(), streams[KEYS].skip(rest), entries, at + shared, rest);
+    if (rest > 0 && shared < lastKeySize) {
+      entries[at + shared] += entries[lastKeyAt + shared];
+    }
+    lastKeyAt = at;
+    lastKeySize = shared + rest;
+    at = putLength(entries, at + lastKeySize, rowSize);
+    int end = Math.addExact(at, rowSize);
+    for (int column = 0; at < end; column = Math.min(column + 1, MAX_COLUMNS - 1)) {
+      int stream = FIRST_COLUMN + 2 * column;
+      at += joinValue(entries, at, column, streams[stream].int8(), streams[stream + 1]);
+    }
+    return at;
   }
 
   private int joinValue(byte[] entries, int at, int column, int code, ByteReader wholes) {

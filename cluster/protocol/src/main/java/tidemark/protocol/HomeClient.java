@@ -268,11 +268,11 @@ public final class HomeClient {
   }
 
   /** Tells the leader which indexes this site holds and reads, and gives those of all sites. */
-  public void busyIndexes(List<Integer> own, Reply<List<Integer>> reply) {
+  public void busyIndexes(List<BusyIndex> own, Reply<List<BusyIndex>> reply) {
     submit(
         HomeProtocol.BUSY_INDEXES,
-        out -> out.list(own, (id, to) -> to.varLong(id)),
-        in -> in.list(ByteReader::varInt),
+        out -> out.list(own, BusyIndex::writeTo),
+        in -> in.list(BusyIndex::readFrom),
         defaultDeadline(),
         reply);
   }

@@ -18,7 +18,7 @@ import tidemark.origin.Slice;
 @SuppressWarnings("ArrayRecordComponent")
 public record PackedSlice(
     KeyRange range, long snapshotTs, int rowBytes, int plainBytes, byte[] compressed) {
-  private static final int COMPRESSION_LEVEL = 3;
+  private static final int COMPRESSION_LEVEL = 1;
 
   public static PackedSlice of(Slice slice) {
     int rowBytes = slice.entries().length;

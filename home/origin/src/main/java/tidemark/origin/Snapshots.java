@@ -16,9 +16,10 @@ public interface Snapshots {
    *
    * @param site a busy replica shares its time evenly between sites
    * @param maxBytes about the most that is to be sent at once
+   * @param isCold whether the site is fetching most of its rows just now
    */
-  record Asker(String site, int maxBytes) {
-    public static final Asker SELF = new Asker("", Integer.MAX_VALUE);
+  record Asker(String site, int maxBytes, boolean isCold) {
+    public static final Asker SELF = new Asker("", Integer.MAX_VALUE, false);
   }
 
   /**

@@ -36,6 +36,7 @@ import tidemark.origin.RowStream;
 import tidemark.origin.Snapshots.Asker;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
+import tidemark.protocol.BusyIndex;
 import tidemark.protocol.FetchRequest;
 import tidemark.protocol.Floor;
 import tidemark.protocol.HomeProtocol;
@@ -72,6 +73,7 @@ public final class HomeServer {
     final LongAdder fetched;
     final LongAdder shed;
     final LongAdder rationed;
+    long coldUntilNanos = Long.MIN_VALUE;
 
     SiteBudget(Metrics metrics, String site) {
       admitted =
@@ -182,20 +184,21 @@ public final class HomeServer {
         FetchRequest request = FetchRequest.readFrom(in);
         if (request.isCold()) {
           network.hurryBulk(from.site());
+          budget(from).coldUntilNanos = scheduler.nowNanos() + Scheduler.SECONDS;
         }
         fetch(exchange, history, request);
       }
       case HomeProtocol.TIME ->
           database.prove(exchange.start().replyWith((closedTs, out) -> out.varLong(closedTs)));
       case HomeProtocol.BUSY_INDEXES -> {
-        List<Integer> all =
+        List<BusyIndex> all =
             busyIndexes.exchange(
-                in.list(ByteReader::varInt),
+                in.list(BusyIndex::readFrom),
                 id -> database.catalog().index(id) != null,
                 scheduler.nowNanos());
         exchange
             .start()
-            .<List<Integer>>replyWith((ids, out) -> out.list(ids, (id, to) -> to.varLong(id)))
+            .<List<BusyIndex>>replyWith((busy, out) -> out.list(busy, BusyIndex::writeTo))
             .succeed(all);
       }
       case HomeProtocol.LAYOUT -> {
@@ -231,7 +234,8 @@ public final class HomeServer {
                     body.accept(
                         out.varLong(
                             budget == null ? Ration.UNLIMITED : siteRate.grant(exchange.peer))));
-    Asker asker = new Asker(exchange.peer.site(), limits.wholeResultBytes());
+    boolean isCold = scheduler.nowNanos() < budget(exchange.peer).coldUntilNanos;
+    Asker asker = new Asker(exchange.peer.site(), limits.wholeResultBytes(), isCold);
     reach(
         read.floor(),
         history,

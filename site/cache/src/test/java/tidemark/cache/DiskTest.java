@@ -282,6 +282,30 @@ class DiskTest {
   }
 
   @Test
+  void aNewSiteFetchesFirstWhatIsReadMostForItsSize() {
+    HomeLimits slowCopies = new HomeLimits(200_000, 20 << 10, 1 << 20);
+    scene = new Scene(1, 2, settings(AMPLE), slowCopies, this::mount);
+    scene.write("CREATE TABLE notes (id int PRIMARY KEY, note text)");
+    for (int id = 0; id < 500; id++) {
+      scene.write("INSERT INTO notes VALUES (%d, '%s')".formatted(id, "n".repeat(200)));
+    }
+    scene.loadHotels();
+    for (int i = 0; i < 2_000; i++) {
+      scene.read(
+          0, i % 50 == 0 ? "SELECT note FROM notes WHERE id = " + i : price(i % 100, i / 100), 0);
+      scene.pass(20);
+    }
+    crash(0);
+    scene.start(1);
+    for (int i = 0; i < 1_000 && scene.metrics(1).value("tidemark_warmth") < 0.85; i++) {
+      scene.pass(50);
+    }
+
+    assertEquals(Source.NODE, scene.read(1, "SELECT count(*) FROM nights", 0).source());
+    assertEquals(Source.HOME, scene.read(1, "SELECT count(*) FROM notes", 0).source());
+  }
+
+  @Test
   void nodesShareWhatTheirDisksCannotEachHold() {
     diskBytes = 140 << 10;
     warm(3, SCANT);

@@ -19,6 +19,10 @@ final class Admission {
     this.maxBytes = maxBytes;
   }
 
+  int count() {
+    return count;
+  }
+
   /** Counts a request in, or fails it with 53000. */
   boolean admit(long size, Reply<?> reply) {
     long roomBytes = size > Write.SMALL_BYTES ? maxBytes * 3 / 4 : maxBytes;

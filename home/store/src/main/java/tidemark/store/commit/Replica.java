@@ -108,7 +108,7 @@ public final class Replica implements Database {
     this.commits =
         metrics.counter("tidemark_db_commits_total", "Commits that this replica applied.");
     this.reads = metrics.counter("tidemark_db_reads_total", "Queries run and ranges fetched.");
-    this.queries = new Reads(environment, limits.queryBytes(), reads, metrics);
+    this.queries = new Reads(environment, limits.queryBytes(), this::doCopiesWait, reads, metrics);
     metrics.gauge(
         "tidemark_db_leader", "1 while this replica leads.", () -> name.equals(leader) ? 1 : 0);
     metrics.gauge("tidemark_db_closed_timestamp", "How far the log is applied.", () -> closedTs);
@@ -340,6 +340,10 @@ public final class Replica implements Database {
         0,
         newest -> Queries.readLog(newest, afterTs, maxBytes),
         reply);
+  }
+
+  private boolean doCopiesWait() {
+    return copyQueue.count() > 4 * environment.copiers().count();
   }
 
   private <T> void onView(

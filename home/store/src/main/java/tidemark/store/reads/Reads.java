@@ -6,8 +6,10 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import tidemark.core.Allowance;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
@@ -31,6 +33,14 @@ public final class Reads {
   /** A query that has not started by then is refused, so that no queue outlives its cause. */
   private static final long MAX_WAIT_NANOS = 3 * Scheduler.SECONDS;
 
+  /**
+   * While copies wait, cold sites get so much of a core for their costly queries. The rest is
+   * better spent on the rows that will end those. See journal/cold-start.md.
+   */
+  private static final double COLD_NANOS_PER_SECOND = 0.5 * Scheduler.SECONDS;
+
+  private static final long COSTLY_NANOS = Scheduler.MILLIS;
+
   /** Pages that a worker may have made before they are taken. */
   private static final int PAGES_AHEAD = 1;
 
@@ -51,12 +61,20 @@ public final class Reads {
   private final Scheduler scheduler;
   private final long maxHeldBytes;
   private final ReadLoad load;
+  private final BooleanSupplier copiesWait;
+  private final Allowance coldNanos = new Allowance();
   private final Costs costs = new Costs();
   private final AtomicLong heldBytes = new AtomicLong();
   private final LongAdder runs;
   private final LongAdder refused;
 
-  public Reads(Environment environment, long maxHeldBytes, LongAdder runs, Metrics metrics) {
+  public Reads(
+      Environment environment,
+      long maxHeldBytes,
+      BooleanSupplier copiesWait,
+      LongAdder runs,
+      Metrics metrics) {
+    this.copiesWait = copiesWait;
     this.environment = environment;
     this.scheduler = environment.scheduler();
     this.maxHeldBytes = maxHeldBytes;
@@ -130,7 +148,9 @@ public final class Reads {
       BiFunction<QueryRun, Reply<T>, Runnable> work) {
     long costNanos = costs.expectedNanos(call.shape());
     long arrivalNanos = scheduler.nowNanos();
-    if (load.count() >= MAX_UNDER_WAY || !load.admit(asker.site(), costNanos, arrivalNanos)) {
+    if (load.count() >= MAX_UNDER_WAY
+        || givesWayToCopies(asker, costNanos, arrivalNanos)
+        || !load.admit(asker.site(), costNanos, arrivalNanos)) {
       reply.fail(refusal());
       return;
     }
@@ -174,6 +194,15 @@ public final class Reads {
               }
               scheduler.execute(outcome);
             });
+  }
+
+  private boolean givesWayToCopies(Snapshots.Asker asker, long costNanos, long nowNanos) {
+    if (!asker.isCold() || costNanos < COSTLY_NANOS || !copiesWait.getAsBoolean()) {
+      return false;
+    }
+    boolean hasRoom = coldNanos.isOpen(COLD_NANOS_PER_SECOND, nowNanos);
+    coldNanos.take(hasRoom ? (double) costNanos : 0);
+    return !hasRoom;
   }
 
   private Runnable timed(Shape shape, long expectedNanos, Reply<?> reply, Supplier<Runnable> work) {

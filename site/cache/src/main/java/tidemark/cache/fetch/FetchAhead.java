@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.fetch.HoldingPlan.IndexPlan;
 import tidemark.cache.placement.Blocks;
@@ -20,7 +21,8 @@ import tidemark.rows.HeldRows;
 /**
  * Goes round the planned blocks and fetches what is missing, in small steps that leave the thread
  * to the readers. A block is asked of a neighbour first. Only its owner goes on to ask home, so it
- * crosses between sites once, and a node that restarts warms from its site.
+ * crosses between sites once, and a node that restarts warms from its site. Each step goes on with
+ * the most worthwhile index that the round has not finished.
  */
 final class FetchAhead {
   private static final int BUSY_WORK = 400;
@@ -34,6 +36,11 @@ final class FetchAhead {
 
   private static final int MAX_STRIDE = 32;
   private static final int MAX_NEIGHBOUR_REQUESTS = 16;
+
+  /** In a cold site a neighbour is slow to answer, and has no quick reads that could be delayed. */
+  private static final int MAX_COLD_NEIGHBOUR_REQUESTS = 128;
+
+  private static final int SECOND_LOOKS_PER_STEP = 100;
 
   /** Blocks loaded from the disk in one step. Taking them in is about half of the step's time. */
   private static final int MAX_COPIES_PER_STEP = 14;
@@ -53,7 +60,7 @@ final class FetchAhead {
   private static final int MAX_QUEUED = 128;
 
   /** A cold site's nodes go round side by side, and an owner has a block about this much later. */
-  private static final long OWNER_DELAY_NANOS = 1_200 * Scheduler.MILLIS;
+  private static final long OWNER_DELAY_NANOS = 600 * Scheduler.MILLIS;
 
   private static final int MAX_AWAITED = 16_384;
 
@@ -65,6 +72,7 @@ final class FetchAhead {
   private final Stock stock;
   private final HoldingPlan plan;
   private final RowFetcher fetcher;
+  private final BooleanSupplier isInColdSite;
   private final ReplicaTurns replicas;
   private final ArrayDeque<KeyRange> forHome = new ArrayDeque<>();
 
@@ -75,7 +83,8 @@ final class FetchAhead {
 
   private List<IndexPlan> route = List.of();
   private int position;
-  private int block;
+  private int lookedAtIndex;
+  private int lookedAtBlock;
   private int round = 1;
   private int busyThroughRound;
   private int gapsSeenInRound;
@@ -86,7 +95,14 @@ final class FetchAhead {
   private int copiesLeft;
   private int workLeft;
 
-  FetchAhead(CacheParts parts, HeldRows rows, Stock stock, HoldingPlan plan, RowFetcher fetcher) {
+  FetchAhead(
+      CacheParts parts,
+      HeldRows rows,
+      Stock stock,
+      HoldingPlan plan,
+      RowFetcher fetcher,
+      BooleanSupplier isInColdSite) {
+    this.isInColdSite = isInColdSite;
     this.parts = parts;
     this.rows = rows;
     this.stock = stock;
@@ -145,9 +161,37 @@ final class FetchAhead {
     copiesLeft = stride * MAX_COPIES_PER_STEP;
     int idleWork = fetching ? IDLE_WORK : SETTLED_WORK;
     workLeft = isBusy() ? stride * BUSY_WORK : idleWork;
+    if (plan.isForming()) {
+      return;
+    }
+    if (isInColdSite.getAsBoolean()) {
+      lookBack();
+    }
+    int roundBefore = round;
     advance(fetching ? Long.MAX_VALUE : parts.scheduler().nowNanos() + QUIET_STEP_NANOS);
-    sendHome(/* evenIfFew= */ homeRequests == 0 || position == 0);
+    sendHome(/* evenIfFew= */ homeRequests == 0 || round != roundBefore);
     askOwners();
+  }
+
+  /**
+   * Goes over the indexes that the round has finished, for blocks whose fetch came to nothing. A
+   * few of those send most joins home, and the next round is far off.
+   */
+  private void lookBack() {
+    for (int i = 0;
+        i < stride * SECOND_LOOKS_PER_STEP && position > 0 && copiesLeft > 0 && !stock.isBusy();
+        i++) {
+      IndexPlan index = route.get(lookedAtIndex % Math.min(position, route.size()));
+      Blocks blocks = Objects.requireNonNull(index.blocks);
+      if (lookedAtBlock >= blocks.count()) {
+        lookedAtIndex = (lookedAtIndex + 1) % position;
+        lookedAtBlock = 0;
+      } else if (forHome.size() >= 2 * MAX_QUEUED) {
+        return;
+      } else if (!plan.isThere(index, blocks.range(lookedAtBlock++))) {
+        visit(index, blocks, lookedAtBlock - 1);
+      }
+    }
   }
 
   private void askOwners() {
@@ -161,7 +205,10 @@ final class FetchAhead {
   }
 
   private boolean mayAskNeighbour() {
-    return neighbourRequests < stride * MAX_NEIGHBOUR_REQUESTS;
+    return neighbourRequests
+        < Math.max(
+            stride * MAX_NEIGHBOUR_REQUESTS,
+            isInColdSite.getAsBoolean() ? MAX_COLD_NEIGHBOUR_REQUESTS : 0);
   }
 
   /** Whether the site is cold, so that this node's own blocks have to come from home. */
@@ -169,15 +216,19 @@ final class FetchAhead {
     return homeRequests > 0 && index.backedUp.areBad();
   }
 
+  @SuppressWarnings("ReferenceEquality") // The plan makes a new list each time that it sorts.
   private void advance(long untilNanos) {
     rows.takeWork();
+    if (route != plan.planned()) {
+      route = plan.planned();
+      position = 0;
+    }
     while (workLeft > 0
         && copiesLeft > 0
         && !stock.isBusy()
         && forHome.size() < MAX_QUEUED
         && parts.scheduler().nowNanos() < untilNanos) {
       if (position >= route.size()) {
-        route = plan.planned();
         position = 0;
         round++;
         workLeft = 0;
@@ -185,15 +236,18 @@ final class FetchAhead {
       }
       IndexPlan index = route.get(position);
       Blocks blocks = Objects.requireNonNull(index.blocks);
-      if (block >= blocks.count()) {
+      if (index.round != round) {
+        index.round = round;
+        index.nextBlock = 0;
+      }
+      if (index.nextBlock >= blocks.count()) {
         position++;
-        block = 0;
       } else if (mayAskNeighbour() || isBringing(index)) {
-        visit(index, blocks, block++);
+        visit(index, blocks, index.nextBlock++);
+        workLeft -= 1 + rows.takeWork();
       } else {
         return;
       }
-      workLeft -= 1 + rows.takeWork();
     }
   }
 
@@ -284,7 +338,8 @@ final class FetchAhead {
       return;
     }
     underWay.remove(end(gap));
-    if (!owner.equals(neighbour)) {
+    // While rows come from home, the owner is likely to be waiting for this block.
+    if (!owner.equals(neighbour) || homeRequests > 0) {
       await(gap, hash);
     }
   }

@@ -19,6 +19,7 @@ import tidemark.core.Scheduler;
 import tidemark.disk.DiskTier;
 import tidemark.net.Peer;
 import tidemark.origin.Layout;
+import tidemark.protocol.BusyIndex;
 import tidemark.results.LogView;
 import tidemark.rows.HeldIndex;
 import tidemark.rows.HeldRows;
@@ -39,6 +40,11 @@ public final class HoldingPlan {
   private static final int SAMPLED_BLOCKS = 128;
   private static final long SMALL_INDEX_BYTES = 1 << 20;
   private static final double HEAT_HALF_LIFE_NANOS = 60.0 * Scheduler.SECONDS;
+
+  /** An index that is read steadily has the heat of so many seconds. */
+  private static final double HEAT_SECONDS = HEAT_HALF_LIFE_NANOS / Scheduler.SECONDS / Math.log(2);
+
+  private static final long FORMING_NANOS = Scheduler.SECONDS;
   private static final long MIN_LAYOUT_AGE_NANOS = 5 * Scheduler.SECONDS;
   private static final long LAYOUT_AGE_PER_BLOCK_NANOS = 10 * Scheduler.MILLIS;
 
@@ -66,6 +72,11 @@ public final class HoldingPlan {
      * Whether neighbours turn out to have all the ranges that a query lacks, when those are many.
      */
     final Odds gathered = new Odds();
+
+    /** How far {@link FetchAhead} has come, and in which of its rounds. */
+    int nextBlock;
+
+    int round;
 
     private boolean pinned;
     private long uses;
@@ -101,6 +112,7 @@ public final class HoldingPlan {
   private List<IndexPlan> planned = List.of();
   private double measuredPart;
   private long updatedNanos;
+  private long formedNanos;
   private int version;
   private boolean fitsInMemory = true;
   private boolean countsOnDisk;
@@ -147,13 +159,8 @@ public final class HoldingPlan {
       double bytesEach = (double) index.size() * stride / blocks.count();
       for (int block = blocks.count() - 1; block >= 0; block -= stride) {
         if (includes(index, blocks.hash(block))) {
-          KeyRange range = blocks.range(block);
           wanted += bytesEach;
-          boolean isThere =
-              index.inMemory
-                  ? rows.holdsStartOf(range)
-                  : disk != null && disk.isCurrent() && disk.holdsStartOf(range);
-          held += isThere ? bytesEach : 0;
+          held += isThere(index, blocks.range(block)) ? bytesEach : 0;
         }
       }
     }
@@ -161,8 +168,20 @@ public final class HoldingPlan {
     return wanted == 0 || awaitsLayouts() ? 0 : held / wanted;
   }
 
+  /** Whether a block's start is where it belongs. */
+  boolean isThere(IndexPlan index, KeyRange block) {
+    return index.inMemory
+        ? rows.holdsStartOf(block)
+        : disk != null && disk.isCurrent() && disk.holdsStartOf(block);
+  }
+
   boolean awaitsLayouts() {
     return plans.values().stream().anyMatch(IndexPlan::awaitsLayout);
+  }
+
+  /** Whether the first layouts are still coming. One would queue behind a lesser index's rows. */
+  boolean isForming() {
+    return scheduler.nowNanos() < formedNanos && awaitsLayouts();
   }
 
   /** Samples again, unless nothing can be missing. */
@@ -265,29 +284,43 @@ public final class HoldingPlan {
 
   private void adopt(IndexPlan plan, Layout layout) {
     Blocks blocks = new Blocks(layout);
+    boolean isFirst = plan.blocks == null;
     // Other blocks change nothing for a node that holds them all, and a round visits every page.
     boolean mayMove =
         plan.blocks == null
             || (plan.blocks.count() != blocks.count() && !plan.share.equals(Share.ALL));
     version += mayMove ? 1 : 0;
     plan.blocks = blocks;
+    if (isFirst && !awaitsLayouts()) {
+      divideRoom();
+    }
     plan.layoutDueNanos =
         scheduler.nowNanos() + MIN_LAYOUT_AGE_NANOS + LAYOUT_AGE_PER_BLOCK_NANOS * blocks.count();
   }
 
   /** The planned indexes that are still being read. */
-  List<Integer> busyIndexes() {
+  List<BusyIndex> busyIndexes() {
     return planned.stream()
         .filter(plan -> plan.heat >= MIN_USES)
-        .map(plan -> plan.held.id())
+        .map(plan -> new BusyIndex(plan.held.id(), (long) Math.ceil(plan.heat / HEAT_SECONDS)))
         .toList();
   }
 
-  /** Plans the indexes that other sites read, unless this one has a plan of its own. */
-  void startWith(List<Integer> indexIds) {
-    if (planned.isEmpty() && (disk == null || disk.indexes().isEmpty())) {
-      hear(indexIds.stream().map(id -> new PlanGossip.Rumour(id, MIN_USES, 0, null)).toList());
-    }
+  /**
+   * Plans the indexes that sites read, or those of them that the disk has if it has any. Their heat
+   * sets the order of fetching, and counts for only a second of this node's own reads.
+   */
+  void startWith(List<BusyIndex> busy) {
+    formedNanos = scheduler.nowNanos() + FORMING_NANOS;
+    List<Integer> onDisk = disk == null ? List.of() : disk.indexes();
+    hear(
+        busy.stream()
+            .filter(index -> onDisk.isEmpty() ? planned.isEmpty() : onDisk.contains(index.id()))
+            .map(
+                index ->
+                    new PlanGossip.Rumour(
+                        index.id(), MIN_USES, (double) index.usesPerSecond(), null))
+            .toList());
   }
 
   /** The indexes whose layout is known. */

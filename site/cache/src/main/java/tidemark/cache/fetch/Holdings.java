@@ -71,6 +71,7 @@ public final class Holdings {
   private volatile boolean needsDisk = true;
   private boolean hasSeenDisk;
   private boolean foundRowsOnDisk;
+  private boolean isInColdSite;
   private boolean retired;
   private volatile boolean isWarming;
 
@@ -88,7 +89,7 @@ public final class Holdings {
     this.stock = new Stock(parts, history, log, rows, plan);
     RowFetcher fetcher = new RowFetcher(parts, history, log, stock, this::dropEverything);
     this.demandFetch = new DemandFetch(parts, plan, fetcher);
-    this.fetchAhead = new FetchAhead(parts, rows, stock, plan, fetcher);
+    this.fetchAhead = new FetchAhead(parts, rows, stock, plan, fetcher, this::isInColdSite);
     this.hotBlocks = parts.disk() == null ? StoredRows.NONE : parts.disk().inMemory(history.id());
     this.holeRefresh = new HoleRefresh(parts, rows, stock, plan, fetcher);
     this.warmth = new Warmth(parts);
@@ -145,6 +146,11 @@ public final class Holdings {
   /** Whether planned rows are still on their way. Any thread may ask. */
   public boolean isWarming() {
     return isWarming;
+  }
+
+  /** Whether its neighbours are fetching the same rows as it is, and so lack what it lacks. */
+  public boolean isInColdSite() {
+    return isInColdSite;
   }
 
   /** The part of the planned rows that is where it belongs, in memory or on the disk. */
@@ -222,6 +228,7 @@ public final class Holdings {
     plan.measure(fetchAhead.hasAll());
     isWarming =
         plan.measuredPart() < WARM_PART && (!plan.planned().isEmpty() || plan.awaitsLayouts());
+    isInColdSite = isWarming && stock.isCold() && !warmth.defers() && !plan.isDivided();
     if (warmth.isWarm()) {
       return;
     }

@@ -11,11 +11,12 @@ import tidemark.core.Scheduler;
 import tidemark.net.Peer;
 import tidemark.origin.History;
 import tidemark.origin.Layout;
+import tidemark.protocol.BusyIndex;
 
 /**
  * Now and then asks a neighbour which indexes are being read. A node that has just joined thus
  * starts to fetch its share before any read reaches it. One node of each site also tells home, and
- * a new site starts with what home has heard.
+ * every node starts with what home has heard.
  */
 final class PlanGossip {
   private static final long PERIOD_NANOS = Scheduler.SECONDS;
@@ -75,14 +76,14 @@ final class PlanGossip {
 
   private void maybeTellHome(long nowNanos) {
     if (nowNanos < homeDueNanos
-        || parts.placement().owner(0) != null
+        || (hasAskedHome && parts.placement().owner(0) != null)
         || parts.home().isLinkDown()) {
       return;
     }
     homeDueNanos = nowNanos + HOME_PERIOD_NANOS;
     boolean isFirst = !hasAskedHome;
     hasAskedHome = true;
-    List<Integer> busy = plan.busyIndexes();
+    List<BusyIndex> busy = plan.busyIndexes();
     if (isFirst || !busy.isEmpty()) {
       parts.home().busyIndexes(busy, Reply.of(isFirst ? plan::startWith : _ -> {}, _ -> {}));
     }

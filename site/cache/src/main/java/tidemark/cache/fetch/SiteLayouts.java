@@ -39,6 +39,6 @@ final class SiteLayouts {
             out -> out.varLong(indexId),
             HomeClient.PATIENCE_NANOS,
             Layout::readFrom,
-            reply);
+            Reply.of(reply::succeed, _ -> fromHome.get(indexId, reply)));
   }
 }

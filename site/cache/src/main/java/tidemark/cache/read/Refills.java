@@ -44,6 +44,11 @@ final class Refills {
   private static final long NEIGHBOUR_RETRY_NANOS =
       HomeClient.PATIENCE_NANOS - 700 * Scheduler.MILLIS;
 
+  /**
+   * A read for which home has no room waits so long for the rows that are coming, and tries again.
+   */
+  private static final long RETRY_NANOS = 400 * Scheduler.MILLIS;
+
   private final CacheParts parts;
   private final Forwarder forwarder;
   private final Consumer<Demand> resolver;
@@ -224,6 +229,10 @@ final class Refills {
         if (error.state().equals(Neighbours.NO_ANSWER)) {
           waiter.mayHop &= timeLeft(waiter) > NEIGHBOUR_RETRY_NANOS;
           resolver.accept(waiter);
+        } else if (error.is(SqlState.OVERLOADED)
+            && held.isWarming()
+            && timeLeft(waiter) > RETRY_NANOS + parts.route().roundTripNanos()) {
+          parts.scheduler().schedule(RETRY_NANOS, () -> resolver.accept(waiter));
         } else if (waiter.equals(sender) || appliesTo(waiter, sender, error)) {
           waiter.sink.fail(error);
         } else {

@@ -110,6 +110,11 @@ public final class Resolver {
     if (gaps == null) {
       return;
     }
+    if (held.isInColdSite()) {
+      // Asking around would only take both nodes' threads from the rows that are coming.
+      demand.mayHop = false;
+      gaps = List.of();
+    }
     ProvenResult kept = lookup.kept();
     if (kept != null && lookup.satisfies(demand)) {
       if (!refills.isRunning(lookup.key())) {
@@ -154,7 +159,9 @@ public final class Resolver {
       return met;
     }
     BooleanSupplier wantsGaps =
-        () -> refills.wouldGather(lookup.held(), lookup.query(), lookup.key(), demand);
+        () ->
+            !lookup.held().isInColdSite()
+                && refills.wouldGather(lookup.held(), lookup.query(), lookup.key(), demand);
     if (diskRuns != null && lookup.held().needsDisk() && diskRuns.keepsUp()) {
       runWithDisk(diskRuns, lookup, demand, wantsGaps);
       return null;
