@@ -90,6 +90,14 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private final List<FramedMessage> held = new ArrayList<>();
 
   private boolean groupHasEnded;
+
+  // Whose portals have run in this group. The site's own, and home's, have names of one form.
+  private boolean ranOurs;
+  private boolean ranClients;
+
+  /** Whether a Sync of ours is ending what a Query should have. */
+  private boolean endsQuery;
+
   private long groups;
   private long closedTsAtStart;
   private long blindSpotsAtStart;
@@ -308,6 +316,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void send(FramedMessage message, Sent sent) {
+    if (message.type() == 'E') {
+      boolean isOurs = FramedMessage.string(message.body()).startsWith("tidemark ");
+      ranOurs |= isOurs;
+      ranClients |= !isOurs;
+    }
     awaited.add(message.type(), sent);
     connection.send(message);
   }
@@ -406,6 +419,13 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     if (type == '1' || type == '3') {
       sent.onDone.run();
     }
+    if (type == 'Z' && request != null && request.type() != 'S' && mayBeLeftOpen(message)) {
+      endQuery();
+      return;
+    }
+    if (type == 'E' && endsQuery) {
+      held.removeIf(reply -> reply.type() == 'C');
+    }
     if (type == 'Z') {
       onReady(message);
       return;
@@ -416,6 +436,22 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       pass(clearances.restore(message), sent);
     }
     drains &= !awaited.isEmpty();
+  }
+
+  /**
+   * After an Execute, PostgreSQL 18 takes a Query for part of a pipeline, and does not commit it.
+   */
+  private boolean mayBeLeftOpen(FramedMessage ready) {
+    return ranOurs && !ranClients && ready.status() == 'T';
+  }
+
+  /** A Sync alone would leave the backend confused. After a {@code BEGIN}, none of this acts. */
+  private void endQuery() {
+    endsQuery = true;
+    String name = "tidemark end";
+    sendUnseen(FramedMessage.parse(name, "", List.of()), _ -> {});
+    sendUnseen(FramedMessage.about('C', 'S', name), _ -> {});
+    send(FramedMessage.SYNC, Sent.CLIENTS);
   }
 
   private void pass(FramedMessage message, Sent sent) {
@@ -545,7 +581,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     clearances.endGroup();
     groups++;
     isAskedSoFar = false;
-
+    ranOurs = false;
+    ranClients = false;
+    endsQuery = false;
     groupHasEnded = false;
     drains = false;
   }
