@@ -36,6 +36,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Writers that wait for locks](lock-waits.md)
 - [What a write costs PostgreSQL](cost-of-a-write.md)
 - [Falling back without feeding on itself](falling-back.md)
+- [One deadline for a statement, and what a lost one is told](one-deadline.md)
 - [Convoys: many sessions' reads on one connection](convoys.md)
 - [Watching logins](watching-logins.md)
 - [Managed services, passwords that expire, and other databases](managed-services.md)

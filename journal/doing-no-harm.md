@@ -34,7 +34,14 @@ Dropping the key and updating, `SET UNLOGGED` and `SET EXPRESSION` fail for ever
 For a lost key it runs *after* the change, and asks the catalog which locked tables now lack an identity. So it needs
 to understand no names, and dropping a foreign key unpublishes nothing. It is spliced into a simple query's text, with
 its tag hidden and errors' positions moved back. In a `DO` block it also follows each `EXECUTE`. `DROP INDEX CONCURRENTLY` shares no
-transaction, so there it is committed beforehand. It does not reach functions, a query of over 1 MB, or a role that does not own the publication.
+transaction, so there it is committed beforehand. It does not reach functions, or a query of over 1 MB.
+
+Only the publication's owner may unpublish, and home's role is often not the one that migrates. For that case alone we took the third option after all: once a published
+table has such an owner, home makes a function through which a table's owner can unpublish that table. Giving the publication to the tables' owner would serve only one owner.
+
+No design reaches every function. We cannot put a statement into its stored source, and unpublishing before the call needs the table's name, which dynamic SQL hides.
+A migration also tends to define its function in the same transaction, where home's catalog does not show it. Running the call again after the error would repeat whatever
+it does that a rollback does not undo.
 
 ## Locks and snapshots
 

@@ -183,7 +183,7 @@ The last six runs were on 1e3abeaf. Two were `check --migrate`, with 40 faults a
 | A later statement of an open transaction got its error 5.5 s after it was sent, when home was killed | Mended in 22d0a399. The same seed then passed. |
 | A restarted cache ended a session with `57P03`, which the manual does not list for that | Mended in 642bf773. |
 | Two stale reads just after `DISCARD ALL` | The client was wrong, since that statement clears the token. |
-| One prepared read of another database gave a row from a schema that its present role may not use | PostgreSQL gave the row, and checks that right only as it parses. A probe found no plan carrying it from one session to another. Why this read had it was not shown. |
+| One prepared read of another database gave a row from a schema that its present role may not use | PostgreSQL gave the row, and checks that right only as it parses. A probe found no plan carrying it from one session to another. Why this read had it was shown [later](one-deadline.md#three-alarms). |
 
-**The 5 s bound is still broken in one case.** A lone home node was paused for 3 s and killed 1.7 s after it woke, during migrations. Six reads of 45,628 had then been waiting for 4.7 s, and
+**The 5 s bound was still broken in one case,** which [one deadline](one-deadline.md) has since mended. A lone home node was paused for 3 s and killed 1.7 s after it woke, during migrations. Six reads of 45,628 had then been waiting for 4.7 s, and
 got `72000` after 5.6 s, since a site takes 1.2 s of silence to give home up. The other clients also saw a few replies after 5.2 to 6.5 s under migrations. We did not find out whether those had waited for PostgreSQL's locks.
