@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
+import tidemark.simulator.routed.FallingBack;
 import tidemark.simulator.routed.RoutedRun;
 import tidemark.simulator.sealing.Sealing;
 
@@ -45,6 +46,11 @@ public final class Main implements Callable<Integer> {
       names = "--postgres",
       description = "Run sessions, the pool and the mirror in front of a model of PostgreSQL.")
   boolean isRouted;
+
+  @Option(
+      names = "--falling-back",
+      description = "Stall that mirror under more reads than PostgreSQL has room for.")
+  boolean isFallingBack;
 
   @Option(names = "--threads", description = "How many seeds run at a time.")
   int threads = Runtime.getRuntime().availableProcessors();
@@ -109,6 +115,9 @@ public final class Main implements Callable<Integer> {
   }
 
   private Map<String, Long> run(long seed) {
+    if (isFallingBack) {
+      return FallingBack.run(seed);
+    }
     if (isRouted) {
       return RoutedRun.run(seed);
     }

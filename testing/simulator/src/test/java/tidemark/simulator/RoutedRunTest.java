@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.simulator.routed.FallingBack;
 import tidemark.simulator.routed.RoutedRun;
 
 class RoutedRunTest {
@@ -36,6 +39,12 @@ class RoutedRunTest {
             "tidemark_postgres_restarts_total")) {
       assertTrue(totals.getOrDefault(what, 0L) > 0, what + " in " + totals);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void readsThatFallBackDoNotKeepTheMirrorFromCatchingUp(long seed) {
+    assertTrue(FallingBack.run(seed).getOrDefault("reads that left the site in the stall", 0L) > 0);
   }
 
   @Test

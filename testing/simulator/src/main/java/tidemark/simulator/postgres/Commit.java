@@ -35,6 +35,9 @@ final class Commit {
 
   boolean notifies;
 
+  /** Whether the stream fails at it every time, as at a value that has no binary form. */
+  boolean isUnsendable;
+
   Commit(long xid, long start, Contents contents) {
     this.xid = xid;
     this.start = start;

@@ -65,6 +65,15 @@ public final class DirectUser {
     }
   }
 
+  public void writeUnsendably() {
+    if (postgres.isUp()) {
+      Commit commit = postgres.primary().begin();
+      edit(commit, any(Contents.NAMES));
+      commit.isUnsendable = true;
+      commit(commit);
+    }
+  }
+
   /** Several changes and writes in one transaction. It does nothing if it would have to wait. */
   public void migrate() {
     Server server = postgres.primary();
@@ -167,6 +176,7 @@ public final class DirectUser {
       case TRUNCATE -> {
         table.rows.clear();
         table.file = newOid(commit, table);
+        table.refilled = table.file;
         commit.stream(new Commit.Change(table, null, null, false));
       }
       case TOGGLE_INDEX -> {
@@ -209,6 +219,7 @@ public final class DirectUser {
   /** Every row now has every value, so PostgreSQL forgets those that it kept for older rows. */
   private void rewrite(Commit commit, Table table, boolean changesRows) {
     table.file = newOid(commit, table);
+    table.refilled = changesRows ? table.file : table.refilled;
     table.columns.replaceAll(
         old ->
             old.missing() == null

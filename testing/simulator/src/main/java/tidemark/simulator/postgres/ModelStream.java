@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -31,6 +32,7 @@ final class ModelStream implements Feed.Stream, Server.Worker {
   private static final long STEP_NANOS = 2 * MILLIS;
   private static final long IDLE_PERIOD_NANOS = 50 * MILLIS;
   private static final long LAGGING_PERIOD_NANOS = 100 * MILLIS;
+  private static final long EMPTY_COMMIT_NANOS = 20_000;
   private static final int LANES = 2;
   private static final int MAX_UNTAKEN = 20;
 
@@ -79,16 +81,18 @@ final class ModelStream implements Feed.Stream, Server.Worker {
     }
   }
 
-  /** It keeps a core for as many commits as fit into one slice. */
   private void maybeSend() {
-    long sendNanos = postgres.shape.sendNanos();
-    int count = (int) Math.min(server.wal.size() - nextToSend, Math.max(1, MILLIS / sendNanos));
-    if (!isSending && !isEnded && count > 0 && !postgres.isStreamStalled()) {
+    if (!isSending && !isEnded && nextToSend < server.wal.size() && !postgres.isStreamStalled()) {
       isSending = true;
-      List<Commit> sent = List.copyOf(server.wal.subList(nextToSend, nextToSend + count));
-      nextToSend += count;
+      List<Commit> sent = new ArrayList<>();
+      long nanos = 0;
+      // It does not give up its core between two commits.
+      while (nextToSend < server.wal.size() && nanos < MILLIS) {
+        sent.add(server.wal.get(nextToSend++));
+        nanos += sent.getLast().changes.isEmpty() ? EMPTY_COMMIT_NANOS : postgres.shape.sendNanos();
+      }
       server.processors.work(
-          count * sendNanos,
+          nanos,
           () -> {
             isSending = false;
             client().schedule(postgres.shape.oneWayNanos(), () -> onArrival(sent));
@@ -162,6 +166,9 @@ final class ModelStream implements Feed.Stream, Server.Worker {
     Commit commit = take(arrived);
     if (commit == null) {
       return null;
+    }
+    if (commit.isUnsendable) {
+      throw new SQLException("no binary output function is available", "42883");
     }
     horizon = commit.xid;
     latestMicros = commit.micros;

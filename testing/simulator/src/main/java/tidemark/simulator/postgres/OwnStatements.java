@@ -47,13 +47,16 @@ final class OwnStatements {
       snapshot = null;
       lockedTable = 0;
       return NONE;
+    } else if (sql.startsWith("ROLLBACK TO")) {
+      lockedTable = 0;
+      return NONE;
     } else if (lock.lookingAt()) {
       if (server.isMigrating()) {
         throw new SQLException("could not obtain lock", Link.LOCKED);
       }
       lockedTable = server.visible().contents.table(lock.group(1)).oid;
       return NONE;
-    } else if (sql.startsWith("SET ") || sql.startsWith("RESET ")) {
+    } else if (sql.startsWith("SET ") || sql.startsWith("RESET ") || sql.startsWith("SAVEPOINT")) {
       return NONE;
     } else if (sql.contains("pg_sleep")) {
       return one(waitedNanos);
@@ -151,9 +154,17 @@ final class OwnStatements {
       String sql, List<Object> arguments, Contents contents) throws SQLException {
     if (sql.startsWith("COPY")) {
       return Pages.copy(sql, contents).stream().map(message -> row((Object) message)).toList();
+    } else if (sql.startsWith("SELECT count(*) FROM ONLY")) {
+      return one(Pages.count(sql, contents, server.visible().contents));
+    } else if (sql.equals("SELECT")) {
+      return NONE;
     } else if (sql.contains("?::regclass")) {
       return one(
-          contents.table(arguments.getFirst().toString().replaceAll("\"public\"\\.|\"", "")).oid);
+          server
+              .visible()
+              .contents
+              .table(arguments.getFirst().toString().replaceAll("\"public\"\\.|\"", ""))
+              .oid);
     } else if (sql.contains("pg_table_size")) {
       // As if each page were a range of its own.
       return one(Table.PAGES, 1L << 30);

@@ -67,6 +67,15 @@ final class Pages {
     return messages;
   }
 
+  /** An older snapshot sees no rows in a table that has been truncated or rewritten since. */
+  static long count(String sql, Contents snapshot, Contents latest) {
+    Table now = latest.table(sql.replaceAll("(?s).*\"public\"\\.\"(\\w+).*", "$1"));
+    return snapshot.table(now.oid).filter(table -> table.refilled == now.refilled).stream()
+        .flatMap(table -> table.rows.values().stream())
+        .filter(row -> holds(sql, row))
+        .count();
+  }
+
   static boolean holds(String condition, Row row) {
     if (condition.contains(" IN (")) {
       return condition.contains("'" + row.get(Table.ID) + "'");

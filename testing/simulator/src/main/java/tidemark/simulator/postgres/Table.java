@@ -64,6 +64,9 @@ final class Table {
   long file;
   int width = VALUE;
 
+  /** The last file that it got without the rows' old versions. */
+  long refilled;
+
   // The transactions that last named it, altered it, published it and gave it its trigger; or 0.
   long named;
   long version;
@@ -86,6 +89,7 @@ final class Table {
     copy.rows.putAll(rows);
     copy.indexed.addAll(indexed);
     copy.file = file;
+    copy.refilled = refilled;
     copy.named = named;
     copy.width = width;
     copy.published = published;

@@ -38,7 +38,7 @@ public final class RoutedRun {
   final Postgres postgres;
   final Deployment deployment;
   final Client.Context context;
-  private final Setup setup;
+  final Setup setup;
   private boolean isCalm;
 
   private RoutedRun(long seed, Function<RandomGenerator, Setup> shape, Baton baton) {
@@ -92,7 +92,7 @@ public final class RoutedRun {
         () -> "the mirror has found wrong rows in a table that it was serving");
   }
 
-  private void repeat(RandomGenerator random, long meanGapNanos, Runnable task) {
+  void repeat(RandomGenerator random, long meanGapNanos, Runnable task) {
     world.after(
         (long) (random.nextExponential() * meanGapNanos),
         () -> {

@@ -78,7 +78,11 @@ record SimulatedPoolThread(SimNode node, Machine machine, Postgres postgres) imp
     Socket(SimNode node, SocketAddress address) {
       super(node);
       this.address = address;
-      closeFuture().addListener(_ -> shutdownOutput());
+      closeFuture()
+          .addListener(
+              _ -> {
+                var _ = shutdownOutput();
+              });
     }
 
     @Override

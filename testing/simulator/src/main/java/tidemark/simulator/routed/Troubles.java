@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.random.RandomGenerator;
 import tidemark.net.Peer;
 import tidemark.simulator.Diary;
+import tidemark.simulator.postgres.DirectUser;
 import tidemark.simulator.postgres.Postgres;
 import tidemark.simulator.postgres.Postgres.Fate;
 import tidemark.testkit.SimNode;
@@ -26,6 +27,7 @@ final class Troubles {
     POSTGRES_GOES_BACK,
     SLOT_IS_LOST,
     STREAM_STALLS,
+    STREAM_CANNOT_GO_ON,
     HOME_DIES,
     HOME_LOSES_POWER,
     CACHE_DIES,
@@ -95,6 +97,7 @@ final class Troubles {
           replacePrimary(setup.postgres().hosts() > 1, random.nextInt(1, 40));
       case SLOT_IS_LOST -> postgres.loseSlot();
       case STREAM_STALLS -> postgres.stallStream(duration());
+      case STREAM_CANNOT_GO_ON -> new DirectUser(postgres).writeUnsendably();
       case HOME_DIES -> kill(deployment.leader(), false);
       case HOME_LOSES_POWER -> kill(any(deployment.replicas), true);
       case CACHE_DIES -> kill(any(deployment.caches), false);
