@@ -1,12 +1,16 @@
 package tidemark.cache;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tidemark.cache.fetch.CacheSettings;
+import tidemark.home.HomeLimits;
 import tidemark.origin.ReadResult;
 import tidemark.results.Source;
 
@@ -62,6 +66,28 @@ class ColdSitesTest {
     long reads = scene.databaseReads() - before;
     assertTrue(scene.fetchedRanges() >= 100 && reads < 1.2 * scene.fetchedRanges(), "" + reads);
     assertEveryNodeHoldsTheRows();
+  }
+
+  @Test
+  void readsForWhichHomeHasNoRoomWaitForTheRowsThatAreComing() {
+    Scene tight = new Scene(0, 2, PINNED, new HomeLimits(200, 1 << 20, 1 << 20));
+    tight.loadHotels();
+    tight.start(0);
+    tight.start(1);
+    for (int i = 0; i < 500 && !tight.cache(0).isWarming(); i++) {
+      tight.pass(10);
+    }
+    List<Scene.Pending<ReadResult>> reads = new ArrayList<>();
+    for (int i = 0; i < 1_000; i++) {
+      reads.add(tight.ask(0, Scene.price(i % 100, i / 100), 0, 0));
+    }
+    tight.pass(4_000);
+
+    assertTrue(tight.readsShedByHome() > 0);
+    for (int i = 0; i < reads.size(); i++) {
+      assertNull(reads.get(i).error);
+      assertEquals("[[%d]]".formatted(100 + i % 100), Scene.text(reads.get(i).value));
+    }
   }
 
   @Test
