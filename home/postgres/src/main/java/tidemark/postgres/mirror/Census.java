@@ -1,16 +1,14 @@
 package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Followable.Leaf;
 import tidemark.postgres.connect.Link;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowKey;
+import tidemark.store.intake.Tally;
 
 /**
  * Shows by counting that a stored table, which lacks no row, has none too many either. That spares
@@ -25,21 +23,14 @@ record Census(Copier copier, Intake intake, Comparison comparison, Table table, 
 
   private static final int MAX_TOUCHED_KEYS = 20_000;
 
-  /** The store's keys after one and up to another. Null is no bound. */
-  record Stretch(@Nullable RowKey after, byte @Nullable [] last) {
-    boolean endsBefore(RowKey key) {
-      return last != null && Arrays.compareUnsigned(key.bytes(), last) > 0;
-    }
-  }
-
-  /** The stretches must cover all keys. False also if it cannot tell. */
-  boolean agrees(Link link, List<Stretch> stretches) throws SQLException, InterruptedException {
+  /** False also if it cannot tell. */
+  boolean agrees(Link link) throws SQLException, InterruptedException {
     if (!table.goneParts().isEmpty()) {
       return false;
     }
     try (Comparison.Window window = comparison.open()) {
       copier.awaitSeal(comparison, /* isUrgent= */ true, /* isLocked= */ false);
-      try (Intake.Head head = intake.head()) {
+      try (Tally stored = intake.tally(table)) {
         link.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SELECT; SAVEPOINT unlocked");
         copier.awaitSeal(comparison, /* isUrgent= */ true, /* isLocked= */ true);
         Set<RowKey> touched = window.finish();
@@ -47,42 +38,13 @@ record Census(Copier copier, Intake intake, Comparison comparison, Table table, 
           link.execute("COMMIT");
           return false;
         }
-        return agrees(link, head, stretches, touched);
+        long rows =
+            count(link, Selection.pages(link, leaves, RANGE_BYTES))
+                - count(link, Selection.keys(leaves, table, List.copyOf(touched)));
+        link.execute("COMMIT");
+        return stored.rowsBut(touched) == rows;
       }
     }
-  }
-
-  private boolean agrees(Link link, Intake.Head head, List<Stretch> stretches, Set<RowKey> touched)
-      throws SQLException {
-    CompletableFuture<Long> stored =
-        CompletableFuture.supplyAsync(
-            () -> stretches.parallelStream().mapToLong(each -> count(head, each, touched)).sum());
-    long rows;
-    try {
-      rows =
-          count(link, Selection.pages(link, leaves, RANGE_BYTES))
-              - count(link, Selection.keys(leaves, table, List.copyOf(touched)));
-      link.execute("COMMIT");
-    } finally {
-      // The head must stay open for as long as it is read.
-      stored.exceptionally(_ -> 0L).join();
-    }
-    return !stored.isCompletedExceptionally() && stored.join() == rows;
-  }
-
-  private long count(Intake.Head head, Stretch stretch, Set<RowKey> touched) {
-    long[] count = {0};
-    head.forEachDurableKey(
-        table,
-        stretch.after,
-        key -> {
-          if (stretch.endsBefore(key)) {
-            return false;
-          }
-          count[0] += touched.contains(key) ? 0 : 1;
-          return true;
-        });
-    return count[0];
   }
 
   private static long count(Link link, List<Selection> selections) throws SQLException {

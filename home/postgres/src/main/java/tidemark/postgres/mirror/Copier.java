@@ -6,6 +6,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -26,6 +27,7 @@ import tidemark.postgres.seal.Demands;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Intake;
+import tidemark.store.intake.Tally;
 
 /**
  * The threads and connections that copy and compare tables. Each task is one short step, and goes
@@ -56,6 +58,8 @@ final class Copier implements AutoCloseable {
   /** For the steps of large tables in a hurry, which would hold up the small ones for seconds. */
   private final ScheduledExecutorService haulers;
 
+  private final ScheduledExecutorService counter;
+
   private final AtomicInteger hauling = new AtomicInteger();
   private final AtomicLong firstSteps = new AtomicLong();
 
@@ -72,6 +76,7 @@ final class Copier implements AutoCloseable {
     this.demands = demands;
     this.copiedRows = copiedRows;
     workers = url.machine().newThreads("postgres-copier", WORKERS);
+    counter = url.machine().newThreads("postgres-counter", 1);
     haulers = url.machine().newThreads("postgres-hauler", HAULERS);
     var _ =
         workers.scheduleWithFixedDelay(this::tidy, IDLE_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS);
@@ -103,6 +108,19 @@ final class Copier implements AutoCloseable {
     copies.add(purge);
     purge.start();
     return purge;
+  }
+
+  /** Counts a stored table ahead of any {@link Census}. Its copy is durable after the next seal. */
+  void count(Table table) {
+    demands.add(false, Reply.of(_ -> counter.execute(() -> countNow(table)), _ -> {}));
+  }
+
+  private void countNow(Table table) {
+    try (Tally tally = intake.tally(table)) {
+      tally.rowsBut(List.of());
+    } catch (SqlException | InterruptedException _) {
+      // The connection or the tenure is over.
+    }
   }
 
   /** Returns once the stream has passed this moment. It does not wait long with a table locked. */
@@ -240,6 +258,7 @@ final class Copier implements AutoCloseable {
     copies.forEach(Reading::abandon);
     workers.shutdownNow();
     haulers.shutdownNow();
+    counter.shutdownNow();
     idle.forEach(Link::close);
     busy.forEach(Link::close);
   }

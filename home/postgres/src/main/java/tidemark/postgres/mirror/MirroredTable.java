@@ -58,6 +58,7 @@ final class MirroredTable {
 
   private @Nullable Comparison comparison;
   private @Nullable Horizon horizon;
+  private int countedIndexId;
   private long wrongRows;
 
   private volatile String progress = "about to start";
@@ -340,6 +341,10 @@ final class MirroredTable {
   void maybeStartUpkeep(Copier copier) {
     if (isCopied() && isConfirmed) {
       upkeep.maybeStart(copier, intake);
+      if (countedIndexId != table().primaryKey().id()) {
+        countedIndexId = table().primaryKey().id();
+        copier.count(table());
+      }
       discardDelta();
     }
   }

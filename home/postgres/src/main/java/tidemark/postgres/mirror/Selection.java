@@ -25,7 +25,7 @@ import tidemark.store.intake.RowKey;
  *
  * @param pages how many it spans, if it is a range of them
  */
-record Selection(Leaf leaf, String condition, long firstPage, long pages) {
+record Selection(Leaf leaf, String condition, long pages) {
   static final int MAX_KEYS = 1_000;
 
   static final long RANGE_BYTES = 2 << 20;
@@ -35,13 +35,11 @@ record Selection(Leaf leaf, String condition, long firstPage, long pages) {
   }
 
   static Selection all(Leaf leaf) {
-    return new Selection(leaf, "true", 0, 0);
+    return new Selection(leaf, "true", 0);
   }
 
-  /** Those that meet another condition too, and as a sample all of those on its first page. */
-  Selection andOrSampled(String other) {
-    String narrower = "(%s) AND (%s OR ctid < '(%d,0)')".formatted(condition, other, firstPage + 1);
-    return new Selection(leaf, narrower, firstPage, pages);
+  Selection and(String other) {
+    return new Selection(leaf, "(%s) AND (%s)".formatted(condition, other), pages);
   }
 
   /** The end of a query. */
@@ -72,7 +70,7 @@ record Selection(Leaf leaf, String condition, long firstPage, long pages) {
       for (long page = 0; page < pages; page += step) {
         String range =
             "ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(page, Math.min(pages, page + step));
-        ranges.add(new Selection(leaf, range, page, Math.min(step, pages - page)));
+        ranges.add(new Selection(leaf, range, Math.min(step, pages - page)));
       }
     }
     return ranges;
@@ -83,7 +81,7 @@ record Selection(Leaf leaf, String condition, long firstPage, long pages) {
     return keys.stream()
         .gather(Gatherers.windowFixed(MAX_KEYS))
         .map(some -> anyOf(table, some))
-        .flatMap(any -> leaves.stream().map(leaf -> new Selection(leaf, any, 0, 0)))
+        .flatMap(any -> leaves.stream().map(leaf -> new Selection(leaf, any, 0)))
         .toList();
   }
 

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Followable.Leaf;
 import tidemark.postgres.catalog.Footing;
 import tidemark.postgres.connect.Link;
-import tidemark.postgres.mirror.Census.Stretch;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
@@ -45,6 +44,9 @@ final class TableCheck {
 
   /** Reading so few whole takes fewer round trips than a census. */
   private static final int FEW_PAGES = 8;
+
+  /** The store's keys after one and up to another. Null is no bound. */
+  private record Stretch(@Nullable RowKey after, byte @Nullable [] last) {}
 
   private final Copier copier;
   private final MirroredTable mirrored;
@@ -174,23 +176,27 @@ final class TableCheck {
 
   private void compareRange(Link link, Selection range, Findings findings)
       throws SQLException, InterruptedException {
-    List<RowKey> first = new ArrayList<>();
     Horizon known = horizon;
-    Consumer<RowKey> onKey =
-        key -> {
-          if (known == null) {
-            comparison.seen.add(key);
-          }
-          if (first.isEmpty()) {
-            first.add(key);
-          }
-        };
     PageReader.lock(link, range.leaf());
-    Selection wanted = known == null ? range : range.andOrSampled(known.isNewer());
-    compare(link, wanted, findings, onKey, /* reportsAll= */ false);
-    synchronized (this) {
-      first.forEach(key -> landmarks.add(key.bytes()));
+    if (known == null) {
+      compare(link, range, findings, newKeyNoter(), /* reportsAll= */ false);
+    } else {
+      compare(link, range.and(known.isNewer()), findings, _ -> {}, /* reportsAll= */ false);
     }
+  }
+
+  /** For the keys of one range of pages. */
+  private Consumer<RowKey> newKeyNoter() {
+    boolean[] isFirst = {true};
+    return key -> {
+      comparison.seen.add(key);
+      if (isFirst[0]) {
+        isFirst[0] = false;
+        synchronized (this) {
+          landmarks.add(key.bytes());
+        }
+      }
+    };
   }
 
   /** By now the rows that moved to other pages while those were read are durable. */
@@ -206,7 +212,7 @@ final class TableCheck {
   }
 
   private void takeCensus(Link link) throws SQLException, InterruptedException {
-    if (new Census(copier, intake, comparison, table, leaves).agrees(link, stretches())) {
+    if (new Census(copier, intake, comparison, table, leaves).agrees(link)) {
       finish();
       return;
     }
@@ -223,23 +229,17 @@ final class TableCheck {
     }
     return link -> {
       PageReader.lock(link, range.leaf());
-      comparison.onCompared(reader.readKeys(link, range, comparison.seen::add));
+      comparison.onCompared(reader.readKeys(link, range, newKeyNoter()));
     };
   }
 
-  private synchronized List<Stretch> stretches() {
-    List<Stretch> stretches = new ArrayList<>();
+  private synchronized void sweep() {
     RowKey after = null;
     for (byte[] landmark : landmarks) {
-      stretches.add(new Stretch(after, landmark));
+      unswept.add(new Stretch(after, landmark));
       after = new RowKey(landmark);
     }
-    stretches.add(new Stretch(after, null));
-    return stretches;
-  }
-
-  private synchronized void sweep() {
-    unswept.addAll(stretches());
+    unswept.add(new Stretch(after, null));
     runAll(this::nextStretch, this::finish);
   }
 
@@ -264,9 +264,9 @@ final class TableCheck {
     try (Intake.Head head = intake.head()) {
       head.forEachDurableKey(
           table,
-          stretch.after(),
+          stretch.after,
           key -> {
-            if (stretch.endsBefore(key)) {
+            if (stretch.last != null && Arrays.compareUnsigned(key.bytes(), stretch.last) > 0) {
               return false;
             }
             if (!comparison.seen.contains(key) && !isGone(head, key)) {
@@ -274,7 +274,7 @@ final class TableCheck {
             }
             if (++count[0] == KEYS_PER_SWEEP
                 || (!isUrgent && unseen.size() == Selection.MAX_KEYS)) {
-              rest.add(new Stretch(key, stretch.last()));
+              rest.add(new Stretch(key, stretch.last));
             }
             return rest.isEmpty();
           });

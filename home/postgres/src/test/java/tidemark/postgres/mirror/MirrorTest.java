@@ -198,6 +198,22 @@ abstract class MirrorTest {
         "trouble with " + part, () -> String.valueOf(home.status().trouble()).contains(part));
   }
 
+  /** Gives an open transaction, for which the new slot waits. */
+  Client loseTheSlot() throws SQLException {
+    Client holder = connect("app");
+    holder.run("BEGIN", "SELECT pg_current_xact_id()");
+    Wait.forValue(
+        "the slot to be dropped",
+        () ->
+            app.select(
+                """
+                SELECT pg_terminate_backend(active_pid, 5000), pg_drop_replication_slot(slot_name)
+                FROM pg_replication_slots
+                """));
+    awaitTrouble("making the slot");
+    return holder;
+  }
+
   /** Until the rows that there are now count as old. */
   void awaitHorizon() throws InterruptedException {
     home.prove();

@@ -137,7 +137,7 @@ class RepairTest extends MirrorTest {
         "CREATE TABLE part2 (id int PRIMARY KEY)",
         "INSERT INTO part2 SELECT generate_series(2, 3000)");
     serveSmallTable();
-    // The first page, and all of a table that has few, are read whatever their age.
+    // A table of a few pages is read whole.
     app.run("INSERT INTO t SELECT g, g FROM generate_series(10, 3000) g");
     assertMirrored("SELECT count(*) FROM moods, parts");
     Client early = connect("app");
@@ -240,22 +240,6 @@ class RepairTest extends MirrorTest {
   private MirrorSettings settings(long heldBytes) {
     return new MirrorSettings(
         url(), TableFilter.ALL, new StreamLimits(LIMITS.tableRows(), heldBytes, Long.MAX_VALUE));
-  }
-
-  /** Gives an open transaction, for which the new slot waits. */
-  private Client loseTheSlot() throws SQLException {
-    Client holder = connect("app");
-    holder.run("BEGIN", "SELECT pg_current_xact_id()");
-    Wait.forValue(
-        "the slot to be dropped",
-        () ->
-            app.select(
-                """
-                SELECT pg_terminate_backend(active_pid, 5000), pg_drop_replication_slot(slot_name)
-                FROM pg_replication_slots
-                """));
-    awaitTrouble("making the slot");
-    return holder;
   }
 
   /** Removes some rows, and brings those of an aborted insert to life, with nothing to decode. */

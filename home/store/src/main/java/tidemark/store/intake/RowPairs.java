@@ -23,8 +23,10 @@ final class RowPairs {
   private static final int UNCHANGED = 0;
   private static final int EDITED = 1;
 
-  /** The row is new, or its change cannot be told as an edit. */
+  /** Its change cannot be told as an edit. */
   private static final int REPLACED = 2;
+
+  private static final int INSERTED = 3;
 
   private RowPairs() {}
 
@@ -36,11 +38,19 @@ final class RowPairs {
     }
     Difference difference = oldRow == null ? null : Difference.of(oldRow, newRow);
     if (difference == null) {
-      return out.int8(REPLACED).toBytes();
+      return out.int8(oldRow == null ? INSERTED : REPLACED).toBytes();
     }
     out.int8(EDITED).bytes(difference.plain());
     boolean areAlike = Arrays.equals(difference.plain(), difference.grown());
     return (areAlike ? out : out.raw(difference.grown())).toBytes();
+  }
+
+  /** By how many rows it makes the table grow. */
+  static int growth(byte[] pair) {
+    ByteReader in = new ByteReader(pair);
+    boolean isDeleted = Layer.isDeleted(in.bytes());
+    int kind = in.int8();
+    return kind == INSERTED ? 1 : isDeleted && kind != UNCHANGED ? -1 : 0;
   }
 
   static byte @Nullable [] newRow(byte[] pair) {
@@ -73,6 +83,6 @@ final class RowPairs {
       byte[] plain = in.bytes();
       builder.add(key, new Difference(plain, in.remaining() == 0 ? plain : in.raw(in.remaining())));
     }
-    return kind != REPLACED;
+    return kind == UNCHANGED || kind == EDITED;
   }
 }
