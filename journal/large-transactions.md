@@ -65,6 +65,9 @@ but would pair new grants with old rows, so the limit was halved instead.
 Only commits of 100 rows or more count towards this. Otherwise a pause of half a second at peak traffic
 would unpublish the application's hottest table.
 
+Such a table then rested for 30 s, since nothing is heard of a table that is not published. Once a repair took only seconds, that was most of the harm. The heartbeats do show how fast the WAL grows, so the rest now
+ends when that has been under a third of its rate for a second. The counters of `pg_stat_user_tables` would name the table, but they come seconds late.
+
 ## What is left
 
 [Drafts](drafts.md) later lifted the limit of 400,000 rows. A table that is given up is passed through until it has been

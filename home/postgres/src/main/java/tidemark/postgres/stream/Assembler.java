@@ -94,7 +94,9 @@ public final class Assembler {
     }
     // Unpublishing makes the seal wait for a new heartbeat, which doubles a lag that has lasted.
     if (floods.endWindow(
-        backlog.isPressed() && backlog.nanos() > limits.backlogNanos() / 2, nowNanos)) {
+        backlog.isPressed() && backlog.nanos() > limits.backlogNanos() / 2,
+        backlog.serverBytesPerNano(),
+        nowNanos)) {
       reportShedding();
     }
     for (UnfinishedChanges transaction : open.values()) {

@@ -25,6 +25,7 @@ final class Backlog {
   private double nanosPerByte;
   private double windowNanosPerByte;
   private long windowServerPosition;
+  private double serverBytesPerNano;
   private int pressedWindows;
 
   /** Any thread may call it. */
@@ -46,6 +47,8 @@ final class Backlog {
     boolean isPressed =
         serverPosition - windowServerPosition > (readPosition - windowPosition) * 0.6;
     pressedWindows = isPressed ? pressedWindows + 1 : 0;
+    serverBytesPerNano =
+        (double) (serverPosition - windowServerPosition) / (nowNanos - windowNanos);
     windowServerPosition = serverPosition;
     windowPosition = readPosition;
     windowNanos = nowNanos;
@@ -54,6 +57,11 @@ final class Backlog {
 
   long nanos() {
     return (long) ((server.position - readPosition) * nanosPerByte);
+  }
+
+  /** How fast it wrote WAL in the last window. */
+  double serverBytesPerNano() {
+    return serverBytesPerNano;
   }
 
   /** Whether the server keeps writing nearly as fast as the stream reads, or faster. */

@@ -7,16 +7,36 @@ import tidemark.core.Scheduler;
 
 /**
  * Notices when many transactions together, as of a backfill in batches, change one table faster
- * than the server can send. No commit ends that, so the table rests for a fixed time.
+ * than the server can send. No commit ends that, and a table that rests is not heard from. So it
+ * rests until the server writes far less WAL than it did, or else for a fixed time.
  */
 final class Floods {
   /** Smaller commits are the application's usual work, on the tables that it also reads. */
   private static final int BATCH_ROWS = 100;
 
-  private static final long REST_NANOS = 30 * Scheduler.SECONDS;
+  private static final long MAX_REST_NANOS = 30 * Scheduler.SECONDS;
+  private static final long CALM_NANOS = Scheduler.SECONDS;
+  private static final double CALM_SHARE = 1 / 3.0;
+
+  private static final class Rest {
+    final long sinceNanos;
+    final double calmBytesPerNano;
+    long busyNanos;
+
+    Rest(double serverBytesPerNano, long nowNanos) {
+      calmBytesPerNano = CALM_SHARE * serverBytesPerNano;
+      sinceNanos = nowNanos;
+      busyNanos = nowNanos;
+    }
+
+    boolean endsAt(double serverBytesPerNano, long nowNanos) {
+      busyNanos = serverBytesPerNano > calmBytesPerNano ? nowNanos : busyNanos;
+      return nowNanos - busyNanos >= CALM_NANOS || nowNanos - sinceNanos >= MAX_REST_NANOS;
+    }
+  }
 
   private final Map<Long, Integer> rowsInWindow = new HashMap<>();
-  private final Map<Long, Long> restsUntilNanos = new HashMap<>();
+  private final Map<Long, Rest> rests = new HashMap<>();
 
   /** They have been committed. */
   void onRows(long table, int rows) {
@@ -26,11 +46,12 @@ final class Floods {
   }
 
   /** Whether the resting tables have changed. */
-  boolean endWindow(boolean isLosing, long nowNanos) {
-    boolean hasChanged = restsUntilNanos.values().removeIf(until -> nowNanos - until >= 0);
+  boolean endWindow(boolean isLosing, double serverBytesPerNano, long nowNanos) {
+    boolean hasChanged = rests.values().removeIf(rest -> rest.endsAt(serverBytesPerNano, nowNanos));
     for (Map.Entry<Long, Integer> rows : rowsInWindow.entrySet()) {
       if (isLosing && rows.getValue() >= Backlog.BUSY_ROWS) {
-        hasChanged |= restsUntilNanos.putIfAbsent(rows.getKey(), nowNanos + REST_NANOS) == null;
+        hasChanged |=
+            rests.putIfAbsent(rows.getKey(), new Rest(serverBytesPerNano, nowNanos)) == null;
       }
     }
     rowsInWindow.clear();
@@ -38,6 +59,6 @@ final class Floods {
   }
 
   Set<Long> resting() {
-    return restsUntilNanos.keySet();
+    return rests.keySet();
   }
 }

@@ -69,6 +69,18 @@ class BacklogTest {
   }
 
   @Test
+  void aRestEndsSoonAfterTheBatchesDo() {
+    batches(3, 1_000);
+    batches(1.5, 3_000);
+    read = written;
+    batches(0.5, 600);
+    assertEquals(Set.of(TABLE), resting);
+
+    batches(0.5, 900);
+    assertEquals(Set.of(), resting);
+  }
+
+  @Test
   void catchingUpAfterAStopRestsNothing() {
     written = 1_000_000;
     batches(0.5, 3_000);
