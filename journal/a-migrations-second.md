@@ -64,9 +64,14 @@ A plan used to be dropped for any new index on a column that it read, with all i
 A process's first migration was still several times as slow as its later ones, and in real life most are the first. We guessed that the compiled code of reads, which had never met a new catalog, was
 thrown away. The rehearsal at a cache's start now has catalogs that change nothing, and the first fell from 47 ms to 11 and 3.4.
 
+## A dropped default
+
+Dropping a column with a default was still the worst, at 27 ms, and writes fell by half for that second. The default's row leaves a dead entry in the catalog, which is just how the pool recognises
+[code that came and went](what-a-reply-waits-for.md). So every transaction under way counted for all tables, and cost the pool a connection. The pool now counts the defaults and checks that it had seen and that
+have gone. While the slot keeps their entries, and there is no entry besides, nothing else can have come and gone.
+
 ## What is left
 
 - At home the first reading and the first patch run cold code, and that gap between seals is about 100 ms.
-- For some seconds after a default or a constraint is dropped, the pool cannot rule out that code came and went between two looks. The writes that straddle any change then count for all
-  tables, which accounts for the 26 to 68 ms above, as far as one probed run shows.
+- Once the slot has moved past a dropped default, its entry may or may not be there. If it is, the writes that straddle the next change count for all tables again.
 - While home builds the new index, each seal waits behind its batches. In one run Raft then took 27 ms at the median, against 2 to 3.

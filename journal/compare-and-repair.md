@@ -156,16 +156,16 @@ hash table until their seal. It also looks each old row up twice. Handing rows t
 
 ## Counting instead of reading keys
 
-A lost slot still kept 33M rows out for 13 s, although home's threads worked for only 25 core-seconds of it. The keys were the cost. PostgreSQL
+A lost slot still kept 33M rows out for 14 s, although home's threads worked for only 25 core-seconds of it. The keys were the cost. PostgreSQL
 counts a row in 0.065 µs and tests its `xmin` for next to nothing, but it takes 0.25 µs to gather two key columns and 0.5 µs to send a row. The keys
 also filled the network, so that the application's writes queued behind them.
 
 | option | outcome |
 |---|---|
-| Send each range's keys as one array for each column | Built. 11.5 s, since the bytes fell only by a third. It remains as the fallback. |
+| Send each range's keys as one array for each column | Built. It saved only 2 s, since the bytes fell only by a third. It remains as the fallback. |
 | Sums of the keys' hashes, by buckets | 0.115 µs a row in PostgreSQL, and it would narrow a few deletions down. But home would need PostgreSQL's hash function for every type of key. |
 | Counts by ranges of keys | It narrows deletions down only where PostgreSQL orders the keys as we do, and only if they lie together. |
-| **One count on each side, and the keys only if those differ** | Chosen. 4.1 s. |
+| **One count on each side, and the keys only if those differ** | Chosen. |
 
 We had turned counting down because it needs one snapshot, and because a deletion sends it back to a second mechanism. The first is harmless if the lock is
 not held with it: each range is counted after a `ROLLBACK TO`, which gives the lock up and keeps the snapshot. The second costs such a table 2 s more than before.
@@ -174,8 +174,18 @@ The two counts cannot be of one moment. Our first plan was to follow each stream
 snapshots *begin* matter, and those are one seal apart. So the hundred or so keys that the stream touches in between are left out on both sides, however long the counting takes.
 The count comes after the new rows have been stored, when the store lacks no row, so equal counts mean equal keys.
 
-Of the 4.1 s, 0.85 go on the new slot, about 1 on the new rows, and the rest on home's own count, at 0.33 µs a key in RocksDB's iterator. PostgreSQL alone counts those tables in 2.1 s.
-A count that home kept up all the time would save a second or so, but every way of storing a row would have to maintain it.
+At first home counted its own rows during the repair, on every core. That took 0.33 µs a key in a fresh store, and 0.55 after bulk updates had left old versions in it. Worse, it starved the pool's
+thread, and writes fell from 3,000 a second to 800. We had guessed that PostgreSQL was the busy side, but `vmstat` showed it half idle. So each table is now walked once in a tenure, on one thread, and the seals
+add their inserts and deletions to that. An error in that sum would only send a repair back to the keys, unless it happened to equal the number of rows that were deleted unseen.
+
+| a lost slot, at 33M rows and 24,000 reads a second | until the last table is served, s | reads refused |
+|---|---|---|
+| Every key as a row | 14 | 196,000 |
+| Keys as arrays | 12 | 175,000 |
+| Both sides count | 4.1, 5.9, 5.8 | 55,000 to 77,000 |
+| **And home keeps its count** | **3.4, 3.9** | **42,000, 47,000** |
+
+These are from the loss of the connection, and the new slot takes 0.9 s of them. PostgreSQL counts those tables in 2.1 s on one core.
 
 ## Indexes that nobody reads
 
