@@ -46,6 +46,8 @@ public final class FakeBackend implements Backend {
   /** How many reads it has been told to expect. */
   public int announced;
 
+  public int readsAtOnce;
+
   /** Whether the node is behind every token, so that each catalog has to be asked for. */
   public boolean behind;
 
@@ -207,6 +209,14 @@ public final class FakeBackend implements Backend {
     writes.add(write);
     lastWaitedNanos = waitedNanos;
     answer(reply, 0, () -> run(write));
+  }
+
+  @Override
+  public void readAtOnce(Read read, Reply<ReadResult> reply) {
+    readsAtOnce++;
+    if (!holding) {
+      read(read, 0, reply);
+    }
   }
 
   @Override

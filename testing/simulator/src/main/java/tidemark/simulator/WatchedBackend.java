@@ -35,7 +35,8 @@ final class WatchedBackend {
           if (arguments.length > 0 && arguments[arguments.length - 1] instanceof Reply<?> reply) {
             Watched<?> watched = new Watched<>(arguments[0], reply);
             arguments[arguments.length - 1] = watched;
-            if (arguments[0] instanceof Read) {
+            // By its contract that one need not be answered. Its client still has to be, in time.
+            if (arguments[0] instanceof Read && !method.getName().equals("readAtOnce")) {
               watched.expectInTime();
             }
           }

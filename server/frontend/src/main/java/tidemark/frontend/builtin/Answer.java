@@ -8,6 +8,7 @@ import tidemark.core.SqlException;
 import tidemark.frontend.routing.state.LaterRows;
 import tidemark.frontend.routing.state.UnsentRows;
 import tidemark.frontend.wire.Output;
+import tidemark.frontend.wire.RowFormat;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
 
@@ -47,6 +48,10 @@ record Answer(
 
   static Answer listed(String tag, List<ResultColumn> columns, List<@Nullable Object[]> rows) {
     return new Answer(tag, Output.NO_COUNT, columns, encode(rows), false, null, null);
+  }
+
+  boolean isSmallRead() {
+    return !atHome && later == null && RowFormat.isSmall(rows.bytes().length);
   }
 
   UnsentRows unsent() {

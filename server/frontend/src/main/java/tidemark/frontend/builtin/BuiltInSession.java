@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.routing.state.ClientSession;
+import tidemark.frontend.routing.state.Repeats;
 import tidemark.frontend.routing.state.Run;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.state.Step;
@@ -38,6 +39,7 @@ final class BuiltInSession extends ClientSession<Message> {
   private final StatementRunner runner;
   private final Conversation conversation;
   private final LongTexts longTexts;
+  private final Repeats repeats;
 
   /** The message whose turn it is. It has left the inbox. */
   private @Nullable Message current;
@@ -72,6 +74,7 @@ final class BuiltInSession extends ClientSession<Message> {
     runner =
         new StatementRunner(sessions, new Parameters(identity, initial, state), wake, courtesy);
     conversation = new Conversation(this, runner, sessions.formats);
+    repeats = new Repeats(this, sessions, null, () -> {});
     longTexts = new LongTexts(sessions, courtesy, wake);
   }
 
@@ -273,6 +276,15 @@ final class BuiltInSession extends ClientSession<Message> {
   @Override
   public boolean isIdle() {
     return isReady && current == null && state.status == 'I' && longTexts.areBack();
+  }
+
+  @Override
+  public @Nullable Repeats rest() {
+    if (isOver() || !isIdle() || state.skipsToSync || !inbox.hasNoBytes()) {
+      return null;
+    }
+    repeats.beginRest(Setting.PROFILE);
+    return repeats;
   }
 
   @Override

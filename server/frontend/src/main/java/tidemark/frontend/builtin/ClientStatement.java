@@ -3,6 +3,9 @@ package tidemark.frontend.builtin;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
+import tidemark.frontend.routing.state.PlainQuery;
+import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.state.Repeats;
 import tidemark.frontend.routing.state.RoutedStatement;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
@@ -57,6 +60,7 @@ final class ClientStatement extends RoutedStatement {
   /** Moves on to another catalog's types. Throws if the client would misread the rows. */
   void follow(Prepared other) {
     requireColumns(other.columns());
+    precedent = other.equals(prepared) ? precedent : null;
     prepared = other;
   }
 
@@ -74,6 +78,25 @@ final class ClientStatement extends RoutedStatement {
         throw Output.resultTypeChanged();
       }
     }
+  }
+
+  /**
+   * Lets {@link Repeats} answer its next calls, if the one just answered shows that to be right.
+   */
+  void learn(Prepared answered, PostgresSettings settings) {
+    if (!name.isEmpty()
+        && answered.equals(prepared)
+        && (precedent == null || !precedent.settings().equals(settings))
+        && settings.isolation.startsWith("read ")
+        && answered.parameterTypes().equals(binaryTypes)) {
+      PlainQuery query = answered.plainUnder(settings);
+      precedent = query == null ? null : new Precedent(settings, null, query);
+    }
+  }
+
+  @Override
+  protected boolean hasToldColumns() {
+    return toldColumns != null;
   }
 
   void requireColumns(List<ResultColumn> columns) {

@@ -122,6 +122,7 @@ final class Conversation extends BuiltInRun implements Script {
   @Override
   boolean run(BoundPortal portal, Message request) {
     Execution execution = portal.execution;
+    boolean hasWaited = portal.isStarted;
     portal.isStarted = true;
     if (execution.prepared().access == SentCommand.Access.READ && endsTransaction(request)) {
       execution.noteThatNoWriteFollows();
@@ -137,6 +138,9 @@ final class Conversation extends BuiltInRun implements Script {
       }
       closeNames(execution.statement());
       spent = answer(portal, answer, request);
+      if (portal.statement != null && !hasWaited && !scope.isExplicit() && answer.isSmallRead()) {
+        portal.statement.learn(execution.prepared(), state.settings);
+      }
     }
     if (request.type == 'Q') {
       request.keepPortal(position, null);
@@ -158,17 +162,19 @@ final class Conversation extends BuiltInRun implements Script {
   private Portal.Spent answer(BoundPortal portal, Answer answer, Message request) {
     Execution execution = portal.execution;
     boolean hasRows = !answer.columns().isEmpty() && !isCopy(execution.statement());
-    boolean describes = portal.isDescribeDue || (request.type == 'Q' && hasRows);
-    portal.isDescribeDue = false;
-    portal.show(answer.columns(), describes);
+    portal.show(answer.columns(), portal.isDescribeDue);
+    RowFormat format =
+        formats.of(hasRows ? answer.columns() : List.of(), portal.formats, execution.zone());
+    if (portal.isDescribeDue) {
+      portal.isDescribeDue = false;
+      steps.add(Step.of(format::describe));
+    }
     steps.add(report);
     SqlException warning = answer.warning();
     if (warning != null && !Setting.CLIENT_MIN_MESSAGES.in(state.settings).equals("error")) {
       steps.add(Step.of(out -> out.warning(warning)));
     }
-    RowFormat format =
-        formats.of(hasRows ? answer.columns() : List.of(), portal.formats, execution.zone());
-    if (describes) {
+    if (hasRows && request.type == 'Q') {
       steps.add(Step.of(format::describe));
     }
     if (hasRows) {

@@ -37,7 +37,9 @@ final class Message extends WaitingMessage {
   @Nullable Groundwork groundwork;
 
   private Message(FramedMessage framed, Texts texts) {
-    super(framed, texts);
+    // A Query is recognised by its shape, and keeping each of its texts would only load the
+    // collector.
+    super(framed, framed.type() == 'Q' ? null : texts);
   }
 
   static Message of(FramedMessage framed, Texts texts) {

@@ -4,18 +4,20 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
+import tidemark.frontend.routing.state.PlainQuery;
 import tidemark.frontend.routing.state.PostgresSettings;
 import tidemark.frontend.routing.text.SentCommand;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plan;
+import tidemark.sql.plan.Query;
 import tidemark.sql.plan.SystemQuery;
 import tidemark.sql.syntax.Statement;
 
 /**
- * A command with the types that one catalog gives its parameters and its result. It is immutable,
- * and sessions may share it.
+ * A command with the types that one catalog gives its parameters and its result. Sessions may share
+ * it.
  */
 final class Prepared {
   final SentCommand command;
@@ -26,6 +28,9 @@ final class Prepared {
 
   /** Where the types come from; null if they depend on no catalog. */
   final @Nullable Catalog catalog;
+
+  /** As it was last asked for. Threads may race on it, since it is immutable. */
+  private @Nullable PlainQuery plain;
 
   Prepared(SentCommand command, List<SqlType> parameterTypes, List<ResultColumn> columns) {
     this(command, command.access(), parameterTypes, columns, null, null);
@@ -82,6 +87,33 @@ final class Prepared {
     return planned == null
         || !planned.writesIntervals
         || Setting.INTERVAL_STYLE.in(settings).equals("postgres");
+  }
+
+  /** Null unless it is a query that depends only on its values and its tables. */
+  @Nullable PlainQuery plainUnder(PostgresSettings settings) {
+    if (catalog == null
+        || access != SentCommand.Access.READ
+        || !(command.statement() instanceof Statement.Plannable)
+        || command.parsed().token() != 0
+        || ((Query) plan()).isVolatile()) {
+      return null;
+    }
+    String zoneName = Setting.TIME_ZONE.in(settings);
+    PlainQuery known = plain;
+    if (known == null || !known.zoneName().equals(zoneName)) {
+      known =
+          new PlainQuery(
+              shape(),
+              catalog.version(),
+              parameterTypes,
+              columns,
+              settings.zone(),
+              zoneName,
+              null,
+              null);
+      plain = known;
+    }
+    return known;
   }
 
   Plan plan() {

@@ -9,22 +9,17 @@ import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.routing.state.ClientSession;
+import tidemark.frontend.routing.state.LoopShare;
 import tidemark.frontend.routing.state.State;
-import tidemark.frontend.routing.state.Texts;
-import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.Backend;
 
 /** Opens the built-in database's sessions of one event loop, and holds what they share. */
-public final class Sessions {
-  final Backend backend;
+public final class Sessions extends LoopShare {
   final LongSupplier nanoTime;
   final LongSupplier wallMicros;
   final Schemas schemas;
-  final Texts texts = new Texts();
-  final RowFormat.Recent formats = new RowFormat.Recent();
   private final long nodeId;
   private long nextTransaction;
-  Tallies tallies = Tallies.alone();
 
   public Sessions(Backend backend, LongSupplier nanoTime) {
     this(
@@ -45,10 +40,10 @@ public final class Sessions {
       LongSupplier wallMicros,
       RandomGenerator random,
       Schemas schemas) {
+    super(backend, Tallies.alone());
     this.schemas = schemas;
     this.nodeId = random.nextLong();
     this.nextTransaction = random.nextLong();
-    this.backend = backend;
     this.nanoTime = nanoTime;
     this.wallMicros = wallMicros;
   }
@@ -80,6 +75,7 @@ public final class Sessions {
     return new BuiltInSession(this, identity, initial, isModeKnown, wake, courtesy);
   }
 
+  @Override
   public long nowNanos() {
     return nanoTime.getAsLong();
   }

@@ -40,6 +40,7 @@ import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.http.RequestReader.Received;
 import tidemark.frontend.routing.Logins;
 import tidemark.frontend.routing.state.ClientSession;
+import tidemark.frontend.routing.state.LoopShare;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
@@ -217,7 +218,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     Routing routing = port.routing;
     String database = routing == null ? null : routing.database();
     if (routing == null || routing.mode() == Gateway.Mode.BUILT_IN) {
-      authenticate(request.head(), identity -> read(request, asked -> startQuery(identity, asked)));
+      authenticate(
+          request.head(),
+          identity -> read(request, port.sessions, asked -> startQuery(identity, asked)));
     } else if (database != null) {
       startRoutedQuery(routing, database, request);
     } else if (looksLeft == 0) {
@@ -292,10 +295,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   }
 
   /** A long body is read on a parser's thread. */
-  private void read(Received request, Consumer<HttpQuery.Asked> then) {
+  private void read(Received request, LoopShare loop, Consumer<HttpQuery.Asked> then) {
     byte[] body = request.body();
     if (body.length < Parsers.LEAST_BYTES) {
-      then.accept(HttpQuery.Asked.read(body));
+      then.accept(HttpQuery.Asked.read(body, loop.texts));
       return;
     }
     Runnable takeBack =
@@ -309,7 +312,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
             courtesy(),
             port.sessions::nowNanos,
             body.length,
-            () -> HttpQuery.Asked.read(body),
+            () -> HttpQuery.Asked.read(body, null),
             () -> later(takeBack));
   }
 
@@ -328,7 +331,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
       port.names.require(headers.get(HttpHeaderNames.HOST));
     }
     BasicLogin login = BasicLogin.parse(headers.get(HttpHeaderNames.AUTHORIZATION));
-    read(request, asked -> logIn(routing, database, login, asked));
+    read(request, routing, asked -> logIn(routing, database, login, asked));
   }
 
   private void logIn(Routing routing, String database, BasicLogin login, HttpQuery.Asked asked) {
@@ -342,7 +345,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
         parameters,
         this::wake,
         Reply.of(
-            session -> startQuery(session, asked),
+            session -> {
+              guarded(() -> startQuery(session, asked));
+              advance();
+            },
             refusal -> later(() -> respond(QueryJson.error(refusal, 0)))));
   }
 
@@ -350,8 +356,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     query = new HttpQuery(session, asked, new Turn(port.sessions::nowNanos), this::yieldTurn);
     if (closing) {
       session.close();
+    } else {
+      continueQuery();
     }
-    wake();
   }
 
   private void wake() {

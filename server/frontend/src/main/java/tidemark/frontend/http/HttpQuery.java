@@ -2,18 +2,20 @@ package tidemark.frontend.http;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.clients.Turn;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.routing.state.ClientSession;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.Step;
+import tidemark.frontend.routing.state.Texts;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
@@ -46,37 +48,43 @@ final class HttpQuery {
   private final Asked asked;
   private final Turn turn;
   private final Runnable yieldTurn;
-  private final Output out = new Output(1 << 10);
+  private final Output out = new Output(512);
   private final Splitter replies = new Splitter("", Integer.MAX_VALUE);
-  private final Map<String, String> parameters = new HashMap<>();
   private Result shown = new Result();
   private Result current = new Result();
   private @Nullable SqlException error;
   private long receivedBytes;
 
-  /** A request as the messages that run it. Any thread may make it. */
-  record Asked(Map<String, String> settings, List<FramedMessage> messages, boolean writes) {
-    /** Refuses up front, so that the error never follows a commit. */
-    static Asked read(byte[] body) {
+  /** A request as the messages that run it. */
+  record Asked(Map<String, String> settings, byte[] messages, Traits traits) {
+    /**
+     * Refuses up front, so that the error never follows a commit.
+     *
+     * @param texts those of the loop that is to run it; null on any other thread
+     */
+    static Asked read(byte[] body, @Nullable Texts texts) {
       QueryJson.QueryRequest request = QueryJson.readRequest(body);
       String sql = FramedMessage.fromText(request.sql());
-      Traits traits = Traits.of(sql);
+      boolean isPrepared = !request.params().isEmpty();
+      Traits traits =
+          isPrepared && texts != null ? texts.of(sql, List.of()).traits() : Traits.of(sql);
       if (traits.copies()) {
         throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "COPY needs the SQL port");
       }
       if (traits.leavesOpen(false)) {
         throw leftOpen();
       }
-      List<FramedMessage> messages =
-          request.params().isEmpty()
-              ? List.of(FramedMessage.query(sql))
-              : List.of(
-                  FramedMessage.parse("", sql, List.of()),
-                  bind(request.params()),
-                  FramedMessage.DESCRIBE,
-                  FramedMessage.EXECUTE,
-                  FramedMessage.SYNC);
-      return new Asked(request.settings(), messages, !traits.looksHarmless());
+      if (!isPrepared) {
+        return new Asked(request.settings(), FramedMessage.query(sql).bytes(), traits);
+      }
+      ByteWriter messages =
+          new ByteWriter(body.length + 64)
+              .raw(FramedMessage.parse("", sql, List.of()).bytes())
+              .raw(bind(request.params()).bytes())
+              .raw(FramedMessage.DESCRIBE.bytes())
+              .raw(FramedMessage.EXECUTE.bytes())
+              .raw(FramedMessage.SYNC.bytes());
+      return new Asked(request.settings(), messages.toBytes(), traits);
     }
   }
 
@@ -85,9 +93,10 @@ final class HttpQuery {
     this.asked = asked;
     this.turn = turn;
     this.yieldTurn = yieldTurn;
+    session.reporter.skipGreeting(session.state.settings.profile);
     session.ready(out);
-    takeReplies();
-    asked.messages.forEach(message -> session.offer(message.bytes()));
+    out.clear();
+    session.offer(asked.messages);
   }
 
   private static SqlException leftOpen() {
@@ -133,7 +142,7 @@ final class HttpQuery {
         return null;
       }
       goesOn = session.step(out);
-      isReady = takeReplies();
+      isReady = (!goesOn || out.size() >= Step.CHUNK_BYTES) && takeReplies();
     }
     session.endTurn();
     if (!isReady && session.isOver()) {
@@ -150,8 +159,7 @@ final class HttpQuery {
       error = leftOpen();
     }
     session.close();
-    String token = parameters.getOrDefault(State.TOKEN, "0");
-    return error != null ? QueryJson.error(error, Long.parseLong(token)) : result(token);
+    return error != null ? QueryJson.error(error, session.state.token) : result(session.state);
   }
 
   long heldBytes() {
@@ -170,7 +178,6 @@ final class HttpQuery {
     for (FramedMessage reply; (reply = replies.next()) != null; ) {
       ByteBuffer body = reply.body();
       switch (reply.type()) {
-        case 'S' -> parameters.put(FramedMessage.string(body), FramedMessage.string(body));
         case 'T' -> describe(body);
         case 'D' -> current.rows.add(reply);
         case 'C' -> complete(FramedMessage.string(body));
@@ -203,14 +210,18 @@ final class HttpQuery {
 
   private void complete(String tag) {
     String count = tag.substring(tag.lastIndexOf(' ') + 1);
-    current.count = count.matches("\\d+") ? Long.parseLong(count) : -1;
+    current.count =
+        !count.isEmpty() && Character.isDigit(count.charAt(0)) ? Long.parseLong(count) : -1;
     shown = current.weight() >= shown.weight() ? current : shown;
     current = new Result();
   }
 
-  private Response result(String token) {
+  private Response result(State state) {
     return QueryJson.object(
-        asked.writes ? SqlState.OUTCOME_UNKNOWN : SqlState.PROGRAM_LIMIT_EXCEEDED,
+        () ->
+            asked.traits.looksHarmless()
+                ? SqlState.PROGRAM_LIMIT_EXCEEDED
+                : SqlState.OUTCOME_UNKNOWN,
         json -> {
           json.writeArrayPropertyStart("columns");
           shown.names.forEach(json::writeString);
@@ -218,9 +229,9 @@ final class HttpQuery {
           shown.rows.forEach(row -> writeRow(row.values(), json));
           json.writeEndArray();
           json.writeNumberProperty("row_count", Math.max(shown.count, shown.rows.size()));
-          json.writeStringProperty("snapshot", parameters.get(State.SNAPSHOT));
-          json.writeStringProperty("token", token);
-          json.writeStringProperty("source", parameters.get(State.SOURCE));
+          json.writeStringProperty("snapshot", state.own(State.SNAPSHOT));
+          json.writeStringProperty("token", state.own(State.TOKEN));
+          json.writeStringProperty("source", state.source);
         });
   }
 

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -94,13 +95,13 @@ final class QueryJson {
   /**
    * A success, with the properties that are written to it. Throws this state if it grows too large.
    */
-  static Response object(String stateIfTooLarge, Consumer<JsonGenerator> properties) {
+  static Response object(Supplier<String> stateIfTooLarge, Consumer<JsonGenerator> properties) {
     ByteArrayOutputStream body =
         new ByteArrayOutputStream(512) {
           @Override
           public synchronized void write(byte[] bytes, int offset, int length) {
             if (size() + length > MAX_RESPONSE_BYTES) {
-              throw tooLarge(stateIfTooLarge);
+              throw tooLarge(stateIfTooLarge.get());
             }
             super.write(bytes, offset, length);
           }

@@ -21,9 +21,8 @@ import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.clients.Turn;
-import tidemark.frontend.routing.Router;
-import tidemark.frontend.routing.local.Repeats;
 import tidemark.frontend.routing.state.ClientSession;
+import tidemark.frontend.routing.state.Repeats;
 import tidemark.frontend.routing.state.Step;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
@@ -303,8 +302,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
         channel.config().setAutoRead(reading);
       }
       account.hold(session.heldBytes() + Clients.unsentBytes(channel));
-      if (session instanceof Router router && !ended && !isPutOff && !hasUnsentBytes()) {
-        repeats = router.rest();
+      if (!ended && !isPutOff && !hasUnsentBytes()) {
+        repeats = session.rest();
       }
     }
   }

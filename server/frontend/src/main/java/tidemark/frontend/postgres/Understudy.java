@@ -18,8 +18,8 @@ import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.gateway.Offstage;
 import tidemark.frontend.routing.Logins;
 import tidemark.frontend.routing.Router;
-import tidemark.frontend.routing.local.Repeats;
 import tidemark.frontend.routing.state.ClientSession;
+import tidemark.frontend.routing.state.Repeats;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.wire.Output;
 import tidemark.origin.Backend;
@@ -129,7 +129,7 @@ public final class Understudy {
   }
 
   private byte[] exchange() {
-    Repeats repeats = session instanceof Router router ? router.rest() : null;
+    Repeats repeats = session.rest();
     byte[] bytes = requests.since(0);
     int taken = repeats == null ? 0 : repeats.answer(bytes, bytes.length, port.output);
     session.offer(requests.since(taken));

@@ -10,13 +10,13 @@ import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.local.LocalRun;
 import tidemark.frontend.routing.local.Recall;
-import tidemark.frontend.routing.local.Repeats;
 import tidemark.frontend.routing.local.SessionStatements;
 import tidemark.frontend.routing.passage.Departure;
 import tidemark.frontend.routing.passage.Descriptions;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.state.LocalCursor;
 import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.state.Repeats;
 import tidemark.frontend.routing.state.RoutedSession;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
@@ -53,7 +53,7 @@ public final class Router extends RoutedSession {
   private static final int MAX_GROUPS_AHEAD = 64;
 
   private final IdleTimeouts timeouts = new IdleTimeouts(this);
-  private final Repeats repeats = new Repeats(this, timeouts::onActivity);
+  private final Repeats repeats = new Repeats(this, routing, admission, timeouts::onActivity);
   final Passage passage;
 
   private Profile followedProfile;
@@ -88,7 +88,7 @@ public final class Router extends RoutedSession {
     return passage.isBusy() || isReplying() || waitingSinceNanos != 0;
   }
 
-  /** What answers its next groups without it. Null unless it is at rest, as it is until a step. */
+  @Override
   public @Nullable Repeats rest() {
     if (isOver() || isBusy() || !inbox.hasNoBytes() || !isPlain()) {
       return null;

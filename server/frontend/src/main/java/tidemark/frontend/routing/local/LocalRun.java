@@ -10,6 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.passage.Passage;
+import tidemark.frontend.routing.state.BindValues;
 import tidemark.frontend.routing.state.PinnedRead;
 import tidemark.frontend.routing.state.Portal;
 import tidemark.frontend.routing.state.Portals;

@@ -80,6 +80,9 @@ public abstract class ClientSession<M extends WaitingMessage> {
     return !isOver && (isReplying() || advance(out)) && write(out);
   }
 
+  /** What answers its next groups without it. Null unless it is at rest, as it is until a step. */
+  public abstract @Nullable Repeats rest();
+
   /** The steps that it has taken are all for now. */
   public void endTurn() {}
 

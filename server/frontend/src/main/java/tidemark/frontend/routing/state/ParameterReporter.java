@@ -41,6 +41,11 @@ public final class ParameterReporter {
     told.forEach((name, value) -> send(name, value, out));
   }
 
+  /** For a client that has no use for the first values. */
+  public void skipGreeting(Profile profile) {
+    told = profile.reported();
+  }
+
   /** Passes on a ParameterStatus of PostgreSQL's. */
   public void pass(FramedMessage status, PostgresSettings initial, Output out) {
     ByteBuffer body = status.body();
@@ -94,6 +99,9 @@ public final class ParameterReporter {
     }
     settings = state.settings;
     literals = null;
+    if (settings.changed.isEmpty() && told.equals(settings.profile.reported())) {
+      return;
+    }
     for (Map.Entry<String, String> initial : settings.profile.reported().entrySet()) {
       String name = initial.getKey();
       String changed = state.settings.changed.get(name.toLowerCase(Locale.ROOT));

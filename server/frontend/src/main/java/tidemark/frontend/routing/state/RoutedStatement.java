@@ -77,6 +77,10 @@ public class RoutedStatement {
     }
   }
 
+  protected boolean hasToldColumns() {
+    return resultType != 0;
+  }
+
   public List<Integer> types() {
     return Objects.requireNonNull(toldTypes != null ? toldTypes : text.declaredTypes);
   }
@@ -92,6 +96,10 @@ public class RoutedStatement {
    */
   public record Basis(String settings, UUID history, long redefinedTs) {}
 
-  /** Under what a run has answered a statement. */
-  public record Precedent(PostgresSettings settings, Verdict verdict) {}
+  /**
+   * Under what a run has answered a statement.
+   *
+   * @param verdict null in the built-in database
+   */
+  public record Precedent(PostgresSettings settings, @Nullable Verdict verdict, PlainQuery query) {}
 }

@@ -3,37 +3,29 @@ package tidemark.frontend.routing.state;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.queries.Tallies;
-import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.Backend;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.imprint.Targets;
 import tidemark.sql.syntax.GivenToken;
 
-/** What the sessions of one event loop share. */
-public final class Routing {
+/** What the sessions of one event loop share in front of PostgreSQL. */
+public final class Routing extends LoopShare {
 
   public final EventExecutor loop;
-  public final Backend backend;
   public final Gateway gateway;
-  public final Tallies tallies;
   public final LongAdder passedReads;
   public final LongAdder passedOthers;
   public final Audits audits;
   public final KeptAnswers kept;
-  public final RowFormat.Recent formats = new RowFormat.Recent();
   public final Verdicts verdicts = new Verdicts(formats);
   public final Footprints footprints = new Footprints(verdicts);
   public final RandomGenerator random;
-
-  /** Whether the node's log has reached a timestamp. */
-  public final LongPredicate isInLog = this::isInLog;
 
   private @Nullable Targets targets;
 
@@ -42,8 +34,6 @@ public final class Routing {
 
   /** When a transaction last failed its {@code SnapshotCheck}; 0 if none has. */
   public long snapshotLostNanos;
-
-  final Texts texts = new Texts();
 
   public Routing(
       EventExecutor loop,
@@ -54,11 +44,10 @@ public final class Routing {
       Audits audits,
       KeptAnswers kept,
       RandomGenerator random) {
+    super(backend, tallies);
     this.random = random;
     this.loop = loop;
-    this.backend = backend;
     this.gateway = gateway;
-    this.tallies = tallies;
     String name = "tidemark_passed_through_total";
     String help = "Queries and Executes that were sent to PostgreSQL";
     passedReads = metrics.counter(name, help, "kind", "read");
@@ -85,6 +74,7 @@ public final class Routing {
   }
 
   /** The gateway's clock, by which the writes in a shared token age too. */
+  @Override
   public long nowNanos() {
     return gateway.nowNanos();
   }
@@ -127,10 +117,6 @@ public final class Routing {
       return Math.max(session.token, 1);
     }
     return GivenToken.resolve(givenToken, this::origin);
-  }
-
-  private boolean isInLog(long ts) {
-    return backend.catalogAt(ts) != null;
   }
 
   /** Of the newest catalog; null if the log has not reached this timestamp. */

@@ -12,7 +12,7 @@ public final class Texts {
 
   private final @Nullable Text[] slots = new Text[SLOTS];
 
-  Text of(String sql, @Nullable List<Integer> declaredTypes) {
+  public Text of(String sql, @Nullable List<Integer> declaredTypes) {
     if (sql.length() > MAX_SHARED_CHARS
         || (declaredTypes != null && declaredTypes.size() > MAX_SHARED_CHARS)) {
       return new Text(sql, declaredTypes);

@@ -1,7 +1,9 @@
 package tidemark.frontend.routing.state;
 
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
 import tidemark.frontend.queries.Pace;
@@ -41,6 +43,8 @@ public final class Verdict {
 
   public boolean hasSoughtPace;
 
+  private @Nullable PlainQuery plain;
+
   Verdict(Verdicts.View view, long catalogVersion, Served served, RowFormat.Recent formats) {
     this.view = view;
     this.catalogVersion = catalogVersion;
@@ -70,5 +74,27 @@ public final class Verdict {
   /** Whether the query is about Tidemark or the session, and not about the database. */
   public boolean isOwn() {
     return catalogVersion == NO_CATALOG;
+  }
+
+  /** Null if it depends on more than its values and its tables. */
+  @Nullable PlainQuery plain() {
+    if (plain == null
+        && !isOwn()
+        && query.readsTables()
+        && !query.isVolatile()
+        && !served.readsSettings()) {
+      ZoneId zone = Objects.requireNonNull(view.zone);
+      plain =
+          new PlainQuery(
+              shape,
+              catalogVersion,
+              parameterTypes,
+              query.columns(),
+              zone,
+              view.zoneName,
+              served,
+              tables);
+    }
+    return plain;
   }
 }

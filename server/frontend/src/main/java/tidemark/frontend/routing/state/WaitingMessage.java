@@ -2,6 +2,7 @@ package tidemark.frontend.routing.state;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
@@ -26,8 +27,12 @@ public class WaitingMessage extends Request {
   private @Nullable Text text;
   private @Nullable Fetch<?>[] fetches = NO_FETCHES;
 
-  /** Throws 08P01 if the message is malformed. */
-  public WaitingMessage(FramedMessage message, Texts texts) {
+  /**
+   * Throws 08P01 if the message is malformed.
+   *
+   * @param texts null if its text is unlikely to come again
+   */
+  public WaitingMessage(FramedMessage message, @Nullable Texts texts) {
     super(message, StandardCharsets.ISO_8859_1);
     if (type == 'P' && message.bytes().length > MAX_PARSE_BYTES) {
       throw new SqlException(
@@ -35,7 +40,9 @@ public class WaitingMessage extends Request {
     }
     if (type == 'P' || type == 'Q') {
       Fields fields = rest();
-      text = texts.of(fields.rawString(), type == 'P' ? fields.oids() : null);
+      String sql = fields.rawString();
+      List<Integer> types = type == 'P' ? fields.oids() : null;
+      text = texts == null ? new Text(sql, types) : texts.of(sql, types);
       fields.end();
     }
   }

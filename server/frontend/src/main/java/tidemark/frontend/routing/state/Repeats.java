@@ -1,7 +1,6 @@
-package tidemark.frontend.routing.local;
+package tidemark.frontend.routing.state;
 
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -10,17 +9,10 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.frontend.gateway.LoginShare;
+import tidemark.frontend.gateway.SharedToken;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.queries.Tally;
-import tidemark.frontend.routing.state.ParameterReporter;
-import tidemark.frontend.routing.state.PostgresSettings;
-import tidemark.frontend.routing.state.RoutedSession;
-import tidemark.frontend.routing.state.RoutedStatement;
 import tidemark.frontend.routing.state.RoutedStatement.Precedent;
-import tidemark.frontend.routing.state.Routing;
-import tidemark.frontend.routing.state.State;
-import tidemark.frontend.routing.state.Verdict;
-import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
@@ -54,16 +46,17 @@ public final class Repeats {
   /** One call of a group. */
   private static final class Repeat implements Reply<ReadResult> {
     final String name;
-    final Verdict verdict;
+    final PlainQuery query;
     final Call call;
     final RowFormat format;
     final boolean describes;
     @Nullable ReadResult result;
     long token;
+    volatile boolean isGivenUp;
 
-    Repeat(String name, Verdict verdict, Call call, RowFormat format, boolean describes) {
+    Repeat(String name, PlainQuery query, Call call, RowFormat format, boolean describes) {
       this.name = name;
-      this.verdict = verdict;
+      this.query = query;
       this.call = call;
       this.format = format;
       this.describes = describes;
@@ -76,11 +69,16 @@ public final class Repeats {
 
     @Override
     public void fail(SqlException decidedByRun) {}
+
+    @Override
+    public boolean isWanted() {
+      return !isGivenUp;
+    }
   }
 
-  private final RoutedSession client;
-  private final Routing routing;
-  private final LoginShare admission;
+  private final ClientSession<?> client;
+  private final LoopShare loop;
+  private final @Nullable LoginShare admission;
   private final ParameterReporter reporter;
   private final Runnable onActivity;
 
@@ -89,7 +87,7 @@ public final class Repeats {
   private @Nullable Profile profile;
   private boolean timesOut;
 
-  /** By the hash of a name: that name, and then its statement's verdict and text. */
+  /** By the hash of a name: that name, and then its statement's query and text. */
   private final @Nullable Object[] known = new Object[3 * SLOTS];
 
   /** A bit for each slot that is filled, and for each whose result the client has been told. */
@@ -97,12 +95,19 @@ public final class Repeats {
 
   private int described;
 
-  /** It tells the session's idle timeouts, if there are any, through {@code onActivity}. */
-  public Repeats(RoutedSession client, Runnable onActivity) {
+  /**
+   * @param admission null in the built-in database, whose sessions share no token
+   * @param onActivity tells the session's idle timeouts, if there are any
+   */
+  public Repeats(
+      ClientSession<?> client,
+      LoopShare loop,
+      @Nullable LoginShare admission,
+      Runnable onActivity) {
     this.client = client;
+    this.loop = loop;
+    this.admission = admission;
     this.onActivity = onActivity;
-    routing = client.routing;
-    admission = client.admission;
     reporter = client.reporter;
     state = client.state;
   }
@@ -124,18 +129,16 @@ public final class Repeats {
     PostgresSettings settings = client.state.settings;
     if (settings.isolation.startsWith("read ")) {
       for (RoutedStatement statement : called) {
-        statement.precedent = new Precedent(settings, Objects.requireNonNull(statement.verdict));
+        Verdict verdict = Objects.requireNonNull(statement.verdict);
+        statement.precedent =
+            new Precedent(settings, verdict, Objects.requireNonNull(verdict.plain()));
       }
     }
   }
 
   private static boolean isPlain(RoutedStatement statement) {
-    Verdict verdict = statement.verdict;
-    return verdict != null
-        && !verdict.isOwn()
-        && verdict.query.readsTables()
-        && !verdict.query.isVolatile()
-        && !verdict.served.readsSettings()
+    return statement.verdict != null
+        && statement.verdict.plain() != null
         && statement.text.phrase(0) == null
         && statement.text.statements().getFirst().token() == 0;
   }
@@ -151,18 +154,19 @@ public final class Repeats {
   /** Answers groups from the start of these bytes, and gives how many bytes those took. */
   @SuppressWarnings("ReferenceEquality") // It is replaced only when it differs.
   public int answer(byte[] bytes, int length, Output out) {
-    Catalog catalog = routing.backend.catalogAt(0);
-    if (catalog == null || admission.profile() != profile || admission.whyEnded() != null) {
+    Catalog catalog = loop.backend.catalogAt(0);
+    if (catalog == null
+        || (admission != null
+            && (admission.profile() != profile || admission.whyEnded() != null))) {
       return 0;
     }
-    long nowNanos = routing.nowNanos();
+    long nowNanos = loop.nowNanos();
     Fields in = new Fields(bytes, 0, length);
     List<Repeat> group = new ArrayList<>(1);
     int taken = 0;
     int room = MAX_CALLS;
     while (taken < length
-        && (taken == 0
-            || (RowFormat.isSmall(out.size()) && routing.nowNanos() - nowNanos < MAX_NANOS))
+        && (taken == 0 || (RowFormat.isSmall(out.size()) && loop.nowNanos() - nowNanos < MAX_NANOS))
         && bindGroup(in, catalog, group, room)
         && read(group, catalog, nowNanos)) {
       write(group, nowNanos, out);
@@ -170,7 +174,7 @@ public final class Repeats {
       room -= group.size();
       group.clear();
     }
-    if (taken > 0) {
+    if (taken > 0 && admission != null) {
       admission.onAnswered(nowNanos);
       if (timesOut) {
         onActivity.run();
@@ -208,16 +212,15 @@ public final class Repeats {
       return null;
     }
     String name = bind.name(StandardCharsets.ISO_8859_1);
-    Verdict verdict = verdictOn(name, describes);
-    if (verdict == null || verdict.catalogVersion != catalog.version()) {
+    PlainQuery query = queryOf(name, describes);
+    if (query == null || query.catalogVersion() != catalog.version()) {
       return null;
     }
-    ZoneId zone = Objects.requireNonNull(verdict.view.zone);
-    Call call =
-        new Call(verdict.shape, BindValues.read(bind, verdict, zone), verdict.view.zoneName, 0);
-    Formats formats = BindValues.resultFormats(bind, verdict.query.columns());
-    RowFormat format = routing.formats.of(verdict.query.columns(), formats, zone);
-    return new Repeat(name, verdict, call, format, describes);
+    byte[] arguments = BindValues.read(bind, query.parameterTypes(), query.zone(), query.served());
+    Formats formats = BindValues.resultFormats(bind, query.columns());
+    RowFormat format = loop.formats.of(query.columns(), formats, query.zone());
+    Call call = new Call(query.shape(), arguments, query.zoneName(), 0);
+    return new Repeat(name, query, call, format, describes);
   }
 
   private static boolean skips(Fields in, FramedMessage message) {
@@ -231,7 +234,7 @@ public final class Repeats {
   }
 
   @SuppressWarnings("ReferenceEquality") // Any change makes a new object.
-  private @Nullable Verdict verdictOn(String name, boolean describes) {
+  private @Nullable PlainQuery queryOf(String name, boolean describes) {
     int slot = name.hashCode() & (SLOTS - 1);
     int bit = 1 << slot;
     if ((filled & bit) == 0 || !name.equals(known[3 * slot])) {
@@ -244,36 +247,33 @@ public final class Repeats {
         return null;
       }
       known[3 * slot] = name;
-      known[3 * slot + 1] = precedent.verdict();
+      known[3 * slot + 1] = precedent.query();
       known[3 * slot + 2] = statement.text;
       filled |= bit;
-      described = statement.resultType == 0 ? described & ~bit : described | bit;
+      described = statement.hasToldColumns() ? described | bit : described & ~bit;
     }
     ((Text) Objects.requireNonNull(known[3 * slot + 2])).wasPassedThrough = false;
     // A run has to note what the client is told.
-    return describes && (described & bit) == 0 ? null : (Verdict) known[3 * slot + 1];
+    return describes && (described & bit) == 0 ? null : (PlainQuery) known[3 * slot + 1];
   }
 
   /** False unless all are at hand, and small enough to need no back-pressure. */
   private boolean read(List<Repeat> group, Catalog catalog, long nowNanos) {
-    if (state.sharesToken) {
-      state.raiseToken(admission.sharedToken().forAll(nowNanos));
+    SharedToken shared = state.sharesToken && admission != null ? admission.sharedToken() : null;
+    if (shared != null) {
+      state.raiseToken(shared.forAll(nowNanos));
     }
     // Announced reads count as having come together, which would shift a bound that starts later.
     if (group.size() > 2 && state.staleness.sinceNanos() == 0) {
-      routing.backend.expect(group.stream().map(each -> each.call).toList());
+      loop.backend.expect(group.stream().map(each -> each.call).toList());
     }
     long bytes = 0;
     for (Repeat each : group) {
       Read read = new Read(each.call, state.token, state.stalenessNanos(), 0, catalog.version());
-      if (state.sharesToken) {
-        read =
-            read.after(
-                admission
-                    .sharedToken()
-                    .forTables(each.verdict.tables, catalog, routing.isInLog, nowNanos));
+      if (shared != null) {
+        read = read.after(shared.forTables(each.query.tables(), catalog, loop.isInLog, nowNanos));
       }
-      routing.backend.readAtOnce(read, each);
+      loop.backend.readAtOnce(read, each);
       ReadResult result = each.result;
       bytes += result == null ? 0 : result.rows().bytes().length;
       if (result == null
@@ -281,6 +281,7 @@ public final class Repeats {
           || result.catalogVersion() != catalog.version()
           || !RowFormat.isSmall(bytes)
           || each.format.hasBinaryNan(result.rows())) {
+        each.isGivenUp = true;
         // Its next call may well be as slow, and would be run twice.
         Objects.requireNonNull(client.namespace.get(each.name)).precedent = null;
         filled = 0;
@@ -304,9 +305,9 @@ public final class Repeats {
       reporter.reportLabels(state.snapshot, each.token, state.source, out);
       each.format.writeIfSmall(result.rows(), out);
       out.commandComplete("SELECT", result.rows().count());
-      Tally tally = routing.tallies.of(each.verdict.shape.sql(), Kind.READ);
+      Tally tally = loop.tallies.of(each.query.shape().sql(), Kind.READ);
       if (tally.wantsTime()) {
-        tally.addHit(routing.nowNanos() - startNanos);
+        tally.addHit(loop.nowNanos() - startNanos);
       } else {
         tally.addHit();
       }

@@ -17,10 +17,8 @@ import tidemark.frontend.FakeBackend;
 import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
 
-/**
- * Reads that are issued ahead of their turn must get the very same answers as those that are not.
- */
-class ReadAheadTest extends WireTest {
+/** Messages behind a Flush never take the fast path, and must get the very same answers. */
+class RepeatsTest extends WireTest {
   private static final int SEEDS = Integer.getInteger("fuzz.seeds", 300);
   private static final int ROUNDS = 25;
 
@@ -79,26 +77,27 @@ class ReadAheadTest extends WireTest {
           Wire::flush);
 
   @Test
-  void givesTheSameBytesAndSendsTheSameWritesAsReadsInTheirTurn() {
+  void givesTheSameBytesAndSendsTheSameWritesAsTheUsualWay() {
     Set<String> errors = new TreeSet<>();
-    int announced = 0;
+    int repeated = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
-      Side early = new Side(seed, /* readsAhead= */ true);
-      Side usual = new Side(seed, /* readsAhead= */ false);
+      Side direct = new Side(seed, /* flushesFirst= */ false);
+      Side usual = new Side(seed, /* flushesFirst= */ true);
       for (int round = 0; round < ROUNDS; round++) {
         String where = "seed " + seed + ", round " + round;
         String transcript = usual.playRound();
-        assertEquals(transcript, early.playRound(), where);
-        assertArrayEquals(usual.wire.takeHeard(), early.wire.takeHeard(), where);
+        assertEquals(transcript, direct.playRound(), where);
+        assertArrayEquals(usual.wire.takeHeard(), direct.wire.takeHeard(), where);
         Pattern.compile("E\\((\\w+)\\)")
             .matcher(transcript)
             .results()
             .forEach(error -> errors.add(error.group(1)));
       }
-      assertEquals(usual.writes(), early.writes(), "seed " + seed);
-      announced += early.backend.announced;
+      assertEquals(usual.writes(), direct.writes(), "seed " + seed);
+      assertEquals(0, usual.backend.readsAtOnce);
+      repeated += direct.backend.readsAtOnce;
     }
-    assertTrue(announced > SEEDS, "reads were announced");
+    assertTrue(repeated > SEEDS, "calls were repeated");
     assertTrue(
         errors.containsAll(Set.of("0A000", "08P01", "22012", "22023", "22P02", "25001", "25P02")),
         errors.toString());
@@ -124,11 +123,11 @@ class ReadAheadTest extends WireTest {
     final FakeBackend backend = FakeBackend.withHotels();
     final Wire wire;
     final SplittableRandom random;
-    final boolean readsAhead;
+    final boolean flushesFirst;
     int addedColumns;
 
-    Side(int seed, boolean readsAhead) {
-      this.readsAhead = readsAhead;
+    Side(int seed, boolean flushesFirst) {
+      this.flushesFirst = flushesFirst;
       random = new SplittableRandom(seed);
       Clients clients = new Clients(1, 1L << 30, Metrics.NONE);
       wire = Wire.connect(new SqlPort(new Sessions(backend, () -> 0), clients, null)).showLabels();
@@ -144,7 +143,10 @@ class ReadAheadTest extends WireTest {
         case 4 -> backend.behind = !backend.behind;
         default -> {}
       }
-      backend.holding = readsAhead;
+      backend.holding = random.nextInt(4) == 0;
+      if (flushesFirst) {
+        wire.flush();
+      }
       for (int left = 1 + random.nextInt(8); left > 0; left--) {
         List<Consumer<Wire>> kind = random.nextInt(8) == 0 ? RARER : QUERIES;
         kind.get(random.nextInt(kind.size())).accept(wire);

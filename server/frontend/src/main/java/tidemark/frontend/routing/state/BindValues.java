@@ -1,4 +1,4 @@
-package tidemark.frontend.routing.local;
+package tidemark.frontend.routing.state;
 
 import static tidemark.frontend.routing.text.Reasons.because;
 
@@ -7,15 +7,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
-import tidemark.frontend.routing.state.Verdict;
-import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.wire.ArgumentBounds;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
 import tidemark.sql.ResultColumn;
+import tidemark.sql.plan.Served;
 
 /** Reads a Bind's values as one row. It throws {@code Reasons.because} if that takes PostgreSQL. */
-final class BindValues {
+public final class BindValues {
   private static final int LONG_VALUES_BYTES = 16 << 10;
 
   /** It bounds what one run asks of the event loop. */
@@ -23,7 +22,8 @@ final class BindValues {
 
   private BindValues() {}
 
-  static byte[] read(WaitingMessage bind, Fields fields, @Nullable Verdict verdict, ZoneId zone) {
+  public static byte[] read(
+      WaitingMessage bind, Fields fields, @Nullable Verdict verdict, ZoneId zone) {
     if (verdict == null || fields.remaining() < LONG_VALUES_BYTES) {
       return read(fields, verdict, zone);
     }
@@ -41,23 +41,27 @@ final class BindValues {
   }
 
   /** Reads what follows the values. */
-  static Formats resultFormats(Fields fields, List<ResultColumn> columns) {
+  public static Formats resultFormats(Fields fields, List<ResultColumn> columns) {
     Formats formats = Formats.read(fields);
     fields.end();
     formats.require(columns.size(), "result columns");
     return formats;
   }
 
-  static byte[] read(Fields fields, @Nullable Verdict verdict, ZoneId zone) {
-    List<SqlType> types = verdict == null ? List.of() : verdict.parameterTypes;
+  private static byte[] read(Fields fields, @Nullable Verdict verdict, ZoneId zone) {
+    return verdict == null
+        ? read(fields, List.of(), zone, null)
+        : read(fields, verdict.parameterTypes, zone, verdict.served);
+  }
+
+  static byte[] read(Fields fields, List<SqlType> types, ZoneId zone, @Nullable Served served) {
     Formats formats = Formats.read(fields);
     formats.require(types.size(), "parameters");
     if (fields.count() != types.size()) {
       throw because("it has the wrong number of values");
     }
     try {
-      return ArgumentBounds.read(
-          fields, formats, types, zone, verdict == null ? null : verdict.served);
+      return ArgumentBounds.read(fields, formats, types, zone, served);
     } catch (SqlException quotesTheValue) {
       throw because("only PostgreSQL can read one of its values");
     }
