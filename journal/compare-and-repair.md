@@ -182,7 +182,7 @@ add their inserts and deletions to that. An error in that sum would only send a 
 |---|---|---|
 | Every key as a row | 14 | 196,000 |
 | Keys as arrays | 12 | 175,000 |
-| Both sides count | 4.1, 5.9, 5.8 | 55,000 to 77,000 |
+| Both sides count | 4.1, 5.9, about 6 | 55,000 to 77,000 |
 | **And home keeps its count** | **3.4, 3.9** | **42,000, 47,000** |
 
 These are from the loss of the connection, and the new slot takes 0.9 s of them. PostgreSQL counts those tables in 2.1 s on one core.
