@@ -370,8 +370,14 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     noteRun();
     transcript().addReplay(replay.sql());
     errands++;
+    // It may set that timeout itself, or make a savepoint that would bring ours back.
+    String restore = "";
+    if (nextLockTimeout != null && !isHurried) {
+      restore = SessionSql.lockTimeout(nextLockTimeout) + ";";
+      nextLockTimeout = null;
+    }
     connection.query(
-        replay.sql(),
+        restore + replay.sql(),
         outcome -> {
           errands--;
           if (replay.status() != Note.Replay.ANY && outcome.status() != replay.status()) {

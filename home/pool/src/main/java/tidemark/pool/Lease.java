@@ -344,11 +344,6 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   @Override
   public void tell(FramedMessage message) {
     replies.add(message);
-    if (message.type() == 'Z'
-        && message.status() == 'I'
-        && opening().need() == Note.Need.FALLBACK) {
-      replies.awaitSeal();
-    }
     if (replies.writtenBytes() - consumedBytes > Stream.WINDOW_BYTES && connection != null) {
       connection.pause();
     }

@@ -78,7 +78,7 @@ record Opener(List<FramedMessage> messages, List<String> texts, boolean isWhole)
     return message.type() == 'F'
         || (message.type() == Note.TYPE
             && Note.read(message) instanceof Note.Replay replay
-            && namesTimeout(replay.sql()));
+            && (replay.status() == 'E' || namesTimeout(replay.sql())));
   }
 
   private static boolean namesTimeout(String sql) {

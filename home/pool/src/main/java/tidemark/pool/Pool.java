@@ -79,7 +79,6 @@ final class Pool {
   final Profiles profiles = new Profiles(this);
   final Statements statements = new Statements();
   final Queue<Borrower> queue;
-  private final SealWait sealWait;
   private final LockWaits lockWaits;
 
   private final String database;
@@ -94,7 +93,6 @@ final class Pool {
 
   private final Set<String> readersOfSequences = new HashSet<>();
   private final Set<String> sitesToHurry = new HashSet<>();
-  private final Set<String> sitesAwaitingSeal = new HashSet<>();
   private final LongAdder loans;
   private final LongAdder shed;
 
@@ -131,7 +129,6 @@ final class Pool {
     this.fixedSize = fixedSize;
     watches = new Watches(scheduler, url, this::complain);
     size = fixedSize > 0 ? fixedSize : FIRST_SIZE;
-    sealWait = new SealWait(scheduler, timeline::closedTs, timeline::lagNanos);
     lockWaits = new LockWaits(probe::findLockWaits, () -> size);
     queue = new Queue<>(scheduler, readLimit, () -> size, this::beyondSize);
     metrics.gauge(
@@ -189,20 +186,6 @@ final class Pool {
     } else if (sitesToHurry.add(site) && !isPacingSeals) {
       hurryForReads();
     }
-  }
-
-  /** Says whether it will run a task once a site has been sent the log up to every token so far. */
-  boolean tryToAwaitSeal(String site, Runnable then) {
-    boolean waits = sealWait.tryToAwait(highestToken, then);
-    if (waits && sitesAwaitingSeal.add(site)) {
-      // A convoy's reads share one request.
-      scheduler.execute(
-          () -> {
-            sitesAwaitingSeal.remove(site);
-            timeline.hurry(site);
-          });
-    }
-    return waits;
   }
 
   private void hurryForReads() {

@@ -50,7 +50,6 @@ final class Replies {
   private @Nullable InetSocketAddress server;
   private long writtenBytes;
   private boolean followsToken;
-  private boolean awaitsSeal;
 
   /**
    * @param exchange the session's, while it has one
@@ -192,18 +191,6 @@ final class Replies {
     }
   }
 
-  /** Has what has not left yet wait for a moment, as {@link SealWait} explains. */
-  void awaitSeal() {
-    awaitsSeal =
-        awaitsSeal
-            || pool.tryToAwaitSeal(
-                site,
-                () -> {
-                  awaitsSeal = false;
-                  flush();
-                });
-  }
-
   void flush() {
     Part rows = gathering;
     if (rows != null) {
@@ -215,7 +202,7 @@ final class Replies {
       writtenBytes += note.length;
       ready.raw(note).raw(first.bytes.toBytes());
     }
-    if (ready.size() > 0 && !awaitsSeal) {
+    if (ready.size() > 0) {
       stream.write(ready.toBytes());
       ready.clear();
     }

@@ -65,6 +65,8 @@ public final class Passage implements Pipe.Listener {
   /** The session's, when the site last answered the end of PostgreSQL's transaction. */
   private Map<String, String> settingsAtEnd = Map.of();
 
+  private @Nullable CatchUp catchUp;
+  private boolean hasFallenBack;
   private boolean isLeft;
   private boolean isInGroup;
   private boolean hasTemporaries;
@@ -189,6 +191,7 @@ public final class Passage implements Pipe.Listener {
     if (pipe == null) {
       hold = hold.after(Hold.Event.OPENED);
       Note.Need need = needOf(requests, isFallback || why.awaitsCopy());
+      hasFallenBack = need == Note.Need.FALLBACK;
       pipe =
           client.routing.gateway.open(
               client.routing.loop, patienceNanos, client.admission, need, this);
@@ -374,6 +377,14 @@ public final class Passage implements Pipe.Listener {
     if (current == null || reckoning.hasUnsentNotices()) {
       return false;
     }
+    if (catchUp != null
+        && !catchUp.isOver(
+            client.routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos()),
+            client.routing.nowNanos())) {
+      client.wakeSoon();
+      return false;
+    }
+    catchUp = null;
     if (check != null) {
       switch (check.stage()) {
         case COMPARING -> {}
@@ -522,6 +533,7 @@ public final class Passage implements Pipe.Listener {
     hold = hold.after(settled.isPinned() ? Hold.Event.PINNED : Hold.Event.UNPINNED);
     hasTemporaries = settled.hasTemporaries();
     owesToken &= settled.token() == 0;
+    catchUp = hasFallenBack ? new CatchUp(settled.token(), sentNanos) : null;
     record(settled);
     // The last CommandComplete has yet to come.
     Awaited.Request<Outbound.Sent> last = awaited.first();

@@ -3,10 +3,8 @@ package tidemark.frontend.routing.passage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
-import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.routing.state.PinnedRead;
@@ -27,7 +25,6 @@ import tidemark.passthrough.wire.Note;
 final class SnapshotCheck {
   private static final String NAME = "tidemark snapshot";
   private static final byte[] NO_VALUES = new byte[3 * Short.BYTES];
-  private static final long POLL_NANOS = 10 * Scheduler.MILLIS;
 
   enum Stage {
     COMPARING,
@@ -47,7 +44,6 @@ final class SnapshotCheck {
   private long leftBytes;
   private int next;
   private long answeredNanos;
-  private boolean willLook;
   private Stage stage = Stage.COMPARING;
   private SqlException failure =
       new SqlException(
@@ -152,14 +148,8 @@ final class SnapshotCheck {
       stage = Stage.FAILED;
     } else if (sight.isFloorProved() && sight.closedTs() >= sight.floorTs()) {
       stage = Stage.PASSED;
-    } else if (!willLook) {
-      willLook = true;
-      Runnable look =
-          () -> {
-            willLook = false;
-            client.wake.run();
-          };
-      var _ = client.routing.loop.schedule(look, POLL_NANOS, TimeUnit.NANOSECONDS);
+    } else {
+      client.wakeSoon();
     }
     return stage;
   }

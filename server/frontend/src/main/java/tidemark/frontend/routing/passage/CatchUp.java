@@ -1,0 +1,22 @@
+package tidemark.frontend.routing.passage;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.origin.LogSight;
+
+/**
+ * Keeps back the end of a read that fell back until the site's log has reached its token. Otherwise
+ * the next read on its connection would wait for that, whatever its table. See journal/convoys.md.
+ */
+record CatchUp(long token, long sentNanos) {
+  /** From when it was sent. A log that is any later no longer proves reads fresh. */
+  private static final long MAX_NANOS = 2_500 * Scheduler.MILLIS;
+
+  /** A log that has stalled is not awaited. */
+  boolean isOver(@Nullable LogSight sight, long nowNanos) {
+    return sight == null
+        || !sight.isFloorProved()
+        || sight.closedTs() >= token
+        || nowNanos - sentNanos > MAX_NANOS;
+  }
+}

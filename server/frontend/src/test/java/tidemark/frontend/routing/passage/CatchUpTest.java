@@ -1,0 +1,28 @@
+package tidemark.frontend.routing.passage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static tidemark.core.Scheduler.MILLIS;
+
+import java.util.UUID;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.origin.LogSight;
+import tidemark.results.LogView;
+import tidemark.sql.catalog.Catalog;
+
+class CatchUpTest {
+  @ParameterizedTest
+  @CsvSource({
+    "99, true, 100, false",
+    "100, true, 100, true",
+    "99, true, 2499, false",
+    "99, true, 2501, true",
+    "99, false, 100, true"
+  })
+  void anAnswerWaitsForItsTokenUnlessTheLogHasStalledOrItsTimeIsUp(
+      long logTs, boolean isFresh, long millis, boolean isOver) {
+    var point = new LogView(logTs, Catalog.EMPTY, 1 << 20, () -> 0).frontier().point();
+    LogSight sight = new LogSight(new UUID(0, 0), point, Catalog.EMPTY, 0, isFresh);
+    assertEquals(isOver, new CatchUp(100, 0).isOver(sight, millis * MILLIS));
+  }
+}
