@@ -82,6 +82,15 @@ is counted as away.
 
 Each is one run of 16 to 24 s, with the nodes, the copy and a Python client on five cores, where a calm p99 was 2.5 ms. The first had 180 writes a second and the others 18. The aim of 5 ms is missed there. The reads that fall back pay for it: about 340 a second got through, where 460 had.
 
+That was a copy, under which the mirror hardly lags. While a table whose every row had changed was repaired, the lag was over half a second, so nothing was kept back, and the other table's reads filled the pool again. Home also
+asked for a seal for each read that it kept. Now the site keeps the answer back, until its own log has the token, for as long as that log proves reads fresh and for 2.5 s at most. These are two runs of each, with 2M rows, 2,000 reads a
+second of each table, and everything but PostgreSQL on six cores. They are medians of each second's p99 for the other table, which was 1.5 ms when calm.
+
+| who keeps the answer back | during a copy | during that repair |
+|---|---|---|
+| Home, up to 0.5 s | 6.9 and 5.4 ms | 1,100 and 3,900 ms; in one run 13,600 reads found no connection |
+| **The site** | 4.0 and 4.4 ms | 180 and 110 ms; in one run 12 reads were refused |
+
 ## What is left
 
 A comparison at full speed can fill the way between home and PostgreSQL. Here it raised a round trip from 4 to 9 ms, and since a write holds its connection for two and a half of them,

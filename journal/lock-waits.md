@@ -30,6 +30,8 @@ A statement that may call a user's routine is never hurried, since that could ca
 
 The first version refused a crowded application's writes as soon as the waits showed. A test with a lock of 0.4 s then lost 6 of 24 writes, as a migration would. Hence the half second.
 
+The timeout is set by a statement of ours just before the client's. We took it that a simple query then commits both. On PostgreSQL 18 it leaves them open, which generated sessions found within the hour; the pool now ends such a query itself.
+
 Held-back lines also replaced the list of those who stood aside for another database's share or an expired password.
 
 ## Measured

@@ -258,10 +258,9 @@ final class Pool {
     endLoan(connection);
     long nowNanos = scheduler.nowNanos();
     connection.releasedNanos = nowNanos;
-    connection.reservedNanos =
-        usedSequences && readersOfSequences.contains(connection.login.user())
-            ? nowNanos + RETURN_NANOS
-            : 0;
+    if (usedSequences && readersOfSequences.contains(connection.login.user())) {
+      connection.reservedNanos = nowNanos + RETURN_NANOS;
+    }
     if (connection.isRetired) {
       connection.leave(this::onGone);
       return;

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
@@ -40,7 +41,7 @@ class LockWaitsTest {
             """
             CREATE TABLE stock (id int PRIMARY KEY, n int);
             CREATE TABLE note (id int PRIMARY KEY);
-            INSERT INTO stock VALUES (1, 0), (2, 0), (3, 0);
+            INSERT INTO stock VALUES (1, 0), (2, 0), (3, 0), (4, 0);
             """);
     fronted.awaitLocal("SELECT count(*) FROM stock");
     while (SPARE.size() < POOL) {
@@ -69,6 +70,15 @@ class LockWaitsTest {
           assertThrows(
               SQLException.class, () -> other.write("UPDATE stock SET n = -1 WHERE id = 1"));
       assertEquals("53000", refusal.getSQLState());
+
+      String url = "jdbc:postgresql://127.0.0.1:%d/shop?preferQueryMode=simple";
+      try (Session simple =
+          new Session(
+              DriverManager.getConnection(
+                  url.formatted(fronted.port(Fronted.FAR)), "app", "secret"))) {
+        simple.write("UPDATE stock SET n = 7 WHERE id = 4");
+        assertEquals("7", fronted.direct("SELECT n FROM stock WHERE id = 4"));
+      }
 
       // Only the first statement of a transaction is hurried.
       other.jdbc().setAutoCommit(false);
