@@ -12,7 +12,7 @@ through a cache 1 or 2 ms from home. Tests that make connections fail on purpose
 | SQLAlchemy 1.4: its dialect suite, SQL and part of the ORM | 2,928 | 3, which expect rows in the order of insertion with no `ORDER BY` |
 | psycopg 3.1: types, cursors, pipelines, `COPY`, prepared statements and two-phase commit | 3,048 | 4 |
 | asyncpg 0.27 | 169 | It hung |
-| PostgreSQL's regression SQL, through `psql` | 210 files | 2 files |
+| PostgreSQL's regression SQL, through `psql` | 198 files | 2 files |
 
 ## What they found
 
@@ -27,6 +27,17 @@ through a cache 1 or 2 ms from home. Tests that make connections fail on purpose
 
 psycopg's other three are harmless. Two sort `pg_prepared_statements` by `prepare_time`, which is when the pool prepared them. One counts the
 messages before the last `ReadyForQuery`, among which is the token's `ParameterStatus`. In the regression SQL, `\d` also lists the publication.
+
+Twelve more files were not compared, since a statement of 15.19's suite crashes our 15.18 server, with or without a cache.
+
+## Isolation
+
+PostgreSQL's isolation specifications interleave sessions step by step, which is what reads in the middle of a transaction needed. Its own
+runner knows sessions by their process ids, so a small one of ours took its place. It ran up to five orders of each of 91 specifications, 311 in all, with
+every session at one site 8 ms from home, on df8918a4. It compared each step's rows, tag and error, and whether it waited. No table's rows differed.
+What did differ follows from the documented fact that a read in the site takes no lock: `DETACH PARTITION CONCURRENTLY` and `REINDEX
+CONCURRENTLY` do not wait for such a reader. Besides that, `pg_stat_activity` shows the statement that we add to a `DROP INDEX`, and a listener whose
+transaction is still in the site does not hold back PostgreSQL's queue of notifications.
 
 ## A wrong guess
 
