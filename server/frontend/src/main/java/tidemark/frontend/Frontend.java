@@ -29,11 +29,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
-import tidemark.frontend.builtin.Parsers;
-import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.ReceiveBuffers;
 import tidemark.frontend.clients.Sockets;
@@ -46,6 +45,8 @@ import tidemark.frontend.http.Probes;
 import tidemark.frontend.postgres.SqlPort;
 import tidemark.frontend.queries.QueryStatistics;
 import tidemark.frontend.queries.Tallies;
+import tidemark.frontend.routing.builtin.Parsers;
+import tidemark.frontend.routing.builtin.Sessions;
 import tidemark.frontend.routing.state.Audits;
 import tidemark.frontend.routing.state.KeptAnswers;
 import tidemark.frontend.routing.state.Routing;
@@ -92,7 +93,7 @@ public final class Frontend {
   private final Sessions sessions;
   private final Clients clients;
   private final Parsers parsers =
-      Parsers.threads(Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
+      new ParserThreads(Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
   private final Probes probes = new Probes();
   private BooleanSupplier passesThrough = () -> false;
   private final List<Channel> sqlListeners = new CopyOnWriteArrayList<>();
@@ -117,7 +118,10 @@ public final class Frontend {
     this.serverChannel = serverChannel;
     this.backend = backend;
     this.security = security;
-    sessions = counted(new Sessions(backend, System::nanoTime), loop.next());
+    LongSupplier wallMicros = () -> TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
+    sessions =
+        counted(
+            new Sessions(backend, System::nanoTime, wallMicros, new SecureRandom()), loop.next());
     sqlLoops = own == null ? loop : own.group;
     clients = new Clients(loop, maxConnections(), Runtime.getRuntime().maxMemory() / 5, metrics);
     SqlPort first = new SqlPort(sessions, clients, security);

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import tidemark.core.SqlException;
-import tidemark.frontend.builtin.Identity;
+import tidemark.frontend.routing.builtin.Identity;
 import tidemark.frontend.wire.Fields;
 
 /** Reads a start-up message's parameters. */

@@ -7,17 +7,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
-import tidemark.frontend.builtin.Courtesy;
-import tidemark.frontend.builtin.Identity;
-import tidemark.frontend.builtin.Parsers;
-import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.gateway.Offstage;
 import tidemark.frontend.routing.Logins;
 import tidemark.frontend.routing.Router;
+import tidemark.frontend.routing.builtin.Courtesy;
+import tidemark.frontend.routing.builtin.Identity;
+import tidemark.frontend.routing.builtin.Parsers;
+import tidemark.frontend.routing.builtin.Sessions;
 import tidemark.frontend.routing.state.ClientSession;
 import tidemark.frontend.routing.state.Repeats;
 import tidemark.frontend.routing.state.Routing;
@@ -45,7 +46,7 @@ public final class Understudy {
   /** Each query takes one number, and the backend must answer at once. */
   public Understudy(Backend backend, List<String> queries) {
     this.queries = queries;
-    Sessions sessions = new Sessions(backend, System::nanoTime);
+    Sessions sessions = new Sessions(backend, System::nanoTime, () -> 1, new SplittableRandom(0));
     port = new SqlPort(sessions, new Clients(1, Long.MAX_VALUE, Metrics.NONE), null);
     if (Objects.requireNonNull(backend.catalogAt(0)).origin() != null) {
       port.routeWith(

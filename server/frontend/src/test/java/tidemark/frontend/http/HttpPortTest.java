@@ -18,10 +18,10 @@ import tidemark.core.Metrics;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.FakeBackend;
-import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.gateway.Offstage;
+import tidemark.frontend.routing.builtin.Sessions;
 import tidemark.frontend.routing.state.Routing;
 
 class HttpPortTest {
@@ -35,7 +35,7 @@ class HttpPortTest {
               respond.accept(HttpRoute.Response.text(200, request.query().get("say"))));
   private final HttpPort port =
       new HttpPort(
-          new Sessions(backend, () -> 0),
+          new Sessions(backend, () -> 0, () -> 1, new SplittableRandom()),
           new Clients(10, 1L << 30, Metrics.NONE),
           null,
           List.of("node"),

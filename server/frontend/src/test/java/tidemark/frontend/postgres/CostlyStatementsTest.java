@@ -8,13 +8,14 @@ import io.netty.buffer.Unpooled;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
-import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
+import tidemark.frontend.routing.builtin.Sessions;
 
 /** What would keep an event loop for long is cut up, or done elsewhere. */
 class CostlyStatementsTest extends WireTest {
@@ -43,7 +44,9 @@ class CostlyStatementsTest extends WireTest {
 
   @Test
   void aLookAheadLeavesTheLoopAndStillSendsTheTransactionWhole() {
-    Sessions slow = new Sessions(backend, () -> nowNanos += Scheduler.MILLIS / 10);
+    Sessions slow =
+        new Sessions(
+            backend, () -> nowNanos += Scheduler.MILLIS / 10, () -> 1, new SplittableRandom());
     Wire wire = Wire.connect(new SqlPort(slow, new Clients(10, 1 << 30, Metrics.NONE), null));
     int[] writesSeenByOthers = {-1};
     wire.channel

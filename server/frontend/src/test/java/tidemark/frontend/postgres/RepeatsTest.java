@@ -14,8 +14,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Metrics;
 import tidemark.frontend.FakeBackend;
-import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
+import tidemark.frontend.routing.builtin.Sessions;
 
 /** Messages behind a Flush never take the fast path, and must get the very same answers. */
 class RepeatsTest extends WireTest {
@@ -130,7 +130,13 @@ class RepeatsTest extends WireTest {
       this.flushesFirst = flushesFirst;
       random = new SplittableRandom(seed);
       Clients clients = new Clients(1, 1L << 30, Metrics.NONE);
-      wire = Wire.connect(new SqlPort(new Sessions(backend, () -> 0), clients, null)).showLabels();
+      wire =
+          Wire.connect(
+                  new SqlPort(
+                      new Sessions(backend, () -> 0, () -> 1, new SplittableRandom()),
+                      clients,
+                      null))
+              .showLabels();
       STATEMENTS.forEach(wire::parse);
       assertEquals("1 ".repeat(STATEMENTS.size()) + "Z(I)", wire.sync().send());
       wire.takeHeard();

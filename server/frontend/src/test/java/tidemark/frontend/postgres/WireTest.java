@@ -1,9 +1,10 @@
 package tidemark.frontend.postgres;
 
+import java.util.SplittableRandom;
 import tidemark.core.Metrics;
 import tidemark.frontend.FakeBackend;
-import tidemark.frontend.builtin.Sessions;
 import tidemark.frontend.clients.Clients;
+import tidemark.frontend.routing.builtin.Sessions;
 
 /** A connection to a node whose database has three hotels. */
 abstract class WireTest {
@@ -17,7 +18,7 @@ abstract class WireTest {
 
   final SqlPort port(int maxConnections, long maxBytes) {
     return new SqlPort(
-        new Sessions(backend, () -> nowNanos),
+        new Sessions(backend, () -> nowNanos, () -> 1, new SplittableRandom()),
         new Clients(maxConnections, maxBytes, Metrics.NONE),
         null);
   }
