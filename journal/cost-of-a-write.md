@@ -70,6 +70,37 @@ Lending the connection that was used last, and not the one idle longest, was tri
 look, and every few their own seal. With overlapping heartbeats those cost 55 and 110 µs a write, and the whole was 1.1 to 1.6 times a direct write at the same rate. All these figures count a heartbeat as a write, which flatters the
 pool by a few percent when it is busy, and by about 15% at 3,000 a second.
 
+## Every microsecond, once more
+
+With overlapping heartbeats, we read each process's time again, on one machine whose direct writes ranged from 78 to 170 µs over the hour. Each row is the middle of three rounds. The self-check and all other processes came to under 1 µs.
+
+| µs a write | writes a second | backends | WAL sender | heartbeats | looks | all | against direct |
+|---|---|---|---|---|---|---|---|
+| Direct | 16,300 | 104 | 16 | 1 | | 124 | |
+| Through the pool | 8,500 | 147 | 32 | 32 | 11 | 213 | 1.72 |
+| Direct, later | 23,600 | 67 | 15 | 1 | | 85 | |
+| **No seal for each write of a login that reads nothing** | 11,500 | 107 | 30 | 8 | 8 | 153 | 1.79 |
+| That, with a pool of 24 | 4,400 | 142 | 43 | 25 | 21 | 230 | 1.72 |
+| That, with a pool of 12 | 4,700 | 107 | 42 | 20 | 25 | 207 | 2.26 |
+| That, with the stream's reader pausing from 3,000 commits a second | 6,500 | 179 | 32 | 22 | 16 | 233 | 1.56 |
+
+| at 3,000 writes a second | backends | WAL sender | heartbeats | looks | all | against direct |
+|---|---|---|---|---|---|---|
+| Direct | 191 to 209 | 76 to 83 | 16 | | 313 to 336 | |
+| Through the pool | 197 | 87 | 136 | 80 | 481 | 1.43 |
+| **No seal for each write of a login that reads nothing** | 167 | 78 | 35 | 80 | 365 | 1.17, 1.17 and 1.11 |
+
+So heartbeats had doubled, to 500 a second. They are for reads that wait for a write, so a login for which its node has answered no read in the last second now shares one every 10 ms. That covers a batch job, and the writers at home in our
+benchmarks. An application that also reads gains nothing by it. Its first read after such a spell may wait 10 ms longer.
+
+A heartbeat's statements took about 300 µs when run again and again: 135 for the small catalogs, 70 for the locks, and the rest in pieces. Two catalogs of text search, which have a wire, could go for 40 µs. But the wire trips only just after a change is visible, so they stay.
+
+Flat out, none of this shows in the ratio. With no heartbeat and no look at all it would still be about 1.6, because the same backends and sender do the same work at half the rate, and `perf` again showed the same functions in the same shares. The pause
+in the stream's reader was one run, on a slow spell of the machine that hurt direct writes more; it would delay every seal, and was not kept.
+
+What could reach 1.3 is to send many sessions' writes down one connection in one round trip, as [convoys](convoys.md) do for reads. But a write that waits for a lock would hold up strangers' writes, each would wait for its own sync, and
+a trigger made a moment before could leave its state to the next session. We did not build it.
+
 ## `COPY` with a message for each row
 
 Each message became a segment of the tunnel, and 20,000 rows took 16 s. Joining rows in the router would have
