@@ -38,6 +38,9 @@ public final class LocalReads {
    */
   private static final long REST_NANOS = Scheduler.SECONDS;
 
+  /** An idle log brings the time only now and then. A nearer site asks PostgreSQL instead. */
+  private static final long CLOCK_WAIT_NANOS = 30 * Scheduler.MILLIS;
+
   private static final long MAX_BYTES = 128 << 20;
 
   private final RoutedSession client;
@@ -249,7 +252,13 @@ public final class LocalReads {
       awaitLog(state.token, request);
       return -1;
     }
-    long micros = sight == null || !sight.isFloorProved() ? 0 : sight.microsSince(sight.floorTs());
+    boolean isFresh =
+        sight != null && sight.isFloorProved() && sight.microsSince(sight.floorTs()) != 0;
+    long micros = sight != null && isFresh ? sight.microsSince(state.settledTs - 1) : 0;
+    if (micros == 0 && isFresh && routing.leastTripNanos > CLOCK_WAIT_NANOS) {
+      awaitOthers();
+      return -1;
+    }
     if (micros == 0) {
       throw Reasons.because(
           "it reads the clock, and the node has not had PostgreSQL's time lately");
@@ -283,7 +292,7 @@ public final class LocalReads {
     hasProvedCatalog = false;
   }
 
-  /** Has the run wait for another session's trip, and be tried again in a moment. */
+  /** Has the run wait, as for another session's trip, and be tried again in a moment. */
   void awaitOthers() {
     if (impatience != null) {
       throw impatience;

@@ -128,6 +128,7 @@ final class Reckoning {
   void settle(Note.Settled settled, Output out) {
     State state = client.state;
     state.raiseToken(settled.token());
+    state.settledTs = Math.max(state.settledTs, settled.token());
     share(settled.token(), settled.doings());
     if (deed == Deed.WRITE && !hasFailed && settled.token() != 0) {
       state.snapshot = settled.token();

@@ -72,6 +72,10 @@ public final class State {
   public boolean sharesToken = true;
 
   public long snapshot;
+
+  /** The token of its last transaction in PostgreSQL, which may have shown it the time. */
+  public long settledTs;
+
   public String source = "node";
   public PostgresSettings settings;
   public Staleness staleness;
@@ -126,6 +130,7 @@ public final class State {
     copy.token = token;
     copy.sharesToken = sharesToken;
     copy.snapshot = snapshot;
+    copy.settledTs = settledTs;
     copy.source = source;
     copy.stalenessAfterCommit = stalenessAfterCommit;
     copy.stalenessAfterRollback = stalenessAfterRollback;

@@ -44,6 +44,14 @@ class ClockTest {
       }
       fronted.awaitLocal(NOW);
 
+      // Nor does it go back from a time that PostgreSQL itself has told the session.
+      for (int i = 0; i < 10; i++) {
+        BigDecimal told = new BigDecimal(far.read("SELECT extract(epoch FROM now())"));
+        BigDecimal sites = new BigDecimal(far.read(NOW));
+        assertTrue(sites.compareTo(told) >= 0, sites + " after " + told);
+      }
+      fronted.awaitLocal(NOW);
+
       // A subscription's commits bear the time of the server that they came from.
       admin.read(
           "SELECT pg_replication_origin_create('up'), pg_replication_origin_session_setup('up')");
