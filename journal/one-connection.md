@@ -81,17 +81,44 @@ So the built-in namespace's fork was the routed overlay under another name. Its 
 `ClientSession` has the queue, the state, the names and the writing of replies, and the socket, the HTTP port and the rehearsal drive nothing else. `Router` and `BuiltInSession` only decide what runs next, and where.
 
 The step deleted 3,900 lines and wrote 3,050, moves included. That is far less gain than the 6,700 lines of the second stack suggest. Most of them were not a session's but the database's own: batches, reads that are
-checked at the commit, signatures, `COPY` and its settings. PostgreSQL does that work in the other mode. They are now the package `builtin`, of 4,600 lines.
+checked at the commit, signatures, `COPY` and its settings. PostgreSQL does that work in the other mode. They are now the package `routing.builtin`, of 4,600 lines.
 
-Of the 202 tests of the frontend, 198 passed at the first run. Two of the others saw `BindComplete` leave in another packet, which we mended. The simulator and the generated sessions passed unchanged.
+Of the 202 tests of the frontend, 198 passed at the first run. Two of the others saw an acknowledgement leave in another packet, which we mended. The simulator and the generated sessions passed unchanged.
 
 What it changed besides:
 
-- **The built-in shortcut is gone.** A read that a `Sync` follows skips the look ahead, and a pipeline's reads are announced by the look ahead that finds no write.
 - **HTTP is a client of the wire protocol on both.** So a whole double is `1` and no longer `1.0`, and JSON for a text parameter is its text. A long body is now read off the loop in front of PostgreSQL too.
 - **Errors about portals, and `SHOW statement_timeout`, use PostgreSQL's words** on the built-in database, such as `1min` for `60s`.
 - **A bound portal is in the session's state**, which a savepoint copies. A rollback to it could have run the portal twice, so a savepoint behind a bound portal is passed through.
-- **We made one bug, and found it by reading.** Steps stop at a full chunk, so a cancel could have come between a `COMMIT` and its `CommandComplete`. A built-in message's replies are now one step.
+
+### What we broke
+
+All the tests passed with these three faults in place.
+
+| Fault | Found by |
+|---|---|
+| Steps stop at a full chunk, so a cancel could come between a `COMMIT` and its `CommandComplete`. A built-in message's replies are now one step. | Reading |
+| HTTP errors lost their `detail` and `constraint`. They now have them in front of PostgreSQL too. | Trying it with `curl` |
+| A look ahead under a Query's first statement still saw the unnamed statement that the Query had closed, and could commit a write through it. | Comparing builds |
+
+For that comparison the old and the new build played the same random conversations, 150,000 rounds at a time, and we compared replies, parameters and the parts sent home. It also found that an `EXPLAIN` behind a write in one message
+had always ended the session with an internal error. The differences that are left are in odd corners. A portal that is run again repeats its own tag or fails with `55000`, as in PostgreSQL, and not `SELECT 0`. A failed Bind closes the unnamed portal, and
+a portal's description comes before its labels and warnings.
+
+### What it cost
+
+We first deleted the built-in shortcut and gave nothing back, thinking that a look ahead would do. `bench/scripts/ways-in` on the built-in database, on a quiet machine, gave these microseconds of processor time for a hit, in three alternate runs:
+
+| Way | Two stacks | One, at first |
+|---|---|---|
+| prepared | 18.5, 15.6, 19.2 | 18.8, 19.9, 17.1 |
+| unnamed | 17.7, 17.7, 17.2 | 25.1, 19.0, 18.3 |
+| simple | 17.9, 18.2, 18.4 | 21.2, 24.8, 20.4 |
+| HTTP | 31.5, 33.4, 31.3 | 48.6, 48.3, 43.8 |
+
+Three changes followed. `Repeats`, the routed fast path, now serves both databases from a flat `PlainQuery`, so a prepared hit allocates 560 bytes where the shortcut took 1,250, and sixteen in a pipeline 5,100 where they took 15,000. The built-in
+database no longer keeps the texts of Queries, which are mostly new and only outlived their collection. And an HTTP query no longer has every setting reported and parsed back, scans a recurring text again, or copies its replies at each step.
+It still allocates 14,500 bytes where it took 7,200, for a whole session and for rows that are written as messages and read back.
 
 ## One scanner
 

@@ -29,9 +29,6 @@ import tidemark.sql.plan.Signature;
 final class Reader {
   private static final int MAX_READS_AHEAD = 64;
 
-  /** An early answer larger than this is dropped, and asked for again in its turn. */
-  private static final int MAX_EARLY_BYTES = 256 << 10;
-
   private static final long MAX_REMEMBERED_BYTES = 8 << 20;
 
   private final StatementContext scope;

@@ -214,7 +214,7 @@ public final class LocalReads {
     }
     if (result.rest() != null) {
       // A later page could fail, when it is too late to pass the group through.
-      fetch.isWanted = false;
+      fetch.abandon();
       throw Reasons.because("its result is too large for a site to hold");
     }
     requireVersion(result.catalogVersion());
@@ -239,7 +239,7 @@ public final class LocalReads {
       fetch = asked;
     }
     pending += fetch.isDoneOr(wake) ? 0 : 1;
-    return fetch.value instanceof Gathered gathered ? gathered.figures : null;
+    return fetch.peek() instanceof Gathered gathered ? gathered.figures : null;
   }
 
   /**
@@ -270,7 +270,7 @@ public final class LocalReads {
     return fetch.basis.equals(basis)
         && fetch.maxStalenessNanos <= state.stalenessNanos()
         && (fetch.token >= token
-            || !(fetch.value instanceof ReadResult result)
+            || !(fetch.peek() instanceof ReadResult result)
             || result.label() >= token);
   }
 
@@ -331,9 +331,9 @@ public final class LocalReads {
       }
       pending++;
     }
-    SqlException error = fetch.error;
+    SqlException error = fetch.error();
     if (error == null) {
-      return fetch.value;
+      return fetch.peek();
     }
     // A site sheds to spare home, which passing through would not.
     if (error.state().equals(SqlState.OVERLOADED)) {

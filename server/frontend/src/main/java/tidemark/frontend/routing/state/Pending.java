@@ -7,6 +7,9 @@ import tidemark.core.SqlException;
 
 /** A request to the backend, whose outcome a session asks for again each time it is woken. */
 public class Pending<T> implements Reply<T> {
+  /** A larger result that comes ahead of its turn is dropped, and asked for again then. */
+  protected static final int MAX_EARLY_BYTES = 256 << 10;
+
   private @Nullable T value;
   private @Nullable SqlException error;
   private @Nullable Runnable waiter;

@@ -71,8 +71,8 @@ public class WaitingMessage extends Request {
     for (Fetch<?> fetch : fetches) {
       if (fetch != null) {
         fetch.release();
-        if (fetch.value == null) {
-          fetch.isWanted = false;
+        if (fetch.peek() == null) {
+          fetch.abandon();
         }
       }
     }
