@@ -389,7 +389,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   private void endWith(Note lastWord) {
     onEnd();
     tell(lastWord.message());
-    replies.flush();
+    replies.flushLast(lastWord);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.Reply;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.passthrough.tunnel.Stream;
 import tidemark.passthrough.wire.FramedMessage;
@@ -24,6 +25,8 @@ import tidemark.passthrough.wire.Note;
  * that none of them has taken over.
  */
 final class Replies {
+  private static final long LAST_PATIENCE_NANOS = 300 * Scheduler.MILLIS;
+
   /** Messages of which the first awaits its token. */
   private static final class Part {
     final ByteWriter bytes = new ByteWriter();
@@ -188,6 +191,22 @@ final class Replies {
       held.clear();
       gathering = null;
       onNoToken.run();
+    }
+  }
+
+  /** The last word is not kept back for long, since the tokens' server may be what has failed. */
+  void flushLast(Note lastWord) {
+    flush();
+    if (!held.isEmpty()) {
+      pool.scheduler.schedule(
+          LAST_PATIENCE_NANOS,
+          () -> {
+            if (!held.isEmpty()) {
+              held.clear();
+              ready.raw(lastWord.message().bytes());
+              flush();
+            }
+          });
     }
   }
 

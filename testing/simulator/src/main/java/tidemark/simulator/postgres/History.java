@@ -63,6 +63,11 @@ public final class History {
     return edits.getOrDefault(write, List.of());
   }
 
+  /** Of a write that may not have committed; 0 if it has not. */
+  public int momentOf(int write) {
+    return momentsOfWrites.getOrDefault(write, 0);
+  }
+
   /** A client has been told that it committed. Gives its moment. */
   public int onConfirmed(int write) {
     Integer moment = momentsOfWrites.get(write);

@@ -166,8 +166,8 @@ final class OwnStatements {
               .table(arguments.getFirst().toString().replaceAll("\"public\"\\.|\"", ""))
               .oid);
     } else if (sql.contains("pg_table_size")) {
-      // As if each page were a range of its own.
-      return one(Table.PAGES, 1L << 30);
+      // Several ranges, but so few that it does not matter how many cores would read them.
+      return one(Table.PAGES, 18 << 20);
     } else if (sql.contains("attmissingval")) {
       return missingValues(sql, contents);
     } else if (sql.contains("pg_xact_status")) {

@@ -17,7 +17,7 @@ final class Table {
   static final int ID = 1;
   static final int VALUE = 2;
 
-  static final int PAGES = 3;
+  static final int PAGES = 12;
 
   /**
    * @param version the transaction that last wrote its row of the catalog

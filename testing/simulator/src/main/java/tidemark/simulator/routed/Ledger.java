@@ -155,6 +155,8 @@ final class Ledger {
                     set.isLocal() ? "" : set.tenant(),
                     tenants.contains(UNSET) ? "" : set.tenant())));
     sets.clear();
+    // The session's next read must show whether it has happened.
+    writes.forEach(write -> tokenMoment = Math.max(tokenMoment, history.momentOf(write)));
     writes.clear();
   }
 

@@ -142,7 +142,7 @@ final class Troubles {
       Fate fate =
           any(
               promotes && lostCommits == 0
-                  ? List.of(Fate.values())
+                  ? List.of(Fate.STOPPED, Fate.SILENT, Fate.STILL_RUNNING, Fate.STILL_RUNNING)
                   : List.of(Fate.STOPPED, Fate.SILENT));
       diary.note("primaries " + fate, () -> "");
       postgres.stop(fate);

@@ -54,7 +54,10 @@ public final class Harm {
   }
 
   public static boolean isRuledOut(Text text, @Nullable Origin origin) {
-    if (origin == null || !text.traits().looksHarmless()) {
+    // While home makes a new slot the catalog is empty, and would make any routine seem built in.
+    if (origin == null
+        || origin.definitions().schemas().isEmpty()
+        || !text.traits().looksHarmless()) {
       return false;
     }
     Harm harm = new Harm(origin.definitions());
