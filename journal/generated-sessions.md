@@ -65,7 +65,7 @@ steps. It also does so before it returns to an old portal, because one such prog
 - **`set_config` as the first query** of a repeatable read fixes its snapshot, so it now takes the transaction to PostgreSQL.
 
 After these, 260 new programs ran on each of 15 and 18. Only seed 9096 differed, on both: a `Describe` of a cursor that had
-moved to PostgreSQL lacks its columns' tables. The comparison excuses that for a `FETCH` only, and it is not mended.
+moved to PostgreSQL lacks its columns' tables. The site has since learnt to put them back, and the comparison no longer excuses that for a `FETCH`.
 
 ## What it could not see
 

@@ -1,5 +1,6 @@
 package tidemark.frontend.routing.passage;
 
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,8 @@ import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.LiteralSettings;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
+import tidemark.frontend.wire.Formats;
+import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
@@ -35,6 +38,7 @@ final class Outbound {
    * @param text what it runs, if it runs anything
    * @param described the statement that it describes, if that has to be remembered. If it is ours,
    *     the one whose {@link LiteralSettings} it shows.
+   * @param subject the SQL or the portal that a RowDescription for it would be of
    * @param leavesOpen whether a transaction is open after it, if all goes well
    * @param changes what it does to prepared statements
    * @param onAnswer counts the statement that it runs
@@ -43,6 +47,7 @@ final class Outbound {
   record Sent(
       @Nullable Text text,
       @Nullable RoutedStatement described,
+      String subject,
       boolean leavesOpen,
       List<RoutedNamespace.Change> changes,
       @Nullable Runnable onAnswer,
@@ -82,6 +87,8 @@ final class Outbound {
 
   /** Whether PostgreSQL would still refuse any statement of ours, as the transaction has failed. */
   private boolean hasFailed;
+
+  final MovedCursors movedCursors = new MovedCursors();
 
   private final ByteWriter bytes = new ByteWriter();
 
@@ -156,11 +163,17 @@ final class Outbound {
 
   /** Gives a connection that the session has just taken the cursors that the site holds. */
   void handOver(Map<String, LocalCursor> cursors) {
+    movedCursors.clear();
     cursors.forEach(
-        (name, cursor) ->
-            note(
-                new Note.Replay(
-                    FramedMessage.fromText(cursor.declaration(name, routing.formats)), 'I')));
+        (name, cursor) -> {
+          String sql = cursor.declaration(name, routing.formats);
+          note(new Note.Replay(FramedMessage.fromText(sql), 'I'));
+          Output description = new Output(256);
+          routing.formats.of(cursor.columns(), Formats.TEXT, ZoneOffset.UTC).describe(description);
+          movedCursors.add(
+              FramedMessage.fromText(name),
+              new FramedMessage('T', description.since(0), true, true));
+        });
   }
 
   /** The text that a message parses or binds. */
@@ -183,8 +196,8 @@ final class Outbound {
       case 'D' -> describe(request);
       case 'E' -> execute(request, why, state);
       case 'C' -> close(request);
-      case 'F' -> pass(request, new Text("call", null), null, List.of());
-      case 'S' -> pass(request, null, null, List.of());
+      case 'F' -> pass(request, new Text("call", null), List.of());
+      case 'S' -> pass(request, null, List.of());
       case 'd' -> bytes.raw(copyData(request.message).bytes());
       default -> bytes.raw(request.message.bytes());
     }
@@ -199,12 +212,9 @@ final class Outbound {
   }
 
   private void pass(
-      WaitingMessage request,
-      @Nullable Text text,
-      @Nullable RoutedStatement described,
-      List<RoutedNamespace.Change> changes) {
+      WaitingMessage request, @Nullable Text text, List<RoutedNamespace.Change> changes) {
     bytes.raw(request.message.bytes());
-    awaited.add(request.type, new Sent(text, described, expectsTransaction, changes, null, false));
+    awaited.add(request.type, new Sent(text, null, "", expectsTransaction, changes, null, false));
   }
 
   private void query(WaitingMessage request, Departure why, State state) {
@@ -227,7 +237,7 @@ final class Outbound {
     }
     statement.wasSent = true;
     note(new Note.Prepare(statement.id, statement.parse().bytes(), Use.ASKED, 0));
-    awaited.add('P', new Sent(null, null, expectsTransaction, changes, null, false));
+    awaited.add('P', new Sent(null, null, "", expectsTransaction, changes, null, false));
     boolean mayBeParsedAgain = !statement.name.isEmpty() || request.equals(lastUnnamed);
     lastUnnamed = request.equals(lastUnnamed) ? null : lastUnnamed;
     if (areSettingsInDoubt && mayBeParsedAgain && statement.text.hasOpenLiterals()) {
@@ -246,7 +256,7 @@ final class Outbound {
     if (statement != null) {
       portals.put(request.portal, statement);
     }
-    pass(request, null, null, List.of());
+    pass(request, null, List.of());
   }
 
   private void describe(WaitingMessage request) {
@@ -256,13 +266,18 @@ final class Outbound {
             : ensureAsPrepared(request.statement, Use.BOUND);
     // Nobody relies on the description of an unnamed statement's portal for the next.
     boolean matters = statement != null && !(request.isOfPortal && statement.name.isEmpty());
-    pass(request, null, matters ? statement : null, List.of());
+    String subject = statement == null ? request.portal : statement.text.sql;
+    bytes.raw(request.message.bytes());
+    awaited.add(
+        'D',
+        new Sent(
+            null, matters ? statement : null, subject, expectsTransaction, List.of(), null, false));
   }
 
   private void execute(WaitingMessage request, Departure why, State state) {
     RoutedStatement statement = portals.get(request.portal);
     if (statement == null) {
-      pass(request, new Text("fetch", null), null, List.of());
+      pass(request, new Text("fetch", null), List.of());
       return;
     }
     Traits traits = statement.text.traits();
@@ -315,7 +330,7 @@ final class Outbound {
     for (FramedMessage message : messages) {
       bytes.raw(message.bytes());
       awaited.add(
-          message.type(), new Sent(null, described, expectsTransaction, List.of(), null, true));
+          message.type(), new Sent(null, described, "", expectsTransaction, List.of(), null, true));
     }
   }
 
@@ -326,6 +341,7 @@ final class Outbound {
     return new Sent(
         text,
         null,
+        text.sql,
         expectsTransaction,
         changes,
         () -> why.count(text, routing.tallies, routing.nowNanos()),
@@ -336,7 +352,6 @@ final class Outbound {
     pass(
         request,
         null,
-        null,
         request.isOfPortal ? List.of() : List.of(namespace.propose(request.statement, null)));
   }
 
@@ -346,6 +361,7 @@ final class Outbound {
     expectsTransaction = traits.leavesOpen(expectsTransaction);
     namespace.hasPreparedBySql |= traits.prepares;
     ensureExecuted(text);
+    movedCursors.onRun(text.sql);
     hasFailed = false;
     // A trigger, a view or a policy can change a setting too.
     areSettingsInDoubt |= !traits.keepsMeanings || traits.writes || traits.reads;

@@ -487,7 +487,11 @@ public final class Passage implements Pipe.Listener {
       }
       default -> {}
     }
-    forward(reply, out);
+    forward(
+        sent != null && reply.type() == 'T'
+            ? outbound.movedCursors.restore(reply, sent.subject())
+            : reply,
+        out);
   }
 
   /** Whether it answers an update of {@link OwnSettings}, which has not failed. */

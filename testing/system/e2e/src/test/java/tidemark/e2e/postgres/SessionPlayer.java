@@ -27,7 +27,7 @@ final class SessionPlayer implements AutoCloseable {
   private boolean mayBePinnedForGood;
   private boolean mayHaveUsedSequence;
   private List<String> seen = new ArrayList<>();
-  private boolean fetches;
+
   private int awaitedReady;
 
   /** Since the last Sync. */
@@ -67,7 +67,7 @@ final class SessionPlayer implements AutoCloseable {
 
   List<String> play(SessionStep step) throws IOException {
     seen = new ArrayList<>();
-    fetches = step.toString().contains("FETCH");
+
     mayHaveUsedSequence |=
         step.toString().matches(".*(INSERT|nextval|CALL|CREATE|ALTER|GRANT|REVOKE|VACUUM).*");
     mayBePinnedForGood |= step.mayPinForGood();
@@ -160,10 +160,7 @@ final class SessionPlayer implements AutoCloseable {
       line.append(' ').append(name.contains(".") ? name.toLowerCase(Locale.ROOT) : name);
       int table = body.getInt();
       int column = body.getShort();
-      // A cursor that moves from the site to PostgreSQL is documented to lose its columns' origin.
-      if (!fetches) {
-        line.append('@').append(Math.min(table, lastOid + 1)).append('.').append(column);
-      }
+      line.append('@').append(Math.min(table, lastOid + 1)).append('.').append(column);
       line.append(List.of(body.getInt(), body.getShort(), body.getInt(), body.getShort()));
     }
     return line.toString().replace(", ", ",");
