@@ -5,10 +5,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.frontend.gateway.Committed;
+import tidemark.frontend.gateway.SharedToken;
 import tidemark.frontend.routing.state.PostgresSettings;
 import tidemark.frontend.routing.state.RoutedSession;
+import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Text;
@@ -23,6 +27,9 @@ import tidemark.passthrough.wire.Note;
  * that makes of its token, its labels and its settings.
  */
 final class Reckoning {
+  /** Writing to all the nodes of a large site takes longer than a reply should wait. */
+  private static final long MAX_NOTICE_NANOS = Scheduler.MILLIS;
+
   private static final int MAX_QUERIES = 64;
 
   /** The most that a transaction has done. It only ever moves down this list. */
@@ -47,7 +54,8 @@ final class Reckoning {
   /** The token for the commit that the next reply tells of; 0 if it tells of none. */
   private long coveredToken;
 
-  private int unsentNotices;
+  private long lastNotice;
+  private long releasedNotice;
 
   Reckoning(RoutedSession client) {
     this.client = client;
@@ -142,21 +150,26 @@ final class Reckoning {
   private void share(long token, Doings doings) {
     if (client.state.sharesToken && token != 0 && doings.mayHaveWritten()) {
       Committed write = writes.committed(token, doings, client.routing);
-      Runnable onSent = () -> client.routing.loop.execute(this::onNoticeSent);
-      if (client.admission.sharedToken().share(write, client.routing.nowNanos(), onSent)) {
-        unsentNotices++;
+      long number = lastNotice + 1;
+      Runnable release =
+          () -> {
+            if (releasedNotice < number) {
+              releasedNotice = number;
+              client.wake.run();
+            }
+          };
+      Routing routing = client.routing;
+      SharedToken shared = client.admission.sharedToken();
+      if (shared.share(write, routing.nowNanos(), () -> routing.loop.execute(release))) {
+        lastNotice = number;
+        var _ = routing.loop.schedule(release, MAX_NOTICE_NANOS, TimeUnit.NANOSECONDS);
       }
     }
   }
 
-  private void onNoticeSent() {
-    unsentNotices--;
-    client.wake.run();
-  }
-
   /** A write's reply leaves behind its notices, so that they start ahead of the client's read. */
   boolean hasUnsentNotices() {
-    return unsentNotices > 0;
+    return releasedNotice < lastNotice;
   }
 
   private void adopt(Map<String, String> found, State state) {
