@@ -146,9 +146,13 @@ public final class Postgres {
     return primary().role == Role.PRIMARY;
   }
 
-  /** Stops the primary. A deposed one is stopped first, so that it cannot be left alone. */
+  /** Whether there is a standby that has run for long enough to have been seen as one. */
+  public boolean canFailOver() {
+    return servers.stream()
+        .anyMatch(it -> it.role == Role.STANDBY && micros() - it.startMicros > 1_000_000);
+  }
+
   public void stop(Fate fate) {
-    rebuildStandby();
     Server old = primary();
     old.role =
         switch (fate) {
@@ -197,7 +201,7 @@ public final class Postgres {
   /** The host that is not the primary becomes its standby. */
   public void rebuildStandby() {
     int host = 1 - primaryHost;
-    if (shape.hosts > 1 && servers.get(host).role != Role.STANDBY) {
+    if (shape.hosts > 1 && isUp() && servers.get(host).role != Role.STANDBY) {
       replace(
           host, new Server(this, Role.STANDBY, primary().timeline, primary().wal.subList(0, 1)));
     }

@@ -40,7 +40,7 @@ record Setup(
         oneOf(random, 10, 50) * MILLIS,
         oneOf(random, 20, 200, 2_000) * MILLIS,
         oneOf(random, 50, 500, 2_000, 60_000) * MILLIS,
-        oneOf(random, 700, 2_000, 60_000) * MILLIS,
+        oneOf(random, 700, 2_000, 4_000) * MILLIS,
         random.nextLong(4, 10) * SECONDS);
   }
 

@@ -65,6 +65,9 @@ final class Troubles {
     for (int i = random.nextInt(1, 5); i > 0; i--) {
       kinds.add(any(List.of(Kind.values())));
     }
+    if (setup.postgres().hosts() > 1) {
+      kinds.add(any(List.of(Kind.POSTGRES_FAILS_OVER, Kind.POSTGRES_GOES_BACK)));
+    }
   }
 
   void start() {
@@ -92,9 +95,8 @@ final class Troubles {
       case CONNECTIONS_BREAK -> postgres.breakConnections(random.nextInt(1, 4));
       case STRIKE_AT_COMMIT -> postgres.setAtCommit(this::maybeStrikeAtCommit);
       case POSTGRES_RESTARTS -> replacePrimary(false, 0);
-      case POSTGRES_FAILS_OVER -> replacePrimary(setup.postgres().hosts() > 1, 0);
-      case POSTGRES_GOES_BACK ->
-          replacePrimary(setup.postgres().hosts() > 1, random.nextInt(1, 40));
+      case POSTGRES_FAILS_OVER -> replacePrimary(postgres.canFailOver(), 0);
+      case POSTGRES_GOES_BACK -> replacePrimary(postgres.canFailOver(), random.nextInt(1, 40));
       case SLOT_IS_LOST -> postgres.loseSlot();
       case STREAM_STALLS -> postgres.stallStream(duration());
       case STREAM_CANNOT_GO_ON -> new DirectUser(postgres).writeUnsendably();
@@ -152,6 +154,7 @@ final class Troubles {
           () -> {
             diary.note("primaries started", () -> "without " + lostCommits + " commits");
             postgres.start(promotes, lostCommits, keepsSlot);
+            world.after(duration(), postgres::rebuildStandby);
           });
     }
   }
