@@ -337,6 +337,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private void logIn(Routing routing, String database, BasicLogin login, HttpQuery.Asked asked) {
     Map<String, String> parameters = new HashMap<>(asked.settings());
     parameters.put("client_encoding", "UTF8");
+    long startNanos = routing.nowNanos();
     Logins.open(
         routing,
         login.user(),
@@ -346,6 +347,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
         this::wake,
         Reply.of(
             session -> {
+              session.countWait(routing.nowNanos() - startNanos);
               guarded(() -> startQuery(session, asked));
               advance();
             },

@@ -67,6 +67,9 @@ public final class Router extends RoutedSession {
   /** How many requests were queued when an earlier one had waited in vain. */
   private int overdue;
 
+  /** What the group at the front had waited before its session began. */
+  private long earlierNanos;
+
   private boolean willLook;
   private boolean awaitsOthers;
   private boolean isCancelled;
@@ -95,6 +98,11 @@ public final class Router extends RoutedSession {
     }
     repeats.beginRest(followedProfile);
     return repeats;
+  }
+
+  /** For a client that sent its first statement together with its login. */
+  public void countWait(long nanos) {
+    earlierNanos = nanos;
   }
 
   private boolean isPlain() {
@@ -336,7 +344,7 @@ public final class Router extends RoutedSession {
     boolean isStuck =
         waitedNanos > (routing.backend.isWarming() ? WARMING_WAIT_NANOS : SITE_WAIT_NANOS)
             || (waitedNanos > LOOK_NANOS && !routing.backend.isReady());
-    return (isStuck && routing.gateway.isReachable()) || waitedNanos > PATIENCE_NANOS
+    return (isStuck && routing.gateway.isReachable()) || waitedNanos + earlierNanos > PATIENCE_NANOS
         ? Reasons.because("the site could not prove a fresh answer in time")
         : null;
   }
@@ -394,7 +402,8 @@ public final class Router extends RoutedSession {
       boolean isFallback) {
     Departure why =
         new Departure(cause, culprit, state.settings.readsAsWeDo, turnNanos(), routing.nowNanos());
-    passage.send(group, why, isFallback, overdue > 0 ? 0 : PATIENCE_NANOS - waitedNanos());
+    passage.send(
+        group, why, isFallback, overdue > 0 ? 0 : PATIENCE_NANOS - earlierNanos - waitedNanos());
     if (isFallback && waitedNanos() > SITE_WAIT_NANOS) {
       overdue = inbox.requests().size();
     }
@@ -417,6 +426,7 @@ public final class Router extends RoutedSession {
     overdue = Math.max(0, overdue - group.size());
     inbox.remove(group.size());
     waitingSinceNanos = 0;
+    earlierNanos = 0;
     isCancelled = false;
   }
 }
