@@ -71,11 +71,10 @@ class LockWaitsTest {
               SQLException.class, () -> other.write("UPDATE stock SET n = -1 WHERE id = 1"));
       assertEquals("53000", refusal.getSQLState());
 
-      String url = "jdbc:postgresql://127.0.0.1:%d/shop?preferQueryMode=simple";
-      try (Session simple =
-          new Session(
-              DriverManager.getConnection(
-                  url.formatted(fronted.port(Fronted.FAR)), "app", "secret"))) {
+      String url =
+          "jdbc:postgresql://127.0.0.1:%d/shop?preferQueryMode=simple"
+              .formatted(fronted.port(Fronted.FAR));
+      try (Session simple = new Session(DriverManager.getConnection(url, "app", "secret"))) {
         simple.write("UPDATE stock SET n = 7 WHERE id = 4");
         assertEquals("7", fronted.direct("SELECT n FROM stock WHERE id = 4"));
       }
