@@ -120,6 +120,16 @@ Three changes followed. `Repeats`, the routed fast path, now serves both databas
 database no longer keeps the texts of Queries, which are mostly new and only outlived their collection. And an HTTP query no longer has every setting reported and parsed back, scans a recurring text again, or copies its replies at each step.
 It still allocates 14,500 bytes where it took 7,200, for a whole session and for rows that are written as messages and read back.
 
+| Way | Two stacks | One, after those changes |
+|---|---|---|
+| prepared | 16.3, 18.5, 18.5 | 13.6, 15.6, 15.7 |
+| pipelined | 2.18, 2.37, 2.76 | 1.67, 1.72, 1.89 |
+| unnamed | 18.4, 17.9, 21.3 | 20.4, 19.2, 17.7 |
+| simple | 19.0, 17.3, 21.1 | 17.6, 18.6, 17.9 |
+| HTTP | 33.6, 35.3, 42.5 | 40.1, 40.6, 42.8 |
+
+The three were timed only together. HTTP on the built-in database stays about 15% dearer at the median. A profile of it has no single cause left, and we kept that rather than a second way to run a query.
+
 ## One scanner
 
 There was always one lexer, but five classes built lists of tokens from it, each with its own folding of names and undoing of escapes. `Lexemes` now serves the pool, the footprints, the proof of
