@@ -76,7 +76,7 @@ Two caches shared two cores and were both saturated, each by its own generator w
 The kernel then had half of the loops' time, finding the result 30%, and all the rest a fifth.
 
 A lone look-up waits for memory about twelve times in a row. It now reads a leaf's prefixes, a page's marks and the bytes after the mark each in one go, before it compares any, and a scan backwards
-seeks its start. That gained about 3%, in 15 of 16 samples, and lost 1.5% in the other.
+seeks its start. That gained about 3%, in 15 of 16 samples, and lost 1.5% in the other. The new side also had the collector's flags of the table below.
 
 ## What ends the search for the rate
 
@@ -90,12 +90,20 @@ On two cores of those machines it was not the processor. The brokerage's search 
 | The collector | It takes 2 to 3% of the processor. Close to saturation a cycle lasts 1 to 2 s, and the tracker's p99 was then 100 to 200 ms. |
 | Applying the log | It takes 0.05 of a core, but QUIC takes 0.1 to 0.15, for about 570 wake-ups a second. |
 | The generator | It was under 0.3 ms late at p99, except while we traced the scheduler. |
+| Reads that wait for a write | The tracker has 0.3 to 0.7% of them over 5 ms, and more at a low rate, since those after their own write are as many at any rate. |
+
+The last had made the search itself unsound. A low rate could just fail, which ended the climb, and each lower one was then worse. The tracker gave 66,000 and then 13,000 on one machine. The climb
+now goes on until 3% are slow, for every system, and the rate that is reported must still hold for 1%.
+
+With all that out of the way, the search ends with 1.75 to 1.85 of the two cores busy. We also ran it once on each of twenty machines, half with each build. That showed only the machines: the same build gave 14,000
+on one and 76,000 on another.
 
 ## What did not pay
 
 | Tried, side by side unless said | Result |
 |---|---|
 | Promoting rows after one cycle of the collector, with no proactive cycles | 1.4 against 1.7 s of collecting on the brokerage, and 2.9 against 2.5 on the tracker. Not committed. |
+| A lower priority for the disk's writer, and for the collector and compiler too, changed every 4 s in one process | Of about 185 seconds each, 68, 67 and 61 had a p99 over 5 ms. Not committed. |
 | Huge pages for compiled code | 22.8 against 23.2 µs in the loops |
 | The JVM's usual inlining | 21.2 against 21.2 µs, and more compiling |
 | One shared mark for equal row formats, to spare a hit the comparison of columns that led a cold profile | 2.6 against 2.4 µs for a pipelined hit, and no better while cold. Not committed. |
@@ -107,6 +115,9 @@ On two cores of those machines it was not the processor. The brokerage's search 
 Once warm, the JDK's TLS takes a tenth of a cache's time, or about 7 µs a read, and under half of that is the cipher. With `netty-tcnative` and BoringSSL on the class path,
 it was 8%, and the loops took 30.7, 32.7 and 30.9 µs against 31.9, 35.9 and 32.0. That is 2 to 3% of a read. We left it out: it is another native library for each platform, it would
 become the default for home's links and the pool too, and direct TLS would need its ALPN set up anew. No code was changed to try it. Handshakes were not timed.
+
+Over TLS a repeated read skips the session but not Netty. The JDK's engine takes a tenth of the loops' time, and Netty's handler and pipeline about 13%. Calling the engine directly could save
+most of the second, but would repeat Netty's handling of torn records, new keys and closing, and was not built. Side by side, four runs gave the new path anything from 21% more time to 24% less.
 
 ## The rate
 

@@ -50,3 +50,20 @@ second for a site; and a site that hears nothing sends 1,000 reads a second.
   forget its requests and ask again.
 - That more memory is always better. With room to spare, 40 nodes each copied whole tables from their
   neighbours, about 12 GB in all, through the tunnels that the reads needed.
+
+## Small caches with disks
+
+A site of 150 had last had a p99 of 65 ms, with 59% of its reads taking a hop. Since then a cache can hold far more than its memory, so we tried it both ways, in front of PostgreSQL 18 and with no
+tokens. The data was a quarter of the full set, 33M rows, and each cache had one thread and a quarter of that run's memory, 256 MB. Six caches and a generator shared each machine of 8 cores, 80 ms from one home
+node, with 1% loss. Each cache got 1,600 reads a second. There were 1,500 writes a second, since home's four cores queued at 3,000.
+
+| caches | | hops | p50 and p99, ms |
+|---|---|---|---|
+| 12 | Sharing their rows | 53% | 0.9 and 19.7 |
+| 12, of which six were read | Each with all rows on its disk | none | 0.5 and 7.7 |
+| **150, at 240,000 reads a second** | The same, in two runs of 40 s | none | 0.7 and 15.7; 0.7 and 13.8 |
+
+The 150 filled their disks, 600 MB each, in little over a minute. No read failed or left its cache, and none of 49M answers was wrong. The target of 10 ms is missed. In the first run the machines' own
+p99 ranged from 3.0 to 33 ms, and eleven of the 25 were under 10. They were about two thirds busy, since so lightly loaded a cache wakes for every read and takes some 300 µs for it, and its loop waited for a core more than half
+as long as it ran. The slowest reads were of users and bookings, which come from the disk, on other threads. We could not afford more machines. One process on each would have been
+[far cheaper](threads.md): six of them carry this load with a p99 of 3.7 ms.

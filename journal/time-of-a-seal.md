@@ -101,3 +101,16 @@ The heartbeat's sync took PostgreSQL about 1.5 ms there, and the glance 0.9. The
 
 Two heartbeats can enter the WAL in either order, and one can predate a reading of the catalog. Both are planted bugs now. The simulator missed the second until
 its store also judged that a seal's catalog is not newer than its rows.
+
+## Taking the seal off the path
+
+With three home nodes 2 to 3 ms apart, Raft's round alone is as long as the target. Reads after their own write are 0.2% of the workloads' reads, so they alone also miss the target of 0.1% over 5 ms.
+These were thought through, and none was built:
+
+| option | why not |
+|---|---|
+| Hold the write's reply at home until it is sealed | It meets both targets, by moving the same wait into the write. |
+| Lay the write's own rows over the site's snapshot | That state may never have existed, since it lacks the commits just before. |
+| Send the writer's cache the batch before Raft has it, to lay over its rows for waiting reads only | It is right whatever Raft does, since PostgreSQL had that state. It needs a second way to read rows, and would leave the 9 ms of one home node, less Raft's 3. |
+| Send it each commit as it is decoded | The same, and it would serve commits that PostgreSQL does not show yet. |
+| Have a new leader close the old one's heartbeats, so that a site may be ahead of Raft | Nobody can say afterwards whether the catalog stood still at each of them. |

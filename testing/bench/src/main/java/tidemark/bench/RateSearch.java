@@ -16,6 +16,12 @@ final class RateSearch {
   private static final int MAX_REST_SECONDS = 10;
   private static final double ALLOWED_SLOW = 0.01;
 
+  /**
+   * The reads that wait for their own writes are as many at any rate, so a low rate may just fail
+   * where a higher one holds. Only a clear failure ends the climb.
+   */
+  private static final double ALLOWED_SLOW_IN_CLIMB = 0.03;
+
   /** A backlog this short is gone well within a second at half the rate. */
   private static final double CLEARED_MILLIS = 300;
 
@@ -44,7 +50,7 @@ final class RateSearch {
     double rate = climb(climb(from) / UP);
     for (int step = 0; step < MAX_STEPS; step++) {
       rate *= DOWN;
-      if (holds(rate, seconds)) {
+      if (holds(rate, seconds, ALLOWED_SLOW)) {
         return Optional.of(rate);
       }
     }
@@ -63,24 +69,24 @@ final class RateSearch {
   /** One bad moment must not end the climb. */
   private boolean survives(double rate) throws Exception {
     for (int attempt = 0; attempt < 2; attempt++) {
-      if (holds(rate, STEP_SECONDS)) {
+      if (holds(rate, STEP_SECONDS, ALLOWED_SLOW_IN_CLIMB)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean holds(double rate, int seconds) throws Exception {
+  private boolean holds(double rate, int seconds, double allowedSlow) throws Exception {
     double offered = rate * sites * seconds;
     for (int passed = 1; passed <= seconds; passed++) {
       run.pass(rate);
-      if (slow(run.last(passed)) > offered * ALLOWED_SLOW) {
+      if (slow(run.last(passed)) > offered * allowedSlow) {
         rest(rate);
         return false;
       }
     }
     Operations reads = run.last(seconds).reads();
-    if (reads.count() >= offered * LEAST_ANSWERED && reads.percentSlow() <= 100 * ALLOWED_SLOW) {
+    if (reads.count() >= offered * LEAST_ANSWERED && reads.percentSlow() <= 100 * allowedSlow) {
       return true;
     }
     rest(rate);

@@ -18,6 +18,7 @@ class RateSearchTest {
   private static final int HOLD_SECONDS = 10;
 
   private final List<Second> seconds = new ArrayList<>();
+  private int alwaysSlow;
 
   @Test
   void endsJustBelowTheRateAtWhichReadsTurnSlow() throws Exception {
@@ -33,6 +34,14 @@ class RateSearchTest {
   void climbsPastOneBadSecond() throws Exception {
     RateSearch search =
         search(rate -> rate, rate -> rate > 100_000 || seconds.size() == 5 ? 20_000 : 200);
+
+    assertEquals(97_500, search.find(10_000, HOLD_SECONDS).orElseThrow(), 2_500);
+  }
+
+  @Test
+  void climbsPastRatesAtWhichAFewSlowReadsAreTooLargeAShare() throws Exception {
+    alwaysSlow = 200;
+    RateSearch search = search(rate -> rate, rate -> rate > 100_000 ? 20_000 : 200);
 
     assertEquals(97_500, search.find(10_000, HOLD_SECONDS).orElseThrow(), 2_500);
   }
@@ -57,6 +66,7 @@ class RateSearchTest {
             Histogram latencies = Tally.newHistogram();
             latencies.recordValueWithCount(
                 micros.applyAsLong(rate), (long) answered.applyAsDouble(rate));
+            latencies.recordValueWithCount(20_000, alwaysSlow);
             var series = new Series("eu", Series.Role.READ, "hotel", "node");
             seconds.add(new Second(List.of(Tally.of(series, latencies)), List.of()));
           }
