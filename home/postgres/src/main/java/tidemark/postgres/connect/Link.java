@@ -139,6 +139,7 @@ public final class Link implements AutoCloseable {
     properties.setProperty("connectTimeout", "5");
     properties.setProperty("socketTimeout", Integer.toString(SILENCE_SECONDS));
     properties.setProperty("tcpKeepAlive", "true");
+    properties.putIfAbsent("socketFactory", ProbedSockets.class.getName());
     properties.setProperty("prepareThreshold", "1");
     properties.setProperty(
         "options",

@@ -3,11 +3,9 @@ package tidemark.postgres.connect;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
 import java.util.concurrent.locks.LockSupport;
-import javax.net.SocketFactory;
 import tidemark.core.Scheduler;
 
 /**
@@ -15,7 +13,7 @@ import tidemark.core.Scheduler;
  * waking a reader for each costs it more than decoding does. While nobody is reading, the kernel
  * joins them.
  */
-public final class PacedSockets extends SocketFactory {
+public final class PacedSockets extends ProbedSockets {
 
   private static final long WINDOW_NANOS = 10 * Scheduler.MILLIS;
 
@@ -31,7 +29,7 @@ public final class PacedSockets extends SocketFactory {
   private static final long NEAR_NANOS = 8 * Scheduler.MILLIS;
 
   @Override
-  public Socket createSocket() {
+  Socket newSocket() {
     return new Socket() {
       @Override
       public void connect(SocketAddress address, int timeoutMillis) throws IOException {
@@ -47,30 +45,6 @@ public final class PacedSockets extends SocketFactory {
         return new PacedInput(super.getInputStream());
       }
     };
-  }
-
-  @Override
-  public Socket createSocket(String host, int port) {
-    throw unconnectedOnly();
-  }
-
-  @Override
-  public Socket createSocket(String host, int port, InetAddress local, int localPort) {
-    throw unconnectedOnly();
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port) {
-    throw unconnectedOnly();
-  }
-
-  @Override
-  public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
-    throw unconnectedOnly();
-  }
-
-  private static UnsupportedOperationException unconnectedOnly() {
-    return new UnsupportedOperationException("the driver connects its sockets itself");
   }
 
   private static final class PacedInput extends FilterInputStream {

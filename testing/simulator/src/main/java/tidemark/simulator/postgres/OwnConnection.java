@@ -144,13 +144,10 @@ final class OwnConnection implements Server.Worker {
     return statements.locks(table);
   }
 
-  /** It has no keepalives that would find a dead machine before the socket's timeout does. */
   @Override
   public void end(long delayNanos) {
     isEnded = true;
     server.processes.remove(this);
-    if (delayNanos == 0) {
-      reply.complete(false);
-    }
+    server.postgres.world.after(delayNanos, () -> reply.complete(false));
   }
 }

@@ -21,8 +21,8 @@ public final class Postgres {
   static final long FIRST_OID = 20_000;
   private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
 
-  /** How long the pool's keepalives take to find that a machine is dead. */
-  private static final long KEEPALIVE_NANOS = 4 * SECONDS;
+  /** How long keepalives take to find that a machine is dead. */
+  public static final long KEEPALIVE_NANOS = 4 * SECONDS;
 
   /**
    * The servers, and what work costs them.

@@ -28,8 +28,8 @@ import tidemark.testkit.World;
  * that is not kept.
  */
 public final class RoutedRun {
-  /** The longest of the waits is for a connection to a dead machine, which takes 15 s. */
-  private static final long RECOVERY_NANOS = 20 * SECONDS;
+  /** The longest wait is for PostgreSQL to find a home machine dead, which takes 10 s. */
+  private static final long RECOVERY_NANOS = 15 * SECONDS;
 
   private static final long RETRY_NANOS = 200 * MILLIS;
 

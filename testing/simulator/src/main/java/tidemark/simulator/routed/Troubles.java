@@ -148,6 +148,7 @@ final class Troubles {
                   : List.of(Fate.STOPPED, Fate.SILENT));
       diary.note("primaries " + fate, () -> "");
       postgres.stop(fate);
+      long foundDeadNanos = world.nowNanos() + (fate == Fate.SILENT ? Postgres.KEEPALIVE_NANOS : 0);
       boolean keepsSlot = (!promotes && lostCommits == 0) || random.nextBoolean();
       undoAfter(
           random.nextLong(fate == Fate.STILL_RUNNING ? 50 * MILLIS : 2 * SECONDS),
@@ -155,6 +156,9 @@ final class Troubles {
             diary.note("primaries started", () -> "without " + lostCommits + " commits");
             postgres.start(promotes, lostCommits, keepsSlot);
             world.after(duration(), postgres::rebuildStandby);
+            // The fault lasts until the old connections have been found dead.
+            count.ended--;
+            world.after(foundDeadNanos - world.nowNanos(), () -> count.ended++);
           });
     }
   }

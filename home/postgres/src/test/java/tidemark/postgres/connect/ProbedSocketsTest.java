@@ -1,0 +1,23 @@
+package tidemark.postgres.connect;
+
+import static jdk.net.ExtendedSocketOptions.TCP_KEEPCOUNT;
+import static jdk.net.ExtendedSocketOptions.TCP_KEEPIDLE;
+import static jdk.net.ExtendedSocketOptions.TCP_KEEPINTERVAL;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.net.Socket;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ProbedSocketsTest {
+  @Test
+  void aDeadMachineIsGivenUpAfterFourSeconds() throws IOException {
+    for (ProbedSockets factory : List.of(new ProbedSockets(), new PacedSockets())) {
+      try (Socket socket = factory.createSocket()) {
+        int probing = socket.getOption(TCP_KEEPCOUNT) * socket.getOption(TCP_KEEPINTERVAL);
+        assertEquals(4, socket.getOption(TCP_KEEPIDLE) + probing);
+      }
+    }
+  }
+}
