@@ -57,7 +57,7 @@ public final class FallingBack {
         new Postgres.Shape(1, cores, 100_000, queryNanos, writeGapNanos / 4),
         new StreamLimits(1_000, 1 << 20, SECONDS),
         clients,
-        clients * queryNanos / (OVERLOAD * cores),
+        clients * queryNanos / ((long) OVERLOAD * cores),
         writeGapNanos,
         0,
         0,
