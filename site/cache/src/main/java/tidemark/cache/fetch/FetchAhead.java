@@ -135,11 +135,6 @@ final class FetchAhead {
     return planVersion == plan.version() && !isBusy() && isSettled();
   }
 
-  /** Whether all that is planned of an index should be in memory, and has been found there. */
-  boolean isAllInMemory(int indexId) {
-    return plan.isInMemory(indexId) && hasAll();
-  }
-
   /** Something has changed that may have left gaps: go once all the way round, quickly. */
   void wake() {
     busyThroughRound = round + 1;

@@ -199,6 +199,11 @@ public final class HoldingPlan {
     return planned.stream().anyMatch(index -> index.share.copies() < placement.size());
   }
 
+  /** Whether it is to hold the same blocks whoever its neighbours are. */
+  boolean holdsEveryBlock() {
+    return planned.stream().allMatch(index -> index.share.equals(Share.ALL));
+  }
+
   boolean fitsInMemory() {
     return fitsInMemory;
   }

@@ -69,6 +69,7 @@ public final class Holdings {
   private long plannedNanos;
   private long holesRefreshedNanos;
   private volatile boolean needsDisk = true;
+  private boolean hadAll;
   private boolean hasSeenDisk;
   private boolean foundRowsOnDisk;
   private boolean isInColdSite;
@@ -210,7 +211,9 @@ public final class Holdings {
   }
 
   public void onMembers() {
-    fetchAhead.wake();
+    if (!plan.holdsEveryBlock() || !fetchAhead.isSettled()) {
+      fetchAhead.wake();
+    }
   }
 
   public void dropEverything() {
@@ -283,7 +286,10 @@ public final class Holdings {
       // A disk that started empty is filled from memory, and has nothing that memory lacks.
       boolean trailsMemory =
           !foundRowsOnDisk && plan.measuredPart() < WARM_PART && plan.fitsInMemory();
-      needsDisk = !trailsMemory && !disk.indexes().stream().allMatch(fetchAhead::isAllInMemory);
+      // A round that finds no gap must not turn it on: the loops' compiled code would be thrown away.
+      boolean hasAll = hadAll ? fetchAhead.isSettled() : fetchAhead.hasAll();
+      hadAll = hasAll && disk.indexes().stream().allMatch(plan::isInMemory);
+      needsDisk = !trailsMemory && !hadAll && !disk.indexes().isEmpty();
     }
     boolean pagesAreStale = rows.catchUpBusyPages(BUSY_PAGES_PER_STEP);
     fetchAhead.step(1 + (nowNanos - stepDueNanos) / BUSY_STEP_NANOS);
