@@ -168,3 +168,11 @@ A low priority for home's readers was the simpler design, and starved the cheap 
 Level 1 sends 6% more bytes than level 3. It took compression from a quarter of the copying threads' time to a tenth, though the second profile had more nights in it.
 
 In one run the workers spent three cores interpreting the loop that unpacks rows. It did not come again with the compiler's log on. The loop's body is now a method, which is compiled by its calls.
+
+### Where that leaves it
+
+A third run of the last build failed 9,600 reads. The five were 95% local after 11 to 15 s. A site of one cache with eight cores and 16,000 reads a second failed 0 and 7, and was 95% local after 12 and 13 s.
+A warm site beside it kept every read local. Its p99 was 2 to 9 ms in each second but one, which had 28, and it shared its machine with the generator of both.
+
+So "none refused" is nearly met, and "95% local in 5 s" is not. The start takes 2.5 s until the first fetch. The nights are 18M rows at 0.7 to 0.8 µs each of home's time, over half of it in walking RocksDB, and
+one home node that takes the writes too has three cores for them. Copying between neighbours trails that by 1 to 3 s. Three home nodes should halve the copy, and were not tried.

@@ -54,7 +54,13 @@ warm neighbour that came half a second late made it think that it had none. The 
 the first stop until the last of the four had gone. We suspected the virtual machine handing back the freed memory, but freeing 4 GB there stalled nothing, so they are not explained.
 Every node held everything in that run. A site that divides its rows has grown and shrunk only under a simulated clock.
 
+A later run had 24,000 reads a second. Again none failed or went home, and 2.4M answers were right. The p99 was 5 to 33 ms in most seconds, with or without the four, and 60 to 140 in seven seconds as they took clients.
+Each stop of one of the four brought 170 to 330 ms. The four shared a machine, and we suspect the end of a large process there. In a rolling restart, a generator on another machine saw nothing like it.
+
+## Under a real limit
+
+A cache in a control group of 3 GiB and on three cores chose a heap of 2,321 MB and three loops. It filled with 640 MB of rows, and its group's peak was 2.2 GB. It had no clients. With `-XX:MaxHeapSize` it started too.
+
 ## Not done
 
-The default for memory is tested as arithmetic only, and not under a real limit. No container engine was at hand, so
-there is no recipe for an image.
+No container engine was at hand, so there is no recipe for an image. A quota of processor time, as opposed to a set of cores, is left to the JVM's own count, and was not tried.

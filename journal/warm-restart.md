@@ -149,3 +149,34 @@ to spare. This is the case in which an AOT cache might pay, and we did not try i
 
 A cache that had been away for 8 minutes and 1.5M writes had its disk current 25 s after it joined, which is 20 times the rate of writes. After 10 s it stopped waiting for the disk, and it had copied its rows from its
 neighbours by the same time. An hour away would thus take the disk three minutes, and the node no longer than a new one.
+
+### With one cache on each machine
+
+Two caches had six cores each and 32,000 reads a second between them, from generators on their own machines. Both were killed, and started 2 s later. Times are from the start command.
+
+| | first answer, s | backlog gone, s | worst p99, s |
+|---|---|---|---|
+| before | 3.4 | 11 | 2.1 |
+| [libraries loaded side by side](start-up.md#side-by-side) | 2.8 | 8 | 1.5 |
+| also [statements prepared in the site, and waiting reads left alone](cold-start.md#what-the-link-had-hidden) | 3.3 | 8 | 1.1 |
+| also the rest of that work, two runs | 2.8 and 3.4 | 9 and 10 | 1.9 and 1.7 |
+
+In each run 99% of reads were local from the first answer, and none failed after it. The runs differ by as much as the builds do, so only the first step shows a gain. What is left is the
+compiler: the loops take 110 to 190 µs for a read in those seconds, and under 100 later. We did not try its priority again. One more kill came 30 s after an empty start, when the disk was still being filled. That site took 18 s, and 21,000 reads failed.
+
+The power of a cache's machine was cut three times under 16,000 reads a second, once while its disk was filling. Each time it went back to a save and caught up. Only the last run
+was taken to its end, 10 s after the cut: 2.3M answers of two sites were right, none was wrong, and 1,216 touched writes whose outcome the cut had left unknown.
+
+### The second in which a neighbour stops
+
+In a rolling restart of those two under the same load, no read failed. Half of the reads crossed between the machines, which alone gave a p99 of 6 to 9 ms. A node's first second with
+clients no longer showed. But each stop had a second of 64 to 86 ms, which is about a round trip, so we suspected the relay's handover.
+
+The compiler's log showed otherwise. A change of members began a round of fetching ahead, and during any round the loops were also given the disk's blocks. Their compiled code had long seen only pages, so
+it was thrown away, on the one node that had all the clients. Now the blocks are turned on only once a round has found a gap, and a node that holds everything begins no round for a neighbour.
+Bulk changes begin rounds too, so they should gain the same.
+
+With all the clients on the node that stayed, the second of the relay's stop had a p99 of 44 ms before and 12 to 14 after, in one run each. No method on the way of a read was thrown away, but Netty's for a broken connection still were.
+Those runs had single seconds of 20 to 50 ms with nothing happening, so they cannot show 5 ms.
+
+Each start also had a second of 220 to 330 ms, but only for the generator on the starting node's machine, whose network shares its cores.

@@ -286,7 +286,8 @@ public final class Holdings {
       // A disk that started empty is filled from memory, and has nothing that memory lacks.
       boolean trailsMemory =
           !foundRowsOnDisk && plan.measuredPart() < WARM_PART && plan.fitsInMemory();
-      // A round that finds no gap must not turn it on: the loops' compiled code would be thrown away.
+      // A round that finds no gap must not turn it on: the loops' compiled code would be thrown
+      // away.
       boolean hasAll = hadAll ? fetchAhead.isSettled() : fetchAhead.hasAll();
       hadAll = hasAll && disk.indexes().stream().allMatch(plan::isInMemory);
       needsDisk = !trailsMemory && !hadAll && !disk.indexes().isEmpty();
