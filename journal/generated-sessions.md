@@ -83,8 +83,9 @@ The generator was blind to all of this twice over. Its site was 2 ms away, and a
 And its schema had an operator and a domain that set the tenant. Those can run in any statement, so the pool proved nothing of any, and no convoy, imprint or
 read in a transaction was ever tried. The site is now 6 ms away, and only the programs that use those two objects have them.
 
-With that, 350 new programs on each of 15 and 18 found two more.
+With that, 600 new programs on each of 15 and 18 found three more, and one fault of the test, which had left a view behind.
 
 - **PostgreSQL 18 did not commit a Query.** Since 18, an Execute with no Sync makes whatever follows part of a pipeline, a Query too. We put Executes of our own before some
   Queries, and the client was left in a transaction that it had not begun. A Sync afterwards made it worse: the backend failed its next statement with `XX000`. A Parse and a Sync commit it.
+- **A setting was not reported** if the site had taken it before a `Flush`, and its transaction then went to PostgreSQL.
 - **`currval()` was lost** if the session ran any other statement after its insert, since that ended its connection's reservation.

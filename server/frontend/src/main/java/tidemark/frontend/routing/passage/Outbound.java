@@ -147,6 +147,7 @@ final class Outbound {
     }
     if (!state.deferred.isEmpty()) {
       areSettingsInDoubt |= !state.settings.literals().equals(reporter.literals());
+      reporter.onHandOver(state);
       note(new Note.Replay(FramedMessage.fromText(state.handOver()), state.status));
       expectsTransaction = true;
     }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.frontend.routing.text.LiteralSettings;
@@ -33,6 +34,12 @@ public final class ParameterReporter {
   private @Nullable PostgresSettings settings;
   private @Nullable LiteralSettings literals;
 
+  /** What a transaction set before it went to PostgreSQL, which has not reported it otherwise. */
+  private final Map<String, String> handedOver = new HashMap<>(0);
+
+  /** Whether the client may have been told of settings that a rollback undoes unannounced. */
+  private boolean isAhead;
+
   /** Shared with the login's profile until the first change. */
   private Map<String, String> told = Map.of();
 
@@ -51,6 +58,7 @@ public final class ParameterReporter {
     ByteBuffer body = status.body();
     String name = FramedMessage.string(body);
     String value = FramedMessage.string(body);
+    handedOver.remove(name);
     // A reset returns the connection to its own name, which is not the one the session began with.
     boolean isReset =
         name.equals("application_name") && value.equals(initial.profile.reported().get(name));
@@ -94,20 +102,34 @@ public final class ParameterReporter {
   /** Reports the labels and the settings. */
   public void reportAll(State state, Output out) {
     reportLabels(state, out);
-    if (state.settings.equals(settings)) {
+    if (state.settings.equals(settings) && !isAhead) {
       return;
     }
+    isAhead = false;
     settings = state.settings;
     literals = null;
     if (settings.changed.isEmpty() && told.equals(settings.profile.reported())) {
       return;
     }
+    forEachReported(state.settings, (name, value) -> report(name, value, out));
+  }
+
+  private static void forEachReported(
+      PostgresSettings settings, BiConsumer<String, String> action) {
     for (Map.Entry<String, String> initial : settings.profile.reported().entrySet()) {
       String name = initial.getKey();
-      String changed = state.settings.changed.get(name.toLowerCase(Locale.ROOT));
+      String changed = settings.changed.get(name.toLowerCase(Locale.ROOT));
       if (!OF_ROLE.contains(name)) {
-        report(name, changed == null ? initial.getValue() : FramedMessage.fromText(changed), out);
+        action.accept(name, changed == null ? initial.getValue() : FramedMessage.fromText(changed));
       }
+    }
+  }
+
+  /** A transaction goes to PostgreSQL. After a Flush, its settings have yet to be reported. */
+  public void onHandOver(State state) {
+    if (!state.settings.equals(settings)) {
+      forEachReported(state.settings, handedOver::put);
+      isAhead = true;
     }
   }
 
@@ -117,7 +139,9 @@ public final class ParameterReporter {
       reportAll(state, out);
     } else {
       reportLabels(state, out);
+      handedOver.forEach((name, value) -> report(name, value, out));
     }
+    handedOver.clear();
     if (state.status == 'I') {
       releaseNotifications(out);
     }
