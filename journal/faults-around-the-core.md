@@ -27,7 +27,7 @@ power cut drops the writes that were not synced. Unlike `tidemark check`, these 
 |---|---|---|
 | Over HTTP, a right password got 401 | 19 times in two runs | A cache that had just started took itself for the built-in database until it had heard from home. |
 | An HTTP request took up to 8.1 s | 10 times, around two power cuts and a start | The login and the statement each had an allowance of their own. |
-| `now()` went back on one connection, by up to 106 ms | 14 of 50,000 reads | A site's time is that of its last seal, which can be earlier than what PostgreSQL has just said. |
+| `now()` went back on one connection, by up to 106 ms | 14 of the first 68,000 such reads | A site's time is that of its last seal, which can be earlier than what PostgreSQL has just said. |
 | A login got `57P03`, which the manual did not list | Whenever home or PostgreSQL was down | It is what PostgreSQL says too, so the manual now lists it. |
 | `tidemark check` saw statements wait for 8.5 to 9 s | One run of four | A lone home node was paused and then killed, and the wait started again when it woke. |
 

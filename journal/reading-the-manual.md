@@ -21,7 +21,7 @@ journal's.
 | The reader thought | In truth | Change |
 |---|---|---|
 | With two of three home nodes dead, nothing is answered. The manual said that this "keeps home down". | The survivor still passes statements through. | The manual says so. |
-| `/readyz` passes while a cache can answer, if only by falling back. | It needed a fresh proof. So all caches failed it together whenever the mirror stopped, and a balancer that follows the manual would have turned a fallback into an outage. | Reported as a fault of the product |
+| `/readyz` passes while a cache can answer, if only by falling back. | It needed a fresh proof. So all caches failed it together whenever the mirror stopped, and a balancer that follows the manual would have turned a fallback into an outage. | A cache that passes reads through now stays ready (9ee59fcd). |
 | Only caches take clients. | Home nodes do too. | The manual says so. |
 
 The reader had to guess what a timestamp's offset is for, and whether a client may go without TLS. Both guesses were

@@ -70,3 +70,25 @@ seven of Lemmy's migrations copied an old table again, and two of Redmine's.
 The tables were small, so this tests what is answered and not how long a large table is away. No history had
 partitions, and no run had three home nodes. Tables that were new or had been emptied were filled only after the
 comparison, and a few stayed empty because the made-up rows broke their constraints.
+
+## A second replay, after repairs began to count their old rows
+
+Someone else who had written none of the code repeated this with a script of their own, on PostgreSQL 18. They took
+Lemmy again, and Coder, whose 579 migrations in plain SQL make 117 tables and 12 views. Tables had up to 40 rows, and
+those without a primary key were given a full identity. The writers were paused for each comparison. It covered every
+table and view, whole and by one value of an index, in text only. No node was restarted.
+
+| History | Commit | Run through | Home nodes | Answers compared | From the site | Wrong | Readers' reads | Left the site |
+|---|---|---|---|---|---|---|---|---|
+| Lemmy | 0b37b573 | PostgreSQL | 1 | 39,878 | 37,979 | 0 | 80,500 | 2.2% |
+| Coder | 0b37b573 | The far cache | 1 | 81,238 | 74,762 | 0 | 118,906 | 5.5% |
+| Lemmy | 2c58f922 | The far cache | 1 | 39,570 | 37,896 | 0 | 82,324 | 1.8% |
+| Coder | 9bde8940 | PostgreSQL | 3 | 81,234 | 74,823 | 0 | 98,238 | 5.7% |
+
+`verify` found no difference in any. Seven of Coder's tables end up unlogged, and so are always passed through. In each run
+21 to 24 attempts at a migration failed on the made-up rows, and were repeated on emptied tables.
+
+**A real history meets both of the things that a publication forbids.** Two of Coder's migrations make tables unlogged. They
+worked through the cache. Straight against PostgreSQL they failed with `55000`, until they began with
+`ALTER PUBLICATION`, as the manual says. In that run one direct update was also refused, just after a migration had taken its
+table's key away. Both are documented, but a team that migrates directly will meet them.
