@@ -54,8 +54,9 @@ not connect, every transaction counts as code that cannot be read, and pins its 
 At first there was none. `setup` runs as home's role, which must own the publication, so a superuser has to act in any case, and one `GRANT` on `pg_authid` seemed less than a
 function. But that grant also shows the superusers' verifiers, and any MD5 hash, with which one can log in. Home's role is often the application's own.
 
-So a superuser's `setup` now makes a function that gives only the SCRAM verifiers of ordinary roles, and grants it to the publication's owner. Three traps shaped it:
+So a superuser's `setup` now makes a function that gives only the SCRAM verifiers of ordinary roles, and grants it to the publication's owner. Four traps shaped it:
 
 - A schema named `tidemark` would come first on the search path of a role of that name, and take its new tables.
 - Home would run whatever someone had put under that name. It calls the function only if a superuser owns both it and its schema.
+- The superuser's default privileges can grant a new schema and function to other roles, one of which then read every verifier in a trial. So every such grant is revoked.
 - Each call looks up its owner, which hides a change of that role from [the watch on logins](watching-logins.md). That role's logins are therefore tried, as home's own are.

@@ -72,6 +72,8 @@ class RoleReaderTest {
           """
           CREATE ROLE home LOGIN PASSWORD 'home'; GRANT CREATE ON DATABASE postgres TO home;
           CREATE ROLE ann LOGIN PASSWORD 'home'; CREATE ROLE boss LOGIN SUPERUSER PASSWORD 'b';
+          ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO ann;
+          ALTER DEFAULT PRIVILEGES GRANT USAGE ON SCHEMAS TO ann;
           SET password_encryption = md5; CREATE ROLE old LOGIN PASSWORD 'o'; RESET ALL""");
       try (Link link = open(server, "home");
           Link ann = open(server, "ann")) {

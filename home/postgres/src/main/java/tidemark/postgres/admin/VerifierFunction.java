@@ -53,6 +53,11 @@ public final class VerifierFunction {
           SELECT rolname, rolpassword FROM pg_authid
           WHERE rolcanlogin AND NOT rolsuper AND starts_with(rolpassword, 'SCRAM-SHA-256$') $$;
       REVOKE ALL ON FUNCTION %2$s FROM PUBLIC;
+      -- The superuser's default privileges may have let others call it.
+      DO $$ DECLARE other regrole; BEGIN
+        FOR other IN SELECT grantee FROM pg_proc, aclexplode(proacl)
+          WHERE oid = '%2$s'::regprocedure AND grantee <> proowner
+        LOOP EXECUTE 'REVOKE ALL ON FUNCTION %2$s FROM ' || other; END LOOP; END $$;
       GRANT USAGE ON SCHEMA %1$s TO %3$s;
       GRANT EXECUTE ON FUNCTION %2$s TO %3$s"""
         .formatted(SCHEMA, CALL, Link.quote(role));
