@@ -82,6 +82,9 @@ is counted as away.
 
 Each is one run of 16 to 24 s, with the nodes, the copy and a Python client on five cores, where a calm p99 was 2.5 ms. The first had 180 writes a second and the others 18. The aim of 5 ms is missed there. The reads that fall back pay for it: about 340 a second got through, where 460 had.
 
+The wait later moved to the site, and there it first covered all that followed on the same way to PostgreSQL. A transaction that read a table which was being copied, and then wrote another, had its `COMMIT`
+held for 1.9 s with the WAL sender paused. That broke the promise that a write waits for no cache. The wait now ends for good once anything is sent that may write, or home reports a write.
+
 That was a copy, under which the mirror hardly lags. While a table whose every row had changed was repaired, the lag was over half a second, so nothing was kept back, and the other table's reads filled the pool again. Home also
 asked for a seal for each read that it kept. Now the site keeps the answer back, until its own log has the token, for as long as that log proves reads fresh and for 2.5 s at most. These are two runs of each, with 2M rows, 2,000 reads a
 second of each table, and everything but PostgreSQL on six cores. They are medians of each second's p99 for the other table, which was 1.5 ms when calm.

@@ -31,6 +31,9 @@ There a statement's time starts anew when home has answered the one before it. C
 had only read, a write whose commit had not been sent, and a call of a `STABLE` function. The site now goes through what is unanswered, in order, and doubts only if something that may
 write is followed by something that may commit. A call of a function that seems only to read is left for home to prove, which costs a round trip only if the guess is wrong.
 
+That first trusted a `BEGIN` which had no answer yet. A client may send its next group meanwhile, and if an error has PostgreSQL skip the `BEGIN`, that group commits by itself. Such an insert got `08006` and was
+in the table. A group that follows an unanswered `BEGIN` now counts as one that may commit, unless it begins a transaction itself or only ends one.
+
 ## The locks of a home that has lost power
 
 PostgreSQL sends no keepalive while a reply is unacknowledged, so such a transaction kept its locks for 15 minutes. `tcp_user_timeout` covers that, but Linux also applies it to a

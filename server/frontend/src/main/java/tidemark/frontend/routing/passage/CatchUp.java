@@ -2,6 +2,7 @@ package tidemark.frontend.routing.passage;
 
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
+import tidemark.frontend.routing.text.Text;
 import tidemark.origin.LogSight;
 
 /**
@@ -11,6 +12,11 @@ import tidemark.origin.LogSight;
 record CatchUp(long token, long sentNanos) {
   /** From when it was sent. A log that is any later no longer proves reads fresh. */
   private static final long MAX_NANOS = 2_500 * Scheduler.MILLIS;
+
+  /** A write never waits for the log, be that in such a read's transaction or in line behind it. */
+  static boolean mayDelay(@Nullable Text text) {
+    return text != null && text.traits().looksHarmless();
+  }
 
   /** A log that has stalled is not awaited. */
   boolean isOver(@Nullable LogSight sight, long nowNanos) {

@@ -95,6 +95,14 @@ final class Outbound {
   /** Whether a transaction is open once all that was sent has run. */
   boolean expectsTransaction;
 
+  /** Whether that rests on a {@code BEGIN} that has no answer yet, in this or an earlier group. */
+  private boolean hasBegun;
+
+  private boolean hasBegunInGroup;
+
+  /** Whether a statement was sent that commits by itself if an earlier group's BEGIN fails. */
+  boolean mayRunAlone;
+
   Outbound(
       Routing routing,
       RoutedNamespace namespace,
@@ -138,6 +146,9 @@ final class Outbound {
   /** Brings PostgreSQL up to date with what the site has answered since the last group. */
   void beginGroup(List<WaitingMessage> group, State state) {
     ensured.clear();
+    hasBegun &= !awaited.isEmpty();
+    mayRunAlone &= !awaited.isEmpty();
+    hasBegunInGroup = false;
     hasFailed = state.status == 'E';
     boolean namesOurs =
         group.stream().map(this::textOf).anyMatch(text -> text != null && text.traits().namesOurs);
@@ -360,6 +371,9 @@ final class Outbound {
   private List<RoutedNamespace.Change> prepareFor(Text text) {
     Traits traits = text.traits();
     expectsTransaction = traits.leavesOpen(expectsTransaction);
+    hasBegunInGroup |= traits.leavesOpen(false);
+    hasBegun |= hasBegunInGroup;
+    mayRunAlone |= hasBegun && !hasBegunInGroup && !traits.isInert;
     namespace.hasPreparedBySql |= traits.prepares;
     ensureExecuted(text);
     movedCursors.onRun(text.sql);

@@ -66,7 +66,10 @@ public final class Passage implements Pipe.Listener {
   private Map<String, String> settingsAtEnd = Map.of();
 
   private @Nullable CatchUp catchUp;
+
+  /** Whether the pipe began with a read that fell back, and has carried no write since. */
   private boolean hasFallenBack;
+
   private boolean isLeft;
   private boolean isInGroup;
   private boolean hasTemporaries;
@@ -224,6 +227,7 @@ public final class Passage implements Pipe.Listener {
       outbound.handOverPortal(request, state);
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
 
+        hasFallenBack &= CatchUp.mayDelay(outbound.textOf(request));
         reckoning.writes.add(request, client.namespace);
         transaction.onRun(outbound.textOf(request), state.settings);
         Note presume =
@@ -378,6 +382,7 @@ public final class Passage implements Pipe.Listener {
       return false;
     }
     if (catchUp != null
+        && hasFallenBack
         && !catchUp.isOver(
             client.routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos()),
             client.routing.nowNanos())) {
@@ -537,6 +542,7 @@ public final class Passage implements Pipe.Listener {
     hold = hold.after(settled.isPinned() ? Hold.Event.PINNED : Hold.Event.UNPINNED);
     hasTemporaries = settled.hasTemporaries();
     owesToken &= settled.token() == 0;
+    hasFallenBack &= !settled.doings().mayHaveWritten();
     catchUp = hasFallenBack ? new CatchUp(settled.token(), sentNanos) : null;
     record(settled);
     // The last CommandComplete has yet to come.
@@ -585,7 +591,7 @@ public final class Passage implements Pipe.Listener {
     Text text = request == null ? null : request.remark().text();
     boolean mayHaveCommitted =
         request != null
-            && request.remark().mayCommit()
+            && (request.remark().mayCommit() || outbound.mayRunAlone)
             && (!reckoning.isHarmless() || mayDoHarm(text));
     client.end(
         mayHaveCommitted ? FramedMessage.error("FATAL", Loss.inDoubt(error.field('M'))) : error);
@@ -609,7 +615,8 @@ public final class Passage implements Pipe.Listener {
       hasWritten |= writes;
       holdsWrites = writes || (holdsWrites && !sent.onlyRollsBack());
       // An error may have had PostgreSQL skip the rollback, and a savepoint have mended that.
-      if (sent.mayCommit() && (holdsWrites || (hasWritten && sent.commits()))) {
+      if ((sent.mayCommit() || outbound.mayRunAlone)
+          && (holdsWrites || (hasWritten && sent.commits()))) {
         return Loss.Stake.COMMIT;
       }
     }

@@ -6,6 +6,7 @@ import static tidemark.core.Scheduler.MILLIS;
 import java.util.UUID;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.frontend.routing.text.Text;
 import tidemark.origin.LogSight;
 import tidemark.results.LogView;
 import tidemark.sql.catalog.Catalog;
@@ -24,5 +25,17 @@ class CatchUpTest {
     var point = new LogView(logTs, Catalog.EMPTY, 1 << 20, () -> 0).frontier().point();
     LogSight sight = new LogSight(new UUID(0, 0), point, Catalog.EMPTY, 0, isFresh);
     assertEquals(isOver, new CatchUp(100, 0).isOver(sight, millis * MILLIS));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT count(*) FROM item, true",
+    "COMMIT, true",
+    "UPDATE item SET n = 1, false",
+    "WITH gone AS (DELETE FROM item RETURNING id) TABLE gone, false",
+    "SELECT book(1), false"
+  })
+  void nothingThatMayWriteWaits(String sql, boolean mayDelay) {
+    assertEquals(mayDelay, CatchUp.mayDelay(new Text(sql, null)));
   }
 }

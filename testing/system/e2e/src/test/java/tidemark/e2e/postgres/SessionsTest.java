@@ -469,6 +469,7 @@ class SessionsTest {
       {"08007", "BEGIN; DELETE FROM event", "TABLE unlogged; COMMIT"},
       {"08006", "BEGIN; DELETE FROM parent", "TABLE unlogged", "ROLLBACK"},
       {"08006", "", "BEGIN; DELETE FROM unlogged"},
+      {"08007", "", "SELECT 1 / 0 FROM pg_class; BEGIN", "DELETE FROM unlogged"},
       {"72000", "", "SELECT uncounted(), pg_backend_pid()"},
       {"72000", "", "SET ROLE app", "BEGIN; TABLE unlogged; COMMIT"}
     };
@@ -490,6 +491,7 @@ class SessionsTest {
         fronted.cluster().fault("start", "db-1");
         for (int i = 0; i < some.size(); i++) {
           String error = clients.get(i).until("E").getLast();
+          error = error.contains("|C22012|") ? clients.get(i).until("E").getLast() : error;
           assertTrue(error.contains("|C" + some.get(i)[0] + "|"), some.get(i)[2] + ": " + error);
           clients.get(i).close();
         }
