@@ -35,7 +35,7 @@ public final class Jdbc {
     int port = Integer.parseInt(PORT.matcher(url).results().findFirst().orElseThrow().group(1));
     OwnConnection own =
         OwnConnection.open(
-            postgres.at(port), client, machine, properties.containsKey("targetServerType"));
+            postgres, port, client, machine, properties.containsKey("targetServerType"));
     return Proxies.of(
         Connection.class,
         (method, arguments) ->

@@ -16,7 +16,7 @@ import tidemark.testkit.World;
 
 /** One of the connections that Tidemark has for itself. Each call blocks for a round trip. */
 final class OwnConnection implements Server.Worker {
-  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(5);
+  private static final int CONNECT_SECONDS = 5;
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(15);
   private static final long STATEMENT_NANOS = 30_000;
 
@@ -36,12 +36,16 @@ final class OwnConnection implements Server.Worker {
     server.processes.add(this);
   }
 
-  static OwnConnection open(Server server, SimNode client, Strands machine, boolean needsPrimary)
+  static OwnConnection open(Postgres postgres, int port, SimNode client, Strands machine, boolean needsPrimary)
       throws SQLException {
-    long roundTripNanos = 2 * server.postgres.shape.oneWayNanos();
+    long roundTripNanos = 2 * postgres.shape.oneWayNanos();
     machine.awaitUninterruptibly(
         new CompletableFuture<>(),
-        server.role == Role.SILENT ? CONNECT_TIMEOUT : Duration.ofNanos(2 * roundTripNanos));
+        Duration.ofNanos(2 * roundTripNanos));
+ for (int i = 0; i < CONNECT_SECONDS && postgres.at(port).role == Role.SILENT; i++) {
+machine.awaitUninterruptibly(new CompletableFuture<>(), Duration.ofSeconds(1));
+}
+Server server = postgres.at(port);
     if (!server.answers() || (needsPrimary && server.role == Role.STANDBY)) {
       throw new SQLException("the connection attempt failed", "08001");
     }

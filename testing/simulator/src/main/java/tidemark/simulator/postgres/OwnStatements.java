@@ -221,7 +221,7 @@ final class OwnStatements {
     } else if (sql.matches("SELECT [\\w.( ]*pg_postmaster_start_time[^ ]*( 'hex'.)?")) {
       return one(server.run());
     } else if (sql.contains("pg_walfile_name")) {
-      return one(server.role == Server.Role.STANDBY ? 0 : server.timeline);
+      return one(server.timeline);
     } else if (sql.startsWith("SELECT has_function_privilege")) {
       return one(false);
     } else if (sql.equals("SELECT pg_current_wal_insert_lsn()")) {

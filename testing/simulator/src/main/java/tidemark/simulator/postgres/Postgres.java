@@ -74,7 +74,7 @@ public final class Postgres {
     }
     history.onVisible(first, 0);
     for (int host = 0; host < shape.hosts; host++) {
-      servers.add(new Server(this, host == 0 ? Role.PRIMARY : Role.STANDBY, 1, List.of(first)));
+      servers.add(new Server(this, host == 0 ? Role.PRIMARY : Role.STANDBY, host == 0 ? 1 : 0, List.of(first)));
     }
   }
 
@@ -153,6 +153,10 @@ public final class Postgres {
   }
 
   public void stop(Fate fate) {
+    // One whose successor is out of reach is beyond the promises.
+    if (servers.stream().anyMatch(server -> server.role == Role.DEPOSED)) {
+      rebuildStandby();
+    }
     Server old = primary();
     old.role =
         switch (fate) {
@@ -195,7 +199,14 @@ public final class Postgres {
     if (keepsSlot && old.slotPosition != null) {
       next.slotPosition = Math.min(old.slotPosition, next.position());
     }
-    replace(primaryHost, next);
+    if (promotes) {
+      // A promotion ends no connection.
+      Server standby = servers.set(primaryHost, next);
+      standby.timeline = next.timeline;
+      next.processes.addAll(standby.processes);
+    } else {
+      replace(primaryHost, next);
+    }
   }
 
   /** The host that is not the primary becomes its standby. */
@@ -203,7 +214,7 @@ public final class Postgres {
     int host = 1 - primaryHost;
     if (shape.hosts > 1 && isUp() && servers.get(host).role != Role.STANDBY) {
       replace(
-          host, new Server(this, Role.STANDBY, primary().timeline, primary().wal.subList(0, 1)));
+          host, new Server(this, Role.STANDBY, 0, primary().wal.subList(0, 1)));
     }
   }
 

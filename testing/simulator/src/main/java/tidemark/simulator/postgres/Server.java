@@ -43,12 +43,15 @@ final class Server {
 
   final Postgres postgres;
   final long startMicros;
-  final long timeline;
   final List<Commit> wal;
   final Processors processors;
   final Set<Worker> processes = new LinkedHashSet<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   Role role;
+
+  /** 0 until a standby is promoted. */
+  long timeline;
+
   int visibleCount;
 
   /** Null if there is no slot. */
