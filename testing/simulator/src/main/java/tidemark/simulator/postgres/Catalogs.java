@@ -1,5 +1,6 @@
 package tidemark.simulator.postgres;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,7 @@ final class Catalogs {
           (long) Answer.BIGINT, integer(Answer.BIGINT, "int8", Long.BYTES));
 
   /** A table that has not been altered must stay the same object. */
-  private final Map<List<Long>, Relation> known = new HashMap<>();
+  private final Map<List<Long>, List<Relation>> known = new HashMap<>();
 
   static String fingerprint(Server server) {
     return server.run() + " " + server.visible().contents.catalogVersion();
@@ -43,11 +44,12 @@ final class Catalogs {
     Map<Long, Relation> tables = new TreeMap<>();
     Map<Long, Published> published = new TreeMap<>();
     for (Table table : contents.tables().values()) {
-      tables.put(
-          table.oid,
-          known.computeIfAbsent(List.of(table.oid, table.version), _ -> describe(table)));
-      if (table.published != 0) {
-        published.put(table.oid, new Published(true, Long.toString(table.published)));
+      known.computeIfAbsent(List.of(table.oid, table.version), _ -> describe(table))
+          .forEach(relation -> tables.put(relation.oid(), relation));
+      for (Heap heap : table.heaps) {
+        if (heap.published() != 0) {
+          published.put(heap.oid(), new Published(true, Long.toString(heap.published())));
+        }
       }
     }
     return new ServerCatalog(
@@ -82,7 +84,7 @@ final class Catalogs {
         DifferingZones.NONE,
         new ServerCatalog.Publication(ROLE, true, false, "1", published),
         new Fingerprint("", fingerprint(server)),
-        Long.toString(contents.namesVersion()),
+        contents.namesVersion() + " " + tables.keySet(),
         server.snapshot(),
         new StoredQueries(Map.of(), Map.of()));
   }
@@ -97,27 +99,37 @@ final class Catalogs {
         : new Definitions.Routine(false, List.of(), source);
   }
 
-  private static Relation describe(Table table) {
+  private static List<Relation> describe(Table table) {
+    List<Relation> relations = new ArrayList<>();
+    table.heaps.forEach(heap -> relations.add(describe(table, heap.oid(), table.nameOf(heap), heap.file())));
+    if (table.isPartitioned()) {
+      relations.add(describe(table, table.oid, table.name, 0));
+    }
+    return relations;
+  }
+
+  private static Relation describe(Table table, long oid, String name, long file) {
+    boolean isRoot = table.isPartitioned() && oid == table.oid;
     return new Relation(
-        table.oid,
+        oid,
         SCHEMA,
-        new Name("public", table.name),
+        new Name("public", name),
         /* isIncluded= */ true,
-        /* isPartitioned= */ false,
-        /* parent= */ 0,
+        /* isPartitioned= */ isRoot,
+        /* parent= */ oid == table.oid ? 0 : table.oid,
         /* inherits= */ false,
         /* isLogged= */ true,
         /* hasRowSecurity= */ false,
         /* forcesRowSecurity= */ false,
         List.of(),
         'd',
-        table.file,
+        file,
         ROLE,
         Set.of(ROLE),
-        List.of(),
+        table.heaps.stream().filter(_ -> isRoot).map(heap -> new ServerCatalog.Partition(heap.oid(), false, Long.toString(heap.attached()))).toList(),
         table.columns.stream().map(Catalogs::describe).toList(),
         Stream.concat(Stream.of(Table.ID), table.indexed.stream())
-            .map(column -> index(table, column))
+            .map(column -> index(oid, column))
             .toList(),
         /* isLarge= */ false,
         Set.of(),
@@ -137,11 +149,11 @@ final class Catalogs {
         Long.toString(column.version()));
   }
 
-  private static Btree index(Table table, int column) {
+  private static Btree index(long table, int column) {
     boolean isKey = column == Table.ID;
     return new Btree(
-        table.oid + column,
-        "index" + (table.oid + column),
+        table + column,
+        "index" + (table + column),
         List.of(column),
         List.of(new IndexExpressions.Part(column, KeyForm.PLAIN)),
         isKey,

@@ -18,7 +18,7 @@ final class Commit {
    *
    * @param table as it was at the time
    */
-  record Change(Table table, @Nullable Row before, @Nullable Row after, boolean isRolledBack) {}
+  record Change(Table table, Heap heap, @Nullable Row before, @Nullable Row after, boolean isRolledBack) {}
 
   final long xid;
   final long start;
@@ -68,7 +68,15 @@ final class Commit {
           new Row(row.with(edit.column(), edit.value()).values(), xid, edit.value() % Table.PAGES);
       table.rows.put(after.get(Table.ID), after);
     }
-    stream(new Change(table, before, after, false));
+    Heap from = table.heaps.get(table.heapOf(edit.key()));
+    int index = table.heapOf(after == null ? edit.key() : after.get(Table.ID));
+    Heap to = table.heaps.set(index, table.heaps.get(index).withRows());
+    if (from.oid() == to.oid()) {
+      stream(new Change(table, to, before, after, false));
+    } else {
+      stream(new Change(table, from, before, null, false));
+      stream(new Change(table, to, null, after, false));
+    }
     put(table, contents.catalogVersion(), contents.namesVersion(), contents.triggersVersion());
   }
 
@@ -81,7 +89,7 @@ final class Commit {
   }
 
   void stream(Change change) {
-    if (change.table.published != 0) {
+    if (change.heap.published() != 0) {
       changes.add(change);
     }
   }

@@ -1,5 +1,8 @@
 package tidemark.simulator.postgres;
 
+import tidemark.simulator.postgres.Table.Row;
+import java.sql.SQLException;
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,7 +24,33 @@ public record Contents(
     return Objects.requireNonNull(tables.get(name), name);
   }
 
-  Optional<Table> table(long oid) {
-    return tables.values().stream().filter(table -> table.oid == oid).findAny();
+  /** A heap with its table. */
+  record Leaf(Table table, Heap heap) {
+    List<Row> rows() {
+      return table.rows.values().stream()
+          .filter(row -> table.heaps.get(table.heapOf(row.get(Table.ID))).equals(heap))
+          .toList();
+    }
+  }
+
+  /** Takes a text that has the leaf's qualified name in it. */
+  Leaf leaf(String sql) throws SQLException {
+    return leaves()
+        .filter(leaf -> sql.contains("\"public\".\"" + leaf.table.nameOf(leaf.heap) + "\""))
+        .findAny()
+        .orElseThrow(() -> new SQLException("the relation does not exist", "42P01"));
+  }
+
+  Optional<Leaf> leaf(long oid) {
+    return leaves().filter(leaf -> leaf.heap.oid() == oid).findAny();
+  }
+
+  /** An id for a relation or a file, above all that are in use. */
+  long newOid() {
+    return leaves().mapToLong(leaf -> leaf.heap.file()).max().orElse(16_384) + Table.OID_STEP;
+  }
+
+  private Stream<Leaf> leaves() {
+    return tables.values().stream().flatMap(table -> table.heaps.stream().map(heap -> new Leaf(table, heap)));
   }
 }

@@ -24,6 +24,8 @@ public final class DirectUser {
     TOGGLE_INDEX,
     TOGGLE_TRIGGER,
     UNPUBLISH,
+ REPLACE_PARTITION,
+ ATTACH_AGAIN,
     MAKE_AGAIN,
     SWAP_NAMES
   }
@@ -57,8 +59,10 @@ public final class DirectUser {
       }
       if (random.nextInt(10) == 0) {
         Table table = commit.contents.table(any(Contents.NAMES));
-        Row row = Commit.newRow(table, random.nextInt(Contents.KEYS)).with(Table.VALUE, 1);
-        commit.stream(new Commit.Change(table, null, row, /* isRolledBack= */ true));
+        int key = random.nextInt(Contents.KEYS);
+Row row = Commit.newRow(table, key).with(Table.VALUE, 1);
+Heap heap = table.heaps.get(table.heapOf(key));
+commit.stream(new Commit.Change(table, heap, null, row, /* isRolledBack= */ true));
       }
       commit.notifies = random.nextInt(4) == 0;
       commit(commit);
@@ -130,6 +134,8 @@ public final class DirectUser {
     long xid = commit.xid;
     int index = random.nextInt(1, table.columns.size());
     Column column = table.columns.get(index);
+int part = random.nextInt(table.heaps.size());
+Heap heap = table.heaps.get(part);
     boolean isExtra = column.number() > Table.VALUE;
     String name = any(COLUMN_NAMES);
     boolean isFree = table.columns.stream().noneMatch(each -> each.name().equals(name));
@@ -174,20 +180,25 @@ public final class DirectUser {
       }
       case VACUUM_FULL -> rewrite(commit, table, false);
       case TRUNCATE -> {
-        table.rows.clear();
-        table.file = newOid(commit, table);
-        table.refilled = table.file;
-        commit.stream(new Commit.Change(table, null, null, false));
+        table.rows.keySet().removeIf(key -> table.heapOf(key) == part);
+        table.heaps.set(part, heap.truncated(commit.contents.newOid()));
+        commit.stream(new Commit.Change(table, heap, null, null, false));
       }
+      case REPLACE_PARTITION -> {
+        if (table.isPartitioned()) {
+          replacePartition(commit, table, part);
+        }
+      }
+      case ATTACH_AGAIN -> table.heaps.set(part, heap.attachedBy(xid));
       case TOGGLE_INDEX -> {
         if (!table.indexed.remove(column.number())) {
           table.indexed.add(column.number());
         }
       }
       case TOGGLE_TRIGGER -> table.trigger = table.trigger == 0 ? xid : 0;
-      case UNPUBLISH -> table.published = 0;
+      case UNPUBLISH -> table.heaps.set(part, heap.publishedBy(0));
       case MAKE_AGAIN -> {
-        commit.alter(new Table(newOid(commit, table), table.name, xid));
+        commit.alter(new Table(commit.contents.newOid(), table.name, random.nextInt(2) * 3, xid));
         return;
       }
       case SWAP_NAMES -> {
@@ -218,8 +229,10 @@ public final class DirectUser {
 
   /** Every row now has every value, so PostgreSQL forgets those that it kept for older rows. */
   private void rewrite(Commit commit, Table table, boolean changesRows) {
-    table.file = newOid(commit, table);
-    table.refilled = changesRows ? table.file : table.refilled;
+    long file = commit.contents.newOid();
+    for (int i = 0; i < table.heaps.size(); i++) {
+      table.heaps.set(i, table.heaps.get(i).rewritten(file + i, changesRows));
+    }
     table.columns.replaceAll(
         old ->
             old.missing() == null
@@ -232,12 +245,15 @@ public final class DirectUser {
                 row.values(), changesRows ? commit.xid : row.xmin(), random.nextInt(Table.PAGES)));
   }
 
-  /** It leaves room for the ids of a table's indexes. */
-  private static long newOid(Commit commit, Table table) {
-    return 100
-        + commit.contents.tables().values().stream()
-            .mapToLong(each -> each.file)
-            .reduce(table.file, Math::max);
+  /** The new one is empty, or was filled before it was attached. */
+  private void replacePartition(Commit commit, Table table, int part) {
+    Heap heap = Heap.of(commit.contents.newOid(), commit.xid);
+    table.rows.keySet().removeIf(key -> table.heapOf(key) == part);
+    if (random.nextBoolean()) {
+      table.rows.put(part, Commit.newRow(table, part).with(Table.VALUE, postgres.history.newWrite()));
+      heap = heap.withRows();
+    }
+    table.heaps.set(part, heap);
   }
 
   private <T> T any(List<T> choices) {

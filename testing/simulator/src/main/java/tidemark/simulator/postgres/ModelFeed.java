@@ -38,13 +38,15 @@ public final class ModelFeed implements Feed {
     node.schedule(KEEPING_NANOS, this::publish);
     Server server = postgres.primary();
     Commit commit = server.begin();
-    for (Table table : commit.contents.tables().values()) {
-      if (table.published == 0 && postgres.isUp() && !server.isMigrating()) {
-        Table published = table.copy();
-        published.published = commit.xid;
-        commit.alter(published);
-        server.commit(commit, () -> {});
+    for (Table old : commit.contents.tables().values()) {
+      if (old.heaps.stream().anyMatch(heap -> heap.published() == 0)) {
+        Table table = old.copy();
+        table.heaps.replaceAll(heap -> heap.published() == 0 ? heap.publishedBy(commit.xid) : heap);
+        commit.alter(table);
       }
+    }
+    if (commit.contents.catalogVersion() == commit.xid && postgres.isUp() && !server.isMigrating()) {
+      server.commit(commit, () -> {});
     }
   }
 

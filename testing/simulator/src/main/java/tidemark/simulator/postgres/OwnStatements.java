@@ -14,13 +14,13 @@ import tidemark.postgres.connect.Link;
 
 /** Answers what the pool and the mirror ask on one connection of their own. */
 final class OwnStatements {
-  private static final Pattern LOCK = Pattern.compile("LOCK TABLE ONLY \"public\"\\.\"(\\w+)\"");
+  private static final Pattern HEAP_AND_FILE = Pattern.compile("\\((\\d+), (\\d+)\\)");
   private static final Pattern WANTED_VALUE =
       Pattern.compile("\\((\\d+), (\\d+), E'(\\d+)', (\\d+)\\)");
   private static final Pattern HORIZON =
       Pattern.compile("SELECT \\(pg_snapshot_xmax\\S* - (\\d+) BETWEEN[^']*'([\\d.]+)'\\)");
   private static final Pattern OLD_ROW =
-      Pattern.compile("AND EXISTS \\(\\s*SELECT FROM ONLY \\S*(t\\d).*tableoid = (\\d+) AND (.*)");
+      Pattern.compile("AND EXISTS \\(\\s*SELECT FROM ONLY .*tableoid = (\\d+) AND (.*)");
   private static final List<List<@Nullable Object>> NONE = List.of();
 
   private final Server server;
@@ -41,7 +41,6 @@ final class OwnStatements {
 
   List<List<@Nullable Object>> run(String sql, List<Object> arguments, long waitedNanos)
       throws SQLException {
-    Matcher lock = LOCK.matcher(sql);
     if (sql.startsWith("BEGIN") || sql.equals("COMMIT") || sql.equals("ROLLBACK")) {
       isInTransaction = sql.startsWith("BEGIN");
       snapshot = null;
@@ -50,11 +49,11 @@ final class OwnStatements {
     } else if (sql.startsWith("ROLLBACK TO")) {
       lockedTable = 0;
       return NONE;
-    } else if (lock.lookingAt()) {
+    } else if (sql.startsWith("LOCK TABLE ONLY")) {
       if (server.isMigrating()) {
         throw new SQLException("could not obtain lock", Link.LOCKED);
       }
-      lockedTable = server.visible().contents.table(lock.group(1)).oid;
+      lockedTable = server.visible().contents.leaf(sql).table().oid;
       return NONE;
     } else if (sql.startsWith("SET ") || sql.startsWith("RESET ") || sql.startsWith("SAVEPOINT")) {
       return NONE;
@@ -160,14 +159,12 @@ final class OwnStatements {
       return NONE;
     } else if (sql.contains("?::regclass")) {
       return one(
-          server
-              .visible()
-              .contents
-              .table(arguments.getFirst().toString().replaceAll("\"public\"\\.|\"", ""))
-              .oid);
+          server.visible().contents.leaf(arguments.getFirst().toString()).heap().oid());
     } else if (sql.contains("pg_table_size")) {
       // Several ranges, but so few that it does not matter how many cores would read them.
       return one(Table.PAGES, 18 << 20);
+    } else if (sql.contains("pg_relation_filenode")) {
+      return one(HEAP_AND_FILE.matcher(sql).results().allMatch(wanted -> contents.leaf(Long.parseLong(wanted.group(1))).map(Contents.Leaf::heap).filter(heap -> heap.file() == Long.parseLong(wanted.group(2)) && !heap.hasHadRows()).isPresent()));
     } else if (sql.contains("attmissingval")) {
       return missingValues(sql, contents);
     } else if (sql.contains("pg_xact_status")) {
@@ -186,7 +183,7 @@ final class OwnStatements {
   private static List<List<@Nullable Object>> missingValues(String sql, Contents contents) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (Matcher wanted = WANTED_VALUE.matcher(sql); wanted.find(); ) {
-      Optional<Table> table = contents.table(Long.parseLong(wanted.group(1)));
+      Optional<Table> table = contents.leaf(Long.parseLong(wanted.group(1))).map(Contents.Leaf::table);
       for (Table.Column column : table.map(found -> found.columns).orElse(List.of())) {
         if (column.number() == Integer.parseInt(wanted.group(2))
             && column.version() == Long.parseLong(wanted.group(3))) {
@@ -202,7 +199,7 @@ final class OwnStatements {
     return rows;
   }
 
-  private List<List<@Nullable Object>> answerAboutServer(String sql, Contents contents) {
+  private List<List<@Nullable Object>> answerAboutServer(String sql, Contents contents) throws SQLException {
     Matcher horizon = HORIZON.matcher(sql);
     Matcher oldRow = OLD_ROW.matcher(sql);
     if (horizon.lookingAt()) {
@@ -212,11 +209,11 @@ final class OwnStatements {
       if (horizon.end() == sql.length()) {
         return one(isKnown);
       } else if (oldRow.find()) {
-        Table table = contents.table(oldRow.group(1));
+        Contents.Leaf leaf = contents.leaf(sql);
         return one(
             isKnown
-                && table.oid == Long.parseLong(oldRow.group(2))
-                && table.rows.values().stream().anyMatch(row -> Pages.holds(oldRow.group(3), row)));
+                && leaf.heap().oid() == Long.parseLong(oldRow.group(1))
+                && leaf.rows().stream().anyMatch(row -> Pages.holds(oldRow.group(2), row)));
       }
     } else if (sql.matches("SELECT [\\w.( ]*pg_postmaster_start_time[^ ]*( 'hex'.)?")) {
       return one(server.run());

@@ -13,7 +13,7 @@ import tidemark.simulator.postgres.Table.Row;
 final class Pages {
   private static final Pattern COPY =
       Pattern.compile(
-          "COPY \\(SELECT (?<wanted>.*) FROM ONLY \"public\"\\.\"(?<table>\\w+)\" AS t"
+          "COPY \\(SELECT (?<wanted>.*) FROM ONLY \\S+ AS t"
               + " \\((?<names>[^)]*)\\) WHERE (?<condition>.*)\\) TO STDOUT \\(FORMAT binary\\)");
   private static final Pattern RANGE =
       Pattern.compile("ctid >= '\\((\\d+),0\\)' AND ctid < '\\((\\d+),0");
@@ -31,7 +31,8 @@ final class Pages {
     if (!copy.matches()) {
       throw new AssertionError("the model of PostgreSQL does not know this statement: " + sql);
     }
-    Table table = contents.table(copy.group("table"));
+    Contents.Leaf leaf = contents.leaf(sql);
+Table table = leaf.table();
     List<String> names = List.of(copy.group("names").split(", ", -1));
     if (names.size() > table.columns.size()) {
       throw new SQLException("the table has fewer columns than were specified", "42P10");
@@ -40,7 +41,7 @@ final class Pages {
     List<byte[]> messages = new ArrayList<>();
     ByteWriter out = new ByteWriter().raw(new byte[HEADER_BYTES]);
     List<Row> rows =
-        table.rows.values().stream().filter(row -> holds(copy.group("condition"), row)).toList();
+        leaf.rows().stream().filter(row -> holds(copy.group("condition"), row)).toList();
     if (wanted.getFirst().startsWith("array_agg")) {
       ByteWriter keys = new ByteWriter().raw(new byte[ARRAY_HEADER_BYTES]);
       rows.forEach(row -> table.columns.getFirst().write(row.get(Table.ID), keys));
@@ -68,10 +69,10 @@ final class Pages {
   }
 
   /** An older snapshot sees no rows in a table that has been truncated or rewritten since. */
-  static long count(String sql, Contents snapshot, Contents latest) {
-    Table now = latest.table(sql.replaceAll("(?s).*\"public\"\\.\"(\\w+).*", "$1"));
-    return snapshot.table(now.oid).filter(table -> table.refilled == now.refilled).stream()
-        .flatMap(table -> table.rows.values().stream())
+  static long count(String sql, Contents snapshot, Contents latest) throws SQLException {
+    Heap now = latest.leaf(sql).heap();
+    return snapshot.leaf(now.oid()).filter(leaf -> leaf.heap().refilled() == now.refilled()).stream()
+        .flatMap(leaf -> leaf.rows().stream())
         .filter(row -> holds(sql, row))
         .count();
   }

@@ -48,18 +48,19 @@ final class PgOutput {
 
   private void add(Change change, long xid) {
     Table table = change.table();
+    long oid = change.heap().oid();
     Row before = change.before();
     Row after = change.after();
     if (!List.of(table.version, table.columns)
-        .equals(described.put(table.oid, List.of(table.version, table.columns)))) {
-      describe(table, xid);
+        .equals(described.put(oid, List.of(table.version, table.columns)))) {
+      describe(table, change.heap(), xid);
     }
     if (before == null && after == null) {
-      messages.add(start('T', xid).bigEndian(1, 4).int8(0).bigEndian(table.oid, 4).toBytes());
+      messages.add(start('T', xid).bigEndian(1, 4).int8(0).bigEndian(oid, 4).toBytes());
       return;
     }
     ByteWriter out =
-        start(before == null ? 'I' : after == null ? 'D' : 'U', xid).bigEndian(table.oid, 4);
+        start(before == null ? 'I' : after == null ? 'D' : 'U', xid).bigEndian(oid, 4);
     if (before != null && (after == null || after.get(Table.ID) != before.get(Table.ID))) {
       write(table, Map.of(Table.ID, before.get(Table.ID)), null, out.int8('K'));
     }
@@ -89,9 +90,9 @@ final class PgOutput {
     }
   }
 
-  private void describe(Table table, long xid) {
-    ByteWriter out = start('R', xid).bigEndian(table.oid, Integer.BYTES);
-    FramedMessage.put(FramedMessage.put(out, "public"), table.name).int8('d');
+  private void describe(Table table, Heap heap, long xid) {
+    ByteWriter out = start('R', xid).bigEndian(heap.oid(), Integer.BYTES);
+    FramedMessage.put(FramedMessage.put(out, "public"), table.nameOf(heap)).int8('d');
     out.bigEndian(table.columns.size(), Short.BYTES);
     for (Table.Column column : table.columns) {
       FramedMessage.put(out.bool(column.number() == Table.ID), column.name());

@@ -18,7 +18,6 @@ import tidemark.testkit.World;
 public final class Postgres {
   public static final String DATABASE = "shop";
   public static final String USER = "app";
-  static final long FIRST_OID = 20_000;
   private static final long EPOCH_MICROS = 1_800_000_000_000_000L;
 
   /** How long keepalives take to find that a machine is dead. */
@@ -65,8 +64,8 @@ public final class Postgres {
     long xid = (random.nextLong(1, 4) << 31) - (long) Commit.XID_STEP * random.nextInt(300);
     Commit first = new Commit(xid, 1 << 24, new Contents(new TreeMap<>(), 0, 0, 0));
     for (String name : Contents.NAMES) {
-      Table table = new Table(FIRST_OID + 100L * first.contents.tables().size(), name, xid);
-      table.published = xid;
+      Table table = new Table(first.contents.newOid(), name, random.nextInt(3) == 0 ? 3 : 0, xid);
+table.heaps.replaceAll(heap -> heap.publishedBy(xid));
       first.alter(table);
       for (int key = 0; key < Contents.KEYS; key += random.nextInt(1, 3)) {
         first.apply(new Edit(Edit.Kind.UPSERT, name, key, Table.VALUE, random.nextInt(100)));

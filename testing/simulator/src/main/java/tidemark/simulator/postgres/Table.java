@@ -17,6 +17,7 @@ final class Table {
   static final int ID = 1;
   static final int VALUE = 2;
 
+  static final long OID_STEP = 1_000;
   static final int PAGES = 12;
 
   /**
@@ -55,46 +56,59 @@ final class Table {
 
   final long oid;
   final List<Column> columns = new ArrayList<>();
+
+  /** One, or a partition for each remainder of the key. */
+  final List<Heap> heaps = new ArrayList<>();
+
   final SortedMap<Integer, Row> rows = new TreeMap<>();
 
   /** The numbers of the columns that have a secondary index. */
   final SortedSet<Integer> indexed = new TreeSet<>();
 
   String name;
-  long file;
   int width = VALUE;
 
-  /** The last file that it got without the rows' old versions. */
-  long refilled;
-
-  // The transactions that last named it, altered it, published it and gave it its trigger; or 0.
+  // The transactions that last named it, altered it and gave it its trigger; or 0.
   long named;
   long version;
-  long published;
   long trigger;
 
-  Table(long oid, String name, long xid) {
+  /** Its partitions take the ids after its own, in steps that leave room for their indexes. */
+Table(long oid, String name, int partitions, long xid) {
     this.oid = oid;
     this.name = name;
-    file = oid;
+    for (int i = Math.min(1, partitions); i <= partitions; i++) {
+      heaps.add(Heap.of(oid + i * OID_STEP, xid));
+    }
     version = xid;
     columns.add(new Column(ID, "id", false, xid, null, null));
     columns.add(new Column(VALUE, "v", false, xid, null, null));
   }
 
   Table copy() {
-    Table copy = new Table(oid, name, version);
+    Table copy = new Table(oid, name, 0, version);
+copy.heaps.clear();
+copy.heaps.addAll(heaps);
     copy.columns.clear();
     copy.columns.addAll(columns);
     copy.rows.putAll(rows);
     copy.indexed.addAll(indexed);
-    copy.file = file;
-    copy.refilled = refilled;
     copy.named = named;
     copy.width = width;
-    copy.published = published;
     copy.trigger = trigger;
     return copy;
+  }
+
+  boolean isPartitioned() {
+    return heaps.size() > 1;
+  }
+
+  int heapOf(int key) {
+    return key % heaps.size();
+  }
+
+  String nameOf(Heap heap) {
+    return isPartitioned() ? "p" + heap.oid() : name;
   }
 
   Column value() {
