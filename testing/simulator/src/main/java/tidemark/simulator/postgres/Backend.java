@@ -297,7 +297,7 @@ public final class Backend implements Server.Worker {
       }
     } else if (sql.startsWith("BEGIN")) {
       status = 'T';
-      session.isReadOnly = sql.contains("READ ONLY");
+      session.begin(sql);
       complete("BEGIN");
     } else {
       Session.Outcome outcome = session.run(sql);

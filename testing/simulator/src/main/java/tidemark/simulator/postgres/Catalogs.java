@@ -44,7 +44,8 @@ final class Catalogs {
     Map<Long, Relation> tables = new TreeMap<>();
     Map<Long, Published> published = new TreeMap<>();
     for (Table table : contents.tables().values()) {
-      known.computeIfAbsent(List.of(table.oid, table.version), _ -> describe(table))
+      known
+          .computeIfAbsent(List.of(table.oid, table.version), _ -> describe(table))
           .forEach(relation -> tables.put(relation.oid(), relation));
       for (Heap heap : table.heaps) {
         if (heap.published() != 0) {
@@ -101,7 +102,8 @@ final class Catalogs {
 
   private static List<Relation> describe(Table table) {
     List<Relation> relations = new ArrayList<>();
-    table.heaps.forEach(heap -> relations.add(describe(table, heap.oid(), table.nameOf(heap), heap.file())));
+    table.heaps.forEach(
+        heap -> relations.add(describe(table, heap.oid(), table.nameOf(heap), heap.file())));
     if (table.isPartitioned()) {
       relations.add(describe(table, table.oid, table.name, 0));
     }
@@ -126,7 +128,12 @@ final class Catalogs {
         file,
         ROLE,
         Set.of(ROLE),
-        table.heaps.stream().filter(_ -> isRoot).map(heap -> new ServerCatalog.Partition(heap.oid(), false, Long.toString(heap.attached()))).toList(),
+        table.heaps.stream()
+            .filter(_ -> isRoot)
+            .map(
+                heap ->
+                    new ServerCatalog.Partition(heap.oid(), false, Long.toString(heap.attached())))
+            .toList(),
         table.columns.stream().map(Catalogs::describe).toList(),
         Stream.concat(Stream.of(Table.ID), table.indexed.stream())
             .map(column -> index(oid, column))

@@ -18,7 +18,8 @@ final class Commit {
    *
    * @param table as it was at the time
    */
-  record Change(Table table, Heap heap, @Nullable Row before, @Nullable Row after, boolean isRolledBack) {}
+  record Change(
+      Table table, Heap heap, @Nullable Row before, @Nullable Row after, boolean isRolledBack) {}
 
   final long xid;
   final long start;

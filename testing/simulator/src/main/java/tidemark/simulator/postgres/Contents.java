@@ -1,12 +1,12 @@
 package tidemark.simulator.postgres;
 
-import tidemark.simulator.postgres.Table.Row;
 import java.sql.SQLException;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.stream.Stream;
+import tidemark.simulator.postgres.Table.Row;
 
 /**
  * The whole database at one moment.
@@ -51,6 +51,7 @@ public record Contents(
   }
 
   private Stream<Leaf> leaves() {
-    return tables.values().stream().flatMap(table -> table.heaps.stream().map(heap -> new Leaf(table, heap)));
+    return tables.values().stream()
+        .flatMap(table -> table.heaps.stream().map(heap -> new Leaf(table, heap)));
   }
 }

@@ -24,8 +24,8 @@ public final class DirectUser {
     TOGGLE_INDEX,
     TOGGLE_TRIGGER,
     UNPUBLISH,
- REPLACE_PARTITION,
- ATTACH_AGAIN,
+    REPLACE_PARTITION,
+    ATTACH_AGAIN,
     MAKE_AGAIN,
     SWAP_NAMES
   }
@@ -60,9 +60,9 @@ public final class DirectUser {
       if (random.nextInt(10) == 0) {
         Table table = commit.contents.table(any(Contents.NAMES));
         int key = random.nextInt(Contents.KEYS);
-Row row = Commit.newRow(table, key).with(Table.VALUE, 1);
-Heap heap = table.heaps.get(table.heapOf(key));
-commit.stream(new Commit.Change(table, heap, null, row, /* isRolledBack= */ true));
+        Row row = Commit.newRow(table, key).with(Table.VALUE, 1);
+        Heap heap = table.heaps.get(table.heapOf(key));
+        commit.stream(new Commit.Change(table, heap, null, row, /* isRolledBack= */ true));
       }
       commit.notifies = random.nextInt(4) == 0;
       commit(commit);
@@ -134,8 +134,8 @@ commit.stream(new Commit.Change(table, heap, null, row, /* isRolledBack= */ true
     long xid = commit.xid;
     int index = random.nextInt(1, table.columns.size());
     Column column = table.columns.get(index);
-int part = random.nextInt(table.heaps.size());
-Heap heap = table.heaps.get(part);
+    int part = random.nextInt(table.heaps.size());
+    Heap heap = table.heaps.get(part);
     boolean isExtra = column.number() > Table.VALUE;
     String name = any(COLUMN_NAMES);
     boolean isFree = table.columns.stream().noneMatch(each -> each.name().equals(name));
@@ -250,7 +250,8 @@ Heap heap = table.heaps.get(part);
     Heap heap = Heap.of(commit.contents.newOid(), commit.xid);
     table.rows.keySet().removeIf(key -> table.heapOf(key) == part);
     if (random.nextBoolean()) {
-      table.rows.put(part, Commit.newRow(table, part).with(Table.VALUE, postgres.history.newWrite()));
+      table.rows.put(
+          part, Commit.newRow(table, part).with(Table.VALUE, postgres.history.newWrite()));
       heap = heap.withRows();
     }
     table.heaps.set(part, heap);

@@ -26,7 +26,8 @@ record Heap(long oid, long file, long refilled, long published, long attached, b
   }
 
   Heap rewritten(long newFile, boolean changesRows) {
-    return new Heap(oid, newFile, changesRows ? newFile : refilled, published, attached, hasHadRows);
+    return new Heap(
+        oid, newFile, changesRows ? newFile : refilled, published, attached, hasHadRows);
   }
 
   Heap truncated(long newFile) {

@@ -45,7 +45,9 @@ public final class ModelFeed implements Feed {
         commit.alter(table);
       }
     }
-    if (commit.contents.catalogVersion() == commit.xid && postgres.isUp() && !server.isMigrating()) {
+    if (commit.contents.catalogVersion() == commit.xid
+        && postgres.isUp()
+        && !server.isMigrating()) {
       server.commit(commit, () -> {});
     }
   }

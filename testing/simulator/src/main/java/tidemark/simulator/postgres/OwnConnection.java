@@ -36,16 +36,15 @@ final class OwnConnection implements Server.Worker {
     server.processes.add(this);
   }
 
-  static OwnConnection open(Postgres postgres, int port, SimNode client, Strands machine, boolean needsPrimary)
+  static OwnConnection open(
+      Postgres postgres, int port, SimNode client, Strands machine, boolean needsPrimary)
       throws SQLException {
     long roundTripNanos = 2 * postgres.shape.oneWayNanos();
-    machine.awaitUninterruptibly(
-        new CompletableFuture<>(),
-        Duration.ofNanos(2 * roundTripNanos));
- for (int i = 0; i < CONNECT_SECONDS && postgres.at(port).role == Role.SILENT; i++) {
-machine.awaitUninterruptibly(new CompletableFuture<>(), Duration.ofSeconds(1));
-}
-Server server = postgres.at(port);
+    machine.awaitUninterruptibly(new CompletableFuture<>(), Duration.ofNanos(2 * roundTripNanos));
+    for (int i = 0; i < CONNECT_SECONDS && postgres.at(port).role == Role.SILENT; i++) {
+      machine.awaitUninterruptibly(new CompletableFuture<>(), Duration.ofSeconds(1));
+    }
+    Server server = postgres.at(port);
     if (!server.answers() || (needsPrimary && server.role == Role.STANDBY)) {
       throw new SQLException("the connection attempt failed", "08001");
     }

@@ -158,13 +158,25 @@ final class OwnStatements {
     } else if (sql.equals("SELECT")) {
       return NONE;
     } else if (sql.contains("?::regclass")) {
-      return one(
-          server.visible().contents.leaf(arguments.getFirst().toString()).heap().oid());
+      return one(server.visible().contents.leaf(arguments.getFirst().toString()).heap().oid());
     } else if (sql.contains("pg_table_size")) {
       // Several ranges, but so few that it does not matter how many cores would read them.
       return one(Table.PAGES, 18 << 20);
     } else if (sql.contains("pg_relation_filenode")) {
-      return one(HEAP_AND_FILE.matcher(sql).results().allMatch(wanted -> contents.leaf(Long.parseLong(wanted.group(1))).map(Contents.Leaf::heap).filter(heap -> heap.file() == Long.parseLong(wanted.group(2)) && !heap.hasHadRows()).isPresent()));
+      return one(
+          HEAP_AND_FILE
+              .matcher(sql)
+              .results()
+              .allMatch(
+                  wanted ->
+                      contents
+                          .leaf(Long.parseLong(wanted.group(1)))
+                          .map(Contents.Leaf::heap)
+                          .filter(
+                              heap ->
+                                  heap.file() == Long.parseLong(wanted.group(2))
+                                      && !heap.hasHadRows())
+                          .isPresent()));
     } else if (sql.contains("attmissingval")) {
       return missingValues(sql, contents);
     } else if (sql.contains("pg_xact_status")) {
@@ -183,7 +195,8 @@ final class OwnStatements {
   private static List<List<@Nullable Object>> missingValues(String sql, Contents contents) {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     for (Matcher wanted = WANTED_VALUE.matcher(sql); wanted.find(); ) {
-      Optional<Table> table = contents.leaf(Long.parseLong(wanted.group(1))).map(Contents.Leaf::table);
+      Optional<Table> table =
+          contents.leaf(Long.parseLong(wanted.group(1))).map(Contents.Leaf::table);
       for (Table.Column column : table.map(found -> found.columns).orElse(List.of())) {
         if (column.number() == Integer.parseInt(wanted.group(2))
             && column.version() == Long.parseLong(wanted.group(3))) {
@@ -199,7 +212,8 @@ final class OwnStatements {
     return rows;
   }
 
-  private List<List<@Nullable Object>> answerAboutServer(String sql, Contents contents) throws SQLException {
+  private List<List<@Nullable Object>> answerAboutServer(String sql, Contents contents)
+      throws SQLException {
     Matcher horizon = HORIZON.matcher(sql);
     Matcher oldRow = OLD_ROW.matcher(sql);
     if (horizon.lookingAt()) {

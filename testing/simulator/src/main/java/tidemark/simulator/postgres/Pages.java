@@ -32,7 +32,7 @@ final class Pages {
       throw new AssertionError("the model of PostgreSQL does not know this statement: " + sql);
     }
     Contents.Leaf leaf = contents.leaf(sql);
-Table table = leaf.table();
+    Table table = leaf.table();
     List<String> names = List.of(copy.group("names").split(", ", -1));
     if (names.size() > table.columns.size()) {
       throw new SQLException("the table has fewer columns than were specified", "42P10");
@@ -71,7 +71,10 @@ Table table = leaf.table();
   /** An older snapshot sees no rows in a table that has been truncated or rewritten since. */
   static long count(String sql, Contents snapshot, Contents latest) throws SQLException {
     Heap now = latest.leaf(sql).heap();
-    return snapshot.leaf(now.oid()).filter(leaf -> leaf.heap().refilled() == now.refilled()).stream()
+    return snapshot
+        .leaf(now.oid())
+        .filter(leaf -> leaf.heap().refilled() == now.refilled())
+        .stream()
         .flatMap(leaf -> leaf.rows().stream())
         .filter(row -> holds(sql, row))
         .count();

@@ -59,8 +59,7 @@ final class PgOutput {
       messages.add(start('T', xid).bigEndian(1, 4).int8(0).bigEndian(oid, 4).toBytes());
       return;
     }
-    ByteWriter out =
-        start(before == null ? 'I' : after == null ? 'D' : 'U', xid).bigEndian(oid, 4);
+    ByteWriter out = start(before == null ? 'I' : after == null ? 'D' : 'U', xid).bigEndian(oid, 4);
     if (before != null && (after == null || after.get(Table.ID) != before.get(Table.ID))) {
       write(table, Map.of(Table.ID, before.get(Table.ID)), null, out.int8('K'));
     }

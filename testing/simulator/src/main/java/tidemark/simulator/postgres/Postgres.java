@@ -65,7 +65,7 @@ public final class Postgres {
     Commit first = new Commit(xid, 1 << 24, new Contents(new TreeMap<>(), 0, 0, 0));
     for (String name : Contents.NAMES) {
       Table table = new Table(first.contents.newOid(), name, random.nextInt(3) == 0 ? 3 : 0, xid);
-table.heaps.replaceAll(heap -> heap.publishedBy(xid));
+      table.heaps.replaceAll(heap -> heap.publishedBy(xid));
       first.alter(table);
       for (int key = 0; key < Contents.KEYS; key += random.nextInt(1, 3)) {
         first.apply(new Edit(Edit.Kind.UPSERT, name, key, Table.VALUE, random.nextInt(100)));
@@ -73,7 +73,9 @@ table.heaps.replaceAll(heap -> heap.publishedBy(xid));
     }
     history.onVisible(first, 0);
     for (int host = 0; host < shape.hosts; host++) {
-      servers.add(new Server(this, host == 0 ? Role.PRIMARY : Role.STANDBY, host == 0 ? 1 : 0, List.of(first)));
+      servers.add(
+          new Server(
+              this, host == 0 ? Role.PRIMARY : Role.STANDBY, host == 0 ? 1 : 0, List.of(first)));
     }
   }
 
@@ -212,8 +214,7 @@ table.heaps.replaceAll(heap -> heap.publishedBy(xid));
   public void rebuildStandby() {
     int host = 1 - primaryHost;
     if (shape.hosts > 1 && isUp() && servers.get(host).role != Role.STANDBY) {
-      replace(
-          host, new Server(this, Role.STANDBY, 0, primary().wal.subList(0, 1)));
+      replace(host, new Server(this, Role.STANDBY, 0, primary().wal.subList(0, 1)));
     }
   }
 

@@ -72,14 +72,24 @@ final class Session {
 
   private int advisoryLock;
   boolean listens;
-  boolean isReadOnly;
+  private boolean isReadOnly;
+  private boolean isRepeatable;
+
+  /** From the first query of a transaction at {@code REPEATABLE READ}. */
+  private @Nullable Contents snapshot;
 
   Session(Server server) {
     this.server = server;
   }
 
+  void begin(String sql) {
+    isReadOnly = sql.toUpperCase(Locale.ROOT).contains("READ ONLY");
+    isRepeatable = sql.toUpperCase(Locale.ROOT).contains("REPEATABLE READ");
+  }
+
+  /** The model cannot show a snapshot's rows under a later catalog, so no migration passes one. */
   boolean locks(long table) {
-    return writtenTables.contains(table);
+    return snapshot != null || writtenTables.contains(table);
   }
 
   /** Ends the transaction, and gives what has to enter the WAL in this instant, if anything. */
@@ -105,6 +115,8 @@ final class Session {
     writes.clear();
     writtenTables.clear();
     isReadOnly = false;
+    isRepeatable = false;
+    snapshot = null;
   }
 
   /** The columns that a statement would give now, or null. Its numbers must all be 0. */
@@ -118,9 +130,11 @@ final class Session {
 
   /** Throws {@link SqlException} as PostgreSQL would. */
   Outcome run(String sql) {
+    Contents seen = snapshot == null ? server.visible().contents : snapshot;
+    snapshot = isRepeatable && sql.startsWith("SELECT") ? seen : snapshot;
     Query.Asked query = Query.of(sql);
     if (query != null) {
-      return Outcome.of(query.on(server.visible().contents, edits, setting("app.tenant")));
+      return Outcome.of(query.on(seen, edits, setting("app.tenant")));
     }
     for (Command command : Command.values()) {
       Template.Blanks blanks = command.template.match(sql);

@@ -74,7 +74,7 @@ final class Table {
   long trigger;
 
   /** Its partitions take the ids after its own, in steps that leave room for their indexes. */
-Table(long oid, String name, int partitions, long xid) {
+  Table(long oid, String name, int partitions, long xid) {
     this.oid = oid;
     this.name = name;
     for (int i = Math.min(1, partitions); i <= partitions; i++) {
@@ -87,8 +87,8 @@ Table(long oid, String name, int partitions, long xid) {
 
   Table copy() {
     Table copy = new Table(oid, name, 0, version);
-copy.heaps.clear();
-copy.heaps.addAll(heaps);
+    copy.heaps.clear();
+    copy.heaps.addAll(heaps);
     copy.columns.clear();
     copy.columns.addAll(columns);
     copy.rows.putAll(rows);

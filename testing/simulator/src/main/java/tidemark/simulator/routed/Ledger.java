@@ -27,8 +27,6 @@ import tidemark.simulator.routed.Step.Write;
 
 /** What one session has been promised. It holds each reply against that and against the history. */
 final class Ledger {
-  private static final long STALENESS_NANOS = 2 * Scheduler.SECONDS;
-
   /** Those that trouble can explain. A migration explains the last. */
   private static final Set<String> ERRORS =
       Set.of("53000", "72000", "08007", "08006", "57P01", "0A000");
@@ -49,6 +47,7 @@ final class Ledger {
   int committedMoment;
 
   private boolean sharesToken = true;
+  private long stalenessNanos = 2 * Scheduler.SECONDS;
 
   // More than one if the client could not be told what became of a statement.
   private final Set<String> tenants = new TreeSet<>(Set.of(UNSET));
@@ -58,6 +57,11 @@ final class Ledger {
   private final List<Integer> writes = new ArrayList<>();
   private final List<SetTenant> sets = new ArrayList<>();
 
+  /** At {@code REPEATABLE READ}, whether a moment fits all its reads so far. Otherwise null. */
+  private @Nullable IntPredicate snapshot;
+
+  private @Nullable Floors snapshotFloors;
+
   Ledger(History history, Deployment.Door door) {
     this.history = history;
     this.door = door;
@@ -65,7 +69,11 @@ final class Ledger {
 
   Floors floorsAt(long nowNanos) {
     return new Floors(
-        tokenMoment, history.confirmedBy(nowNanos - STALENESS_NANOS), door.confirmed.size());
+        tokenMoment, history.confirmedBy(nowNanos - stalenessNanos), door.confirmed.size());
+  }
+
+  boolean isInSnapshot() {
+    return snapshot != null;
   }
 
   void onNotification(int write) {
@@ -94,7 +102,13 @@ final class Ledger {
 
   private void take(Step step, Line.Result result, Floors floors) {
     switch (step.meaning()) {
-      case Read read -> judgeRead(step, read.query(), result.answer(), floors);
+      case Read read -> {
+        if (snapshot != null) {
+          snapshotFloors = floors = Objects.requireNonNullElse(snapshotFloors, floors);
+          tokenMoment = floors.token;
+        }
+        judgeRead(step, read.query(), result.answer(), floors);
+      }
       case Write write -> writes.add(write.number());
       case SetTenant set -> sets.add(set);
       case HandToken token -> {
@@ -124,6 +138,11 @@ final class Ledger {
         }
       }
       case Plain.ROLLBACK -> rollBack();
+      case Plain.BEGIN_SNAPSHOT -> {
+        snapshot = _ -> true;
+        snapshotFloors = null;
+      }
+      case Plain.ALLOW_NO_STALENESS -> stalenessNanos = 0;
       case Plain.OTHER -> {}
     }
   }
@@ -140,14 +159,18 @@ final class Ledger {
     }
     String state = error == null ? "08007" : error.state();
     Promise.ERROR_HAS_CAUSE.require(
-        ERRORS.contains(state) || (state.equals("22023") && !sharesToken && history.hasLostWal()),
+        ERRORS.contains(state)
+            || (state.equals("40001") && snapshot != null)
+            || (state.equals("22023") && !sharesToken && history.hasLostWal()),
         () -> unanswered + " fails with " + state + ": " + error);
+    snapshot = null;
     if (!state.equals("08007")) {
       rollBack();
       return;
     }
     Promise.ERROR_HAS_CAUSE.require(
-        error == null || mayCommit, () -> unanswered + " cannot have committed, but gets " + error);
+        error == null || mayCommit || unanswered.isEmpty(),
+        () -> unanswered + " cannot have committed, but gets " + error);
     sets.forEach(
         set ->
             tenants.addAll(
@@ -161,6 +184,7 @@ final class Ledger {
   }
 
   private void commit() {
+    snapshot = null;
     for (int write : writes) {
       int moment = history.onConfirmed(write);
       committedMoment = moment;
@@ -182,6 +206,7 @@ final class Ledger {
   }
 
   private void rollBack() {
+    snapshot = null;
     writes.forEach(history::onRefused);
     writes.clear();
     if (!sets.isEmpty() && tenants.contains(UNSET)) {
@@ -196,7 +221,9 @@ final class Ledger {
         (moment, applied) ->
             possible.stream()
                 .anyMatch(tenant -> answer.equals(expected(query, moment, applied, tenant)));
-    IntPredicate fits = moment -> fitsWith.test(moment, writes);
+    IntPredicate fitsThis = moment -> fitsWith.test(moment, writes);
+    IntPredicate fits = snapshot == null ? fitsThis : snapshot.and(fitsThis);
+    snapshot = snapshot == null ? null : fits;
     int floor = Math.max(tokenMoment, floors.fresh);
     int first = IntStream.rangeClosed(floor, history.last()).filter(fits).findFirst().orElse(-1);
     Promise promise;

@@ -22,6 +22,8 @@ record Step(Meaning meaning, String sql, String parameterised, List<Integer> num
 
   enum Plain implements Meaning {
     SHOW_LOCK,
+    BEGIN_SNAPSHOT,
+    ALLOW_NO_STALENESS,
     COMMIT,
     ROLLBACK,
     OTHER

@@ -18,6 +18,8 @@ final class Users {
     WRITE,
     PIPELINE,
     TRANSACTION,
+    SNAPSHOT,
+    STRONG_READS,
     SET_TENANT,
     LOCK,
     LISTEN,
@@ -108,7 +110,10 @@ final class Users {
     List<Step> steps =
         switch (client.status) {
           case 'E' -> List.of(Step.of(Plain.ROLLBACK, "ROLLBACK"));
-          case 'T' -> continueTransaction();
+          case 'T' ->
+              client.ledger.isInSnapshot()
+                  ? List.of(random.nextInt(4) == 0 ? commit() : read())
+                  : continueTransaction();
           default -> begin(habit);
         };
     client.send(steps, any(List.of(Line.Form.values())), _ -> rest(client));
@@ -127,6 +132,16 @@ final class Users {
           };
       case SET_TENANT ->
           List.of(random.nextBoolean() ? setTenant(false) : Step.read(Query.TENANT, "t0", 0));
+      case SNAPSHOT ->
+          List.of(
+              Step.of(
+                  Plain.BEGIN_SNAPSHOT,
+                  "BEGIN ISOLATION LEVEL REPEATABLE READ" + any(List.of("", " READ ONLY"))));
+      case STRONG_READS ->
+          List.of(
+              random.nextInt(10) == 0
+                  ? Step.of(Plain.ALLOW_NO_STALENESS, "SET tidemark.max_staleness = 0")
+                  : read());
       case LOCK -> List.of(lock());
       case LISTEN ->
           List.of(random.nextInt(10) == 0 ? Step.of(Plain.OTHER, "LISTEN news") : read());
