@@ -2,8 +2,8 @@ package tidemark.frontend.routing.passage;
 
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
+import java.util.regex.Pattern;
 import tidemark.passthrough.wire.FramedMessage;
 
 /**
@@ -25,9 +25,13 @@ final class MovedCursors {
     descriptions.put(name, description);
   }
 
-  /** Another cursor may be taking a name. */
-  void onRun(String sql) {
-    descriptions.keySet().removeIf(name -> names(sql, "declare", name));
+  /** A new cursor may take the name of one that was closed. */
+  void onReply(String sql, FramedMessage reply) {
+    if (!descriptions.isEmpty()
+        && reply.type() == 'C'
+        && FramedMessage.string(reply.body()).equals("DECLARE CURSOR")) {
+      descriptions.keySet().removeIf(name -> names(sql, "declare\\s+\"?", name));
+    }
   }
 
   /**
@@ -35,7 +39,7 @@ final class MovedCursors {
    */
   FramedMessage restore(FramedMessage description, String subject) {
     for (Map.Entry<String, FramedMessage> moved : descriptions.entrySet()) {
-      if ((subject.equals(moved.getKey()) || names(subject, "fetch", moved.getKey()))
+      if ((subject.equals(moved.getKey()) || names(subject, "fetch\\b[^;]*\\b", moved.getKey()))
           && moved.getValue().resultType() == description.resultType()) {
         return withOrigins(description, moved.getValue());
       }
@@ -43,9 +47,8 @@ final class MovedCursors {
     return description;
   }
 
-  private static boolean names(String sql, String verb, String cursor) {
-    String words = sql.toLowerCase(Locale.ROOT);
-    return words.contains(verb) && words.contains(cursor.toLowerCase(Locale.ROOT));
+  private static boolean names(String sql, String before, String cursor) {
+    return Pattern.compile("(?i)" + before + Pattern.quote(cursor) + "(?!\\w)").matcher(sql).find();
   }
 
   /** Their columns have the same names, and so the same places. */

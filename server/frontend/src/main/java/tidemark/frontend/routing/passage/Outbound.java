@@ -376,7 +376,7 @@ final class Outbound {
     mayRunAlone |= hasBegun && !hasBegunInGroup && !traits.isInert;
     namespace.hasPreparedBySql |= traits.prepares;
     ensureExecuted(text);
-    movedCursors.onRun(text.sql);
+
     hasFailed = false;
     // A trigger, a view or a policy can change a setting too.
     areSettingsInDoubt |= !traits.keepsMeanings || traits.writes || traits.reads;

@@ -448,6 +448,7 @@ public final class Passage implements Pipe.Listener {
       sent.described().remember(reply);
     }
     if (sent != null && sent.text() != null) {
+      outbound.movedCursors.onReply(sent.subject(), reply);
       reckoning.onReply(sent.text(), reply, out);
     }
     if (request != null
