@@ -220,7 +220,7 @@ final class Ledger {
     BiPredicate<Integer, List<Integer>> fitsWith =
         (moment, applied) ->
             possible.stream()
-                .anyMatch(tenant -> answer.equals(expected(query, moment, applied, tenant)));
+                .anyMatch(tenant -> agrees(answer, expected(query, moment, applied, tenant)));
     IntPredicate fitsThis = moment -> fitsWith.test(moment, writes);
     IntPredicate fits = snapshot == null ? fitsThis : snapshot.and(fitsThis);
     snapshot = snapshot == null ? null : fits;
@@ -243,14 +243,19 @@ final class Ledger {
       promise = Promise.SHARED_TOKEN_COVERS_WRITES;
     }
     throw promise.broken(
-        "%s as tenant %s gives %s. It had to see moment %d of %d, which gives %s"
+        "%s as tenant %s gives %s. It had to see moment %d of %d, which gives %s. The last gives %s"
             .formatted(
                 step,
                 possible,
                 answer,
                 floor,
                 history.last(),
-                expected(query, floor, withShared(floor, floors), possible.iterator().next())));
+                expected(query, floor, withShared(floor, floors), possible.iterator().next()), expected(query, history.last(), writes, possible.iterator().next())));
+  }
+
+  /** A read in the site takes no lock, so columns can be renamed under a snapshot. */
+  private boolean agrees(Answer answer, Answer expected) {
+    return snapshot == null ? answer.equals(expected) : answer.rows().equals(expected.rows());
   }
 
   /** A result may be older than a shared write, if it is the same with that write applied. */
