@@ -130,9 +130,15 @@ final class MirroredTable {
    * the table cannot be followed.
    *
    * @param roomBytes for its delta
+   * @param isInSeal whether its delta will be stored. A purge may find rows at any moment.
    * @param onDoubt hears what the stream could not tell
    */
-  void settle(Link link, Snapshot catalogSnapshot, long roomBytes, Consumer<Doubt> onDoubt) {
+  void settle(
+      Link link,
+      Snapshot catalogSnapshot,
+      long roomBytes,
+      boolean isInSeal,
+      Consumer<Doubt> onDoubt) {
     String loss = form.loss(heap -> hasOldRow(link, heap));
     Set<Long> truncated = arrivals.takeTruncated();
     Succession succession = form.settle(truncated, /* mayDropIndexes= */ isCopied());
@@ -150,7 +156,9 @@ final class MirroredTable {
     if (succession.isAlteration() || (doubt == null && hasUnpublishedHeap())) {
       admit(succession.addedHeaps(), link, onDoubt);
     }
-    purge();
+    if (isInSeal) {
+      purge();
+    }
     follow(succession, catalogSnapshot, roomBytes, onDoubt);
   }
 

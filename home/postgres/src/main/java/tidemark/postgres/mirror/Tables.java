@@ -292,7 +292,12 @@ final class Tables {
       table.setConfirmed(!aheadOfStream.contains(table.oid()));
       try {
         if (table.isConfirmed()) {
-          table.settle(link, server.snapshot(), roomBytes, doubt -> doubt(table, doubt));
+          table.settle(
+              link,
+              server.snapshot(),
+              roomBytes,
+              changed.contains(table),
+              doubt -> doubt(table, doubt));
           roomBytes -= table.delta().bytes();
         }
       } catch (SqlException e) {

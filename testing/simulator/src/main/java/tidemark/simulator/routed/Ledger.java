@@ -220,9 +220,14 @@ final class Ledger {
     BiPredicate<Integer, List<Integer>> fitsWith =
         (moment, applied) ->
             possible.stream()
-                .anyMatch(tenant -> agrees(answer, expected(query, moment, applied, tenant)));
+                .anyMatch(tenant -> answer.equals(expected(query, moment, applied, tenant)));
     IntPredicate fitsThis = moment -> fitsWith.test(moment, writes);
-    IntPredicate fits = snapshot == null ? fitsThis : snapshot.and(fitsThis);
+    // As in PostgreSQL, a snapshot does not hold the catalog still.
+    long catalogVersion = history.at(history.last()).contents().catalogVersion();
+    boolean isAltered =
+        history.at(Math.max(tokenMoment, floors.fresh)).contents().catalogVersion()
+            != catalogVersion;
+    IntPredicate fits = snapshot == null || isAltered ? fitsThis : snapshot.and(fitsThis);
     snapshot = snapshot == null ? null : fits;
     int floor = Math.max(tokenMoment, floors.fresh);
     int first = IntStream.rangeClosed(floor, history.last()).filter(fits).findFirst().orElse(-1);
@@ -250,12 +255,8 @@ final class Ledger {
                 answer,
                 floor,
                 history.last(),
-                expected(query, floor, withShared(floor, floors), possible.iterator().next()), expected(query, history.last(), writes, possible.iterator().next())));
-  }
-
-  /** A read in the site takes no lock, so columns can be renamed under a snapshot. */
-  private boolean agrees(Answer answer, Answer expected) {
-    return snapshot == null ? answer.equals(expected) : answer.rows().equals(expected.rows());
+                expected(query, floor, withShared(floor, floors), possible.iterator().next()),
+                expected(query, history.last(), writes, possible.iterator().next())));
   }
 
   /** A result may be older than a shared write, if it is the same with that write applied. */

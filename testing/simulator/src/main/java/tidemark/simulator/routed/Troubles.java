@@ -99,14 +99,14 @@ final class Troubles {
       case POSTGRES_GOES_BACK -> replacePrimary(postgres.canFailOver(), random.nextInt(1, 40));
       case SLOT_IS_LOST -> postgres.loseSlot();
       case STREAM_STALLS -> {
- postgres.stallStream(8 * SECONDS);
- undoLater(() -> postgres.stallStream(0));
-}
+        postgres.stallStream(8 * SECONDS);
+        undoLater(() -> postgres.stallStream(0));
+      }
       case STREAM_CANNOT_GO_ON -> {
- new DirectUser(postgres).writeUnsendably();
- // It lasts for as long as the mirror tries again.
- undoAfter(2 * SECONDS, () -> {});
-}
+        new DirectUser(postgres).writeUnsendably();
+        // It lasts for as long as the mirror tries again.
+        undoAfter(2 * SECONDS, () -> {});
+      }
       case HOME_DIES -> kill(deployment.leader(), false);
       case HOME_LOSES_POWER -> kill(any(deployment.replicas), true);
       case CACHE_DIES -> kill(any(deployment.caches), false);
