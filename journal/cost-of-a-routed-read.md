@@ -95,7 +95,7 @@ On two cores of those machines it was not the processor. The brokerage's search 
 The last had made the search itself unsound. A low rate could just fail, which ended the climb, and each lower one was then worse. The tracker gave 66,000 and then 13,000 on one machine. The climb
 now goes on until 3% are slow, for every system, and the rate that is reported must still hold for 1%.
 
-With all that out of the way, the search ends with 1.75 to 1.85 of the two cores busy. We also ran it once on each of twenty machines, half with each build. That showed only the machines: the same build gave 14,000
+With all that out of the way, the search ends with 1.75 to 1.85 of the two cores busy. We also ran it once on each of fifteen machines, about half with each build. That showed only the machines: the same build gave 14,000
 on one and 76,000 on another.
 
 ## What did not pay
@@ -117,7 +117,7 @@ it was 8%, and the loops took 30.7, 32.7 and 30.9 µs against 31.9, 35.9 and 32.
 become the default for home's links and the pool too, and direct TLS would need its ALPN set up anew. No code was changed to try it. Handshakes were not timed.
 
 Over TLS a repeated read skips the session but not Netty. The JDK's engine takes a tenth of the loops' time, and Netty's handler and pipeline about 13%. Calling the engine directly could save
-most of the second, but would repeat Netty's handling of torn records, new keys and closing, and was not built. Side by side, four runs gave the new path anything from 21% more time to 24% less.
+most of the second, but would repeat Netty's handling of torn records, new keys and closing, and was not built. Side by side, twelve samples gave the new path anything from 21% more time to 28% less.
 
 ## The rate
 

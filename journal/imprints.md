@@ -86,7 +86,7 @@ home, with a client that reads about 20 µs after the reply:
 | On the gateway's thread, which has less to do | 277, 286 |
 | **And the reply leaves once that thread has written them to its sockets** | **90, 89** |
 
-On eight cores the same client missed 311 to 387 of 500 before, in four runs, and 7 to 18 after, in three. A write took about 0.6 ms longer there.
+On eight cores the same client missed 311 to 387 of 500 before, in four runs, and 7 to 18 after, in three. A write took up to 1 ms longer there.
 
 The reply waits only for its own process, through a thread that it has just come through. At [a site of 150](scale.md#small-caches-with-disks) writes were about 10 ms slower than at one of 12, which we blame on the 149
 notices, so it now waits a millisecond at most. That was not measured there again. The other node still has to wake a thread, so the race remains.
