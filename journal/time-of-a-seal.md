@@ -114,3 +114,13 @@ These were thought through, and none was built:
 | Send the writer's cache the batch before Raft has it, to lay over its rows for waiting reads only | It is right whatever Raft does, since PostgreSQL had that state. It needs a second way to read rows, and would leave the 9 ms of one home node, less Raft's 3. |
 | Send it each commit as it is decoded | The same, and it would serve commits that PostgreSQL does not show yet. |
 | Have a new leader close the old one's heartbeats, so that a site may be ahead of Raft | Nobody can say afterwards whether the catalog stood still at each of them. |
+
+With one home node and PostgreSQL on machines of four cores, 2 ms apart, and a cache at 24,000 reads a second, each row is two runs of 20 s, in this order:
+
+| build | read after its own write, p50 and p99 in ms | p99 of all reads | over 5 ms |
+|---|---|---|---|
+| de6a5f90 | 4.5 and 14.3; 5.0 and 16.6 | 2.0; 1.6 | 0.15%; 0.24% |
+| 0b37b573 | 4.8 and 13.0; 4.8 and 13.1 | 1.4; 1.1 | 0.16%; 0.17% |
+| de6a5f90 | 4.4 and 13.3; 4.5 and 14.5 | 1.7; 1.2 | 0.16%; 0.15% |
+
+Both kinds of p99 were a little higher in the later build, by about as much as they differ between its own runs. We did not look for a cause.
