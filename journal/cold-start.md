@@ -174,5 +174,8 @@ In one run the workers spent three cores interpreting the loop that unpacks rows
 A third run of the last build failed 9,600 reads. The five were 95% local after 11 to 15 s. A site of one cache with eight cores and 16,000 reads a second failed 0 and 7, and was 95% local after 12 and 13 s.
 A warm site beside it kept every read local. Its p99 was 2 to 9 ms in each second but one, which had 28, and it shared its machine with the generator of both.
 
-So "none refused" is nearly met, and "95% local in 5 s" is not. The start takes 2.5 s until the first fetch. The nights are 18M rows at 0.7 to 0.8 µs each of home's time, over half of it in walking RocksDB, and
+Three more runs of the two caches, 40 minutes of other changes later, failed 12,000, 104,000 and 57 reads, and were 95% local after 13, 18 and 15 s. In the bad one a cache's machine was slow, and had 1 to 4% of its time
+stolen. Its half of the blocks came late, so home's copies seldom waited, and searches took 2 to 3 cores there again. The slowest node sets the pace, since nobody else fetches its blocks.
+
+So "none refused" is met only in some runs, and "95% local in 5 s" in none. The start takes 2.5 s until the first fetch. The nights are 18M rows at 0.7 to 0.8 µs each of home's time, over half of it in walking RocksDB, and
 one home node that takes the writes too has three cores for them. Copying between neighbours trails that by 1 to 3 s. Three home nodes should halve the copy, and were not tried.

@@ -215,6 +215,9 @@ No read went home in any of these. At 16,000 the blocks take some 0.8 of a core 
 Our first figure for RocksDB was 23 ms at 8,000, and it misled us. That run kept 3,000 writes a second, so reads after their own writes were 2% of all and set the p99 by themselves. The generator was
 also on the cache's cores.
 
+We did not get those figures again on another machine, where up to 4% of the time was stolen. Two runs at 16,000 had a p99 of 7 and 17 ms. In four more, in turn, the median second had about 18 and 11 ms with 0b37b573, and
+8 and 10 with a later one. No read went home in the two whole runs. Started under that load together with home, the cache needed 35 to 50 s to clear its backlog, since it has little to spare.
+
 ### Against a standby
 
 The standby had the same four cores of a like machine, and a cgroup of 900 MB, which is what the cache's whole process and page cache came to. Of that, 256 MB were shared buffers. It had 32 connections.

@@ -164,6 +164,9 @@ Two caches had six cores each and 32,000 reads a second between them, from gener
 In each run 99% of reads were local from the first answer, and none failed after it. The runs differ by as much as the builds do, so only the first step shows a gain. What is left is the
 compiler: the loops take 110 to 190 µs for a read in those seconds, and under 100 later. We did not try its priority again. One more kill came 30 s after an empty start, when the disk was still being filled. That site took 18 s, and 21,000 reads failed.
 
+Two kills of a later build answered after 2 to 3 s, and had no backlog after 8 and 9. In one of them 1 to 3% of reads went home until the tenth second, all from one node. It had started empty 40 s before, so we suspect a disk
+that was not yet full. A cache that had been away for 11 minutes, with 2,000 writes a second in much of that time, had its disk current 10 s after its start command.
+
 The power of a cache's machine was cut three times under 16,000 reads a second, once while its disk was filling. Each time it went back to a save and caught up. Only the last run
 was taken to its end, 10 s after the cut: 2.3M answers of two sites were right, none was wrong, and 1,216 touched writes whose outcome the cut had left unknown.
 
