@@ -2,7 +2,6 @@ package tidemark.origin;
 
 import java.util.List;
 import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Gathering;
 import tidemark.core.Reply;
@@ -15,19 +14,6 @@ import tidemark.sql.catalog.Catalog;
  * be. Other requests and their replies cross between the two.
  */
 public final class HandedOverBackend implements Backend {
-  private static final long LATE_NANOS = 2 * Scheduler.MILLIS;
-
-  /** When a read goes back to its own loop. Each reason serves once, since its floor may rise. */
-  private enum Return {
-    /**
-     * Also if the backend's thread has a queue. The log has mostly come by then, and running the
-     * query there would lengthen that queue and hold up the proofs.
-     */
-    IF_LATE,
-    AFTER_WAITING,
-    NEVER
-  }
-
   private final Backend backend;
   private final LoopReader here;
   private final Scheduler clock;
@@ -50,7 +36,7 @@ public final class HandedOverBackend implements Backend {
   @Override
   public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
     if (!here.tryRead(read, reply)) {
-      handOver(read, waitedNanos, reply, Return.IF_LATE);
+      handOver(read, waitedNanos, reply, true);
     }
   }
 
@@ -59,7 +45,8 @@ public final class HandedOverBackend implements Backend {
     var _ = here.tryRead(read, reply);
   }
 
-  private void handOver(Read read, long waitedNanos, Reply<ReadResult> reply, Return mayReturn) {
+  /** It comes back at most once, since its floor may have risen by then. */
+  private void handOver(Read read, long waitedNanos, Reply<ReadResult> reply, boolean mayComeBack) {
     long beganNanos = clock.nowNanos() - waitedNanos;
     Reply<ReadResult> checked =
         Reply.of(
@@ -72,25 +59,17 @@ public final class HandedOverBackend implements Backend {
             },
             reply::fail,
             reply::isWanted);
-    Consumer<Return> tryAgain =
-        next ->
-            replies.execute(
-                () -> {
-                  if (!here.tryRead(read, reply)) {
-                    handOver(read, clock.nowNanos() - beganNanos, reply, next);
-                  }
-                });
+    Runnable tryAgain =
+        () -> {
+          if (!here.tryRead(read, reply)) {
+            handOver(read, clock.nowNanos() - beganNanos, reply, false);
+          }
+        };
     requests.execute(
         () -> {
           long allNanos = clock.nowNanos() - beganNanos;
-          if (mayReturn == Return.IF_LATE
-              && allNanos - waitedNanos > LATE_NANOS
-              && !backend.isCold()
-              && !backend.isWarming()) {
-            tryAgain.accept(Return.AFTER_WAITING);
-          } else if (mayReturn != Return.NEVER) {
-            backend.readOrHandBack(
-                read, allNanos, back(checked), () -> tryAgain.accept(Return.NEVER));
+          if (mayComeBack) {
+            backend.readOrHandBack(read, allNanos, back(checked), () -> replies.execute(tryAgain));
           } else {
             backend.read(read, allNanos, back(checked));
           }
