@@ -187,6 +187,19 @@ add their inserts and deletions to that. An error in that sum would only send a 
 
 These are from the loss of the connection, and the new slot takes 0.9 s of them. PostgreSQL counts those tables in 2.1 s on one core.
 
+## A dense repair again
+
+With the count, 3M changed rows of 18M took 9.4 s to repair, on half-idle cores. An update puts its new rows together, so they fell to a few steps of four ranges each. Each row was also looked up twice. And the thread that
+seals spent 2.7 s holding each draft against the seven beside it.
+
+| without load, PostgreSQL taking 9 to 15 s for the update | served again after its commit, s |
+|---|---|
+| With the count | 9.4 |
+| A step ends once it has found many rows, and only their draft looks them up | 9.1, 7.6, 7.3 |
+| **Drafts are compared by chunks, on their own threads, and home keeps its count** | **8.3 in a fresh process, then 6.5 and 5.5** |
+
+A backfill of the same rows in 300 batches was served again 4.3 and 6.6 s after its end.
+
 ## Indexes that nobody reads
 
 Each B-tree costs home a whole copy of its table, and each bulk change that many writes. Building an index only when a site asks needs a planner that knows of indexes that it lacks, and
@@ -196,4 +209,7 @@ might otherwise go on answering by a worse plan the very query that it was made 
 
 ## Types that change
 
-`integer` to `bigint` is still compared in full, since the catalog does not show whether the statement had a `USING`, and every row has a new id.
+`integer` to `bigint` is still compared in full, since the catalog does not show whether the statement had a `USING`, and every row has a new id. For 18M rows PostgreSQL took 20 s, and the table was out for the 15 or 16 s after that. Reading the
+statement from `pg_stat_activity` would not be proof, since its transaction may have run another. A checksum would need PostgreSQL's hash of every type at home.
+
+Such a rewrite also logs every row, and the WAL sender must decode them all only to drop them. In one run under load, on a PostgreSQL of four cores, that seems to be why no seal closed for 12 s. Unpublishing could not spare it that.

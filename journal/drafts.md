@@ -95,6 +95,26 @@ The last column is of 548d1ddf, with at most 9% of the time stolen. No answer wa
 
 Earlier builds with drafts followed those 3M rows in two runs, where the writer made about 300,000 a second, and gave the table up in three. Three home nodes were not timed.
 
+## Measured again, with fresh caches
+
+The set-up was the same. For 300,000 rows the commit reached home after 147 ms, was durable 77 ms later, and took the cache 23 ms to apply. For 3M rows those were 283, 122 and 107 ms. PostgreSQL took 13 to 27 s
+for the 3M, and in all four runs the table stayed served. The site got 0.6 to 1.8 MB for it.
+
+An update in a cache that had already had one went unnoticed, with a p99 of 2.4 ms and no slow second. But a cache's *first* update is a lottery:
+
+| a cache's first update of 300,000 rows | runs | the worst second's p99 | reads refused |
+|---|---|---|---|
+| One or two slow seconds | 6 | 114 to 721 ms | none |
+| Four | 1 | 1.1 s | none |
+| The cache stopped probing for a second | 3 | 2.0 to 2.9 s | 3,000 to 16,000 |
+
+Home was never more than 0.1 s behind in the two bad runs for which we read its lag. We first blamed a neighbour on the host, and then the link, since home's lease on the site had lapsed. A profile of the cache showed
+its machine full, and the node's own thread busy with searches for 85 to 90% of the time. So we handed late reads back to their loops. That changed nothing, and was reverted: the reads only came a second time.
+
+The same profile, read further, put half of all the cache's time in `RowEdits.Rewrite.step` itself, against 2% in a good run. Every search asks of each of its hundred pages whether the edits touch it, and each
+question walks up to 32 edits. We believe that the method falls out of compiled code and then waits behind a busy compiler, but did not show it. These are untried: finding the branch that the rehearsal lacks, shorter blocks, which
+make the edits larger, and remembering the answer for each page.
+
 ## What is left
 
 A writer that outruns the sender for long still costs its table a [repair](compare-and-repair.md). Unpublishing changes the catalog, which voids the heartbeats on their way,
