@@ -80,6 +80,7 @@ final class Pool {
   final Statements statements = new Statements();
   final Queue<Borrower> queue;
   private final LockWaits lockWaits;
+  private final ReadLimit readLimit;
 
   private final String database;
   private final int fixedSize;
@@ -125,6 +126,7 @@ final class Pool {
     this.scheduler = scheduler;
     this.dialler = dialler;
     this.timeline = timeline;
+    this.readLimit = readLimit;
     database = url.database();
     this.fixedSize = fixedSize;
     watches = new Watches(scheduler, url, this::complain);
@@ -512,6 +514,9 @@ final class Pool {
     lent.put(connection, start(Queue.Line.of(borrower)));
     queue.onServed(borrower.need());
     loans.increment();
+    if (borrower.need() != Note.Need.WRITE && readLimit.pauseNanos() > 0) {
+      scheduler.schedule(readLimit.pauseNanos(), this::serveSoon);
+    }
     borrower.onLent(connection);
   }
 

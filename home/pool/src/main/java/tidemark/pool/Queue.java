@@ -138,6 +138,9 @@ final class Queue<T extends Queue.Waiter> {
   /** One of a line has a connection, or is getting one. */
   void onStart(Line line) {
     count(line, 1);
+    if (line.need != Need.WRITE && isLimited(line.need)) {
+      limit.onStart();
+    }
   }
 
   void onEnd(Line line) {

@@ -29,9 +29,9 @@ final class ReadLimit {
   private static final double ALONE_UP_TO = 8;
   private static final int MOST_SEATS_FOR_THE_WAY = 16;
 
-  // These balance when one probe in six is late, or more at a small limit.
+  // These balance when one probe in ten is late, or more at a small limit.
   private static final double GROWTH = 0.03;
-  private static final double KEPT = 0.85;
+  private static final double KEPT = 0.75;
 
   private final Scheduler scheduler;
   private final Consumer<LongConsumer> probe;
@@ -44,6 +44,7 @@ final class ReadLimit {
   /** The round trip to PostgreSQL lately. */
   private long wayNanos;
 
+  private long nextStartNanos;
   private boolean isProbing;
   private boolean wasReached;
 
@@ -84,7 +85,20 @@ final class ReadLimit {
   boolean allows(int running) {
     usedUntilNanos = scheduler.nowNanos() + UNUSED_NANOS;
     wasReached |= running >= reads();
-    return running < reads();
+    return running < reads() && pauseNanos() <= 0;
+  }
+
+  /**
+   * Reads that share a look end together. If the next began together too, they would take every
+   * core for a moment, so their starts are spread over a loan's two round trips.
+   */
+  void onStart() {
+    nextStartNanos = scheduler.nowNanos() + (long) (2 * wayNanos / limit);
+  }
+
+  /** Until the next may start. */
+  long pauseNanos() {
+    return nextStartNanos - scheduler.nowNanos();
   }
 
   private void step() {
