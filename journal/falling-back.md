@@ -110,6 +110,21 @@ the simulation's two cores stuck at one read and a third idle, hence the recipro
 So the p99 rises two to three times, which misses the aim, and that much cost half of the reads. No direct write failed, and all reads were local again within 2 s. On eight cores the direct p99 went from 2 or 3 ms to about 10 under
 every one of these rules, with a third of the processor idle. We did not find out why.
 
+A likely cause is that reads which share a look end together, so the next ones start together: every core is taken for a moment, and then idle for a round trip. Their starts are now spread over a loan's two round trips. These runs had
+16,000 reads a second and three stalls of 12 s each, and were made in the same way. The calm p99 is that between the stalls.
+
+| | direct writes' p99 in ms, calm | in each stall | reads a second |
+|---|---|---|---|
+| As before | 3.5 | 8.0, 11.1, 8.3 | 1,800 |
+| Again, with a noisy machine | 6.8 | 11.7, 8.0, 8.8 | 1,550 |
+| Starts spread | 3.8 | 7.1, 7.6, 7.7 | 1,800 |
+| Again | 3.0 | 6.5, 5.9, 6.0 | 2,150 |
+| Spread, and the limit loses 30% | 3.2 | 5.2, 5.7, 5.0 | 1,150 |
+| **Spread, and it loses 25%** | 2.5 | 5.7, 4.6, 4.3 | 1,500 |
+| **Again** | 2.8 | 7.1, 4.3, 6.5 | 1,300 |
+
+Spreading costs no reads. Losing 30% left the simulation's four cores under its 70% of the room, so we took 25%. The p99 now rises 1.5 to 2.5 times, and twice at the median, which is just at the aim. Eight cores were not run again.
+
 ## Long transfers
 
 Forty exports of 10 MB put 160 MB into a queue that holds 128. The tunnel took what was only queued for lost, and sent it again every

@@ -55,10 +55,10 @@ We did not merge further. Each of these guards something different by a differen
 `GreedyClientsTest` got `72000` on a busy machine. We ran its forty sorts on two cores beside four busy loops, where home's thread got 4 to 7% of a core. The guess was the collector, but its log had no stall. Thread dumps showed
 that thread in the planner: it plans each forwarded query, to find out whether another's result will do. Forty new ones kept it for 3 s, and every cache lost its proofs, in three runs of three.
 
-It now plans for a tenth of its time at most, and beyond that a query goes to its worker unshared. In nine runs since, no cache lost its proofs.
+It now plans for a tenth of its time at most, and beyond that a query goes to its worker unshared. In ten runs since, no cache lost its proofs.
 
 Two more causes then showed. A read that had spent its time in its own busy cache was told that home was out of reach, and now gets `53000`. And a read that had run for 17 s was given up after one second without word of it, and now waits the two
-for which the link does.
+for which the link does. With both, four runs of four had no `72000`.
 
 ## How it is checked
 

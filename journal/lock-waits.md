@@ -47,3 +47,12 @@ PostgreSQL and home had four cores each, on separate machines, with 33M rows. On
 Nearly all of this workload's writes go to that table, and 86% of them to rows that the update locks by its end. So most of the 73,000 writes that we had called unrelated were not. PostgreSQL logs an error for each one that is hurried in vain.
 
 The update itself took 17 and 25 s in two runs before, and 45 and 16 s in two after. We found no cause for the 45.
+
+On the same machines, one pool of 100 connections then read `users` and `nights` 2,000 times a second each, and updated `nights` 60 times. These are the reads of `users`, from one run, whose calm p99 was 2.0 ms.
+
+| on `nights` | failed | p99 in ms | of the median second | |
+|---|---|---|---|---|
+| An update of 300,000 rows | 0 | 2.4 | 2.6 | |
+| `VACUUM FULL`, for 13 s | 0 | 3.0 | 2.6 | |
+| An update of 3M rows, and its repair | 0 | 784 | 4.4 | For 5 s the mirror was about a second behind, until it gave the table up. We take it that reads waited for their own connection's last write. |
+| A rewrite by `ALTER ... TYPE`, for 23 s | 22,100 | 231 | 2.0 | No proof came for 12 s before its commit, so every table fell back. We did not find out why. |

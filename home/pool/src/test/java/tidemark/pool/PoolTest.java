@@ -37,7 +37,7 @@ class PoolTest {
   private long questions;
 
   @Test
-  void aTurnsArrivalsShareOneSearchWhichSkipsOthersConnections() {
+  void aTurnsArrivalsShareOneSearchWhichFindsAPrivateConnectionsOwner() {
     for (long owner = 0; owner < IDLE; owner++) {
       pool.giveBack(privateTo(owner), false);
     }
@@ -48,8 +48,7 @@ class PoolTest {
     thread.finishTurn();
 
     assertEquals(List.of(7L), served);
-    // A search for each arrival would ask a thousand times as often, and a try of each connection
-    // for each waiter forty times.
+    // A search for each arrival would ask six million times.
     assertTrue(questions < 12 * WAITING, questions + " questions");
   }
 

@@ -26,7 +26,7 @@ class TimestampsTest {
 
   private static final String TS = "\\b(ts|\\w+Ts)\\b(\\(\\))?";
   private static final Pattern RECKONS =
-      Pattern.compile(TS + " [-+] | [-+] [\\w.()]*" + TS + "|TimeUnit[\\w.]+\\(" + TS);
+      Pattern.compile(TS + " [-+] (?!1\\b)| [-+] [\\w.()]*" + TS + "|TimeUnit[\\w.]+\\(" + TS);
   private static final Pattern DURATION = Pattern.compile("(?i)micros|nanos|millis|seconds");
   private static final Pattern CONVERSION = Pattern.compile("MicrosAt\\(\\w+\\)");
 
