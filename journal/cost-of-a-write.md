@@ -98,6 +98,8 @@ A heartbeat's statements took about 300 µs when run again and again: 135 for th
 Flat out, none of this shows in the ratio. With no heartbeat and no look at all it would still be about 1.6, because the same backends and sender do the same work at half the rate, and `perf` again showed the same functions in the same shares. The pause
 in the stream's reader was one run, on a slow spell of the machine that hurt direct writes more; it would delay every seal, and was not kept.
 
+Five later runs of 400 pooled connections against 32 direct ones gave 1.73, 1.57, 1.58, 1.88 and 1.57 times.
+
 What could reach 1.3 is to send many sessions' writes down one connection in one round trip, as [convoys](convoys.md) do for reads. But a write that waits for a lock would hold up strangers' writes, each would wait for its own sync, and
 a trigger made a moment before could leave its state to the next session. We did not build it.
 
