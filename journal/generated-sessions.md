@@ -89,3 +89,7 @@ With that, 600 new programs on each of 15 and 18 found three more, and one fault
   Queries, and the client was left in a transaction that it had not begun. A Sync afterwards made it worse: the backend failed its next statement with `XX000`. A Parse and a Sync commit it.
 - **A setting was not reported** if the site had taken it before a `Flush`, and its transaction then went to PostgreSQL.
 - **`currval()` was lost** if the session ran any other statement after its insert, since that ended its connection's reservation.
+
+Of 650 more on each, one showed that a `DECLARE` which failed cost a moved cursor its columns' tables, which is mended. One other, seed 60011, lost `lastval()`. It does so only after
+the programs before it, and so would not shrink. Probably their idle connections filled the pool, and the role had not yet been seen to call `lastval()`, so nothing was reserved for it.
+That is the documented difference. Replacing another login's idle connection first would make it rarer, but was not built.

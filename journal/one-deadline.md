@@ -53,3 +53,10 @@ The checker's own clients had raised three alarms that were explained only by re
 
 The last can be avoided only by a round trip at the first query, or by `40001` whenever anything at all has been written meanwhile. Applications do not retry read-only
 transactions, and these are meant to need no round trip, so it stays, and the manual now says so. A transaction that is not declared `READ ONLY` takes the trip and is exact.
+
+## Still open
+
+With three home nodes, seed 9106 once gave a lone read `72000` after 5.5 s, when the mirror had stalled and its site was then cut off. Its history was lost, and the same seed then passed with
+169,212 statements. The times fit a wait of 1.5 s in the site that a second group or a driver's second try did not count.
+
+An HTTP request took up to 8 s just after home had restarted. Its login now counts against its statement's time. That is by reading, since home started too quickly here to show it again.
