@@ -70,7 +70,7 @@ Dropping a column with a default was still the worst, at 27 ms, and writes fell 
 [code that came and went](what-a-reply-waits-for.md). So every transaction under way counted for all tables, and cost the pool a connection. The pool now counts the defaults and checks that it had seen and that
 have gone. While the slot keeps their entries, and there is no entry besides, nothing else can have come and gone.
 
-In two runs since, at 3,000 writes a second, no change of a column had a second above 6 ms. Dropping the index had one of 27 ms in the first run, and none in the second.
+In two runs since, at 3,000 writes a second, no change of a column had a second above 6 ms. Dropping the index had one of 27 ms in the first run, and none in the second. That run had one of 13.5 ms between two events.
 
 ## What is left
 
