@@ -18,6 +18,8 @@ public interface Machine {
 
   Instant now();
 
+  int cores();
+
   /** Any thread may use it. */
   RandomGenerator random();
 

@@ -32,6 +32,11 @@ final class RealMachine implements Machine {
   }
 
   @Override
+  public int cores() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
   public RandomGenerator random() {
     return random;
   }

@@ -117,7 +117,8 @@ final class Comparison extends Reading {
   /** An update has left out some columns, which were taken from the stored row if there was one. */
   synchronized void onPartial(RowKey oldKey, RowKey newKey, BitSet leftOut, boolean wasStored) {
     boolean hasMoved = !oldKey.equals(newKey);
-    boolean isSuspect = !wasStored || (hasMoved && (!isRead || suspects.contains(oldKey)));
+    // It may have gone from a page that is yet to be read to one that has been.
+    boolean isSuspect = !wasStored || !isRead || (hasMoved && suspects.contains(oldKey));
     if (hasMoved) {
       onWhole(oldKey);
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,8 +37,6 @@ import tidemark.store.intake.Tally;
 final class Copier implements AutoCloseable {
   static final int WORKERS = 4;
 
-  static final int HAULERS = Math.clamp(Runtime.getRuntime().availableProcessors(), WORKERS, 8);
-
   private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
   private static final long LOCKED_PAUSE_NANOS = 500 * Scheduler.MILLIS;
   private static final long LAGGING_NANOS = 100 * Scheduler.MILLIS;
@@ -50,6 +49,11 @@ final class Copier implements AutoCloseable {
   }
 
   final PostgresUrl url;
+  final int haulerCount;
+
+  /** For the steps whose few rows wait for their seal without a worker. */
+  final Semaphore parked = new Semaphore(256);
+
   private final Intake intake;
   private final Demands demands;
   private final LongAdder copiedRows;
@@ -72,12 +76,13 @@ final class Copier implements AutoCloseable {
 
   Copier(PostgresUrl url, Intake intake, Demands demands, LongAdder copiedRows) {
     this.url = url;
+    haulerCount = Math.clamp(url.machine().cores(), WORKERS, 8);
     this.intake = intake;
     this.demands = demands;
     this.copiedRows = copiedRows;
     workers = url.machine().newThreads("postgres-copier", WORKERS);
     counter = url.machine().newThreads("postgres-counter", 1);
-    haulers = url.machine().newThreads("postgres-hauler", HAULERS);
+    haulers = url.machine().newThreads("postgres-hauler", haulerCount);
     var _ =
         workers.scheduleWithFixedDelay(this::tidy, IDLE_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS);
   }
@@ -162,7 +167,7 @@ final class Copier implements AutoCloseable {
 
   /** Likewise, on any thread. Thousands of small tables spend their time on round trips. */
   void scheduleFirst(Reading reading, Step step) {
-    boolean isForWorker = firstSteps.getAndIncrement() % (WORKERS + HAULERS) < WORKERS;
+    boolean isForWorker = firstSteps.getAndIncrement() % (WORKERS + haulerCount) < WORKERS;
     (isForWorker ? workers : haulers).execute(() -> run(reading, step));
   }
 

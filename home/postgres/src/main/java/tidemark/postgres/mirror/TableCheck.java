@@ -390,7 +390,7 @@ final class TableCheck {
 
   /** Takes steps until there are none, several at a time if it is urgent. */
   private void runAll(Supplier<Copier.@Nullable Step> steps, Runnable next) {
-    int lanes = isUrgent ? Copier.HAULERS : 1;
+    int lanes = isUrgent ? copier.haulerCount : 1;
     synchronized (this) {
       busyLanes = lanes;
     }

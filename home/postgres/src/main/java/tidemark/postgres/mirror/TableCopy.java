@@ -5,7 +5,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
@@ -25,8 +24,6 @@ import tidemark.store.intake.RowKey;
 final class TableCopy {
   /** Few rows wait for their seal without a worker, or each small table would take a whole seal. */
   private static final int MAX_PARKED_BYTES = 64 << 10;
-
-  private static final Semaphore PARKED = new Semaphore(256);
 
   private final Copier copier;
   private final MirroredTable table;
@@ -156,7 +153,8 @@ final class TableCopy {
               });
       copiedRows.add(count);
       isParked =
-          last.stream().mapToLong(Delta::bytes).sum() < MAX_PARKED_BYTES && PARKED.tryAcquire();
+          last.stream().mapToLong(Delta::bytes).sum() < MAX_PARKED_BYTES
+              && copier.parked.tryAcquire();
       if (isParked) {
         copier
             .url
@@ -185,7 +183,7 @@ final class TableCopy {
     } catch (RuntimeException | OutOfMemoryError e) {
       merge.fail(new SqlException(SqlState.INTERNAL_ERROR, e.toString()));
     } finally {
-      PARKED.release();
+      copier.parked.release();
     }
   }
 

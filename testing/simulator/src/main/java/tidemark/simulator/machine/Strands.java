@@ -60,6 +60,11 @@ public final class Strands implements Machine {
   }
 
   @Override
+  public int cores() {
+    return 8;
+  }
+
+  @Override
   public RandomGenerator random() {
     return random;
   }

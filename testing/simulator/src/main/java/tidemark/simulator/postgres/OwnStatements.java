@@ -160,7 +160,7 @@ final class OwnStatements {
     } else if (sql.contains("?::regclass")) {
       return one(server.visible().contents.leaf(arguments.getFirst().toString()).heap().oid());
     } else if (sql.contains("pg_table_size")) {
-      // Several ranges, but so few that it does not matter how many cores would read them.
+      // So large that it is read in several ranges.
       return one(Table.PAGES, 18 << 20);
     } else if (sql.contains("pg_relation_filenode")) {
       return one(
