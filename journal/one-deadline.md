@@ -41,6 +41,11 @@ window that stays shut. With it, a client that stopped reading a large result fo
 
 In a network namespace whose loopback was taken down, the backend ended about 10 s after its reply. A client that stopped reading an 80 MB `COPY` for 45 s got all of it.
 
+That design is a837bc4b, and it was taken back. Its own test failed once in a run of the whole suite on a busy machine: a healthy client that had stopped
+reading for 7 s, under a timeout of 5 s, did not get its rows. We suspect that a read of 128 KB does not always make Linux open the window, but did not show it. Reading
+more at a time would shorten the half hour after which such a client was dropped anyway, and each paused connection could hold 96 MB of home's heap. So every
+slow client paid for a fault that is rare, and that a direct client's machine has just the same. The locks again last until TCP gives up.
+
 ## Three alarms
 
 The checker's own clients had raised three alarms that were explained only by reasoning. Each was now run against PostgreSQL 18, directly and through a site.

@@ -22,19 +22,11 @@ final class Residue {
 
   /**
    * A home machine that loses power closes no socket. Without these, its open transactions would
-   * keep their locks for two hours, or for 15 minutes if a reply was on its way, and not for ten
-   * seconds.
+   * keep their locks for two hours, and not for ten seconds.
    */
   private static final Map<String, String> KEEPALIVES =
       Map.of(
-          "tcp_keepalives_idle",
-          "4",
-          "tcp_keepalives_interval",
-          "2",
-          "tcp_keepalives_count",
-          "3",
-          "tcp_user_timeout",
-          "10000");
+          "tcp_keepalives_idle", "4", "tcp_keepalives_interval", "2", "tcp_keepalives_count", "3");
 
   private static final Map<String, String> BOTH_CHECKS = union(CLIENT_CHECK, KEEPALIVES);
 
