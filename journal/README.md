@@ -124,6 +124,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 ## Testing
 
 - [The simulator, and what it found](simulator.md)
+- [Simulating the sessions, the pool and the mirror](simulating-postgres.md)
 - [Judging a real cluster from the outside](fault-checks.md)
 - [Faults under TLS, HTTP, COPY, LISTEN and power cuts](faults-around-the-core.md)
 - [Comparing answers with PostgreSQL](comparing-with-postgresql.md)

@@ -80,7 +80,7 @@ server goes back in time and uses its positions and ids again.
 Every seal must hold exactly the visible writes up to its position, and every migration that a token
 below it covers. A proof must cover all that was confirmed before it was asked for. Timestamps must rise,
 no fault but a lost place may cost a copy, and every table must be served in the end. Decoding rows,
-copying pages and the pool are left to the tests against real servers.
+copying pages and the pool are left to [`--postgres`](../simulating-postgres.md).
 
 ## What it leaves out
 

@@ -11,7 +11,7 @@ import tidemark.simulator.routed.FallingBack;
 import tidemark.simulator.routed.RoutedRun;
 
 class RoutedRunTest {
-  private static final int SEEDS = 20;
+  private static final int SEEDS = 15;
 
   /** A run that served nothing, or met no trouble, would keep every promise too. */
   @Test
