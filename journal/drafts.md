@@ -123,3 +123,11 @@ so the oldest proof then reaches 2 s for a moment. Those that were sent after th
 While an update holds the locks of popular rows, their writers fill the pool. In our runs the site then answered almost nothing until they timed out, although the
 mirror was 0.1 to 0.5 s behind and the table was served. `VACUUM FULL`, which costs the mirror nothing, did the same for its 8 s. Yet a lock of 4 s left the reads alone once the
 application had all its 600 connections open. [Lock waits](lock-waits.md) has the cause and the remedy.
+
+### With the compiler's log
+
+Eight more first updates ran with the log of compilations and traps on. None refused a read. Their p99 over the event was 5 to 20 ms in six, and 189 and 227 ms in two.
+
+We read the log of the first, a good one. It does not bear out the guess above: `step` was compiled fully 1.7 s after the start, by the rehearsal, and was never thrown away. But in the update's second 37 other methods
+were, among them `mayTouch`, `MissedBulks.repeat` and `HeldSnapshot.spend`, and those that we followed were compiled again within 0.3 s. Most of the traps were checks of a class, in lists and in the catalog's objects, so the rehearsal's
+objects seem not to be of the classes that a real node has. No bad run came, so why `step` is slow in one is still not known.

@@ -52,10 +52,26 @@ On separate machines, two caches with three cores each had 32,000 reads a second
 The first run found two ways in which an empty node could pass `/readyz`. In the instant that its plan came it had found nothing missing yet, and so called itself warm. And one reply from its
 warm neighbour that came half a second late made it think that it had none. The network between those machines has a p99 of 7 ms, so 5 ms could not be shown there. The stalls of 200 ms came every 2.2 s, from
 the first stop until the last of the four had gone. We suspected the virtual machine handing back the freed memory, but freeing 4 GB there stalled nothing, so they are not explained.
-Every node held everything in that run. A site that divides its rows has grown and shrunk only under a simulated clock.
+Every node held everything in that run.
 
 A later run had 24,000 reads a second. Again none failed or went home, and 2.4M answers were right. The p99 was 5 to 33 ms in most seconds, with or without the four, and 60 to 140 in seven seconds as they took clients.
 Each stop of one of the four brought 170 to 330 ms. The four shared a machine, and we suspect the end of a large process there. In a rolling restart, a generator on another machine saw nothing like it.
+
+### A site that divides its rows
+
+Two caches of 1 GB and two threads had no disks, 1.2 GB of rows between them, and 16,000 reads a second. Each machine then started two more, and later stopped them one by one. The four took 550 to 580 MB each, and
+when one left, its neighbour on that machine went from 550 to 714. No read failed, 3.0M answers were right, and none was wrong.
+
+| | reads that went home | p99 of most seconds, ms | worst second, ms |
+|---|---|---|---|
+| the two alone, still warming, and saturated | up to 8% | over 2,000 | 2,965 |
+| while four joined | 0.4%, and 2.4% in one second | 12 to 22 | 171 |
+| with six | none | 13 to 22 | 22 |
+| while they left | up to 0.5% | 15 and 100 to 300 by turns | 315 |
+| the two again | 0.2% | 11 to 21 | 25 |
+
+So shares are handed over, but 5 ms is far off: a read that crosses between these machines already takes more. The stalls in every other second came again. These machines hand freed pages back to their host every 2 s, which fits
+that beat. But on an idle one, three probes saw no pause of 40 ms when two caches were killed. The stalls may be ours, or the generator's, and remain unexplained.
 
 ## Under a real limit
 

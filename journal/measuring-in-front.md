@@ -147,3 +147,8 @@ Four times a standby is missed where the standby's own reads are cheap. On the b
 At half of each system's own rate, the cache's p99.9 was 2.8 to 4.2 ms, and the standby's 0.9 to 1.2, and once 7.3.
 
 The case of a write's cost gave 1.74, 2.03 and 2.11 times a direct write on three machines at 1e3abeaf. That is within the earlier range of 1.55 to 2.28, but the overlapping heartbeats may have raised it.
+
+## A rig that could not take its writes
+
+To see whether the one session stack had cost latency, 0b37b573 and 0fa74eb6 each ran once with two caches of four cores, 36,000 reads a second and 33M rows. The p99 of reads was 1.50 and 1.43 ms, and 0.35% took over 5 ms in both.
+But home had four cores, which it shared with the generator of 3,000 writes a second, and those queued for 5 s in both builds. So the pair shows no regression, and is no figure for the manual.
