@@ -93,3 +93,6 @@ With that, 600 new programs on each of 15 and 18 found three more, and one fault
 Of 650 more on each, one showed that a `DECLARE` which failed cost a moved cursor its columns' tables, which is mended. One other, seed 60011, lost `lastval()`. It does so only after
 the programs before it, and so would not shrink. Probably their idle connections filled the pool, and the role had not yet been seen to call `lastval()`, so nothing was reserved for it.
 That is the documented difference. Replacing another login's idle connection first would make it rarer, but was not built.
+
+A later reading found two more differences, which are not mended. A `Parse` that PostgreSQL skips after an error still drops the unnamed statement in the site, and a pipelined `Query` can leave that statement alive.
+And a statement that was never described can run after its result's type has changed, where PostgreSQL gives `0A000`.
