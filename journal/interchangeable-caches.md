@@ -64,14 +64,16 @@ when one left, its neighbour on that machine went from 550 to 714. No read faile
 
 | | reads that went home | p99 of most seconds, ms | worst second, ms |
 |---|---|---|---|
-| the two alone, still warming, and saturated | up to 8% | over 2,000 | 2,965 |
-| while four joined | 0.4%, and 2.4% in one second | 12 to 22 | 171 |
+| the first 15 s after the four were started | up to 8% | over 2,000 | 2,965 |
+| while they copied, and took clients | 0.4%, and 2.4% in one second | 12 to 22 | 171 |
 | with six | none | 13 to 22 | 22 |
 | while they left | up to 0.5% | 15 and 100 to 300 by turns | 315 |
 | the two again | 0.2% | 11 to 21 | 25 |
 
 So shares are handed over, but 5 ms is far off: a read that crosses between these machines already takes more. The stalls in every other second came again. These machines hand freed pages back to their host every 2 s, which fits
-that beat. But on an idle one, three probes saw no pause of 40 ms when two caches were killed. The stalls may be ours, or the generator's, and remain unexplained.
+that beat. But on an idle one, three probes saw no pause of 40 ms when two caches were killed. A second run, with three threads each and 12,000 reads a second, had the probes beside it. It failed no read either, and had
+the same shape: up to 2.2 s after the four were started, and 40 to 270 ms in every other second until 17 s after the last had gone. The probes saw no pause of 30 ms. So the machines do not
+stop as a whole, and neither stall is explained. The new nodes shared the old ones' machines, so the first may be only a want of processor. We had first taken it for the two still warming.
 
 ## Under a real limit
 
