@@ -66,7 +66,9 @@ All six are mended. The last has new keepalives, which have been seen to work on
   power. That is about one seed in 5,000, and such a seed still fails.
 - A token that a client hands in after a synchronous failover can get `22023`, until the new primary's WAL has passed it.
 - A connection that is ended between a `ROLLBACK`'s reply and its `Sync` can get `08007`, if its transaction had written.
-- By reading, a site's proof that a query is harmless trusts a catalog however stale it is.
+- By reading, a site's proof that a query is harmless trusts a catalog however stale it is. Two mends were weighed, and neither was built. Having home
+  confirm such a proof would add a look at PostgreSQL to the reads that fall back, just when it is overloaded. Distrusting it would give `08007` for
+  every plain read of a site that is cut off.
 
 ## Checks that were wrong
 

@@ -123,11 +123,7 @@ final class Cluster {
   }
 
   Peer leader() {
-    String name = consensus.leaderName();
-    return replicas.stream()
-        .filter(peer -> peer.name().equals(name))
-        .findAny()
-        .orElse(replicas.getFirst());
+    return consensus.leaderAmong(replicas);
   }
 
   /** Does nothing if the machine has a process. */

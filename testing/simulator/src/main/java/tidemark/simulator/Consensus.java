@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.log.Frame;
+import tidemark.net.Peer;
 import tidemark.sql.catalog.Catalog;
 import tidemark.store.commit.Replica;
 import tidemark.store.rows.Environment;
@@ -161,6 +162,15 @@ public final class Consensus {
 
   public @Nullable String leaderName() {
     return leader == null ? null : leader.node.self().name();
+  }
+
+  /** The first if none leads. */
+  public Peer leaderAmong(List<Peer> replicas) {
+    String name = leaderName();
+    return replicas.stream()
+        .filter(peer -> peer.name().equals(name))
+        .findAny()
+        .orElse(replicas.getFirst());
   }
 
   private void check() {
