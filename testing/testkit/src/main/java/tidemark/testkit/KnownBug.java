@@ -1,0 +1,20 @@
+package tidemark.testkit;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/**
+ * Marks the test of a bug that is still open. The test runs, and asserts what ought to hold. It
+ * counts as skipped while it fails for the bug's reason, and fails the build if it does anything
+ * else, so that the mark and the README's line go when the bug does.
+ */
+@Target(ElementType.METHOD)
+@Retention(RetentionPolicy.RUNTIME)
+@ExtendWith(ExpectedFailure.class)
+public @interface KnownBug {
+  /** A regular expression that is found in the message of the failure. */
+  String failsWith();
+}
