@@ -22,7 +22,8 @@ record BasicLogin(String user, String password) {
       throw missing();
     }
     int colon = pair.indexOf(':');
-    if (colon < 1 || colon == pair.length() - 1) {
+    // In a start-up message, what follows a zero byte would be further parameters.
+    if (colon < 1 || colon == pair.length() - 1 || pair.contains("\0")) {
       throw missing();
     }
     return new BasicLogin(pair.substring(0, colon), pair.substring(colon + 1));

@@ -1,11 +1,14 @@
 package tidemark.frontend.http;
 
+import java.nio.charset.StandardCharsets;
+import java.util.stream.Stream;
+import java.util.regex.Pattern;
+import java.util.HexFormat;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
@@ -22,12 +25,19 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Splitter;
 import tidemark.sql.Limits;
 import tools.jackson.core.JsonGenerator;
-import tools.jackson.databind.JsonNode;
 
 /** One {@code POST /v1/query}: a client of a session that lasts for it. */
 final class HttpQuery {
   private static final Set<Integer> NUMBERS = Set.of(20, 21, 23, 700, 701);
   private static final int BOOLEAN = 16;
+
+  /** Stands for the type of a column of a binary cursor. */
+  private static final int BINARY = 0;
+
+  private static final Pattern SETS_ENCODING =
+      Pattern.compile(
+          "(?i)(?:^|;)\\s*+set\\s++(?:local\\s++|session\\s++)?(?:names|\"?client_encoding)\\b"
+              + "|set_config\\s*+\\(\\s*+'client_encoding'");
 
   /** What one statement gave. */
   private static final class Result {
@@ -55,8 +65,18 @@ final class HttpQuery {
   private @Nullable SqlException error;
   private long receivedBytes;
 
-  /** A request as the messages that run it. */
-  record Asked(Map<String, String> settings, byte[] messages, Traits traits) {
+  /** Whether it has asked for the types of the parameters, and has yet to send their values. */
+  private boolean isDescribing;
+
+  private List<Integer> parameterTypes = List.of();
+
+  /**
+   * A request.
+   *
+   * @param sql a byte to a character
+   */
+  record Asked(
+      Map<String, String> settings, String sql, List<QueryParameter> parameters, Traits traits) {
     /**
      * Refuses up front, so that the error never follows a commit.
      *
@@ -74,17 +94,43 @@ final class HttpQuery {
       if (traits.leavesOpen(false)) {
         throw leftOpen();
       }
-      if (!isPrepared) {
-        return new Asked(request.settings(), FramedMessage.query(sql).bytes(), traits);
+      if (SETS_ENCODING.matcher(sql).find()) {
+        throw new SqlException(
+            SqlState.FEATURE_NOT_SUPPORTED, "JSON is UTF-8, so client_encoding cannot be set");
       }
-      ByteWriter messages =
-          new ByteWriter(body.length + 64)
-              .raw(FramedMessage.parse("", sql, List.of()).bytes())
-              .raw(bind(request.params()).bytes())
-              .raw(FramedMessage.DESCRIBE.bytes())
-              .raw(FramedMessage.EXECUTE.bytes())
-              .raw(FramedMessage.SYNC.bytes());
-      return new Asked(request.settings(), messages.toBytes(), traits);
+      if (request.params().size() > Limits.PARAMETERS) {
+        throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "there are too many \"params\"");
+      }
+      List<QueryParameter> parameters = request.params().stream().map(QueryParameter::of).toList();
+      return new Asked(request.settings(), sql, parameters, traits);
+    }
+
+    private byte[] description() {
+      return new ByteWriter()
+          .raw(FramedMessage.parse("", sql, List.of()).bytes())
+          .raw(FramedMessage.about('D', 'S', "").bytes())
+          .raw(FramedMessage.SYNC.bytes())
+          .toBytes();
+    }
+
+    /**
+     * @param types those of the parameters; empty if no value depends on them
+     */
+    private byte[] execution(List<Integer> types) {
+      if (parameters.isEmpty()) {
+        return FramedMessage.query(sql).bytes();
+      }
+      List<@Nullable String> values = new ArrayList<>();
+      for (int i = 0; i < parameters.size(); i++) {
+        values.add(parameters.get(i).forType(i < types.size() ? types.get(i) : 0));
+      }
+      return new ByteWriter()
+          .raw(FramedMessage.parse("", sql, types).bytes())
+          .raw(FramedMessage.bind("", "", values).bytes())
+          .raw(FramedMessage.DESCRIBE.bytes())
+          .raw(FramedMessage.EXECUTE.bytes())
+          .raw(FramedMessage.SYNC.bytes())
+          .toBytes();
     }
   }
 
@@ -96,38 +142,14 @@ final class HttpQuery {
     session.reporter.skipGreeting(session.state.settings.profile);
     session.ready(out);
     out.clear();
-    session.offer(asked.messages);
+    isDescribing = asked.parameters.stream().anyMatch(QueryParameter::dependsOnType);
+    session.offer(isDescribing ? asked.description() : asked.execution(List.of()));
   }
 
   private static SqlException leftOpen() {
     return new SqlException(
         SqlState.FEATURE_NOT_SUPPORTED,
         "a transaction cannot outlast its HTTP request: end the text with COMMIT");
-  }
-
-  private static FramedMessage bind(List<JsonNode> values) {
-    if (values.size() > Limits.PARAMETERS) {
-      throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "there are too many \"params\"");
-    }
-    List<@Nullable String> texts = new ArrayList<>();
-    values.forEach(
-        value -> texts.add(value.isNull() ? null : FramedMessage.fromText(textOf(value))));
-    return FramedMessage.bind("", "", texts);
-  }
-
-  /** A JSON array is an SQL array, and an object is its JSON text. */
-  private static String textOf(JsonNode value) {
-    if (!value.isArray()) {
-      return value.isContainer() || value.isNull() ? value.toString() : QueryJson.text(value);
-    }
-    return value
-        .valueStream()
-        .map(
-            each ->
-                each.isArray() || each.isNull()
-                    ? textOf(each)
-                    : '"' + textOf(each).replace("\\", "\\\\").replace("\"", "\\\"") + '"')
-        .collect(Collectors.joining(",", "{", "}"));
   }
 
   /** The response, or null while its session waits. */
@@ -143,6 +165,13 @@ final class HttpQuery {
       }
       goesOn = session.step(out);
       isReady = (!goesOn || out.size() >= Step.CHUNK_BYTES) && takeReplies();
+      if (isReady && isDescribing && error == null) {
+        isDescribing = false;
+        current = new Result();
+        session.offer(asked.execution(parameterTypes));
+        isReady = false;
+        goesOn = true;
+      }
     }
     session.endTurn();
     if (!isReady && session.isOver()) {
@@ -178,6 +207,7 @@ final class HttpQuery {
     for (FramedMessage reply; (reply = replies.next()) != null; ) {
       ByteBuffer body = reply.body();
       switch (reply.type()) {
+        case 't' -> parameterTypes = typesIn(body);
         case 'T' -> describe(body);
         case 'D' -> current.rows.add(reply);
         case 'C' -> complete(FramedMessage.string(body));
@@ -200,10 +230,15 @@ final class HttpQuery {
     return error;
   }
 
+  private static List<Integer> typesIn(ByteBuffer description) {
+    return Stream.generate(description::getInt).limit(description.getChar()).toList();
+  }
+
   private void describe(ByteBuffer body) {
     for (int left = body.getShort(); left > 0; left--) {
       current.names.add(FramedMessage.toText(FramedMessage.string(body)));
-      current.types.add(body.getInt(body.position() + 6));
+      boolean isBinary = body.getShort(body.position() + 16) != 0;
+      current.types.add(isBinary ? BINARY : body.getInt(body.position() + 6));
       body.position(body.position() + 18);
     }
   }
@@ -226,7 +261,7 @@ final class HttpQuery {
           json.writeArrayPropertyStart("columns");
           shown.names.forEach(json::writeString);
           json.writeEndArray().writeArrayPropertyStart("rows");
-          shown.rows.forEach(row -> writeRow(row.values(), json));
+          shown.rows.forEach(row -> writeRow(row.body(), json));
           json.writeEndArray();
           json.writeNumberProperty("row_count", Math.max(shown.count, shown.rows.size()));
           json.writeStringProperty("snapshot", state.own(State.SNAPSHOT));
@@ -235,21 +270,32 @@ final class HttpQuery {
         });
   }
 
-  private void writeRow(List<@Nullable String> values, JsonGenerator json) {
+  private void writeRow(ByteBuffer row, JsonGenerator json) {
     json.writeStartArray();
-    for (int i = 0; i < values.size(); i++) {
-      String value = values.get(i);
-      int type = shown.types.get(i);
-      if (value == null) {
+    for (int i = 0, count = row.getShort(); i < count; i++) {
+      int length = row.getInt();
+      if (length < 0) {
         json.writeNull();
-      } else if (type == BOOLEAN) {
-        json.writeBoolean(value.equals("t"));
-      } else if (NUMBERS.contains(type) && Character.isDigit(value.charAt(value.length() - 1))) {
-        json.writeNumber(value);
       } else {
-        json.writeString(value);
+        byte[] value = new byte[length];
+        row.get(value);
+        writeValue(value, shown.types.get(i), json);
       }
     }
     json.writeEndArray();
+  }
+
+  private static void writeValue(byte[] bytes, int type, JsonGenerator json) {
+    String value =
+        type == BINARY
+            ? "\\x" + HexFormat.of().formatHex(bytes)
+            : new String(bytes, StandardCharsets.UTF_8);
+    if (type == BOOLEAN) {
+      json.writeBoolean(value.equals("t"));
+    } else if (NUMBERS.contains(type) && Character.isDigit(value.charAt(value.length() - 1))) {
+      json.writeNumber(value);
+    } else {
+      json.writeString(value);
+    }
   }
 }

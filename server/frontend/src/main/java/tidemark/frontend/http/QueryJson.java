@@ -65,7 +65,7 @@ final class QueryJson {
       if (name.equals("params") && value.isArray()) {
         value.forEach(params::add);
       } else if (SETTINGS.containsKey(name) && !value.isNull()) {
-        settings.put(SETTINGS.get(name), value.isString() ? value.stringValue() : value.toString());
+        settings.put(SETTINGS.get(name), text(value));
       } else if (!name.equals("sql") && !value.isNull()) {
         throw badRequest(
             name.equals("params")
@@ -78,9 +78,12 @@ final class QueryJson {
     return new QueryRequest(text(root.get("sql")), params, settings);
   }
 
-  /** JSON's escapes can spell a NUL or half a character, which no text may hold. */
+  /**
+   * A string's contents, or any other value's JSON. Escapes can spell a NUL or half a character,
+   * which no text may hold.
+   */
   static String text(JsonNode json) {
-    String text = json.asString();
+    String text = json.isString() ? json.stringValue() : json.toString();
     if (text.codePoints().anyMatch(c -> c == 0 || Character.getType(c) == Character.SURROGATE)) {
       throw new SqlException("22021", "text may hold neither NUL nor an unpaired surrogate");
     }

@@ -1,0 +1,132 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.Base64;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What is sent to {@code /v1/query} reaches PostgreSQL as it was sent, or is refused. */
+class HttpValuesTest {
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted =
+        Fronted.start(
+            dir,
+            20,
+            4,
+            """
+            CREATE DOMAIN document AS jsonb;
+            CREATE TABLE doc (id serial PRIMARY KEY, body jsonb, own document, note text,
+              tags text[], bodies jsonb[])
+            """);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  private static String post(String login, String body) throws Exception {
+    String basic = Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8));
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpResponse<String> response =
+          client.send(
+              HttpRequest.newBuilder(fronted.cluster().url(Fronted.FAR, "/v1/query"))
+                  .header("Authorization", "Basic " + basic)
+                  .POST(HttpRequest.BodyPublishers.ofString(body))
+                  .build(),
+              HttpResponse.BodyHandlers.ofString());
+      return response.statusCode() + " " + response.body();
+    }
+  }
+
+  private static void assertAnswer(String start, String body) throws Exception {
+    String response = post("app:secret", body);
+    assertTrue(response.startsWith(start), response);
+  }
+
+  private static String insertion(String column, String value) {
+    return "{\"sql\": \"INSERT INTO doc (%s) VALUES ($1)\", \"params\": [%s]}"
+        .formatted(column, value);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"time_zone", "token", "max_staleness"})
+  void aZeroByteAddsNoParameterToTheLogin(String field) throws Exception {
+    assertAnswer(
+        "400 {\"code\":\"22021\"",
+        "{\"sql\": \"SHOW app.tenant\", \"%s\": \"UTC\\u0000app.tenant\\u0000b\"}"
+            .formatted(field));
+  }
+
+  @Test
+  void aZeroByteInAUserNameLogsNobodyIn() throws Exception {
+    String response = post("app\0replication\0database:secret", "{\"sql\": \"IDENTIFY_SYSTEM\"}");
+    assertTrue(response.startsWith("401 "), response);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          body | []                     | []
+          body | [1, ["a"], null]       | [1, ["a"], null]
+          own  | []                     | []
+          note | ["a"]                  | ["a"]
+          tags | []                     | {}
+          tags | ["a b", null, "NULL"]  | {"a b",NULL,"NULL"}
+          """)
+  void anArrayIsStoredAsItsColumnHasThem(String column, String value, String stored)
+      throws Exception {
+    assertAnswer("200 ", insertion(column, value));
+    assertEquals(
+        stored, fronted.direct("SELECT %s::text FROM doc ORDER BY id DESC LIMIT 1".formatted(column)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          body   | {"a": "cut \\ud83d"}
+          body   | [{"a": "cut \\ud83d"}]
+          bodies | ["1"]
+          """)
+  void aValueThatWouldChangeIsRefused(String column, String value) throws Exception {
+    assertAnswer("400 {\"code\":\"22", insertion(column, value));
+  }
+
+  @Test
+  void theValuesOfABinaryCursorAreNotReadAsText() throws Exception {
+    assertAnswer(
+        "200 {\"columns\":[\"ok\"],\"rows\":[[\"\\\\x01\"]]",
+        "{\"sql\": \"DECLARE c BINARY CURSOR FOR SELECT true AS ok; FETCH ALL FROM c\"}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET client_encoding = 'LATIN1'",
+        "SET LOCAL NAMES 'LATIN1'",
+        "SELECT set_config('Client_Encoding', 'LATIN1', true)"
+      })
+  void anotherEncodingIsRefused(String change) throws Exception {
+    assertAnswer("400 {\"code\":\"0A000\"", "{\"sql\": \"%s; SELECT chr(233)\"}".formatted(change));
+  }
+}
