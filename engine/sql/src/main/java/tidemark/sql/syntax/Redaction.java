@@ -1,5 +1,6 @@
 package tidemark.sql.syntax;
 
+import java.util.List;
 import java.util.regex.Pattern;
 import tidemark.core.SqlException;
 
@@ -9,6 +10,9 @@ public final class Redaction {
 
   /** Statements that agree for this long have one shape. */
   private static final int MAX_SCANNED_CHARS = 64 << 10;
+
+  /** In these statements, {@code SET} may give a setting a value. */
+  private static final List<String> VERBS_WITH_SET = List.of("set", "alter", "create");
 
   private static final Pattern LIST = Pattern.compile("\\?(?:, ?\\?)++");
   private static final Pattern ROWS = Pattern.compile("(\\(\\?(?:, \\.{3})?\\))(?:, ?\\1)++");
@@ -42,6 +46,7 @@ public final class Redaction {
     Lexer lexer = new Lexer(sql);
     int lastEnd = 0;
     boolean isFirst = true;
+    boolean mayHoldSet = false;
     boolean isInSet = false;
     boolean isInSetValue = false;
     try {
@@ -52,10 +57,12 @@ public final class Redaction {
         switch (kind) {
           case STRING, NUMBER, PARAMETER -> shown.append('?');
           case WORD, QUOTED_NAME -> shown.append(isInSetValue ? "?" : lexer.source());
-          default -> shown.append(sql, lexer.start(), lexer.end());
+          // The lexer gives a string with Unicode escapes as a symbol.
+          default -> shown.append(lexer.source().endsWith("'") ? "?" : lexer.source());
         }
         // A setting takes a bare word as its value too.
-        isInSet = isFirst ? lexer.isWord("set") : isInSet;
+        mayHoldSet = isFirst ? VERBS_WITH_SET.stream().anyMatch(lexer::isWord) : mayHoldSet;
+        isInSet = mayHoldSet && (lexer.isWord("set") || (isInSet && !isFirst));
         isFirst = lexer.isSymbol(';');
         isInSetValue =
             !isFirst && (isInSetValue || (isInSet && (lexer.isWord("to") || lexer.isSymbol('='))));

@@ -1,14 +1,14 @@
 package tidemark.frontend.http;
 
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
-import java.util.HexFormat;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;

@@ -4,29 +4,37 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.Set;
+import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.builtin.Identity;
+import tidemark.frontend.routing.state.State;
 import tidemark.frontend.wire.Fields;
 
 /** Reads a start-up message's parameters. */
 final class StartupOptions {
+  private static final String EXTENSION = "_pq_.";
+
+  /** In home's start-up message, these would not be settings. */
+  private static final Set<String> OF_LOGIN = Set.of("user", "database", "options");
+
   final String user;
 
   /** Empty if it names none. */
   final String database;
 
-  /** The settings that it asks for, those in {@code options} first. */
-  final Map<String, String> settings = new LinkedHashMap<>();
+  /** The settings that it asks for, in the order in which they take effect. */
+  final SequencedMap<String, String> settings = new LinkedHashMap<>();
 
   /** Protocol extensions that it asks for. Tidemark knows none. */
   final List<String> extensions = new ArrayList<>();
 
   StartupOptions(Fields fields) {
-    Map<String, String> given = new LinkedHashMap<>();
+    SequencedMap<String, String> given = new LinkedHashMap<>();
     for (String name = fields.string(); !name.isEmpty(); name = fields.string()) {
-      given.put(name, fields.string());
+      given.putLast(name, fields.string());
     }
     fields.end();
     user = Objects.requireNonNullElse(given.remove("user"), "");
@@ -37,16 +45,24 @@ final class StartupOptions {
     readSwitches(words(Objects.requireNonNullElse(given.remove("options"), "")));
     given.forEach(
         (name, value) -> {
-          if (name.startsWith("_pq_.")) {
+          if (name.startsWith(EXTENSION)) {
             extensions.add(name);
           } else {
-            settings.put(name, value);
+            set(name, value);
           }
         });
   }
 
   boolean asksForBuiltInDatabase() {
     return database.isEmpty() || database.equals(Identity.DATABASE);
+  }
+
+  private void set(String name, String value) {
+    String folded = Comparisons.lower(name);
+    if (OF_LOGIN.contains(folded) || folded.startsWith(EXTENSION)) {
+      throw State.unrecognized(name);
+    }
+    settings.putLast(name, value);
   }
 
   private void readSwitches(List<String> words) {
@@ -61,7 +77,7 @@ final class StartupOptions {
         throw new SqlException(
             "42601", "invalid start-up option \"" + word + "\": expected -c name=value");
       }
-      settings.put(setting.substring(0, equals).replace('-', '_'), setting.substring(equals + 1));
+      set(setting.substring(0, equals).replace('-', '_'), setting.substring(equals + 1));
     }
   }
 

@@ -1,8 +1,8 @@
 package tidemark.frontend.routing;
 
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
+import tidemark.core.Comparisons;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.frontend.gateway.LoginShare;
@@ -35,7 +35,7 @@ public final class Logins {
     Map<String, String> own = new HashMap<>();
     parameters.forEach(
         (anyCase, value) -> {
-          String name = anyCase.toLowerCase(Locale.ROOT);
+          String name = Comparisons.lower(anyCase);
           boolean isOwn = name.equals("application_name") || name.startsWith("tidemark.");
           (isOwn ? own : shared).put(name, value);
         });

@@ -14,6 +14,7 @@ import tidemark.frontend.routing.state.RoutedStatement;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.state.Verdict;
+import tidemark.frontend.routing.state.Verdicts;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
@@ -135,7 +136,9 @@ final class LocalPlanner {
     }
     boolean isTableless = query.kind() == Statement.Kind.TABLELESS_SELECT;
     if (isTableless && (text.traits().namesOurs || text.traits().callsSetConfig)) {
-      return routing.verdicts.onOwn(query.shape(), state.settings.view(routing.verdicts));
+      Verdicts.View own = state.settings.view(routing.verdicts);
+      BuiltInRoutines.requireIn(query.shape().sql(), own, run.reads);
+      return routing.verdicts.onOwn(query.shape(), own);
     }
     if (!isTableless && query.kind() != Statement.Kind.SELECT) {
       throw because(Reasons.WRITES);

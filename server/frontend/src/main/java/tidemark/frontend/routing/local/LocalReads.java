@@ -163,6 +163,7 @@ public final class LocalReads {
     if (fetch == null
         || (fetch.wasDropped && !isAhead)
         || !serves(fetch, verdict, token)
+        || !fetch.hasArguments(arguments)
         || fetch.pinnedTs != state.pinnedTs
         || (verdict.query.isVolatile() && fetch.token < token)) {
       if (verdict.gaveUpNanos != 0 && routing.nowNanos() - verdict.gaveUpNanos < REST_NANOS) {

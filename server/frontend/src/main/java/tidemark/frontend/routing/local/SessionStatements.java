@@ -2,11 +2,11 @@ package tidemark.frontend.routing.local;
 
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
 import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.routing.passage.Passage;
@@ -225,7 +225,7 @@ public final class SessionStatements implements SessionFunctions {
   public @Nullable Object call(Name function, List<@Nullable Object> arguments) {
     String first =
         !arguments.isEmpty() && arguments.getFirst() instanceof String text ? text : null;
-    String name = first == null ? null : first.toLowerCase(Locale.ROOT);
+    String name = first == null ? null : Comparisons.lower(first);
     if (function == Name.USE_TOKEN) {
       state.token = 0;
       set(State.TOKEN, first == null || first.isEmpty() ? null : first, false);
@@ -247,6 +247,7 @@ public final class SessionStatements implements SessionFunctions {
       if (state.status != 'I' && !state.isolation.startsWith("read ")) {
         throw Reasons.because(Reasons.CHOOSES_SNAPSHOT);
       }
+      BuiltInRoutines.require("set_config", state.settings.view(routing.verdicts), reads);
       change(name, value, isLocal, Sql.setConfig(name, value, isLocal));
       state.hasQueried = true;
       return state.settings.show(name);

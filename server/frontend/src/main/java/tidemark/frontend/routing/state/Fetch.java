@@ -1,5 +1,6 @@
 package tidemark.frontend.routing.state;
 
+import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.origin.PendingWrites;
@@ -39,6 +40,11 @@ public final class Fetch<T> extends Pending<T> {
     this.basis = basis;
     this.token = token;
     this.maxStalenessNanos = maxStalenessNanos;
+  }
+
+  /** Policies' settings are among them, and may have been rolled back since it was made. */
+  public boolean hasArguments(byte[] arguments) {
+    return call != null && Arrays.equals(call.arguments(), arguments);
   }
 
   /** Has the bytes of its rows added to an account, until it is released. */

@@ -59,7 +59,7 @@ public final class Footprints {
       for (String name : finding.footprint.settings()) {
         if (!settings.bearsOnAnswers(name)) {
           return new Finding(
-              null, "it reads the setting " + name + ", which the site does not follow");
+              null, "it reads the setting \"" + name + "\", which the site does not follow");
         }
       }
     }

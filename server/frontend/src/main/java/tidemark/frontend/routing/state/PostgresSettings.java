@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Comparisons;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.TimeZones;
@@ -30,8 +31,11 @@ public final class PostgresSettings {
   private static final int MAX_CHANGED = 100;
   private static final long ENTRY_BYTES = 128;
   private static final int MAX_VALUE_CHARS = 4_096;
+
+  /** In lower case only, so that no name is ever kept in two spellings. */
   private static final Pattern DOTTED =
-      Pattern.compile("([a-z_]\\w{0,30})(?:\\.[a-z_]\\w{0,30}){1,4}");
+      Pattern.compile("([a-z_][a-z\\d_]{0,30})(?:\\.[a-z_][a-z\\d_]{0,30}){1,4}");
+
   private static final Pattern PATH =
       Pattern.compile("(?!,)(?:(?:^|, ?)(?:[a-z_]\\w*+|\"[ !#-~]++\")){1,16}");
   private static final Pattern OFFSET =
@@ -220,7 +224,7 @@ public final class PostgresSettings {
   }
 
   private @Nullable String accept(String name, String value) {
-    String lower = value.toLowerCase(Locale.ROOT);
+    String lower = Comparisons.lower(value);
     if (value.length() > MAX_VALUE_CHARS || changed.size() >= MAX_CHANGED) {
       return null;
     }

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.ZoneId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,10 @@ public final class Verdicts {
       this.viewer = viewer;
       zoneName = viewer.settings().getOrDefault("timezone", "");
       zone = zoneOrNull(zoneName);
+    }
+
+    public List<String> searchPath() {
+      return viewer.searchPath();
     }
 
     private static @Nullable ZoneId zoneOrNull(String name) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Comparisons;
 import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Lexer;
 
@@ -116,11 +117,7 @@ public sealed interface Phrase {
             ? new Assign("timezone", List.of(zoneAt(offset.replace(":00", ""))), isLocal)
             : null;
       }
-      String name = name();
-      while (name != null && take(".")) {
-        String part = name();
-        name = part == null ? null : name + "." + part;
-      }
+      String name = settingName();
       if (name == null || isOwn(name)) {
         return null;
       }
@@ -134,6 +131,16 @@ public sealed interface Phrase {
       }
       boolean isKnown = name.contains(".") ? values.size() == 1 : name.equals("search_path");
       return isKnown && !values.isEmpty() ? new Assign(name, List.copyOf(values), isLocal) : null;
+    }
+
+    /** Quotes do not keep the case of a setting's name. */
+    private @Nullable String settingName() {
+      String name = name();
+      while (name != null && take(".")) {
+        String part = name();
+        name = part == null ? null : name + "." + part;
+      }
+      return name == null ? null : Comparisons.lower(name);
     }
 
     /** As PostgreSQL names it, with POSIX's opposite sign. */

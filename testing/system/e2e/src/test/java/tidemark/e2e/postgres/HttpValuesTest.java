@@ -96,7 +96,8 @@ class HttpValuesTest {
       throws Exception {
     assertAnswer("200 ", insertion(column, value));
     assertEquals(
-        stored, fronted.direct("SELECT %s::text FROM doc ORDER BY id DESC LIMIT 1".formatted(column)));
+        stored,
+        fronted.direct("SELECT %s::text FROM doc ORDER BY id DESC LIMIT 1".formatted(column)));
   }
 
   @ParameterizedTest

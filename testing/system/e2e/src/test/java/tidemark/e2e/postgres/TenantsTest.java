@@ -1,0 +1,260 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.e2e.postgres.RawClient.bind;
+import static tidemark.e2e.postgres.RawClient.execute;
+import static tidemark.e2e.postgres.RawClient.parse;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
+import tidemark.passthrough.wire.FramedMessage;
+
+/** However a session chooses its tenant, the site shows it the rows that PostgreSQL would. */
+class TenantsTest {
+  private static final String READ = "SELECT tenant FROM doc";
+  private static final String SCHEMA =
+      """
+      CREATE TABLE doc (id int PRIMARY KEY, tenant text);
+      INSERT INTO doc VALUES (1, 'a'), (2, 'b'), (3, 'c');
+      ALTER TABLE doc ENABLE ROW LEVEL SECURITY;
+      CREATE POLICY own ON doc USING (tenant = current_setting('app.tenantId', true));
+      CREATE TABLE visit (id serial PRIMARY KEY);
+      CREATE TABLE cold1 (id int PRIMARY KEY); INSERT INTO cold1 VALUES (1);
+      CREATE TABLE cold2 (id int PRIMARY KEY); INSERT INTO cold2 VALUES (1);
+      CREATE TABLE cold3 (id int PRIMARY KEY); INSERT INTO cold3 VALUES (1);
+      GRANT ALL ON doc, visit, visit_id_seq, cold1, cold2, cold3 TO PUBLIC;
+      """;
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted = Fronted.start(dir, 200, 4, SCHEMA);
+    fronted.direct("CREATE ROLE guest LOGIN");
+    fronted.trustEveryone();
+    try (RawClient client = far("app.tenantId", "a")) {
+      awaitLocal(client, READ);
+    }
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  private static RawClient far(String... options) throws IOException {
+    return new RawClient(fronted.port(Fronted.FAR), "guest", options);
+  }
+
+  private static RawClient direct(String... options) throws IOException {
+    return new RawClient(fronted.server().port(), "guest", options);
+  }
+
+  private static void awaitLocal(RawClient client, String sql) throws InterruptedException {
+    Eventually.expect(
+        "the site to answer " + sql,
+        () -> client.run(sql).getFirst().startsWith("T") && isLocal(client));
+  }
+
+  private static boolean isLocal(RawClient client) {
+    return !"postgres".equals(client.parameters.get("tidemark.source"));
+  }
+
+  /** Has a session see a change that was made straight in PostgreSQL. */
+  private static void change(String sql, RawClient... clients) throws Exception {
+    fronted.direct(sql);
+    for (RawClient client : clients) {
+      client.run("SET tidemark.max_staleness = 0");
+    }
+  }
+
+  /** The values and SQLSTATEs that a group is answered with. */
+  private static List<String> answers(RawClient client) throws IOException {
+    List<String> answers = new ArrayList<>();
+    for (FramedMessage reply = client.read(); reply.type() != 'Z'; reply = client.read()) {
+      if (reply.type() == 'D' || reply.type() == 'E') {
+        answers.add(reply.type() == 'D' ? reply.values().getFirst() : reply.field('C'));
+      }
+    }
+    return answers;
+  }
+
+  private static List<String> ask(RawClient client, String... statements) throws IOException {
+    List<String> answers = new ArrayList<>();
+    for (String sql : statements) {
+      client.send(RawClient.query(sql));
+      answers.addAll(answers(client));
+    }
+    return answers;
+  }
+
+  private static void sendGroup(RawClient client, List<List<String>> groups) throws IOException {
+    List<FramedMessage> messages = new ArrayList<>();
+    for (List<String> group : groups) {
+      group.forEach(sql -> messages.addAll(List.of(parse("", sql), bind("", ""), execute("", 0))));
+      messages.add(FramedMessage.SYNC);
+    }
+    client.send(messages.toArray(FramedMessage[]::new));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET \"app.tenantId\" = 'b'",
+        "SET LOCAL app.\"tenantId\" = 'b'",
+        "SET \"App\".\"TENANTID\" TO b",
+        "SELECT set_config('APP.tenantId', 'b', true)",
+        "SET \"app.tenantId\" = 'b'; RESET app.tenantId"
+      })
+  void aSettingIsTheSameInAnyCase(String change) throws IOException {
+    String[] program = {
+      "BEGIN",
+      "SET \"app.tenantId\" = 'a'",
+      "INSERT INTO visit DEFAULT VALUES",
+      "COMMIT",
+      "BEGIN",
+      change,
+      READ,
+      "COMMIT",
+      READ,
+      "SELECT current_setting('app.tenantid') WHERE random() >= 0"
+    };
+    try (RawClient expected = direct();
+        RawClient client = far()) {
+      assertEquals(ask(expected, program), ask(client, program));
+    }
+  }
+
+  @Test
+  void aQuotedSettingStillKeepsReadsInTheSite() throws IOException {
+    try (RawClient client = far()) {
+      assertEquals(List.of("b"), ask(client, "SET \"app.tenantId\" = 'b'", READ));
+      assertTrue(isLocal(client));
+    }
+  }
+
+  @Test
+  void aLetterThatOnlyUnicodeFoldsNamesAnotherSetting() throws IOException {
+    // The Kelvin sign, whose lower case in Unicode is the letter k.
+    String[] program = {
+      "SET app.kind = 'a'", "SELECT set_config('app.\u212Aind', 'b', false)", "SHOW app.kind"
+    };
+    try (RawClient expected = direct();
+        RawClient client = far()) {
+      assertEquals(ask(expected, program), ask(client, program));
+    }
+  }
+
+  @Test
+  void aReadAheadIsNotAnsweredForATenantWhoseSetWasRolledBack() throws Exception {
+    assertTrue(timesOutOn("cold1") || timesOutOn("cold2") || timesOutOn("cold3"));
+  }
+
+  /** Gives false if the table's rows, which are a round trip away, beat the timeout. */
+  private static boolean timesOutOn(String table) throws Exception {
+    try (RawClient client = far("app.tenantId", "b")) {
+      awaitLocal(client, READ);
+      ask(client, "SET app.tenantId = 'a'", READ, "SET statement_timeout = '1ms'");
+      sendGroup(
+          client,
+          List.of(
+              List.of("SET app.tenantId = 'b'", "SELECT sum(id) FROM " + table), List.of(READ)));
+      if (!answers(client).equals(List.of("57014"))) {
+        return false;
+      }
+      assertNotEquals(List.of("b"), answers(client));
+      return true;
+    }
+  }
+
+  @Test
+  void aWithdrawnSetConfigChoosesNoTenant() throws Exception {
+    String function = "FUNCTION set_config(text, text, boolean)";
+    try (RawClient client = far("app.tenantId", "a")) {
+      change("REVOKE EXECUTE ON " + function + " FROM PUBLIC", client);
+      assertEquals(List.of("42501"), ask(client, "SELECT set_config('app.tenantId', 'b', false)"));
+      assertEquals(List.of("a"), ask(client, "SHOW app.tenantId"));
+    } finally {
+      fronted.direct("GRANT EXECUTE ON " + function + " TO PUBLIC");
+    }
+  }
+
+  @Test
+  void theDatabasesOwnFunctionsRunBesideTidemarksToo() throws Exception {
+    try (RawClient client = far("search_path", "mine,pg_catalog,public")) {
+      change(
+          """
+          CREATE SCHEMA mine; GRANT USAGE ON SCHEMA mine TO PUBLIC;
+          CREATE FUNCTION mine.set_config(text, text, boolean) RETURNS text RETURN 'mine';
+          CREATE FUNCTION mine.upper(text) RETURNS text RETURN 'mine too';
+          """,
+          client);
+      assertEquals(
+          List.of("mine", "mine too"),
+          ask(
+              client,
+              "SELECT set_config('app.tenantId', 'b', false)",
+              "SELECT upper(current_setting('tidemark.source'))"));
+    } finally {
+      fronted.direct("DROP SCHEMA mine CASCADE");
+    }
+  }
+
+  @Test
+  void aZeroByteInASettingsValueIsRefused() throws IOException {
+    try (RawClient client = far("app.tenantId", "a")) {
+      client.send(
+          parse("", "SELECT set_config('app.tenantId', $1, false)"),
+          bind("", "", "b\0c"),
+          execute("", 0),
+          FramedMessage.SYNC);
+      assertEquals(List.of("22021"), answers(client));
+      assertEquals(List.of("a"), ask(client, READ));
+    }
+  }
+
+  @Test
+  void theLastStartUpOptionOfANameWins() throws IOException {
+    String[] options = {"options", "-c app.tenantid=a -c App.TenantId=c -c app.tenantid=b"};
+    try (RawClient expected = direct(options);
+        RawClient client = far(options)) {
+      assertEquals(ask(expected, READ), ask(client, READ));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-c user=app", "-c Database=postgres", "-c options=-capp.tenantid=b"})
+  void aStartUpOptionCannotPassForAPartOfTheLogin(String option) {
+    String expected = assertThrows(IOException.class, () -> direct("options", option)).getMessage();
+    String got = assertThrows(IOException.class, () -> far("options", option)).getMessage();
+    assertEquals(expected.substring(0, 5), got.substring(0, 5));
+  }
+
+  @Test
+  void otherRolesSeeNoValueOfAStatement() throws Exception {
+    try (RawClient client = far()) {
+      ask(
+          client,
+          "SELECT id FROM visit WHERE id::text = U&'secret_1'",
+          "ALTER ROLE guest SET app.key = secret_2",
+          "SELECT current_setting('app.secret_3') AS last_one FROM visit");
+      String shown = "SELECT query || ' ' || why_not_local FROM tidemark.queries";
+      Eventually.expect("the figures", () -> ask(client, shown).toString().contains("last_one"));
+      String all = ask(client, shown).toString();
+      assertFalse(all.contains("secret_"), all);
+    }
+  }
+}
