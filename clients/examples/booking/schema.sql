@@ -13,6 +13,9 @@ CREATE TABLE IF NOT EXISTS stays (
   PRIMARY KEY (visitor, id)
 );
 
+-- A form that is sent twice books once, even if the visitor's cookie was lost between the two.
+CREATE UNIQUE INDEX IF NOT EXISTS stays_id ON stays (id);
+
 INSERT INTO inns VALUES
   (1, 'The Old Mill, Ghent', 4),
   (2, 'Harbour Lights, Bergen', 3),

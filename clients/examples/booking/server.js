@@ -141,9 +141,11 @@ async function answer(request, visitor) {
 
 const server = createServer({ requestTimeout: 30_000, headersTimeout: 10_000 }, async (request, response) => {
   const cookies = request.headers.cookie ?? '';
+  const given = [...cookies.matchAll(/\b(tidemark_token\w*)=(\d{1,19})\b/g)];
+  const first = String(given.reduce((most, [, , it]) => (BigInt(it) > most ? BigInt(it) : most), 0n));
   const visitor = {
     id: /\bvisitor=([0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12})/.exec(cookies)?.[1] ?? randomUUID(),
-    token: /\btidemark_token=(\d{1,18})/.exec(cookies)?.[1] ?? '',
+    token: first,
   };
   /** @type {Reply} */
   const reply = await answer(request, visitor).catch((error) => {
@@ -153,18 +155,26 @@ const server = createServer({ requestTimeout: 30_000, headersTimeout: 10_000 }, 
   response.writeHead(reply.status, {
     'Cache-Control': 'no-store',
     'Content-Type': 'text/html; charset=utf-8',
-    // A late reply about an icon must not bring back an older token.
-    ...(reply.status === 404 ? {} : { 'Set-Cookie': cookiesOf(visitor) }),
+    // A late reply about an icon must not give the visitor another id.
+    'Set-Cookie': reply.status === 404 ? [] : cookiesOf(visitor, given.map(([, name]) => name)),
     ...reply.headers,
   });
   response.end(reply.body);
 });
 
-/** @param {Visitor} visitor */
-function cookiesOf({ id, token }) {
-  return [`visitor=${id}`, `tidemark_token=${token}`].map(
-    (cookie) => `${cookie}; Path=/; HttpOnly; SameSite=Lax`,
-  );
+/**
+ * Each token has a cookie of its own, so that a slower response cannot replace a newer one.
+ *
+ * @param {Visitor} visitor
+ * @param {string[]} given the names of the tokens' cookies that came with the request
+ */
+function cookiesOf({ id, token }, given) {
+  const name = `tidemark_token_${token}`;
+  return [
+    `visitor=${id}`,
+    ...(given.includes(name) ? [] : [`${name}=${token}; Max-Age=10`]),
+    ...given.filter((old) => old !== name).map((old) => `${old}=; Max-Age=0`),
+  ].map((cookie) => `${cookie}; Path=/; HttpOnly; SameSite=Lax`);
 }
 
 server.listen(Number(process.argv[2] ?? 8080), '127.0.0.1', () => {

@@ -24,14 +24,16 @@ export async function withToken(pool, user, work) {
     discard = true;
   };
   client.on('error', onError);
+  const given = user.token;
   /** @param {{parameterName: string, parameterValue: string}} status */
-  const onStatus = ({ parameterName, parameterValue }) => {
-    if (parameterName === 'tidemark.token' && BigInt(parameterValue) > BigInt(user.token)) {
-      user.token = parameterValue;
-    }
+  const onStatus = ({ parameterName, parameterValue: seen }) => {
+    if (parameterName !== 'tidemark.token') return;
+    // A position is covered by whatever a connection has seen since it was given that position.
+    const covers = /^\d*$/.test(user.token) ? BigInt(seen) > BigInt(user.token) : user.token === given;
+    if (covers) user.token = seen;
   };
   try {
-    await client.query('SELECT tidemark.use_token($1)', [user.token]);
+    await client.query('SELECT tidemark.use_token($1)', [given]);
     client.connection.on('parameterStatus', onStatus);
     return await work(client);
   } catch (error) {

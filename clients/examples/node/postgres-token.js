@@ -1,5 +1,8 @@
 // Carries a user's token through a postgres.js pool.
 
+/** A position on a server that no cache knows, which asks for all that has been saved until now. */
+const EVERYTHING = '0/0@0.000000';
+
 /**
  * Runs `work` on a connection that has the user's token, and raises that token to what it saw.
  * The connection goes back to the pool when `work` ends, even if `work` releases it sooner.
@@ -16,16 +19,60 @@ export async function withToken(pool, user, work) {
   const { release } = sql;
   const keep = () => {};
   Object.assign(sql, { release: keep, [Symbol.dispose]: keep, [Symbol.asyncDispose]: keep });
+  let isStrong = false;
+  let isClosed = false;
+  /**
+   * Version 3 ends the process if a reserved connection is used or released after it has closed.
+   * This is how its own transactions learn of that.
+   *
+   * @param {{onclose: unknown}} connection
+   */
+  const onexecute = (connection) => (connection.onclose = () => (isClosed = true));
   try {
-    await sql`SELECT tidemark.use_token(${user.token})`;
+    await sql.unsafe('SHOW tidemark.token', [], /** @type {object} */ ({ onexecute }));
+    const given = user.token;
+    const before = await sql`SELECT tidemark.use_token(${given}) AS token`.then(sighting, (error) => {
+      // The built-in database knows no positions.
+      isStrong = given === EVERYTHING && error.code === '22023';
+      if (!isStrong) throw error;
+      return sql`SELECT tidemark.use_token('') AS token,
+        set_config('tidemark.max_staleness', '0', false)`.then(sighting);
+    });
     try {
       return await work(sql);
     } finally {
-      // postgres.js reports parameters for the pool as a whole, so this asks the connection.
-      const [{ token }] = await sql`SELECT current_setting('tidemark.token') AS token`;
-      if (BigInt(token) > BigInt(user.token)) user.token = token;
+      // postgres.js reports parameters for the pool as a whole, so this asks the connection. That
+      // may have ended, and the failure must not pass for one of work's own statements.
+      const after = isClosed
+        ? null
+        : await sql`SELECT current_setting('tidemark.token') AS token`.then(sighting, () => null);
+      if (after?.login !== before.login) {
+        user.token = EVERYTHING;
+      } else if (after.token !== before.token && covers(after.token, user.token, given)) {
+        user.token = after.token;
+      }
+      if (after && isStrong) await sql`RESET tidemark.max_staleness`.catch(() => {});
     }
   } finally {
-    release();
+    if (!isClosed) release();
   }
+}
+
+/**
+ * @param {import('postgres').RowList<import('postgres').Row[]>} rows
+ * @returns {{token: string, login: string}}
+ */
+function sighting(rows) {
+  return { token: rows[0].token, login: `${rows.state.pid} ${rows.state.secret}` };
+}
+
+/**
+ * A position is covered by whatever a connection has seen since it was given that position.
+ *
+ * @param {string} seen
+ * @param {string} token
+ * @param {string} given
+ */
+function covers(seen, token, given) {
+  return /^\d*$/.test(token) ? BigInt(seen) > BigInt(token) : token === given;
 }

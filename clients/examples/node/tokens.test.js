@@ -1,5 +1,9 @@
 // Needs a cluster: one site in libpq's variables (PGHOST, PGPORT...), and another's port in FAR_PORT.
 import assert from 'node:assert/strict';
+import { randomUUID } from 'node:crypto';
+import { once } from 'node:events';
+import net from 'node:net';
+import { pipeline } from 'node:stream';
 import { after, before, test } from 'node:test';
 import { setTimeout } from 'node:timers/promises';
 import pg from 'pg';
@@ -78,6 +82,21 @@ test('node-postgres keeps the token, and the process, when the connection breaks
   assert.deepEqual(rows, [{ value: 1 }]);
 });
 
+/** Stands before the near site, and ends its connections when told to. */
+async function startRelay() {
+  /** @type {net.Socket[]} */
+  const sockets = [];
+  const server = net.createServer((client) => {
+    const node = net.connect(Number(process.env.PGPORT), process.env.PGHOST);
+    sockets.push(client, node);
+    pipeline(client, node, client, () => {});
+  });
+  await once(server.listen(0, '127.0.0.1'), 'listening');
+  const cut = () => sockets.splice(0).forEach((socket) => socket.destroy());
+  const { port } = /** @type {net.AddressInfo} */ (server.address());
+  return { port, cut, close: () => (cut(), server.close()) };
+}
+
 const versions = {
   'postgres.js 4': postgres,
   'postgres.js 3': /** @type {typeof postgres} */ (/** @type {unknown} */ (postgres3)),
@@ -108,6 +127,27 @@ for (const [name, connect] of Object.entries(versions)) {
     });
     await waiting;
     assert.deepEqual([first.token, next.token], ['11', '22']);
+  });
+
+  test(`${name} keeps a result, and covers its write, when the connection then ends`, async (t) => {
+    const relay = await startRelay();
+    const [writer, reader] = [connect({ port: relay.port, max: 1 }), connect({ port: farPort })];
+    t.after(() => Promise.all([writer.end({ timeout: 0 }), reader.end(), relay.close()]));
+    for (const pauseMillis of [0, 20, 0, 20]) {
+      const [user, key] = [{ token: '' }, randomUUID()];
+      /** @param {postgres.ReservedSql} sql */
+      const read = (sql) => sql`SELECT value FROM counters WHERE name = ${key}`;
+      await postgresToken.withToken(reader, { token: '' }, read);
+      const result = await postgresToken.withToken(writer, user, async (sql) => {
+        await sql`INSERT INTO counters VALUES (${key}, 1)`;
+        relay.cut();
+        if (pauseMillis) await setTimeout(pauseMillis);
+        return 'done';
+      });
+      assert.equal(result, 'done');
+      assert.deepEqual([...(await postgresToken.withToken(reader, user, read))], [{ value: 1 }]);
+      assert.match(user.token, /^\d+$/);
+    }
   });
 
   test(`${name} carries a token to another site`, async (t) => {

@@ -11,9 +11,9 @@ from psycopg_pool import ConnectionPool
 
 @dataclass
 class User:
-    """Keep `token` between requests, in a cookie or session."""
+    """Keep `token` between requests, in a cookie or session. It may be a direct writer's."""
 
-    token: int = 0
+    token: int | str = 0
 
 
 @contextmanager
@@ -23,15 +23,22 @@ def connection_for(pool: ConnectionPool, user: User) -> Iterator[Connection[Tupl
     Like `pool.connection()`, it commits at the end, or rolls back after an exception.
     """
     with pool.connection() as connection:
-        connection.execute("SELECT tidemark.use_token(%s)", [str(user.token)])
+        given = str(user.token)
+        connection.execute("SELECT tidemark.use_token(%s)", [given])
         connection.commit()
+        before = connection.pgconn.parameter_status(b"tidemark.token")
         closed = False
 
         def note_token() -> None:
             # A broken connection still knows its token.
-            if not closed:
-                seen = connection.pgconn.parameter_status(b"tidemark.token")
-                user.token = max(user.token, int(seen or 0))
+            seen = None if closed else connection.pgconn.parameter_status(b"tidemark.token")
+            if seen is None or seen == before:
+                return
+            if str(user.token).isdecimal():
+                user.token = max(int(user.token), int(seen))
+            elif user.token == given:
+                # A position is covered by whatever a connection has seen since it was given it.
+                user.token = int(seen)
 
         def close() -> None:
             nonlocal closed

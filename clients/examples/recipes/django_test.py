@@ -1,6 +1,9 @@
 """Needs a table item(id, name), one site in libpq's variables, and another's port in FAR_PORT."""
 
 import os
+import socket
+import unittest
+from http.cookies import SimpleCookie
 
 import django
 from django.conf import settings
@@ -10,21 +13,86 @@ from django.test import Client
 from django.urls import path
 
 
-def item(request: HttpRequest) -> HttpResponse:
+def read(request: HttpRequest) -> HttpResponse:
     with connection.cursor() as cursor:
-        if request.method == "POST":
-            cursor.execute("UPDATE item SET name = %s WHERE id = 1", [request.POST["name"]])
-            return HttpResponse()
         cursor.execute("SELECT name FROM item WHERE id = 1")
         return HttpResponse(cursor.fetchone()[0])
 
 
-def serve_at(port: str) -> None:
+def write(request: HttpRequest, ending: str) -> HttpResponse:
+    with connection.cursor() as cursor:
+        cursor.execute("UPDATE item SET name = %s WHERE id = 1", [request.POST["name"]])
+    if ending == "failure":
+        raise RuntimeError("as the test wants")
+    if ending == "close":
+        connection.close()
+    if ending == "reconnect":
+        serve_at("FAR_PORT")
+        return read(request)
+    if ending == "break":
+        with socket.socket(fileno=os.dup(connection.connection.fileno())) as wire:
+            wire.shutdown(socket.SHUT_RDWR)
+        return read(request)
+    return HttpResponse()
+
+
+def serve_at(variable: str) -> None:
     connection.close()
-    connection.settings_dict["PORT"] = port
+    connection.settings_dict["PORT"] = os.environ[variable]
 
 
-urlpatterns = [path("", item)]
+class RecipeTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.cookies: dict[str, str] = {}
+
+    def send(self, variable: str, url: str, name: str = "") -> HttpResponse:
+        serve_at(variable)
+        client = Client(raise_request_exception=False)
+        client.cookies = SimpleCookie(self.cookies)
+        return client.post(url, {"name": name})
+
+    def receive(self, response: HttpResponse) -> str:
+        for name, cookie in response.cookies.items():
+            self.cookies[name] = cookie.value
+            if cookie["max-age"] == 0:
+                del self.cookies[name]
+        return response.content.decode()
+
+    def read_far_away(self) -> str:
+        return self.receive(self.send("FAR_PORT", "/read"))
+
+    def test_every_way_out_of_a_request_saves_the_token(self) -> None:
+        for ending in ("plain", "failure", "close", "break"):
+            for name in (f"{ending} {n}" for n in range(3)):
+                with self.subTest(name):
+                    self.read_far_away()
+                    self.receive(self.send("PGPORT", f"/write/{ending}", name))
+                    self.assertEqual(name, self.read_far_away())
+
+    def test_a_new_connection_gets_the_token_of_the_last(self) -> None:
+        for name in (f"reconnect {n}" for n in range(3)):
+            self.read_far_away()
+            self.assertEqual(name, self.receive(self.send("PGPORT", "/write/reconnect", name)))
+
+    def test_a_slower_request_takes_no_token_away(self) -> None:
+        for name in (f"late {n}" for n in range(5)):
+            self.cookies.clear()
+            late = self.send("FAR_PORT", "/read")
+            self.receive(self.send("PGPORT", "/write/plain", name))
+            self.receive(late)
+            self.assertEqual(name, self.read_far_away())
+
+    def test_old_cookies_go(self) -> None:
+        for name in (f"many {n}" for n in range(5)):
+            self.receive(self.send("PGPORT", "/write/plain", name))
+        self.assertEqual(1, len(self.cookies))
+
+    def test_a_forged_cookie_is_ignored(self) -> None:
+        self.cookies["tidemark_token"] = "999999999999999999"
+        self.assertEqual(200, self.send("FAR_PORT", "/read").status_code)
+
+
+urlpatterns = [path("read", read), path("write/<str:ending>", write)]
 settings.configure(
     ALLOWED_HOSTS=["*"],
     DATABASES={
@@ -35,12 +103,5 @@ settings.configure(
     SECRET_KEY="test",
 )
 django.setup()
-visitor = Client()
-for name in (f"django {n}" for n in range(5)):
-    serve_at(os.environ["PGPORT"])
-    visitor.post("/", {"name": name})
-    serve_at(os.environ["FAR_PORT"])
-    assert visitor.get("/").content.decode() == name
-visitor.cookies["tidemark_token"] = "999999999999999999"
-assert visitor.get("/").status_code == 200
+assert unittest.main(exit=False).result.wasSuccessful()
 print("passed")

@@ -1,11 +1,13 @@
 """Carries each visitor's token in a cookie. List `token_middleware` first in MIDDLEWARE."""
 
 from collections.abc import Callable
+from contextlib import suppress
 
-from django.db import connection
+from django.db import DEFAULT_DB_ALIAS, Error, connections
 from django.http import HttpRequest, HttpResponse
 
-COOKIE = "tidemark_token"
+# Each token has a cookie of its own, so that a slower response cannot replace a newer one.
+PREFIX = "tidemark_token"
 
 # After 2 s every read reflects a write anyway, and a token that is forgotten can do no harm.
 LIFETIME_SECONDS = 10
@@ -15,17 +17,66 @@ View = Callable[[HttpRequest], HttpResponse]
 
 def token_middleware(get_response: View) -> View:
     def handle(request: HttpRequest) -> HttpResponse:
-        given = request.get_signed_cookie(COOKIE, default="0", max_age=LIFETIME_SECONDS)
-        with connection.cursor() as cursor:
-            cursor.execute("SELECT tidemark.use_token(%s)", [given])
-        response = get_response(request)
-        driver = connection.connection
-        if driver is not None and not driver.closed:
-            seen = driver.info.parameter_status("tidemark.token")
-            if seen != given:
-                response.set_signed_cookie(
-                    COOKIE, seen, max_age=LIFETIME_SECONDS, httponly=True, samesite="Lax"
-                )
+        signed = {
+            name: request.get_signed_cookie(name, default="", max_age=LIFETIME_SECONDS)
+            for name in request.COOKIES
+            if name.startswith(PREFIX)
+        }
+        given = {name: int(value) for name, value in signed.items() if value.isdigit()}
+        first = max(given.values(), default=0)
+        with Carrier(first) as carrier:
+            response = get_response(request)
+        if carrier.token > first:
+            response.set_signed_cookie(
+                f"{PREFIX}_{carrier.token}",
+                str(carrier.token),
+                max_age=LIFETIME_SECONDS,
+                httponly=True,
+                samesite="Lax",
+            )
+            for name in given:
+                response.delete_cookie(name, samesite="Lax")
         return response
 
     return handle
+
+
+class Carrier:
+    """Keeps a token on the thread's connection, however often that is closed and opened."""
+
+    def __init__(self, token: int) -> None:
+        self.token = token
+        self.database = connections[DEFAULT_DB_ALIAS]
+
+    def __enter__(self) -> "Carrier":
+        if self.database.connection is not None:
+            try:
+                self.hand_over()
+            except Error:
+                # A persistent connection was lost while it was idle, so the view opens another.
+                self.database.close()
+        self.database.connect, self.database.close = self.connect, self.close
+        return self
+
+    def __exit__(self, *problem: object) -> None:
+        del self.database.connect, self.database.close
+        self.note_token()
+
+    def connect(self) -> None:
+        type(self.database).connect(self.database)
+        self.hand_over()
+
+    def close(self) -> None:
+        self.note_token()
+        type(self.database).close(self.database)
+
+    def hand_over(self) -> None:
+        with self.database.cursor() as cursor:
+            cursor.execute("SELECT tidemark.use_token(%s)", [str(self.token)])
+
+    def note_token(self) -> None:
+        driver = self.database.connection
+        # A connection that has broken still knows its token, and one that was closed does not.
+        with suppress(self.database.Database.Error):
+            if driver is not None:
+                self.token = max(self.token, int(driver.info.parameter_status("tidemark.token") or 0))

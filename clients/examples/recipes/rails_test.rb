@@ -1,25 +1,30 @@
 # frozen_string_literal: true
 
 # Needs a table item(id, name), one site in libpq's variables, and another's port in FAR_PORT.
+# With the argument `concern` the recipe is loaded late, as it is from app/controllers/concerns.
 require 'logger'
 require 'active_record/railtie'
 require 'action_controller/railtie'
-require 'rack/test'
-require_relative 'tidemark_token'
+require 'rack/mock'
+AS_CONCERN = ARGV.first == 'concern'
+require_relative 'tidemark_token' unless AS_CONCERN
 
 ENV['DATABASE_URL'] = "postgresql:///#{ENV.fetch('PGDATABASE')}"
 
 class Shop < Rails::Application
   config.eager_load = false
   config.secret_key_base = 'test'
-  config.logger = Logger.new($stderr, level: :error)
-  config.log_level = :error
+  config.logger = Logger.new(nil)
   config.hosts.clear
 end
 
 ENV['RAILS_ENV'] = Rails.env = 'production'
 Shop.initialize!
-Shop.routes.draw { match '/', to: 'items#item', via: :all }
+require_relative 'tidemark_token'
+Shop.routes.draw do
+  post '/read', to: 'items#read'
+  post '/write/:ending', to: 'items#write'
+end
 
 class Item < ActiveRecord::Base
   self.table_name = 'item'
@@ -28,10 +33,25 @@ end
 class ItemsController < ActionController::Base
   include TidemarkToken
 
+  class Declined < StandardError; end
+  rescue_from(Declined) { redirect_to '/read' }
+
   #: () -> void
-  def item
-    Item.where(id: 1).update_all(name: params[:name]) if request.post?
+  def read
     render plain: Item.find(1).name
+  end
+
+  #: () -> void
+  def write
+    Item.where(id: 1).update_all(name: params[:name])
+    case params[:ending]
+    when 'rescued' then raise Declined
+    when 'failure' then raise 'as the test wants'
+    when 'closed' then Item.connection.disconnect!
+    when 'broken' then Item.connection.raw_connection.socket_io.shutdown
+    end
+    cookies[:own] = 'kept'
+    redirect_to '/read'
   end
 end
 
@@ -39,10 +59,61 @@ sites = { writing: ENV.fetch('PGPORT'), far: ENV.fetch('FAR_PORT') }
 ActiveRecord::Base.connects_to(
   database: sites.transform_values { |port| { adapter: 'postgresql', database: ENV['PGDATABASE'], port: port } }
 )
-visitor = Rack::Test::Session.new(Rack::MockSession.new(Shop))
+
+# Keeps cookies as a browser does.
+class Visitor
+  attr_reader :cookies #: Hash[String, String]
+
+  #: () -> void
+  def initialize
+    @cookies = {}
+  end
+
+  #: (Symbol, String, **String) -> Rack::MockResponse
+  def ask(role, path, **params)
+    header = cookies.map { |pair| pair.join('=') }.join('; ')
+    ActiveRecord::Base.connected_to(role: role) do
+      Rack::MockRequest.new(Shop).post(path, params: params, 'HTTP_COOKIE' => header)
+    end
+  end
+
+  #: (Rack::MockResponse) -> Rack::MockResponse
+  def receive(response)
+    Array(response.headers['Set-Cookie']).flat_map(&:lines).each do |line|
+      name, value = line[/[^;\n]*/].split('=', 2)
+      line.include?('max-age=0') ? cookies.delete(name) : cookies[name] = value
+    end
+    response
+  end
+
+  #: (String) -> void
+  def expect_far_away(name)
+    seen = receive(ask(:far, '/read')).body
+    raise "saw #{seen} after #{name}" unless seen == name
+  end
+end
+
+endings = { 'plain' => 302, 'rescued' => 302, 'closed' => 302, 'broken' => 302 }
+endings['failure'] = 500 unless AS_CONCERN
+endings.each do |ending, status|
+  visitor = Visitor.new
+  3.times do |n|
+    visitor.ask(:far, '/read')
+    got = visitor.receive(visitor.ask(:writing, "/write/#{ending}", name: "#{ending} #{n}")).status
+    raise "#{ending} gave #{got}" unless got == status
+
+    visitor.expect_far_away("#{ending} #{n}")
+  end
+  raise "old cookies stay: #{visitor.cookies}" unless visitor.cookies.except('own').size == 1
+  raise 'a cookie of the application is lost' if ending == 'plain' && visitor.cookies['own'] != 'kept'
+end
+
 5.times do |n|
-  visitor.post('/', name: "rails #{n}")
-  seen = ActiveRecord::Base.connected_to(role: :far) { visitor.get('/').body }
-  raise "saw #{seen}" unless seen == "rails #{n}"
+  visitor = Visitor.new
+  late = visitor.ask(:far, '/read')
+  visitor.receive(visitor.ask(:writing, '/write/plain', name: "late #{n}"))
+  visitor.receive(late)
+  visitor.cookies['tidemark_token_forged'] = '999999999999999999'
+  visitor.expect_far_away("late #{n}")
 end
 puts 'passed'

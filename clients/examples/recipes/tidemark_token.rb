@@ -2,27 +2,115 @@
 
 require 'active_support/core_ext/numeric/time'
 
-# Carries each visitor's token in a cookie. Include it first in ApplicationController.
+# Carries each visitor's token in a cookie. Require it in config/application.rb, after Rails.
+# A controller may include it instead, but then other middleware and error pages go without.
 module TidemarkToken
   extend ActiveSupport::Concern
+
+  # Each token has a cookie of its own, so that a slower response cannot replace a newer one.
+  PREFIX = 'tidemark_token'
 
   # After 2 s every read reflects a write anyway, and a token that is forgotten can do no harm.
   LIFETIME = 10.seconds
 
-  included { prepend_around_action :carry_tidemark_token }
+  included { use Middleware }
 
-  private
+  # Reads the cookies before a request, and replaces them after it.
+  class Middleware
+    #: (_RackApp) -> void
+    def initialize(app)
+      @app = app
+    end
 
-  #: () { () -> void } -> void
-  def carry_tidemark_token
-    connection = ActiveRecord::Base.connection
-    given = cookies.signed[:tidemark_token] || '0'
-    # Unlike select_value, execute is never answered from Rails's query cache.
-    connection.execute("SELECT tidemark.use_token(#{connection.quote(given)})")
-    yield
-    seen = connection.execute('SHOW tidemark.token').getvalue(0, 0)
-    return if seen == given
+    #: (Hash[String, untyped]) -> [Integer, Hash[String, untyped], untyped]
+    def call(env)
+      return @app.call(env) if Carrier.current
 
-    cookies.signed[:tidemark_token] = { value: seen, expires: LIFETIME, httponly: true }
+      given = Rack::Request.new(env).cookies.select { |name, _| name.start_with?(PREFIX) }
+      first = given.values.map { |value| verifier.verified(value.to_s.scrub).to_i }.max.to_i
+      carrier = Carrier.new(first)
+      status, headers, body = carrier.carry { @app.call(env) }
+      replace_cookies(given.keys, carrier.token, headers) if carrier.token > first
+      [status, headers, body]
+    end
+
+    private
+
+    #: (Array[String], Integer, Hash[String, untyped]) -> void
+    def replace_cookies(given, token, headers)
+      name = "#{PREFIX}_#{token}"
+      value = verifier.generate(token.to_s, expires_in: LIFETIME)
+      Rack::Utils.set_cookie_header!(
+        headers, name, { value: value, path: '/', max_age: LIFETIME.to_i, httponly: true, same_site: :lax }
+      )
+      (given - [name]).each { |old| Rack::Utils.set_cookie_header!(headers, old, { value: '', path: '/', max_age: 0 }) }
+    end
+
+    #: () -> ActiveSupport::MessageVerifier
+    def verifier = Rails.application.message_verifier(PREFIX)
+  end
+
+  # Hands one request's token to each connection that it uses, and notes what they see.
+  class Carrier
+    attr_reader :token #: Integer
+
+    #: () -> Carrier?
+    def self.current = Thread.current.thread_variable_get(:tidemark_token)
+
+    #: (Integer) -> void
+    def initialize(token)
+      @token = token
+      @logins = {}.compare_by_identity
+    end
+
+    #: [T] () { () -> T } -> T
+    def carry
+      Thread.current.thread_variable_set(:tidemark_token, self)
+      yield
+    ensure
+      Thread.current.thread_variable_set(:tidemark_token, nil)
+    end
+
+    #: (PG::Connection) -> void
+    def hand_over(driver)
+      return if @logins[driver] == driver.backend_pid
+
+      driver.exec_params('SELECT tidemark.use_token($1)', [token.to_s])
+      @logins[driver] = driver.backend_pid
+    rescue PG::Error
+      # The connection is lost, which the application's own statement will find and report.
+    end
+
+    # Asking with a statement could fail, and so turn a saved write into an error.
+    #: (PG::Connection) -> void
+    def note_token(driver)
+      @token = [token, driver.parameter_status('tidemark.token').to_i].max if @logins.key?(driver)
+    end
+  end
+
+  # Hears of each of Active Record's statements before and after it runs.
+  module Statements
+    #: (String, String, Hash[Symbol, untyped]) -> void
+    def self.start(_name, _id, payload) = with_driver(payload) { |driver| Carrier.current.hand_over(driver) }
+
+    #: (String, String, Hash[Symbol, untyped]) -> void
+    def self.finish(_name, _id, payload) = with_driver(payload) { |driver| Carrier.current.note_token(driver) }
+
+    #: (Hash[Symbol, untyped]) { (PG::Connection) -> void } -> void
+    def self.with_driver(payload)
+      adapter = payload[:connection]
+      return unless Carrier.current && adapter&.pool.equal?(ActiveRecord::Base.connection_pool)
+
+      # The method raw_connection would begin the transactions that Active Record has put off.
+      driver = adapter.instance_variable_get(:@raw_connection) || adapter.instance_variable_get(:@connection)
+      yield driver if driver && !driver.finished?
+    end
+
+    ActiveSupport::Notifications.subscribe('sql.active_record', self)
+  end
+
+  # Puts the middleware outside those that make error pages, or that use the database themselves.
+  class Railtie < Rails::Railtie
+    initializer('tidemark_token') { |app| app.middleware.insert_before ActionDispatch::ShowExceptions, Middleware }
   end
 end

@@ -1,13 +1,27 @@
 // A node-postgres pool for Prisma, and for other libraries that choose the connections themselves.
 import pg from 'pg';
 
+const POSITION = /^[\dA-F]{1,8}\/[\dA-F]{1,8}(@\d{1,12}\.\d{6})?$/i;
+
+/** A position on a server that no cache knows, which asks for all that has been saved until now. */
+const EVERYTHING = '0/0@0.000000';
+
+/** After this long every read reflects a write anyway. */
+const STALENESS_MILLIS = 2_000;
+
 /**
  * All its connections share one token. Prisma merges the queries of different requests, so a token
  * for each user could not be relied on. Hand it only tokens that your own servers have signed: one
- * that the database never issued would fail everybody's reads.
+ * that the database never issued fails the reads that are under way, whoever they are for.
  */
 export class TokenPool extends pg.Pool {
   #token = 0n;
+
+  /** The last token that the database has disowned, as it does after a restore. */
+  #disowned = 0n;
+
+  /** When it was last given a direct writer's position, which only a cache could compare. */
+  #positionMillis = -Infinity;
 
   /** @type {WeakMap<pg.PoolClient, bigint>} */
   #held = new WeakMap();
@@ -22,6 +36,11 @@ export class TokenPool extends pg.Pool {
           this.raiseToken(parameterValue);
         }
       });
+      client.connection.on('errorMessage', ({ code, message }) => {
+        if (code === '22023' && message.includes(`token ${this.#token} `)) {
+          [this.#disowned, this.#token] = [this.#token, 0n];
+        }
+      });
     });
   }
 
@@ -30,9 +49,15 @@ export class TokenPool extends pg.Pool {
     return String(this.#token);
   }
 
-  /** @param {string} token */
+  /** @param {string} token a timestamp, or a direct writer's position */
   raiseToken(token) {
-    if (BigInt(token) > this.#token) this.#token = BigInt(token);
+    if (POSITION.test(token)) {
+      this.#positionMillis = performance.now();
+    } else if (!/^\d{0,19}$/.test(token)) {
+      throw new TypeError('a Tidemark token is a decimal integer or a WAL position');
+    } else if (BigInt(token) > this.#token && BigInt(token) !== this.#disowned) {
+      this.#token = BigInt(token);
+    }
   }
 
   /**
@@ -54,8 +79,11 @@ export class TokenPool extends pg.Pool {
     const ignore = () => {};
     client.on('error', ignore);
     try {
-      if ((this.#held.get(client) ?? 0n) < this.#token) {
-        await client.query(`SET tidemark.token = '${this.#token}'`);
+      if ((this.#held.get(client) ?? 0n) !== this.#token) {
+        await client.query('SELECT tidemark.use_token($1)', [this.token]);
+      }
+      if (performance.now() - this.#positionMillis < STALENESS_MILLIS) {
+        await client.query(`SET tidemark.token = '${EVERYTHING}'`);
       }
       return client;
     } catch (error) {

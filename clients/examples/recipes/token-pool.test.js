@@ -2,13 +2,31 @@
 import assert from 'node:assert/strict';
 import { TokenPool } from './token-pool.js';
 
+const READ = 'SELECT name FROM item WHERE id = 1';
 const near = new TokenPool();
 const far = new TokenPool({ port: Number(process.env.FAR_PORT) });
 for (let n = 0; n < 5; n++) {
   await near.query('UPDATE item SET name = $1 WHERE id = 1', [`pool ${n}`]);
   far.raiseToken(near.token);
-  const reads = [1, 2, 3].map(() => far.query('SELECT name FROM item WHERE id = 1'));
+  const reads = [1, 2, 3].map(() => far.query(READ));
   for (const { rows } of await Promise.all(reads)) assert.deepEqual(rows, [{ name: `pool ${n}` }]);
 }
+
+// A direct writer's token, in both of its forms.
+for (const server of ["''", "'@' || extract(epoch FROM pg_postmaster_start_time())"]) {
+  await near.query('UPDATE item SET name = $1 WHERE id = 1', [server]);
+  const given = await near.query(`SELECT pg_current_wal_insert_lsn() || ${server} AS token`);
+  far.raiseToken(given.rows[0].token);
+  const reads = [1, 2, 3].map(() => far.query(READ));
+  for (const { rows } of await Promise.all(reads)) assert.deepEqual(rows, [{ name: server }]);
+}
+
+// A token that the database does not know, as after a restore, fails reads only until it is found out.
+assert.throws(() => far.raiseToken("1'; SELECT '"), TypeError);
+far.raiseToken('999999999999999999');
+await assert.rejects(far.query(READ), { code: '22023' });
+far.raiseToken('999999999999999999');
+await Promise.all([1, 2, 3].map(() => far.query(READ)));
+
 await Promise.all([near.end(), far.end()]);
 console.log('passed');

@@ -14,9 +14,8 @@ import java.sql.Statement;
 import java.sql.Wrapper;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
+import org.postgresql.core.BaseConnection;
 
 /**
  * One user's use of a pooled connection. Statements, results and metadata are wrapped too, so that
@@ -25,7 +24,7 @@ import org.postgresql.PGConnection;
  */
 @SuppressWarnings("ReferenceEquality") // Wrappers and what they wrap are told apart by identity.
 final class Loan {
-  static final String TOKEN = "tidemark.token";
+  private static final String TOKEN = "tidemark.token";
 
   /** What can lead back to the connection, with each type before those that it extends. */
   private static final List<Class<?>> WRAPPED =
@@ -37,33 +36,106 @@ final class Loan {
           DatabaseMetaData.class);
 
   private final Connection pooled;
-  private final PGConnection driver;
+  private final BaseConnection driver;
   private final UserToken token;
   private final Connection lent;
-  private final AtomicBoolean returned = new AtomicBoolean();
+  private boolean isReturned;
 
-  Loan(Connection pooled, PGConnection driver, UserToken token) {
+  /** The connection's token when it was last handed one, or looked at. */
+  private long noted;
+
+  private Loan(Connection pooled, UserToken token) throws SQLException {
     this.pooled = pooled;
-    this.driver = driver;
+    driver = pooled.unwrap(BaseConnection.class);
     this.token = token;
     lent = (Connection) new Handle(pooled, Connection.class, null).proxy;
   }
 
-  Connection connection() {
-    return lent;
+  /** Replaces the last borrower's token, and gives what the user is to hold. */
+  static Connection begin(Connection pooled, UserToken token) throws SQLException {
+    Loan loan = new Loan(pooled, token);
+    if (loan.driver.getParameterStatus(TOKEN) == null) {
+      throw new SQLException("the server is not Tidemark: it reports no " + TOKEN, "08004");
+    }
+    List<String> positions = token.positions();
+    long wanted = token.timestamp();
+    if (loan.held() != wanted) {
+      loan.run("SELECT tidemark.use_token(?)", Long.toString(wanted));
+    }
+    for (String position : positions) {
+      loan.run("SELECT set_config('tidemark.token', ?, false)", position);
+    }
+    // The borrower must get no open transaction, or it could not choose read-only or isolation.
+    if (!pooled.getAutoCommit()) {
+      pooled.commit();
+    }
+    loan.noted = loan.held();
+    token.add(loan);
+    return loan.lent;
   }
 
-  private void giveBack() throws SQLException {
-    if (returned.compareAndSet(false, true)) {
-      try (pooled) {
-        noteToken();
+  private void run(String sql, String value) throws SQLException {
+    try (PreparedStatement statement = pooled.prepareStatement(sql)) {
+      statement.setString(1, value);
+      statement.execute();
+    }
+  }
+
+  /** Hands on what the user has seen on other connections. */
+  private void catchUp() throws SQLException {
+    long wanted = token.timestamp();
+    if (isOut() && wanted > held() && takesNewSnapshots()) {
+      try (Statement statement = pooled.createStatement()) {
+        // Unlike a query, this leaves a new transaction free to choose its isolation.
+        statement.execute("SET " + TOKEN + " = '" + wanted + "'");
       }
     }
   }
 
+  /** A newer token would fail a transaction that has one snapshot for all its reads. */
+  private boolean takesNewSnapshots() throws SQLException {
+    return switch (driver.getTransactionState()) {
+      case IDLE -> true;
+      case OPEN -> driver.getTransactionIsolation() <= Connection.TRANSACTION_READ_COMMITTED;
+      case FAILED -> false;
+    };
+  }
+
+  private void giveBack() throws SQLException {
+    noteToken();
+    if (end()) {
+      token.remove(this);
+      pooled.close();
+    }
+  }
+
+  private synchronized boolean end() {
+    boolean wasOut = isOut();
+    isReturned = true;
+    return wasOut;
+  }
+
+  private synchronized boolean isOut() {
+    return !isReturned;
+  }
+
+  void noteToken() {
+    long seen = takeRise();
+    if (seen != 0) {
+      token.raise(seen);
+    }
+  }
+
+  /** The connection's token if that has changed, or else 0. */
+  private synchronized long takeRise() {
+    long before = noted;
+    noted = isReturned ? before : held();
+    return noted == before ? 0 : noted;
+  }
+
   /** A connection that the pool has evicted still has its last token. */
-  private void noteToken() {
-    token.raise(Long.parseLong(Objects.requireNonNull(driver.getParameterStatus(TOKEN))));
+  private long held() {
+    return Long.parseLong(Objects.requireNonNull(driver.getParameterStatus(TOKEN)));
   }
 
   /** Turning auto-commit on commits too. A failed commit raises the token past its conflict. */
@@ -98,6 +170,8 @@ final class Loan {
         return null;
       } else if (name.equals("unwrap")) {
         return ((Class<?>) arguments[0]).isInstance(self) ? self : call(method, arguments);
+      } else if (name.startsWith("execute")) {
+        catchUp();
       }
       return wrap(call(method, arguments));
     }
@@ -108,7 +182,7 @@ final class Loan {
       } catch (InvocationTargetException e) {
         throw Objects.requireNonNull(e.getCause());
       } finally {
-        if (mayRaiseToken(method.getName()) && !returned.get()) {
+        if (mayRaiseToken(method.getName())) {
           noteToken();
         }
       }

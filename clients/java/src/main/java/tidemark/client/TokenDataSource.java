@@ -2,20 +2,19 @@ package tidemark.client;
 
 import java.io.PrintWriter;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLFeatureNotSupportedException;
 import java.util.logging.Logger;
 import javax.sql.DataSource;
-import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
 
 /**
  * Wraps a pool of pgjdbc connections to Tidemark, so that each borrowed connection has the token of
- * the thread's {@link UserToken}, or none, in place of its last borrower's.
+ * the thread's {@link UserToken} in place of its last borrower's. A thread that has none reads its
+ * own writes.
  */
 public final class TokenDataSource implements DataSource {
   private final DataSource pool;
+  private final ThreadTokens tokens = new ThreadTokens();
 
   public TokenDataSource(DataSource pool) {
     this.pool = pool;
@@ -23,12 +22,12 @@ public final class TokenDataSource implements DataSource {
 
   @Override
   public Connection getConnection() throws SQLException {
-    return lend(pool.getConnection(), UserToken.current());
+    return lend(pool.getConnection(), tokens.current());
   }
 
   @Override
   public Connection getConnection(String user, String password) throws SQLException {
-    return lend(pool.getConnection(user, password), UserToken.current());
+    return lend(pool.getConnection(user, password), tokens.current());
   }
 
   /** A connection for a user whose token is open on another thread. */
@@ -36,33 +35,12 @@ public final class TokenDataSource implements DataSource {
     return lend(pool.getConnection(), token);
   }
 
-  private static Connection lend(Connection connection, @Nullable UserToken token)
-      throws SQLException {
+  private static Connection lend(Connection connection, UserToken token) throws SQLException {
     try {
-      PGConnection driver = connection.unwrap(PGConnection.class);
-      String held = driver.getParameterStatus(Loan.TOKEN);
-      if (held == null) {
-        throw new SQLException("the server is not Tidemark: it reports no " + Loan.TOKEN, "08004");
-      }
-      String wanted = token == null ? "0" : token.value();
-      if (!held.equals(wanted)) {
-        replaceToken(connection, wanted);
-      }
-      return token == null ? connection : new Loan(connection, driver, token).connection();
+      return Loan.begin(connection, token);
     } catch (SQLException | RuntimeException e) {
       connection.close();
       throw e;
-    }
-  }
-
-  private static void replaceToken(Connection connection, String token) throws SQLException {
-    try (PreparedStatement use = connection.prepareStatement("SELECT tidemark.use_token(?)")) {
-      use.setString(1, token);
-      use.execute();
-    }
-    // The borrower must get no open transaction, or it could not choose read-only or isolation.
-    if (!connection.getAutoCommit()) {
-      connection.commit();
     }
   }
 

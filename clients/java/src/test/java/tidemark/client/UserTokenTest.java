@@ -29,6 +29,15 @@ class UserTokenTest {
   }
 
   @Test
+  void aDirectWritersPositionStandsUntilATimestampCoversIt() {
+    try (UserToken token = UserToken.open("16/B374D848@1767225600.123456")) {
+      assertEquals("16/B374D848@1767225600.123456", token.value());
+      token.raise(30);
+      assertEquals("30", token.value());
+    }
+  }
+
+  @Test
   void aMalformedTokenIsRefused() {
     assertThrows(IllegalArgumentException.class, () -> UserToken.open("1; drop table t"));
     assertNull(UserToken.current());

@@ -4,10 +4,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.openqa.selenium.By;
@@ -18,6 +24,7 @@ import org.openqa.selenium.chrome.ChromeDriver;
 import tidemark.harness.Browser;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
+import tidemark.harness.Session;
 
 /**
  * Runs what is in clients/examples/: the Node and Python recipes, with their drivers, and the page.
@@ -37,7 +44,7 @@ class ExamplesTest {
     String output =
         Programs.run(Sites.program("node", "--test", "--test-reporter=tap", "node/tokens.test.js"))
             .requireSuccess();
-    assertTrue(output.contains("# pass 10\n"), output);
+    assertTrue(output.contains("# pass 12\n"), output);
   }
 
   @Test
@@ -83,7 +90,12 @@ class ExamplesTest {
       Sites.cluster().fault("stall", "ap");
       browser.findElement(By.cssSelector("button[value='2']")).click();
       Eventually.expect("the booking", () -> texts(browser, "#stays li").size() == 1);
-      long token = Long.parseLong(browser.manage().getCookieNamed("tidemark_token").getValue());
+      long token =
+          browser.manage().getCookies().stream()
+              .filter(cookie -> cookie.getName().startsWith("tidemark_token"))
+              .mapToLong(cookie -> Long.parseLong(cookie.getValue()))
+              .max()
+              .orElseThrow();
 
       browser.get(far);
       assertEquals(List.of(guest + " at Harbour Lights, Bergen"), texts(browser, "#stays li"));
@@ -127,6 +139,27 @@ class ExamplesTest {
       assertTrue(texts(browser, "[role=alert]").getFirst().contains("cannot be reached"));
     } finally {
       browser.quit();
+      servers.forEach(Process::destroy);
+      Sites.prepare("DROP TABLE IF EXISTS inns; DROP TABLE IF EXISTS stays");
+    }
+  }
+
+  @Test
+  void aFormThatIsSentTwiceWithoutCookiesBooksOnce() throws Exception {
+    requireNode();
+    List<Process> servers = new ArrayList<>();
+    try (HttpClient http = HttpClient.newHttpClient();
+        Session session = Sites.cluster().session(Sites.NEAR)) {
+      Sites.prepare(Files.readString(Sites.EXAMPLES.resolve("booking/schema.sql")));
+      String page = serve(Sites.cluster().node(Sites.NEAR).sqlPort(), servers);
+      String form = "inn=1&guest=Twice&stay=" + UUID.randomUUID();
+      HttpRequest post =
+          HttpRequest.newBuilder(URI.create(page)).POST(BodyPublishers.ofString(form)).build();
+      assertEquals(303, http.send(post, BodyHandlers.discarding()).statusCode());
+      assertEquals(303, http.send(post, BodyHandlers.discarding()).statusCode());
+      session.write("SET tidemark.max_staleness = 0");
+      assertEquals("1", session.read("SELECT count(*) FROM stays WHERE guest = 'Twice'"));
+    } finally {
       servers.forEach(Process::destroy);
       Sites.prepare("DROP TABLE IF EXISTS inns; DROP TABLE IF EXISTS stays");
     }

@@ -68,13 +68,16 @@ class FrameworksTest {
       value = {
         "/usr/bin/python3 | -c | import django, psycopg2 | django_test.py",
         "ruby | -e | gem 'railties'; gem 'activerecord'; gem 'pg' | rails_test.rb",
-        "node | -e | require.resolve('pg') | token-pool.test.js"
+        "ruby | -e | gem 'railties'; gem 'activerecord'; gem 'pg' | rails_test.rb concern",
+        "node | -e | require.resolve('pg') | token-pool.test.js",
+        "node | -e | require.resolve('pg') | ../node/positions.test.js",
+        "/usr/bin/python3 | -c | import psycopg_pool | ../python/positions_test.py"
       })
   void aRecipeCarriesATokenToAnotherSite(String language, String flag, String probe, String script)
       throws Exception {
     int home = fronted.port("home-1");
     assumeTrue(run(home, "env", language, flag, probe).exitCode() == 0, "cannot run: " + probe);
-    String output = run(home, language, script).requireSuccess();
+    String output = run(home, (language + " " + script).split(" ")).requireSuccess();
     assertTrue(output.endsWith("passed\n"), output);
   }
 

@@ -1,0 +1,180 @@
+package tidemark.drivers;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.zaxxer.hikari.HikariDataSource;
+import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
+import java.net.HttpCookie;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.catalina.Context;
+import org.apache.catalina.LifecycleException;
+import org.apache.catalina.startup.Tomcat;
+import org.apache.tomcat.util.descriptor.web.ErrorPage;
+import org.apache.tomcat.util.descriptor.web.FilterDef;
+import org.apache.tomcat.util.descriptor.web.FilterMap;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.springframework.http.HttpStatus;
+import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.stereotype.Controller;
+import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RequestMapping;
+import org.springframework.web.bind.annotation.ResponseBody;
+import org.springframework.web.context.support.GenericWebApplicationContext;
+import org.springframework.web.server.ResponseStatusException;
+import org.springframework.web.servlet.DispatcherServlet;
+import recipes.TidemarkTokens;
+import tidemark.client.TokenDataSource;
+
+/** The Spring recipe in Spring MVC on Tomcat, writing at one site and reading at another. */
+class SpringRecipeTest {
+  @AutoClose private static final HttpClient HTTP = HttpClient.newHttpClient();
+  @AutoClose private static HikariDataSource near;
+  @AutoClose private static HikariDataSource far;
+  private static Tomcat tomcat;
+  private static volatile int written;
+
+  /** The browser's. */
+  private final Map<String, String> cookies = new LinkedHashMap<>();
+
+  @Controller
+  public static class Shop {
+    private final JdbcTemplate writes = new JdbcTemplate(new TokenDataSource(near));
+    private final JdbcTemplate reads = new JdbcTemplate(new TokenDataSource(far));
+
+    private void write() {
+      written = writes.queryForObject("update stock set n = n + 1 returning n", Integer.class);
+    }
+
+    @RequestMapping("/read")
+    @ResponseBody
+    public String read() {
+      return reads.queryForObject("select n from stock where id = 1", String.class);
+    }
+
+    @RequestMapping("/write/{ending}")
+    public String writeAndEnd(@PathVariable("ending") String ending) {
+      write();
+      return switch (ending) {
+        case "redirect" -> "redirect:/read";
+        case "refuse" -> throw new ResponseStatusException(HttpStatus.PAYMENT_REQUIRED);
+        case "fail" -> throw new IllegalStateException("as the test wants");
+        default -> "forward:/page";
+      };
+    }
+
+    /** As when a transaction commits after its method has sent the redirect. */
+    @RequestMapping("/write/after-redirect")
+    public void redirectAndWrite(HttpServletResponse response) throws IOException {
+      response.sendRedirect("/read");
+      write();
+    }
+
+    @RequestMapping("/page")
+    @ResponseBody
+    public String page() {
+      return "a page";
+    }
+  }
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    Sites.prepare("create table stock (id int primary key, n int)");
+    Sites.prepare("insert into stock values (1, 0)");
+    near = Sites.pool(Sites.NEAR);
+    far = Sites.pool(Sites.FAR);
+    tomcat = new Tomcat();
+    tomcat.setBaseDir(dir.toString());
+    tomcat.setPort(0);
+    tomcat.getConnector().setProperty("address", "127.0.0.1");
+    Context context = tomcat.addContext("", null);
+    GenericWebApplicationContext beans = new GenericWebApplicationContext();
+    beans.registerBean(Shop.class, Shop::new);
+    Tomcat.addServlet(context, "spring", new DispatcherServlet(beans));
+    context.addServletMappingDecoded("/", "spring");
+    ErrorPage errors = new ErrorPage();
+    errors.setLocation("/page");
+    context.addErrorPage(errors);
+    FilterDef filter = new FilterDef();
+    filter.setFilterName("tokens");
+    filter.setFilter(new TidemarkTokens());
+    context.addFilterDef(filter);
+    FilterMap everywhere = new FilterMap();
+    everywhere.setFilterName("tokens");
+    everywhere.addURLPatternDecoded("/*");
+    context.addFilterMap(everywhere);
+    tomcat.start();
+  }
+
+  @AfterAll
+  static void stop() throws LifecycleException {
+    tomcat.stop();
+    tomcat.destroy();
+  }
+
+  private HttpResponse<String> send(String path) throws Exception {
+    URI uri = URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort() + path);
+    String header =
+        cookies.entrySet().stream().map(Object::toString).collect(Collectors.joining("; "));
+    return HTTP.send(
+        HttpRequest.newBuilder(uri).header("Cookie", header).build(),
+        HttpResponse.BodyHandlers.ofString());
+  }
+
+  private HttpResponse<String> receive(HttpResponse<String> response) {
+    for (String header : response.headers().allValues("Set-Cookie")) {
+      HttpCookie cookie = HttpCookie.parse(header).getFirst();
+      cookies.compute(cookie.getName(), (_, _) -> cookie.hasExpired() ? null : cookie.getValue());
+    }
+    return response;
+  }
+
+  private void assertReadsItsWrite() throws Exception {
+    assertEquals(Integer.toString(written), receive(send("/read")).body());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"plain, 200", "redirect, 302", "refuse, 402", "fail, 500", "after-redirect, 302"})
+  void everyWayOutOfARequestSavesTheToken(String ending, int status) throws Exception {
+    send("/read");
+    HttpResponse<String> response = receive(send("/write/" + ending));
+    assertEquals(status, response.statusCode());
+    assertEquals(status == 302 ? "" : "a page", response.body());
+    assertEquals(status == 302, response.headers().firstValue("Location").isPresent());
+    assertEquals(1, cookies.size());
+    assertReadsItsWrite();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"/read", "/page"})
+  void aSlowerRequestTakesNoTokenAway(String slow) throws Exception {
+    for (int i = 0; i < 5; i++) {
+      HttpResponse<String> late = send(slow);
+      receive(send("/write/plain"));
+      receive(late);
+      assertReadsItsWrite();
+      assertTrue(cookies.size() <= 2, cookies.toString());
+    }
+  }
+
+  @Test
+  void aCookieThatIsNoTokenIsIgnored() throws Exception {
+    cookies.put("tidemark_token", "9".repeat(19));
+    cookies.put("tidemark_token_1", "junk");
+    assertEquals(200, send("/read").statusCode());
+  }
+}
