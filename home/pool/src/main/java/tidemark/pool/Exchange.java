@@ -12,6 +12,7 @@ import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.pool.effects.CatalogGraph;
 import tidemark.pool.effects.Code;
 import tidemark.pool.effects.Effect;
 import tidemark.postgres.connect.Link;
@@ -99,6 +100,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private boolean endsQuery;
 
   private long groups;
+  private long groupStartNanos;
   private long closedTsAtStart;
   private long blindSpotsAtStart;
   private boolean ran;
@@ -126,6 +128,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     this.owner = owner;
     preparations = new Preparations(pool, connection, state, this);
     clearances = new Clearances(connection.reported, this);
+    groupStartNanos = pool.scheduler.nowNanos();
     connection.handOver(this);
   }
 
@@ -145,6 +148,12 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether what it has been given since the last transaction is meant to change rows. */
   boolean hasWritten() {
     return transcript != null && transcript.namesWrite();
+  }
+
+  /** Whether the catalog fails to prove that it has changed no rows. */
+  boolean mayHaveWritten() {
+    return transcript != null
+        && !Set.of().equals(transcript.graphBefore.reachOf(transcript.code).written());
   }
 
   /** Whether it waits for a {@link Note.Heard}, which {@link #onHeard} takes out of turn. */
@@ -342,31 +351,36 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void weigh(String sql) {
-    if (pool.watchOf(connection).hasLookedSince(owner.arrivalNanos())) {
-      objectUnless(transcript().wouldOnlyRead(sql, pool.watchOf(connection).graph()), sql);
+    CatalogWatch watch = pool.watchOf(connection);
+    if (watch.hasLookedSince(owner.arrivalNanos()) && watch.hasLookedSince(groupStartNanos)) {
+      objectUnlessProved(sql, watch.graph());
       return;
     }
     errands++;
-    pool.watchOf(connection)
-        .look(
-            look -> {
-              if (connection.isOpen()) {
-                errands--;
-                objectUnless(look != null && transcript().wouldOnlyRead(sql, look.graph()), sql);
-                owner.proceed();
-              }
-            });
+    watch.look(
+        look -> {
+          if (connection.isOpen()) {
+            errands--;
+            boolean isOfServer = look != null && look.server().equals(connection.residue().server);
+            objectUnlessProved(sql, look != null && isOfServer ? look.graph() : null);
+            owner.proceed();
+          }
+        });
   }
 
-  private void objectUnless(boolean onlyReads, String sql) {
-    if (!onlyReads) {
+  private void objectUnlessProved(String sql, @Nullable CatalogGraph graph) {
+    if (graph == null || !transcript().wouldOnlyRead(sql, graph)) {
       errands++;
       hasObjected = true;
-      owner.tell(new Note.Objection(sql).message());
+      owner.tell(new Note.Objection(sql, graph != null).message());
     }
   }
 
   private void replay(Note.Replay replay) {
+    if (awaited.skips()) {
+      // The site took a Query that is being skipped for the end of a group.
+      return;
+    }
     noteRun();
     transcript().addReplay(replay.sql());
     errands++;
@@ -531,7 +545,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private void onSoFar(Note.@Nullable SoFar soFar, FramedMessage ready) {
     if (connection.isOpen()) {
       errands--;
-      // A note in front of a chained COMMIT would pass for its token.
+
       releaseCompletion();
       if (soFar != null && pool.watchOf(connection).blindSpots() == blindSpotsAtStart) {
         owner.tell(soFar.message());
@@ -586,6 +600,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     preparations.endGroup();
     clearances.endGroup();
     groups++;
+    groupStartNanos = pool.scheduler.nowNanos();
     isAskedSoFar = false;
     ranOurs = false;
     ranClients = false;

@@ -22,9 +22,6 @@ final class Interim {
           Effect.RUNS_UNREAD_CODE,
           Effect.RUNS_PREPARED);
 
-  private static final List<Effect> FELT_AT_END =
-      List.of(Effect.LOCKS, Effect.ACTS, Effect.ADVANCES_SEQUENCES, Effect.RUNS_ROUTINES);
-
   private Interim() {}
 
   /** Gives null, perhaps at once, if there is no proof. */
@@ -51,9 +48,7 @@ final class Interim {
                 then.accept(null);
               } else {
                 long token = pool.tokenOf(SessionSql.position(look.position()));
-                boolean endMatters =
-                    !written.isEmpty() || FELT_AT_END.stream().anyMatch(reach::has);
-                then.accept(new Note.SoFar(token, written, endMatters));
+                then.accept(new Note.SoFar(token, written));
               }
             });
   }

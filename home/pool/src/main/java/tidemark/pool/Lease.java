@@ -52,6 +52,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   private long waitingSinceNanos;
   private long arrivalNanos;
   private long consumedBytes;
+  private long groupsRun;
   private boolean isWaiting;
   private boolean hasRun;
   private boolean isOver;
@@ -244,7 +245,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   private void restore(ServerConnection lent) {
     lent.statements.sweep(!lent.isLastOf(opening().session()), lent::closeUnseen);
     String restore = lent.residue().passTo(opening().session(), state());
-    boolean doubtsToken = need() != Note.Need.WRITE && pool.doubts(opening().token());
+    boolean doubtsToken = pool.doubts(opening().token());
     if (restore.isEmpty() && !doubtsToken) {
       start(lent);
     } else {
@@ -344,6 +345,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   @Override
   public void tell(FramedMessage message) {
     replies.add(message);
+    groupsRun += message.type() == 'Z' ? 1 : 0;
     if (replies.writtenBytes() - consumedBytes > Stream.WINDOW_BYTES && connection != null) {
       connection.pause();
     }
@@ -378,7 +380,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
 
   @Override
   public void refuse(SqlException reason) {
-    endWith(Note.Refused.of(reason));
+    endWith(exchange == null ? Note.Refused.after(groupsRun, reason) : new Note.Lost());
   }
 
   @Override

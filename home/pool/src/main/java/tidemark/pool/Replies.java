@@ -2,6 +2,7 @@ package tidemark.pool;
 
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -9,20 +10,20 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
-import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.passthrough.tunnel.Stream;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 
 /**
  * What a session is told, on its way to the site. No message tells a client of a commit, or shows
- * it a row, before its site has a token for that. Most commits follow a {@link Note.Settled}. A
- * notification, or a commit after which the session goes on, waits here with all that follows it
- * for a {@link Note.Covered}.
+ * it a row or an error, before its site has a token for that. Most commits follow a {@link
+ * Note.Settled}. A notification, a commit after which the session goes on, or the error of a write
+ * waits here with all that follows it for a {@link Note.Covered}.
  *
- * <p>Rows wait for a {@link Note.Seen}. If their transaction has ended, that comes of the same look
- * as its {@link Review}, and so costs no time. Those of a read also wait for the standbys' word
- * that none of them has taken over.
+ * <p>Rows and other errors wait for a {@link Note.Seen}. If their transaction has ended, that comes
+ * of the same look as its {@link Review}, and so costs no time. Those of a read also wait for the
+ * standbys' word that none of them has taken over.
  */
 final class Replies {
   private static final long LAST_PATIENCE_NANOS = 300 * Scheduler.MILLIS;
@@ -30,12 +31,19 @@ final class Replies {
   /** Messages of which the first awaits its token. */
   private static final class Part {
     final ByteWriter bytes = new ByteWriter();
+    final LongFunction<Note> noteOf;
     @Nullable Note token;
-    boolean hasRows;
     boolean awaitsStandbys;
+
+    /** One may come after the position for a {@link Note.Settled} has been read. */
+    boolean isNotification;
 
     /** Whether home's own connections have failed to give it a token. */
     boolean isStranded;
+
+    Part(LongFunction<Note> noteOf) {
+      this.noteOf = noteOf;
+    }
   }
 
   private final Pool pool;
@@ -53,6 +61,7 @@ final class Replies {
   private @Nullable InetSocketAddress server;
   private long writtenBytes;
   private boolean followsToken;
+  private boolean isAskingAsSession;
 
   /**
    * @param exchange the session's, while it has one
@@ -83,29 +92,46 @@ final class Replies {
 
   void add(FramedMessage message) {
     if (message.isFirst() && server != null && tellsOfCommit(message)) {
-      askForPosition(
-          hold(),
-          token -> {
-            pool.hurry(site, true);
-            return new Note.Covered(token);
-          });
-    } else if (message.isFirst() && (message.type() == 'D' || message.type() == 'd')) {
+      Part part = hold(this::covered);
+      part.isNotification = message.type() == 'A';
+      askForPosition(part);
+    } else if (message.isFirst()
+        && (message.type() == 'D' || message.type() == 'd' || isTellingError(message))) {
       expectRows();
     }
-    followsToken = message.type() == Note.TYPE;
-    if (followsToken
-        && !held.isEmpty()
+    followsToken = false;
+    if (message.type() == Note.TYPE
         && Note.read(message) instanceof Note.Settled settled
         && settled.token() != 0) {
+      followsToken = true;
       held.stream()
-          .filter(part -> part.hasRows && part.token == null)
-          .forEach(part -> part.token = new Note.Seen(settled.token()));
+          .filter(part -> part.token == null && !part.isNotification)
+          .forEach(part -> part.token = part.noteOf.apply(settled.token()));
     }
-    (held.isEmpty() ? ready : held.getLast().bytes).raw(message.bytes());
-    writtenBytes += message.bytes().length;
+    boolean isWhole = message.isFirst() && message.isLast();
+    byte[] bytes = (isWhole ? message : new Note.Piece(message).message()).bytes();
+    (held.isEmpty() ? ready : held.getLast().bytes).raw(bytes);
+    writtenBytes += bytes.length;
+  }
+
+  private Note covered(long token) {
+    pool.hurry(site, true);
+    return new Note.Covered(token);
+  }
+
+  /** An error can tell of a row, as a duplicate key does. One about room tells of nothing. */
+  private static boolean isTellingError(FramedMessage message) {
+    return message.type() == 'E'
+        && !message.isFatal()
+        && !message.field('C').equals(SqlState.OVERLOADED);
   }
 
   private boolean tellsOfCommit(FramedMessage message) {
+    if (isTellingError(message)) {
+      // A procedure may have committed before it, or the write have met another's commit.
+      Exchange current = exchange.get();
+      return current != null && current.mayHaveWritten();
+    }
     if (message.type() != 'C' || followsToken) {
       return message.type() == 'A';
     }
@@ -117,13 +143,12 @@ final class Replies {
   /** What is added from now on waits for a token that is read after the next {@link #flush}. */
   void expectRows() {
     if (gathering == null && source != null && pool.isMirrored(source.login)) {
-      gathering = hold();
-      gathering.hasRows = true;
+      gathering = hold(Note.Seen::new);
     }
   }
 
-  private Part hold() {
-    held.add(new Part());
+  private Part hold(LongFunction<Note> noteOf) {
+    held.add(new Part(noteOf));
     return held.getLast();
   }
 
@@ -145,44 +170,63 @@ final class Replies {
     pool.watches.mirrored.look(
         look -> {
           if (look != null && look.server().equals(connection.residue().server)) {
-            release(rows, Note.Seen::new, SessionSql.position(look.position()));
+            release(rows, SessionSql.position(look.position()));
           } else {
-            askForPosition(rows, Note.Seen::new);
+            askForPosition(rows);
           }
         });
   }
 
-  private void askForPosition(Part part, LongFunction<Note> noteOf) {
+  private void askForPosition(Part part) {
     pool.timeline.readPosition(
         Objects.requireNonNull(server),
         Reply.of(
-            position -> pool.scheduler.execute(() -> release(part, noteOf, position)),
-            error -> pool.scheduler.execute(() -> onNoPosition(part, error))));
-  }
-
-  /** Reads must go on when home's own role cannot connect, since all of them then come this way. */
-  private void onNoPosition(Part part, SqlException error) {
-    if (part.hasRows) {
-      part.isStranded = true;
-      flush();
-    } else {
-      giveUp(part, "Cannot read the position of the log: " + error.getMessage());
-    }
+            position -> pool.scheduler.execute(() -> release(part, position)),
+            _ ->
+                pool.scheduler.execute(
+                    () -> {
+                      part.isStranded = true;
+                      flush();
+                    })));
   }
 
   /**
-   * Stranded rows wait for a {@link Note.Settled} that is on its way, and otherwise go as they are.
+   * Sessions must go on while home's own role cannot connect. Unless a {@link Note.Settled} is on
+   * its way, a second connection of the session's role reads the position, since its own is busy.
    */
-  private boolean mayLeave(Part part) {
+  private void maybeAskAsSession(Part first) {
     Exchange current = exchange.get();
-    return !part.awaitsStandbys
-        && (part.token != null
-            || (part.isStranded && (current == null || !current.isConcluding())));
+    if (!first.isStranded
+        || first.token != null
+        || isAskingAsSession
+        || (current != null && current.isConcluding())) {
+      return;
+    }
+    isAskingAsSession = true;
+    List<Part> parts = held.stream().filter(part -> part.isStranded).toList();
+    SparePosition.read(
+        pool,
+        Objects.requireNonNull(source),
+        Reply.of(
+            position -> {
+              parts.forEach(part -> release(part, position));
+              isAskingAsSession = false;
+              flush();
+            },
+            error -> {
+              isAskingAsSession = false;
+              if (first.token == null) {
+                giveUp(first, "Cannot read the position of the log: " + error.getMessage());
+              }
+              flush();
+            }));
   }
 
-  private void release(Part part, LongFunction<Note> noteOf, long position) {
-    part.token = noteOf.apply(pool.tokenOf(position));
-    flush();
+  private void release(Part part, long position) {
+    if (part.token == null) {
+      part.token = part.noteOf.apply(pool.tokenOf(position));
+      flush();
+    }
   }
 
   private void giveUp(Part part, String problem) {
@@ -216,8 +260,12 @@ final class Replies {
       gathering = null;
       cover(rows, Objects.requireNonNull(source));
     }
-    for (Part first; (first = held.peek()) != null && mayLeave(first); held.remove()) {
-      byte[] note = first.token == null ? new byte[0] : first.token.message().bytes();
+    for (Part first; (first = held.peek()) != null; held.remove()) {
+      if (first.token == null || first.awaitsStandbys) {
+        maybeAskAsSession(first);
+        break;
+      }
+      byte[] note = first.token.message().bytes();
       writtenBytes += note.length;
       ready.raw(note).raw(first.bytes.toBytes());
     }

@@ -101,6 +101,7 @@ public sealed interface Note {
    * @param session lets it have the connection that it had last, as it left it
    * @param defaults its {@link Profile#defaults}
    * @param settings what it has changed since it started, or a login trigger has
+   * @param token one that it was handed, and without which it must not read; or 0
    */
   record Open(
       PostgresLogin login,
@@ -178,24 +179,30 @@ public sealed interface Note {
    *
    * @param token covers all that the transaction has seen or waited for
    * @param written as {@link Doings} names them
-   * @param endMatters whether its end may fail, free a lock or show anything to others
    */
-  record SoFar(long token, Set<String> written, boolean endMatters) implements Note {}
+  record SoFar(long token, Set<String> written) implements Note {}
 
-  /** Comes before a notification, and before a commit that no {@link Settled} has covered. */
+  /**
+   * Comes before a notification, a commit or the error of a write that no {@link Settled} has
+   * covered.
+   */
   record Covered(long token) implements Note {}
 
-  /** Comes before rows, and covers all that they may show. */
+  /** Comes before rows or an error, and covers all that they may show. */
   record Seen(long token) implements Note {}
 
   /**
-   * The site cannot prove that the next statement only reads, and goes by its words. So home runs
+   * The site takes the next statement to only read, by a catalog that may be behind. So home runs
    * it only once its own catalog proves that, or an {@link Objection} has been heard.
    */
   record Presume(String sql) implements Note {}
 
-  /** The statement may write. It waits, with all that follows it, for a {@link Heard}. */
-  record Objection(String sql) implements Note {}
+  /**
+   * The statement may write. It waits, with all that follows it, for a {@link Heard}.
+   *
+   * @param hasLooked false if home only could not read its catalog
+   */
+  record Objection(String sql, boolean hasLooked) implements Note {}
 
   /** Overtakes the messages that wait. */
   record Heard() implements Note {}
@@ -203,10 +210,22 @@ public sealed interface Note {
   /** The first Sync that awaits its answer will have none. */
   record SyncIgnored() implements Note {}
 
-  /** The last word: nothing that is still unanswered has reached PostgreSQL, or will. */
-  record Refused(byte[] error) implements Note {
+  /** A part of a long reply. Wrapped like this, it can be followed by any other note. */
+  record Piece(FramedMessage part) implements Note {}
+
+  /**
+   * The last word.
+   *
+   * @param groupsRun how many of the stream's groups came before the refused one. Nothing after
+   *     those has reached PostgreSQL, or will.
+   */
+  record Refused(byte[] error, long groupsRun) implements Note {
     public static Refused of(SqlException error) {
-      return new Refused(FramedMessage.error("ERROR", error).bytes());
+      return after(0, error);
+    }
+
+    public static Refused after(long groupsRun, SqlException error) {
+      return new Refused(FramedMessage.error("ERROR", error).bytes(), groupsRun);
     }
 
     /** Whether it says that the login is no longer good, rather than that it cannot be tried. */
@@ -264,17 +283,20 @@ public sealed interface Note {
       }
       case AskSoFar _ -> out.int8('Y');
       case SoFar soFar ->
-          out.int8('y')
-              .varLong(soFar.token)
-              .list(soFar.written, (name, to) -> to.string(name))
-              .bool(soFar.endMatters);
+          out.int8('y').varLong(soFar.token).list(soFar.written, (name, to) -> to.string(name));
       case Covered covered -> out.int8('v').varLong(covered.token);
       case Seen seen -> out.int8('V').varLong(seen.token);
       case Presume presume -> out.int8('P').string(presume.sql);
-      case Objection objection -> out.int8('O').string(objection.sql);
+      case Objection objection -> out.int8('O').string(objection.sql).bool(objection.hasLooked);
       case Heard _ -> out.int8('H');
       case SyncIgnored _ -> out.int8('i');
-      case Refused refused -> out.int8('x').bytes(refused.error);
+      case Refused refused -> out.int8('x').bytes(refused.error).varLong(refused.groupsRun);
+      case Piece(FramedMessage part) ->
+          out.int8('+')
+              .int8(part.type())
+              .bytes(part.bytes())
+              .bool(part.isFirst())
+              .bool(part.isLast());
       case Lost _ -> out.int8('l');
     }
   }
@@ -292,7 +314,7 @@ public sealed interface Note {
               in.int64(),
               in.oneOf(Watch.values()),
               in.string());
-      case 'X' -> new Expired(new Refused(in.bytes()), in.int64());
+      case 'X' -> new Expired(new Refused(in.bytes(), 0), in.int64());
       case 'N' -> new AskRoles(in.int64());
       case 'R' -> new Roles(RoleNews.readFrom(in));
       case 'w' -> new PasswordWanted(in.string());
@@ -317,14 +339,15 @@ public sealed interface Note {
               in.bool(),
               in.bool() ? readMap(in) : null);
       case 'Y' -> new AskSoFar();
-      case 'y' -> new SoFar(in.varLong(), Set.copyOf(in.list(ByteReader::string)), in.bool());
+      case 'y' -> new SoFar(in.varLong(), Set.copyOf(in.list(ByteReader::string)));
       case 'v' -> new Covered(in.varLong());
       case 'V' -> new Seen(in.varLong());
       case 'P' -> new Presume(in.string());
-      case 'O' -> new Objection(in.string());
+      case 'O' -> new Objection(in.string(), in.bool());
       case 'H' -> new Heard();
       case 'i' -> new SyncIgnored();
-      case 'x' -> new Refused(in.bytes());
+      case 'x' -> new Refused(in.bytes(), in.varLong());
+      case '+' -> new Piece(new FramedMessage((char) in.int8(), in.bytes(), in.bool(), in.bool()));
       case 'l' -> new Lost();
       default -> throw ByteReader.malformed();
     };

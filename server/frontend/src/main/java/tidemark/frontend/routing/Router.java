@@ -5,7 +5,6 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.core.SqlState;
 import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.local.LocalRun;
@@ -126,10 +125,7 @@ public final class Router extends RoutedSession {
 
   @Override
   public SqlException explain(SqlException reason) {
-    return passage.isBusy() && passage.mayCommit()
-        ? new SqlException(
-            SqlState.OUTCOME_UNKNOWN, "the transaction may have committed: " + reason.getMessage())
-        : reason;
+    return passage.explain(reason);
   }
 
   @Override
@@ -152,7 +148,7 @@ public final class Router extends RoutedSession {
 
   @Override
   protected void onEnd() {
-    passage.leave();
+    passage.close();
     timeouts.stop();
     admission.leave();
   }
@@ -251,7 +247,7 @@ public final class Router extends RoutedSession {
     followProfile();
     long startNanos = turnNanos();
     triedNanos = startNanos;
-    if (state.sharesToken && waitingSinceNanos == 0 && state.pinnedTs == 0) {
+    if (waitingSinceNanos == 0) {
       state.raiseToken(admission.sharedToken().forAll(startNanos));
     }
     boolean mayBeRepeated = waitingSinceNanos == 0 && isPlain();

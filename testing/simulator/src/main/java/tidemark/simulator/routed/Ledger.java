@@ -46,7 +46,7 @@ final class Ledger {
   /** That of its last commit. */
   int committedMoment;
 
-  private boolean sharesToken = true;
+  private boolean wasHandedToken;
   private long stalenessNanos = 2 * Scheduler.SECONDS;
 
   // More than one if the client could not be told what became of a statement.
@@ -112,7 +112,7 @@ final class Ledger {
       case Write write -> writes.add(write.number());
       case SetTenant set -> sets.add(set);
       case HandToken token -> {
-        sharesToken = false;
+        wasHandedToken = true;
         tokenMoment = Math.max(tokenMoment, token.moment());
       }
       case Lock lock -> {
@@ -153,15 +153,13 @@ final class Ledger {
         case Write write -> writes.add(write.number());
         case SetTenant set -> sets.add(set);
         case Lock lock -> locks.add(lock.number());
-        case HandToken _ -> sharesToken = false;
+        case HandToken _ -> wasHandedToken = true;
         default -> {}
       }
     }
     String state = error == null ? "08007" : error.state();
     Promise.ERROR_HAS_CAUSE.require(
-        ERRORS.contains(state)
-            || (state.equals("40001") && snapshot != null)
-            || (state.equals("22023") && !sharesToken && history.hasLostWal()),
+        ERRORS.contains(state) || (state.equals("22023") && wasHandedToken && history.hasLostWal()),
         () -> unanswered + " fails with " + state + ": " + error);
     snapshot = null;
     if (!state.equals("08007")) {
@@ -189,9 +187,7 @@ final class Ledger {
       int moment = history.onConfirmed(write);
       committedMoment = moment;
       tokenMoment = Math.max(tokenMoment, moment);
-      if (sharesToken) {
-        door.confirmed.add(write);
-      }
+      door.confirmed.add(write);
     }
     writes.clear();
     for (SetTenant set : sets) {
@@ -222,12 +218,7 @@ final class Ledger {
             possible.stream()
                 .anyMatch(tenant -> answer.equals(expected(query, moment, applied, tenant)));
     IntPredicate fitsThis = moment -> fitsWith.test(moment, writes);
-    // As in PostgreSQL, a snapshot does not hold the catalog still.
-    long catalogVersion = history.at(history.last()).contents().catalogVersion();
-    boolean isAltered =
-        history.at(Math.max(tokenMoment, floors.fresh)).contents().catalogVersion()
-            != catalogVersion;
-    IntPredicate fits = snapshot == null || isAltered ? fitsThis : snapshot.and(fitsThis);
+    IntPredicate fits = snapshot == null ? fitsThis : snapshot.and(fitsThis);
     snapshot = snapshot == null ? null : fits;
     int floor = Math.max(tokenMoment, floors.fresh);
     int first = IntStream.rangeClosed(floor, history.last()).filter(fits).findFirst().orElse(-1);
@@ -263,7 +254,7 @@ final class Ledger {
   private List<Integer> withShared(int moment, Floors floors) {
     return Stream.concat(
             door.confirmed.stream()
-                .limit(sharesToken ? floors.confirmed : 0)
+                .limit(floors.confirmed)
                 .filter(write -> history.onConfirmed(write) > moment)
                 .sorted(Comparator.comparingInt(history::onConfirmed)),
             writes.stream())

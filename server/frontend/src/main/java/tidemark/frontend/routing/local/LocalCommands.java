@@ -17,6 +17,7 @@ import tidemark.frontend.routing.state.Step;
 import tidemark.frontend.routing.state.Verdict;
 import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Phrase;
+import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
@@ -32,9 +33,6 @@ final class LocalCommands {
   private PostgresSettings settingsAtStart;
 
   private Map<String, LocalCursor> cursorsAtStart;
-
-  /** Whether it has answered the end of a transaction that PostgreSQL has. */
-  private boolean hasLeftPostgres;
 
   private final LocalRun run;
   private final State state;
@@ -72,18 +70,19 @@ final class LocalCommands {
   }
 
   boolean isInPostgres() {
-    return passage.isInTransaction() && !hasLeftPostgres;
+    return passage.isInTransaction();
   }
 
   void requireNoTransactionAtHome() {
-    if (!hasLeftPostgres) {
-      run.session.requireNoTransactionAtHome();
-    }
+    run.session.requireNoTransactionAtHome();
   }
 
   /** Gives the rows if it has read them from tables. */
   @Nullable ResultRows execute(
       Planned planned, byte[] arguments, Formats formats, WaitingMessage request, int index) {
+    if (passage.hasStaleness() && run.current != null && run.current.traits().namesOurs) {
+      throw because(Reasons.GONE);
+    }
     run.takeToken(planned.parsed().token());
     state.statementsRun++;
     Statement statement = planned.parsed().statement();
@@ -209,10 +208,7 @@ final class LocalCommands {
   }
 
   private String end(boolean commits) {
-    if (isInPostgres() && state.status == 'T' && passage.mayEndUnseen()) {
-      hasLeftPostgres = true;
-      run.onCommit.add(() -> passage.endUnseen(commits));
-    }
+    // Only PostgreSQL can say that a transaction which it holds has committed.
     requireNoTransactionAtHome();
     if (state.status == 'I') {
       if (hasChangedSession()) {

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.Scheduler;
 import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.queries.Figures;
 import tidemark.frontend.queries.Kind;
@@ -14,7 +13,6 @@ import tidemark.frontend.queries.Place;
 import tidemark.frontend.queries.QueriesView;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.state.ParameterReporter;
-import tidemark.frontend.routing.state.PinnedRead;
 import tidemark.frontend.routing.state.RoutedSession;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
@@ -29,7 +27,6 @@ import tidemark.frontend.wire.RowFormat;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
-import tidemark.sql.plan.Latitude;
 import tidemark.sql.plan.Served;
 
 /**
@@ -37,9 +34,6 @@ import tidemark.sql.plan.Served;
  * settles on their answers. It throws {@link Reasons#because} if that takes PostgreSQL.
  */
 final class LocalQueries {
-  /** For so long after one has failed with 40001, transactions get PostgreSQL's snapshots. */
-  private static final long REST_NANOS = 300 * Scheduler.SECONDS;
-
   private record Answered(String sql, Place place) {}
 
   private final List<Answered> answered = new ArrayList<>(1);
@@ -81,7 +75,6 @@ final class LocalQueries {
       }
       if (!verdict.isOwn()
           && state.status == 'T'
-          && state.pinnedTs == 0
           && !run.commands.isInPostgres()
           && !state.isolation.startsWith("read ")) {
         throw because(Reasons.CHOOSES_SNAPSHOT);
@@ -97,38 +90,13 @@ final class LocalQueries {
     Served served = verdict.served;
     byte[] all =
         served.readsSettings() ? served.withSettings(arguments, state.settings::get) : arguments;
-    ResultRows rows = run.reads.read(verdict, all, request, index);
-    if (rows != null) {
-      confirmSnapshotFor(served.tables());
-    }
-    return rows;
-  }
-
-  /** Once they have been read, and the session's token has been raised to that read. */
-  void confirmSnapshotFor(List<Integer> tables) {
-    if (run.commands.isInPostgres()) {
-      passage.transaction.requireSameAsSnapshot(tables, state, routing);
-    }
+    return run.reads.read(verdict, all, request, index);
   }
 
   /** Throws unless the site has a snapshot that the transaction may see these tables in. */
   void requireSnapshotFor(List<Integer> tables) {
     if (run.commands.isInPostgres()) {
       passage.transaction.requireUnwritten(tables, run.reads.requireCatalog());
-      return;
-    }
-    if (state.sharesSnapshot()) {
-      if (passage.isPinned()) {
-        // A failed check gives up the connection, with whatever it holds.
-        throw because("its session is pinned to a connection");
-      }
-      long lostNanos = routing.snapshotLostNanos;
-      if (state.pinnedTs == 0 && lostNanos != 0 && routing.nowNanos() - lostNanos < REST_NANOS) {
-        throw because("a transaction has lately lost its snapshot, when it needed PostgreSQL");
-      }
-      if (state.pinnedTs != 0 && state.token > state.pinnedTs) {
-        throw because("its token is later than its transaction's snapshot");
-      }
       return;
     }
     // A later statement could not be given this one's snapshot, nor PostgreSQL its predicate locks.
@@ -174,31 +142,6 @@ final class LocalQueries {
       Place place = verdict.query.readsTables() ? Place.named(state.source) : Place.NODE;
       answered.add(new Answered(verdict.shape.sql(), place));
     }
-  }
-
-  void pin(
-      String sql,
-      List<Integer> types,
-      @Nullable WaitingMessage bind,
-      Planned planned,
-      Formats formats,
-      ResultRows rows) {
-    Verdict verdict = Objects.requireNonNull(planned.verdict());
-    if (verdict.isOwn()) {
-      return;
-    }
-    RowFormat format = run.format(planned, formats);
-    state.pinnedTs = state.snapshot;
-    state.pinnedReads =
-        new PinnedRead(
-            sql,
-            types,
-            bind,
-            verdict.served.tables(),
-            verdict.served.latitude() != Latitude.ORDER,
-            () -> format.dataRows(rows),
-            PinnedRead.bytesWith(state.pinnedReads, sql, bind, rows.bytes().length),
-            state.pinnedReads);
   }
 
   void audit(

@@ -129,11 +129,8 @@ public final class LocalReads {
    * @param earlier what it has asked for already. Later writes must not keep it waiting.
    */
   void shareToken(@Nullable List<Integer> tables, @Nullable Fetch<?> earlier) {
-    if (state.sharesToken && state.pinnedTs == 0) {
-      // A transaction's snapshot has to do for whichever tables it goes on to read.
-      long shared = othersWrites(state.sharesSnapshot() ? null : tables).highestTs();
-      state.raiseToken(earlier == null ? shared : Math.min(shared, earlier.token));
-    }
+    long shared = othersWrites(tables).highestTs();
+    state.raiseToken(earlier == null ? shared : Math.min(shared, earlier.token));
   }
 
   private PendingWrites othersWrites(@Nullable List<Integer> tables) {
@@ -145,17 +142,10 @@ public final class LocalReads {
 
   /** The rows, or null if they have not come. */
   @Nullable ResultRows read(Verdict verdict, byte[] arguments, WaitingMessage request, int index) {
-    if (waits() && state.sharesSnapshot() && state.pinnedTs == 0) {
-      // An earlier read has yet to choose the snapshot.
-      return null;
-    }
     Fetch<?> fetch = request.fetch(index);
-    // The clock, and a snapshot that later reads share, have to be after every write.
-    boolean mayPassWrites =
-        state.sharesToken
-            && state.pinnedTs == 0
-            && !state.sharesSnapshot()
-            && !verdict.query.isVolatile();
+    // The clock has to be after every write.
+    boolean mayPassWrites = !verdict.query.isVolatile();
+
     if (!mayPassWrites) {
       shareToken(verdict.tables, fetch);
     }
@@ -164,7 +154,6 @@ public final class LocalReads {
         || (fetch.wasDropped && !isAhead)
         || !serves(fetch, verdict, token)
         || !fetch.hasArguments(arguments)
-        || fetch.pinnedTs != state.pinnedTs
         || (verdict.query.isVolatile() && fetch.token < token)) {
       if (verdict.gaveUpNanos != 0 && routing.nowNanos() - verdict.gaveUpNanos < REST_NANOS) {
         throw Reasons.because(verdict.whyGaveUp);
@@ -188,15 +177,13 @@ public final class LocalReads {
       Fetch<ReadResult> asked = new Fetch<>(verdict, token, state.stalenessNanos());
       request.keep(index, asked);
       asked.isEarly = isAhead;
-      asked.pinnedTs = state.pinnedTs;
+
       asked.chargeTo(client.onFetchedBytes);
 
       Call call =
           new Call(verdict.shape, arguments, verdict.view.zoneName, nowMicros, patienceNanos);
       asked.call = call;
-      Read read =
-          new Read(
-              call, state.token, asked.maxStalenessNanos, state.pinnedTs, verdict.catalogVersion);
+      Read read = new Read(call, state.token, asked.maxStalenessNanos, 0, verdict.catalogVersion);
       if (mayPassWrites) {
         // Later writes must not keep a read waiting that is made again.
         asked.others =

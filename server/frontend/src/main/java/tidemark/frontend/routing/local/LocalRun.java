@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.state.BindValues;
-import tidemark.frontend.routing.state.PinnedRead;
 import tidemark.frontend.routing.state.Portal;
 import tidemark.frontend.routing.state.Portals;
 import tidemark.frontend.routing.state.PostgresSettings;
@@ -212,10 +211,6 @@ public final class LocalRun extends Run<WaitingMessage> {
     }
     requireNoPortalSaved(planned);
     ResultRows rows = commands.execute(planned, arguments, Formats.TEXT, query, index);
-    if (rows != null && state.sharesSnapshot()) {
-      queries.pin(
-          PinnedRead.partOf(query.text(), index), List.of(), null, planned, Formats.TEXT, rows);
-    }
     if (rows != null && isAlone && routing.audits.draws(routing.random)) {
       queries.audit(List.of(query.message), planned, arguments, Formats.TEXT, rows);
     }
@@ -337,9 +332,6 @@ public final class LocalRun extends Run<WaitingMessage> {
       throw because("a setting changed after it was bound");
     }
     ResultRows rows = commands.execute(planned, bound.arguments, bound.formats, request, 0);
-    if (rows != null && state.sharesSnapshot()) {
-      queries.pin(statement.text.sql, statement.types(), bound.bind, planned, bound.formats, rows);
-    }
     if (rows != null && routing.audits.draws(routing.random)) {
       List<FramedMessage> messages = Audit.messagesOf(statement, bound.bind, request);
       queries.audit(messages, planned, bound.arguments, bound.formats, rows);

@@ -32,7 +32,6 @@ final class LocalTransaction {
     }
     state.status = 'T';
     state.isolation = state.settings.isolation;
-    state.isReadOnly = "on".equals(state.settings.get("default_transaction_read_only"));
     state.hasQueried = false;
     state.beganNanos = state.clock.getAsLong();
     state.deferred = "BEGIN" + adopt(modes) + ";";
@@ -50,7 +49,7 @@ final class LocalTransaction {
     Statement.Isolation level = modes.isolation();
     Boolean readOnly = modes.readOnly();
     state.isolation = level == null ? state.isolation : PostgresSettings.nameOf(level);
-    state.isReadOnly = readOnly == null ? state.isReadOnly : readOnly;
+
     return (level == null ? "" : " ISOLATION LEVEL " + PostgresSettings.nameOf(level))
         + (readOnly == null ? "" : readOnly ? " READ ONLY" : " READ WRITE");
   }
@@ -62,9 +61,6 @@ final class LocalTransaction {
    */
   void set(String name, @Nullable String value, boolean isLocal, String sql) {
     requireOwn();
-    if (state.pinnedTs != 0) {
-      throw Reasons.because("it changes a setting under which its snapshot has been read");
-    }
     State.Outcomes before =
         Objects.requireNonNullElse(
             state.outcomes, new State.Outcomes(state.settings, state.settings));

@@ -13,7 +13,6 @@ import tidemark.frontend.routing.state.KeptAnswers;
 import tidemark.frontend.routing.state.KeptAnswers.Answer;
 import tidemark.frontend.routing.state.KeptAnswers.Part;
 import tidemark.frontend.routing.state.KeptAnswers.Question;
-import tidemark.frontend.routing.state.PinnedRead;
 import tidemark.frontend.routing.state.Portal;
 import tidemark.frontend.routing.state.PostgresSettings;
 import tidemark.frontend.routing.state.RoutedStatement;
@@ -143,40 +142,11 @@ public final class Recall {
     if (closedTs < neededTs) {
       run.reads.awaitLog(neededTs, request);
     } else if (part.hasRows() && !run.reads.waits()) {
-      if (state.pinnedTs != 0 && !sight.isUntouchedSince(footprint.tables(), state.pinnedTs)) {
-        throw missing();
-      }
-      state.snapshot = state.pinnedTs != 0 ? state.pinnedTs : closedTs;
-      state.raiseToken(state.snapshot);
-      run.queries.confirmSnapshotFor(footprint.tables());
+      state.snapshot = closedTs;
+      state.raiseToken(closedTs);
       state.source = "node";
-      if (state.sharesSnapshot()) {
-        pin(answer, statement == null ? request.text() : statement.text, statement, bind);
-      }
     }
     return answer;
-  }
-
-  private void pin(
-      Answer answer,
-      Text text,
-      @Nullable RoutedStatement statement,
-      @Nullable WaitingMessage bind) {
-    state.pinnedTs = state.snapshot;
-    state.pinnedReads =
-        new PinnedRead(
-            text.sql,
-            statement == null ? List.of() : statement.types(),
-            bind,
-            answer.tables(),
-            true,
-            () ->
-                messagesOf(answer).stream()
-                    .filter(each -> each.type() == 'D')
-                    .map(each -> ByteBuffer.wrap(each.bytes()))
-                    .toList(),
-            PinnedRead.bytesWith(state.pinnedReads, text.sql, bind, answer.messages().length),
-            state.pinnedReads);
   }
 
   private static List<FramedMessage> messagesOf(Answer answer) {

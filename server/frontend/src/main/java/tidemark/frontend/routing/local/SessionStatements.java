@@ -81,8 +81,7 @@ public final class SessionStatements implements SessionFunctions {
             PostgresSettings.atLogin(admission.profile(), changed),
             staleness == null ? State.Staleness.DEFAULT : State.Staleness.of(staleness),
             routing::nowNanos);
-    state.token = token == null ? 0 : routing.parseToken(token, state);
-    state.sharesToken = token == null;
+    state.takeToken(token == null ? 0 : routing.parseToken(token, state));
     return state;
   }
 
@@ -175,7 +174,7 @@ public final class SessionStatements implements SessionFunctions {
    */
   private void change(String name, @Nullable String value, boolean isLocal, String sql) {
     requireNoTransactionAtHome();
-    if (!passage.holdsNothing()) {
+    if (passage.isOpen()) {
       throw Reasons.because(
           "its session is pinned to a connection, as by LISTEN or a temporary table");
     }
@@ -227,7 +226,7 @@ public final class SessionStatements implements SessionFunctions {
         !arguments.isEmpty() && arguments.getFirst() instanceof String text ? text : null;
     String name = first == null ? null : Comparisons.lower(first);
     if (function == Name.USE_TOKEN) {
-      state.token = 0;
+      state.dropToken();
       set(State.TOKEN, first == null || first.isEmpty() ? null : first, false);
       return show(State.TOKEN);
     }

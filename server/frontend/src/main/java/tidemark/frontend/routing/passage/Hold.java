@@ -9,8 +9,7 @@ enum Hold {
   /** Only what is under way. Another connection would do as well for what follows. */
   LOAN,
   TRANSACTION,
-  /** A transaction whose end the site has answered already, and has sent on. */
-  ENDING,
+
   /** Something that no other connection could have, such as a lock or a temporary table. */
   PIN,
   PIN_AND_TRANSACTION;
@@ -22,8 +21,7 @@ enum Hold {
     READY_OUTSIDE,
     /** Home's note before a ReadyForQuery outside a transaction says so. */
     PINNED,
-    UNPINNED,
-    ENDED_IN_SITE
+    UNPINNED
   }
 
   /** The table of transitions. Besides, the pipe may close in any state. */
@@ -31,13 +29,11 @@ enum Hold {
     @Nullable Hold next =
         switch (event) {
           case OPENED -> this == CLOSED ? LOAN : null;
-          case ENDED_IN_SITE -> this == TRANSACTION ? ENDING : null;
-          case READY_INSIDE -> this == CLOSED || this == ENDING ? null : of(isPinned(), true);
+
+          case READY_INSIDE -> this == CLOSED ? null : of(isPinned(), true);
           case READY_OUTSIDE -> this == CLOSED ? null : of(isPinned(), false);
           case PINNED, UNPINNED ->
-              this == CLOSED || this == ENDING
-                  ? null
-                  : of(event == Event.PINNED, isInTransaction());
+              this == CLOSED ? null : of(event == Event.PINNED, isInTransaction());
         };
     if (next == null) {
       throw new IllegalStateException(event + " in the state " + this);

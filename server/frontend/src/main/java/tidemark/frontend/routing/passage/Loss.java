@@ -38,7 +38,7 @@ enum Loss {
       return stake == Stake.READS ? UNSENT_READ : UNSENT_WRITE;
     }
     return switch (hold) {
-      case CLOSED, LOAN, ENDING ->
+      case CLOSED, LOAN ->
           switch (stake) {
             case READS -> LOST_READ;
             case WRITES -> LOST_WRITE;

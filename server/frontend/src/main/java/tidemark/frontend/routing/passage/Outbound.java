@@ -31,6 +31,7 @@ import tidemark.passthrough.wire.Note.Prepare.Use;
 /** Writes a session's messages for home, with the notes that let any connection run them. */
 final class Outbound {
   private static final int MAX_PORTALS = 1_000;
+  private static final String NO_ROWS = "SELECT WHERE false";
 
   /**
    * What is known of a message that awaits its answer.
@@ -73,7 +74,9 @@ final class Outbound {
   private final RoutedNamespace namespace;
   private final Awaited<Sent> awaited;
   private final ParameterReporter reporter;
-  private final OwnSettings ownSettings;
+  final OwnSettings ownSettings;
+  final HeldSnapshot snapshot = new HeldSnapshot();
+  private final OwnChanges ownChanges;
   private final Map<String, RoutedStatement> portals = new HashMap<>();
 
   /** The statements that this group has had the connection hold. */
@@ -100,14 +103,19 @@ final class Outbound {
 
   private boolean hasBegunInGroup;
 
-  /** Whether a statement was sent that commits by itself if an earlier group's BEGIN fails. */
+  /**
+   * Whether a statement was sent that may commit though its words do not say so, as it does if an
+   * earlier group's BEGIN fails.
+   */
   boolean mayRunAlone;
 
   Outbound(
       Routing routing,
       RoutedNamespace namespace,
       ParameterReporter reporter,
-      Awaited<Sent> awaited) {
+      Awaited<Sent> awaited,
+      OwnChanges ownChanges) {
+    this.ownChanges = ownChanges;
     this.reporter = reporter;
     this.routing = routing;
     this.namespace = namespace;
@@ -135,10 +143,6 @@ final class Outbound {
     return taken;
   }
 
-  void check(SnapshotCheck check) {
-    check.writeTo(bytes);
-  }
-
   void note(Note note) {
     bytes.raw(note.message().bytes());
   }
@@ -152,7 +156,7 @@ final class Outbound {
     hasFailed = state.status == 'E';
     boolean namesOurs =
         group.stream().map(this::textOf).anyMatch(text -> text != null && text.traits().namesOurs);
-    String settings = ownSettings.beginGroup(namesOurs, state);
+    String settings = ownSettings.beginGroup(namesOurs || ownChanges.setsAnyStaleness(), state);
     if (settings != null) {
       note(new Note.Replay(settings, Note.Replay.ANY));
     }
@@ -166,7 +170,11 @@ final class Outbound {
         && group.stream().map(this::textOf).anyMatch(it -> it != null && !it.traits().isData)) {
       // After the query that came before a Flush, PostgreSQL refuses another isolation level.
       // After any statement it refuses those that must run alone, and UNLISTEN takes no snapshot.
-      runUnseen(state.hasMetQuery ? "SELECT WHERE false" : "UNLISTEN \"tidemark nothing\"");
+      if (state.statementsRun == 0) {
+        parseUnseen(NO_ROWS);
+      } else {
+        runUnseen(state.hasMetQuery ? NO_ROWS : "UNLISTEN \"tidemark nothing\"");
+      }
     }
     state.statementsRun = 0;
     state.hasMetQuery = false;
@@ -213,6 +221,9 @@ final class Outbound {
       case 'd' -> bytes.raw(copyData(request.message).bytes());
       default -> bytes.raw(request.message.bytes());
     }
+    if (Awaited.endsGroup(request.type) && !expectsTransaction && !mayRunAlone) {
+      snapshot.onEnd();
+    }
   }
 
   /** Where one CopyData ends means nothing, so each piece can be a message of its own. */
@@ -230,16 +241,26 @@ final class Outbound {
   }
 
   private void query(WaitingMessage request, Departure why, State state) {
-    Text text = request.text();
+    Veto veto = vetoOf(request.text(), state);
+    Text text = veto == null ? request.text() : new Text(veto.sql(), null);
     namespace.settle(namespace.propose("", null), true);
     List<RoutedNamespace.Change> changes = prepareFor(text);
-    foresee(text.traits());
+    foresee(text);
     String sql = ownSettings.withUpdates(text.forPostgres(), text.traits(), state);
-    bytes.raw((sql.equals(text.sql) ? request.message : FramedMessage.query(sql)).bytes());
+    bytes.raw(
+        (sql.equals(request.text().sql) ? request.message : FramedMessage.query(sql)).bytes());
     awaited.add('Q', running(text, changes, why));
   }
 
+  private @Nullable Veto vetoOf(Text text, State state) {
+    if (ownChanges.hasMalformedToken(text)) {
+      return Veto.MALFORMED_TOKEN;
+    }
+    return snapshot.admits(text.traits(), state) ? null : Veto.NEWER_TOKEN;
+  }
+
   private void parse(WaitingMessage request) {
+    snapshot.onPrepared(request.text().traits());
     ensureExecuted(request.text());
     RoutedStatement statement = namespace.create(request.statement, request.text());
     List<RoutedNamespace.Change> changes = List.of();
@@ -267,6 +288,7 @@ final class Outbound {
     portals.remove(request.portal);
     if (statement != null) {
       portals.put(request.portal, statement);
+      snapshot.onPrepared(statement.text.traits());
     }
     pass(request, null, List.of());
   }
@@ -288,8 +310,15 @@ final class Outbound {
 
   private void execute(WaitingMessage request, Departure why, State state) {
     RoutedStatement statement = portals.get(request.portal);
+    Text text = statement == null ? new Text("fetch", null) : statement.text;
+    Veto veto = vetoOf(text, state);
+    if (veto != null) {
+      runUnseen(veto.sql());
+    }
     if (statement == null) {
-      pass(request, new Text("fetch", null), List.of());
+      // The portal may be a forgotten one of a COMMIT.
+      mayRunAlone = true;
+      pass(request, text, List.of());
       return;
     }
     Traits traits = statement.text.traits();
@@ -298,7 +327,7 @@ final class Outbound {
       runUnseen(update);
     }
     List<RoutedNamespace.Change> changes = prepareFor(statement.text);
-    foresee(traits);
+    foresee(text);
     bytes.raw(request.message.bytes());
     awaited.add('E', running(statement.text, changes, why));
   }
@@ -311,6 +340,13 @@ final class Outbound {
       sendUnseen("", request.portal, List.of(), null);
     }
     state.portals = Portals.after(state.portals, request, textOf(request));
+  }
+
+  /** It takes a snapshot, but does not keep a procedure that follows from committing. */
+  private void parseUnseen(String sql) {
+    FramedMessage close = FramedMessage.about('C', 'S', OwnSettings.UPDATE);
+    sendUnseen(
+        List.of(close, FramedMessage.parse(OwnSettings.UPDATE, sql, List.of()), close), null);
   }
 
   private void runUnseen(String sql) {
@@ -339,6 +375,10 @@ final class Outbound {
     messages.add(FramedMessage.bind(portal, name, List.of()));
     messages.addAll(afterBind);
     messages.add(closeStatement);
+    sendUnseen(messages, described);
+  }
+
+  private void sendUnseen(List<FramedMessage> messages, @Nullable RoutedStatement described) {
     for (FramedMessage message : messages) {
       bytes.raw(message.bytes());
       awaited.add(
@@ -373,7 +413,7 @@ final class Outbound {
     expectsTransaction = traits.leavesOpen(expectsTransaction);
     hasBegunInGroup |= traits.leavesOpen(false);
     hasBegun |= hasBegunInGroup;
-    mayRunAlone |= hasBegun && !hasBegunInGroup && !traits.isInert;
+    mayRunAlone |= traits.mayHideStatements || (hasBegun && !hasBegunInGroup && !traits.isInert);
     namespace.hasPreparedBySql |= traits.prepares;
     ensureExecuted(text);
 
@@ -430,6 +470,7 @@ final class Outbound {
         ensureExecuted(statement.text);
       }
       statement.wasSent = true;
+      snapshot.onPrepared(statement.text.traits());
       note(new Note.Prepare(statement.id, statement.parse().bytes(), use, statement.resultType));
     }
     return statement;
@@ -450,9 +491,11 @@ final class Outbound {
     return taken != null;
   }
 
-  private void foresee(Traits traits) {
-    if (traits.copies() || traits.setsStaleness) {
-      note(new Note.Foresee(traits.copies(), traits.setsStaleness));
+  private void foresee(Text text) {
+    boolean setsStaleness = ownChanges.setsStaleness(text);
+    ownSettings.hasStaleness |= setsStaleness;
+    if (text.traits().copies() || setsStaleness) {
+      note(new Note.Foresee(text.traits().copies(), setsStaleness));
     }
   }
 }

@@ -3,8 +3,6 @@ package tidemark.frontend.routing.passage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Traits;
@@ -25,11 +23,19 @@ final class OwnSettings {
   // Of the group that is being sent.
   private boolean wereSet;
   private boolean hasRead;
+  private boolean hasRun;
   private boolean hasWritten;
   private boolean hasEnded;
   private boolean hasCommitted;
   private boolean wasHandedAny;
   private boolean isLabelOfCommit;
+
+  // The staleness bound now, and after a commit.
+  private State.Staleness current = State.Staleness.DEFAULT;
+  private State.Staleness lasting = State.Staleness.DEFAULT;
+
+  /** Whether a statement that was sent has set the staleness bound, which PostgreSQL then keeps. */
+  boolean hasStaleness;
 
   OwnSettings(LongSupplier offset) {
     this.offset = offset;
@@ -43,29 +49,47 @@ final class OwnSettings {
   @Nullable String beginGroup(boolean areNamed, State state) {
     wereSet = areNamed && state.status != 'E';
     hasRead = false;
+    hasRun = false;
     hasWritten &= state.status != 'I';
     hasEnded = false;
     hasCommitted = false;
     wasHandedAny = false;
     isLabelOfCommit = false;
-    return !wereSet
-        ? null
-        : Stream.of(State.TOKEN, State.SNAPSHOT, State.SOURCE, State.STALENESS)
-            .map(name -> "SET %s = '%s';".formatted(name, state.own(name)))
-            .collect(Collectors.joining());
+    if (!wereSet) {
+      return null;
+    }
+    StringBuilder sql = new StringBuilder();
+    for (String name : List.of(State.TOKEN, State.SNAPSHOT, State.SOURCE)) {
+      sql.append("SET %s = '%s';".formatted(name, state.own(name)));
+    }
+    if (!hasStaleness) {
+      sql.append("SET %s = '%s';".formatted(State.STALENESS, lasting.text()));
+      if (!current.equals(lasting)) {
+        sql.append("SET LOCAL %s = '%s';".formatted(State.STALENESS, current.text()));
+      }
+    }
+    return sql.toString();
+  }
+
+  /** Before the changes in the messages at hand are taken. */
+  void noteStaleness(State state) {
+    current = state.staleness;
+    lasting = state.stalenessAfterCommit;
   }
 
   /** Takes the next statement, and gives the update that has to run before it, if any. */
   @Nullable String before(Traits statement, State state) {
     wasHandedAny |= statement.givenToken != 0;
-    boolean isBehind = !wereSet || hasRead || hasEnded || wasHandedAny;
+    hasRun |= statement.reads;
+    boolean isBehind = !wereSet || hasRun || hasEnded || wasHandedAny;
     String update = statement.showsOurs && isBehind ? update(state) : null;
     wereSet &= !statement.rollsBack;
     hasRead |= statement.reads;
+    hasRun |= !statement.isInert && !statement.showsOurs;
     isLabelOfCommit &= !statement.reads;
     hasWritten |= statement.writes;
     wasHandedAny |= statement.namesOurs && !statement.showsOurs;
-    if (!statement.leavesOpen(true)) {
+    if (statement.endsTransaction || !statement.leavesOpen(true)) {
       hasEnded = true;
       hasCommitted |= statement.commits;
       isLabelOfCommit |= statement.commits && hasWritten;
@@ -77,6 +101,7 @@ final class OwnSettings {
   /** The text of a Query, with the updates that its statements need. */
   String withUpdates(String sql, Traits traits, State state) {
     if (!traits.showsOurs || !state.settings.readsAsWeDo) {
+      hasRun |= !traits.isInert;
       hasWritten = (hasWritten || traits.writes) && traits.leavesOpen(true);
       return sql;
     }
@@ -102,7 +127,7 @@ final class OwnSettings {
   /** A query of no rows. The WAL's end covers every commit, and every token that is handed in. */
   private String update(State state) {
     String token =
-        hasCommitted || wasHandedAny
+        hasRun || hasCommitted || wasHandedAny
             ? ("GREATEST(%d, (pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(),"
                     + " '0/0') OPERATOR(pg_catalog.+) %d))::pg_catalog.text")
                 .formatted(state.token, offset.getAsLong())
@@ -112,7 +137,7 @@ final class OwnSettings {
     calls.add(setting(State.TOKEN, token));
     calls.add(setting(State.SNAPSHOT, isLabelOfCommit ? token : snapshot));
     calls.add(setting(State.SOURCE, "'" + (hasRead ? State.POSTGRES : state.source) + "'"));
-    if (!wasHandedAny) {
+    if (!wasHandedAny && !hasStaleness) {
       State.Staleness staleness =
           hasCommitted
               ? state.stalenessAfterCommit

@@ -8,7 +8,6 @@ import tidemark.core.ByteReader;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.frontend.gateway.Pipe;
-import tidemark.frontend.routing.state.PinnedRead;
 import tidemark.frontend.routing.state.RoutedSession;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
@@ -18,6 +17,7 @@ import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.frontend.wire.Output;
+import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
@@ -41,6 +41,7 @@ public final class Passage implements Pipe.Listener {
   private final Outbound outbound;
   private final Recorder recorder;
   private final Reckoning reckoning;
+  private final Outcomes outcomes;
   public final Descriptions descriptions;
   public final RemoteTransaction transaction = new RemoteTransaction();
   private Splitter replies = newSplitter();
@@ -56,21 +57,14 @@ public final class Passage implements Pipe.Listener {
   /** What has come for the next ReadyForQuery. */
   private Note.@Nullable SoFar news;
 
-  /** What has to pass before any more replies are the client's. */
-  private @Nullable SnapshotCheck check;
-
   /** Set once the pipe has failed: whether anything had left by then. */
   private @Nullable Boolean failedOpen;
-
-  /** The session's, when the site last answered the end of PostgreSQL's transaction. */
-  private Map<String, String> settingsAtEnd = Map.of();
 
   private @Nullable CatchUp catchUp;
 
   /** Whether the pipe began with a read that fell back, and has carried no write since. */
   private boolean hasFallenBack;
 
-  private boolean isLeft;
   private boolean isInGroup;
   private boolean hasTemporaries;
   private boolean owesToken;
@@ -82,15 +76,19 @@ public final class Passage implements Pipe.Listener {
 
   public Passage(RoutedSession client) {
     this.client = client;
-    outbound = new Outbound(client.routing, client.namespace, client.reporter, awaited);
+
     recorder = new Recorder(client.routing, client.namespace);
     reckoning = new Reckoning(client);
+    outbound =
+        new Outbound(
+            client.routing, client.namespace, client.reporter, awaited, reckoning.ownChanges);
+    outcomes = new Outcomes(awaited, outbound, reckoning);
     descriptions = new Descriptions(client.routing);
     session = client.routing.random.nextLong();
   }
 
   private static Splitter newSplitter() {
-    return new Splitter("DdV", MAX_WHOLE_BYTES);
+    return new Splitter("", MAX_WHOLE_BYTES);
   }
 
   private void settleChanges(Awaited.Request<Outbound.Sent> request, boolean succeeded) {
@@ -115,13 +113,9 @@ public final class Passage implements Pipe.Listener {
     return isInGroup;
   }
 
-  /** Whether PostgreSQL has nothing of the session's, but perhaps a transaction that is ending. */
-  public boolean holdsNothing() {
-    return pipe == null || hold == Hold.ENDING;
-  }
-
-  public boolean isPinned() {
-    return hold.isPinned();
+  /** Whether only PostgreSQL knows the staleness bound of the open transaction. */
+  public boolean hasStaleness() {
+    return isInTransaction() && outbound.ownSettings.hasStaleness;
   }
 
   public boolean isInTransaction() {
@@ -150,10 +144,7 @@ public final class Passage implements Pipe.Listener {
   }
 
   public long heldBytes() {
-    return (client.state.pinnedReads == null ? 0 : client.state.pinnedReads.bytes())
-        + recorder.heldBytes()
-        + replies.queuedBytes()
-        + (pipe == null ? 0 : pipe.backlogBytes());
+    return recorder.heldBytes() + replies.queuedBytes() + (pipe == null ? 0 : pipe.backlogBytes());
   }
 
   public @Nullable Text textOf(WaitingMessage request) {
@@ -181,18 +172,22 @@ public final class Passage implements Pipe.Listener {
     if (!isBusy() && !isInTransaction()) {
       reckoning.writes.clear();
       reckoning.presumptions.clear();
+      outbound.snapshot.begin(state);
+      outbound.ownSettings.hasStaleness = false;
       recorder.begin(state, !isFallback && !hasTemporaries);
 
-      transaction.begin(
-          state, client.routing.leastTripNanos > FAR_NANOS && !hasTemporaries, client.routing);
+      transaction.begin(state, client.routing.leastTripNanos > FAR_NANOS && !hasTemporaries);
     }
     if (!isBusy()) {
       sentNanos = client.routing.nowNanos();
       descriptions.onSend(requests, state, this);
+      reckoning.ownChanges.clear();
     }
+    takeOwnChanges(requests, state);
     transaction.onNews(null);
     if (pipe == null) {
       hold = hold.after(Hold.Event.OPENED);
+      outcomes.onNewPipe();
       Note.Need need = needOf(requests, isFallback || why.awaitsCopy());
       hasFallenBack = need == Note.Need.FALLBACK;
       pipe =
@@ -206,14 +201,8 @@ public final class Passage implements Pipe.Listener {
               state.settingsOutside().changed,
               need,
               client.admission.readers(),
-              // One of our own making may lie in WAL that the new primary never got.
-              state.sharesToken ? 0 : state.token));
+              onlyReads(requests) ? reckoning.ownChanges.expectedToken() : 0));
       outbound.handOver(state.cursors);
-    } else if (hold == Hold.ENDING && !isBusy()) {
-      String missed = state.settingsOutside().statementsSince(settingsAtEnd);
-      if (!missed.isEmpty()) {
-        outbound.note(new Note.Replay(FramedMessage.fromText(missed), 'I'));
-      }
     }
     if (!isBusy()) {
       pipe.expectAnswer(patienceNanos);
@@ -221,7 +210,7 @@ public final class Passage implements Pipe.Listener {
     outbound.foresee(requests);
     for (WaitingMessage request : requests) {
       if (!isInGroup && !request.isOfCopy() && request.type != 'H') {
-        beginGroup(requests, state, patienceNanos);
+        outbound.beginGroup(requests, state);
         isInGroup = true;
       }
       outbound.handOverPortal(request, state);
@@ -230,8 +219,7 @@ public final class Passage implements Pipe.Listener {
         hasFallenBack &= CatchUp.mayDelay(outbound.textOf(request));
         reckoning.writes.add(request, client.namespace);
         transaction.onRun(outbound.textOf(request), state.settings);
-        Note presume =
-            hasTemporaries ? null : reckoning.presumptions.onRun(outbound.textOf(request));
+        Note presume = reckoning.presumptions.onRun(outbound.textOf(request), hasTemporaries);
         if (presume != null) {
           outbound.note(presume);
         }
@@ -241,53 +229,41 @@ public final class Passage implements Pipe.Listener {
       }
       recorder.send(request, () -> outbound.send(request, why, state));
       if (Awaited.endsGroup(request.type)) {
-        isInGroup = false;
+        // A Query that is skipped ends nothing.
+        isInGroup = awaited.skips();
         client.namespace.endGroup();
       }
     }
     pipe.write(outbound.take());
   }
 
-  private void beginGroup(List<WaitingMessage> requests, State state, long patienceNanos) {
-    PinnedRead reads = state.pinnedReads;
-    SnapshotCheck needed =
-        reads == null ? null : new SnapshotCheck(client, state.pinnedTs, reads, patienceNanos);
-    outbound.beginGroup(requests, state);
-    if (needed != null) {
-      check = needed;
-      outbound.check(needed);
-    }
+  private void takeOwnChanges(List<WaitingMessage> requests, State state) {
+    Routing routing = client.routing;
+    outbound.ownSettings.noteStaleness(state);
+    reckoning.ownChanges.onSend(requests, outbound::textOf);
+    LogSight sight = routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos());
+    outbound.snapshot.onSend(
+        Math.max(state.token, sight == null ? 0 : sight.closedTs()), routing.nowNanos() | 1);
   }
 
-  /** Whether the site may answer the end of PostgreSQL's transaction, and then have it ended. */
-  public boolean mayEndUnseen() {
-    return hold == Hold.TRANSACTION && transaction.endsUnnoticed();
+  /** A token that was never issued fails reads, but no write, and nothing that takes it back. */
+  private boolean onlyReads(List<WaitingMessage> requests) {
+    List<Traits> all = traitsOf(requests);
+    return all.stream().anyMatch(traits -> traits.reads)
+        && all.stream().allMatch(traits -> traits.hasNoWrite);
   }
 
-  public void endUnseen(boolean commits) {
-    Objects.requireNonNull(pipe)
-        .write(FramedMessage.query(commits ? "COMMIT" : "ROLLBACK").bytes());
-    hold = hold.after(Hold.Event.ENDED_IN_SITE);
-    settingsAtEnd = client.state.settings.changed;
-    outbound.expectsTransaction = false;
-    transaction.onNews(null);
-    reckoning.clear();
-  }
-
-  private void takeOfEnd(FramedMessage reply) {
-    if (reply.type() == 'Z') {
-      hold = hold.after(Hold.Event.READY_OUTSIDE);
-      recorder.keep();
-      if (!isBusy()) {
-        close();
-      }
-    }
+  private List<Traits> traitsOf(List<WaitingMessage> requests) {
+    return requests.stream()
+        .map(outbound::textOf)
+        .filter(Objects::nonNull)
+        .map(Text::traits)
+        .toList();
   }
 
   /** A transaction that has fallen back has done nothing but read so far. */
   private Note.Need needOf(List<WaitingMessage> requests, boolean isFallback) {
-    List<Traits> all =
-        requests.stream().map(outbound::textOf).filter(Objects::nonNull).map(Text::traits).toList();
+    List<Traits> all = traitsOf(requests);
     if (isFallback && all.stream().noneMatch(traits -> traits.writes)) {
       return Note.Need.FALLBACK;
     }
@@ -303,40 +279,8 @@ public final class Passage implements Pipe.Listener {
     }
   }
 
-  /**
-   * Closes it for good. Only the end of a transaction brings the token with which its answers can
-   * be kept, and a client that connects for each page is gone before that.
-   */
-  public void leave() {
-    isLeft = true;
-    if (holdsNothing() && !isBusy() && recorder.hasAnswers()) {
-      takeLastReplies();
-    } else {
-      close();
-    }
-  }
-
-  private void takeLastReplies() {
-    for (FramedMessage reply; pipe != null && (reply = replies.next()) != null; ) {
-      if (reply.type() != Note.TYPE) {
-        takeOfEnd(reply);
-      } else if (Note.read(reply) instanceof Note.Settled settled) {
-        record(settled);
-      } else {
-        close();
-      }
-    }
-    if (failedOpen != null) {
-      close();
-    }
-  }
-
-  private void record(Note.Settled settled) {
-    recorder.onSettled(settled.token(), settled.doings().isRepeatable());
-  }
-
   /** Rolls back whatever is open, and frees whatever is held. */
-  private void close() {
+  public void close() {
     if (pipe != null) {
       pipe.close();
       client.admission.comeBack();
@@ -346,14 +290,13 @@ public final class Passage implements Pipe.Listener {
       failedOpen = null;
       isInUpdate = false;
       hold = Hold.CLOSED;
-      check = null;
     }
   }
 
   @Override
   public void onBytes(byte[] bytes) {
     replies.add(bytes);
-    wake();
+    client.wake.run();
   }
 
   @Override
@@ -364,15 +307,7 @@ public final class Passage implements Pipe.Listener {
   @Override
   public void onEnd(boolean wasOpen) {
     failedOpen = wasOpen;
-    wake();
-  }
-
-  private void wake() {
-    if (isLeft) {
-      takeLastReplies();
-    } else {
-      client.wake.run();
-    }
+    client.wake.run();
   }
 
   /** Passes on the next reply, if one has come. */
@@ -390,20 +325,6 @@ public final class Passage implements Pipe.Listener {
       return false;
     }
     catchUp = null;
-    if (check != null) {
-      switch (check.stage()) {
-        case COMPARING -> {}
-        case PASSED -> check = null;
-        case AWAITING_LOG -> {
-          return false;
-        }
-        case FAILED -> {
-          client.routing.snapshotLostNanos = client.routing.nowNanos() | 1;
-          failUnanswered(check.failure(), out);
-          return true;
-        }
-      }
-    }
     FramedMessage reply = replies.next();
     if (replies.consumedBytes() - reportedBytes >= REPORT_BYTES) {
       reportedBytes = replies.consumedBytes();
@@ -416,12 +337,6 @@ public final class Passage implements Pipe.Listener {
       onFailure(Boolean.TRUE.equals(failedOpen), out);
     } else if (reply.type() == Note.TYPE) {
       heed(Note.read(reply), out);
-    } else if (hold == Hold.ENDING) {
-      takeOfEnd(reply);
-    } else if (check != null && reply.type() != 'A') {
-      check.take(reply);
-    } else if (!reply.isFirst()) {
-      forward(reply, out);
     } else {
       take(reply, out);
     }
@@ -435,7 +350,12 @@ public final class Passage implements Pipe.Listener {
 
   private void take(FramedMessage reply, Output out) {
     reckoning.cover(reply, out);
+    if (reply.type() == 'E' && reply.isFatal()) {
+      onFatal(reply, out);
+      return;
+    }
     Awaited.Request<Outbound.Sent> request = awaited.onReply(reply.type());
+    isInGroup |= awaited.skips();
     Outbound.Sent sent = request == null ? null : request.remark();
     if (sent != null && sent.isOurs() && sent.described() != null && reply.type() == 'D') {
       sent.described().literals = LiteralSettings.shownIn(reply);
@@ -447,9 +367,12 @@ public final class Passage implements Pipe.Listener {
     if (sent != null && sent.described() != null) {
       sent.described().remember(reply);
     }
-    if (sent != null && sent.text() != null) {
+    if (request != null && sent != null && sent.text() != null) {
       outbound.movedCursors.onReply(sent.subject(), reply);
       reckoning.onReply(sent.text(), reply, out);
+      if (request.type() == 'Q' ? reply.type() == 'Z' && !groupHasFailed : reply.type() == 'C') {
+        reckoning.ownChanges.onRun(sent.text());
+      }
     }
     if (request != null
         && request.remark().onAnswer() != null
@@ -482,14 +405,11 @@ public final class Passage implements Pipe.Listener {
         return;
       }
       case 'E' -> {
-        if (reply.isFatal()) {
-          client.reporter.reportLabels(client.state, out);
-          onFatal(reply, request);
-          return;
-        }
         reckoning.onError();
-
         groupHasFailed = true;
+        client.reporter.reportLabels(client.state, out);
+        forward(Veto.translate(reply), out);
+        return;
       }
       default -> {}
     }
@@ -514,26 +434,24 @@ public final class Passage implements Pipe.Listener {
 
   private void heed(Note note, Output out) {
     switch (note) {
-      case Note.Settled settled when hold == Hold.ENDING -> record(settled);
+      case Note.Piece(FramedMessage piece) when piece.isFirst() -> take(piece, out);
+      case Note.Piece(FramedMessage piece) -> forward(piece, out);
       case Note.SoFar soFar -> {
-        client.state.raiseToken(soFar.token());
+        reckoning.ownChanges.onIssued(soFar.token());
         news = soFar;
       }
       case Note.Settled settled -> settle(settled, out);
       case Note.Covered covered -> reckoning.onCovered(covered.token());
-      case Note.Seen seen -> client.state.raiseToken(seen.token());
+      case Note.Seen seen -> reckoning.ownChanges.onIssued(seen.token());
       case Note.Objection objection -> {
-        reckoning.presumptions.onObjection(objection.sql());
+        reckoning.presumptions.onObjection(objection);
         Objects.requireNonNull(pipe).write(new Note.Heard().message().bytes());
       }
       case Note.SyncIgnored _ -> {
         awaited.forgetFirstSync();
         isInGroup |= !owesReady();
       }
-      case Note.Refused refused when refused.reason().state().startsWith("28") ->
-          // Only by logging in again can the client give home a password that works.
-          client.end(FramedMessage.error("FATAL", refused.reason()));
-      case Note.Refused refused -> failUnanswered(refused.reason(), out);
+      case Note.Refused refused -> onRefused(refused, out);
       case Note.Lost _ -> onFailure(true, out);
       default -> throw ByteReader.malformed();
     }
@@ -545,7 +463,7 @@ public final class Passage implements Pipe.Listener {
     owesToken &= settled.token() == 0;
     hasFallenBack &= !settled.doings().mayHaveWritten();
     catchUp = hasFallenBack ? new CatchUp(settled.token(), sentNanos) : null;
-    record(settled);
+    recorder.onSettled(settled.token(), settled.doings().isRepeatable());
     // The last CommandComplete has yet to come.
     Awaited.Request<Outbound.Sent> last = awaited.first();
     if (last != null && last.remark().text() != null) {
@@ -558,8 +476,9 @@ public final class Passage implements Pipe.Listener {
     State state = client.state;
     state.status = status;
     state.cursors = Map.of();
+    outcomes.onGroupAnswered();
     if (status == 'E') {
-      transaction.onFailed();
+      outbound.snapshot.onFailed();
     }
     state.portals = status == 'T' ? state.portals : null;
     hold = hold.after(status == 'I' ? Hold.Event.READY_OUTSIDE : Hold.Event.READY_INSIDE);
@@ -588,47 +507,31 @@ public final class Passage implements Pipe.Listener {
   }
 
   /** PostgreSQL may be stopped between a commit and its answer, which only 08007 allows for. */
-  private void onFatal(FramedMessage error, Awaited.@Nullable Request<Outbound.Sent> request) {
-    Text text = request == null ? null : request.remark().text();
-    boolean mayHaveCommitted =
-        request != null
-            && (request.remark().mayCommit() || outbound.mayRunAlone)
-            && (!reckoning.isHarmless() || mayDoHarm(text));
-    client.end(
-        mayHaveCommitted ? FramedMessage.error("FATAL", Loss.inDoubt(error.field('M'))) : error);
+  private void onFatal(FramedMessage error, Output out) {
+    SqlException told = explain(error.asError());
+    client.reporter.reportLabels(client.state, out);
+    client.end(told.is(error.field('C')) ? error : FramedMessage.error("FATAL", told));
   }
 
-  /** Whether anything that is under way may commit a change. */
-  public boolean mayCommit() {
-    return stake() == Loss.Stake.COMMIT;
+  /** What the client is told if its session ends now, for this reason. */
+  public SqlException explain(SqlException reason) {
+    return isBusy() ? outcomes.ofEnd(reason, isInGroup) : reason;
   }
 
-  private boolean mayDoHarm(@Nullable Text text) {
-    return text != null && !reckoning.presumptions.isHarmless(text);
-  }
-
-  private Loss.Stake stake() {
-    boolean hasWritten = !reckoning.isHarmless();
-    boolean holdsWrites = hasWritten;
-    for (Outbound.Sent sent : awaited.remarks()) {
-      Text text = sent.text();
-      boolean writes = mayDoHarm(text);
-      hasWritten |= writes;
-      holdsWrites = writes || (holdsWrites && !sent.onlyRollsBack());
-      // An error may have had PostgreSQL skip the rollback, and a savepoint have mended that.
-      if ((sent.mayCommit() || outbound.mayRunAlone)
-          && (holdsWrites || (hasWritten && sent.commits()))) {
-        return Loss.Stake.COMMIT;
-      }
+  private void onRefused(Note.Refused refusal, Output out) {
+    SqlException reason = refusal.reason();
+    if (!outcomes.coversAll(refusal)) {
+      onFailure(true, out);
+    } else if (reason.state().startsWith("28")) {
+      // Only by logging in again can the client give home a password that works.
+      client.end(FramedMessage.error("FATAL", reason));
+    } else {
+      failUnanswered(reason, out);
     }
-    if (holdsWrites && isInGroup) {
-      return Loss.Stake.COMMIT;
-    }
-    return hasWritten ? Loss.Stake.WRITES : Loss.Stake.READS;
   }
 
   private void onFailure(boolean wasOpen, Output out) {
-    Loss loss = Loss.of(wasOpen, hold, stake());
+    Loss loss = outcomes.ofLoss(wasOpen, hold, isInGroup);
     owesToken |= wasOpen;
     if (isInMessage) {
       client.end(null);

@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import tidemark.core.Scheduler;
-import tidemark.core.SqlException;
 import tidemark.frontend.gateway.Committed;
 import tidemark.frontend.gateway.SharedToken;
 import tidemark.frontend.routing.state.PostgresSettings;
@@ -43,13 +42,17 @@ final class Reckoning {
 
   final SentWrites writes = new SentWrites();
   final Presumptions presumptions;
+  final OwnChanges ownChanges;
   private final RoutedSession client;
 
-  /** Those that look harmless. Only a failure makes it worth proving that they are. */
+  /** Those that look harmless. */
   private final Set<Text> queries = new HashSet<>(0);
 
   private Deed deed = Deed.QUERIES;
   private boolean hasFailed;
+
+  /** Whether anything has been rolled back, and with it perhaps what the site had set. */
+  private boolean hasRolledBack;
 
   /** The token for the commit that the next reply tells of; 0 if it tells of none. */
   private long coveredToken;
@@ -60,6 +63,7 @@ final class Reckoning {
   Reckoning(RoutedSession client) {
     this.client = client;
     presumptions = new Presumptions(client);
+    ownChanges = new OwnChanges(client);
   }
 
   /** Whether all that has run is proved to have left the database as it was. */
@@ -69,6 +73,7 @@ final class Reckoning {
 
   void onError() {
     hasFailed = true;
+    hasRolledBack = true;
   }
 
   /** Takes a reply to a statement. A read's labels come before its first row. */
@@ -87,8 +92,12 @@ final class Reckoning {
     }
     if (tag.startsWith("SELECT") && (traits.reads || !traits.showsOurs)) {
       state.source = State.POSTGRES;
-    } else if (tag.equals("ROLLBACK") || tag.equals("COMMIT")) {
-      hasFailed = tag.equals("ROLLBACK");
+    } else if (tag.equals("COMMIT")) {
+      hasFailed = false;
+      state.stalenessAfterRollback = state.stalenessAfterCommit;
+    } else if (tag.equals("ROLLBACK")) {
+      onError();
+      state.lowerStaleness(state.stalenessAfterRollback, false);
     } else if (tag.equals("DISCARD ALL")) {
       state.resetOwn(client.initial);
     }
@@ -120,8 +129,8 @@ final class Reckoning {
     }
     State state = client.state;
     boolean isNotification = reply.type() == 'A';
-    state.raiseToken(coveredToken);
-    if (!isNotification && deed == Deed.WRITE) {
+    ownChanges.onIssued(coveredToken);
+    if (reply.type() == 'C' && deed == Deed.WRITE) {
       state.snapshot = coveredToken;
     }
     // Nothing says yet what the transaction wrote.
@@ -135,7 +144,7 @@ final class Reckoning {
 
   void settle(Note.Settled settled, Output out) {
     State state = client.state;
-    state.raiseToken(settled.token());
+    ownChanges.onIssued(settled.token());
     state.settledTs = Math.max(state.settledTs, settled.token());
     share(settled.token(), settled.doings());
     if (deed == Deed.WRITE && !hasFailed && settled.token() != 0) {
@@ -148,7 +157,7 @@ final class Reckoning {
   }
 
   private void share(long token, Doings doings) {
-    if (client.state.sharesToken && token != 0 && doings.mayHaveWritten()) {
+    if (token != 0 && doings.mayHaveWritten()) {
       Committed write = writes.committed(token, doings, client.routing);
       long number = lastNotice + 1;
       Runnable release =
@@ -183,16 +192,12 @@ final class Reckoning {
       state.settings = new PostgresSettings(state.settings.profile, Map.copyOf(changed));
     }
     if (staleness != null) {
-      state.setStaleness(stalenessOf(staleness), false);
-    }
-  }
-
-  /** PostgreSQL takes any value, so one that is no good gets the strictest meaning. */
-  private State.Staleness stalenessOf(String value) {
-    try {
-      return value.isEmpty() ? client.initial.staleness : State.Staleness.of(value);
-    } catch (SqlException _) {
-      return State.Staleness.of("0");
+      State.Staleness bound = ownChanges.stalenessOf(staleness);
+      if (hasRolledBack) {
+        state.lowerStaleness(bound, false);
+      } else {
+        state.setStaleness(bound, false);
+      }
     }
   }
 
@@ -206,5 +211,6 @@ final class Reckoning {
     deed = Deed.QUERIES;
     queries.clear();
     hasFailed = false;
+    hasRolledBack = false;
   }
 }

@@ -90,11 +90,6 @@ final class Recorder {
     this.namespace = namespace;
   }
 
-  /** Whether any wait for a token. */
-  boolean hasAnswers() {
-    return !answered.isEmpty();
-  }
-
   long heldBytes() {
     return bytes;
   }
@@ -283,7 +278,7 @@ final class Recorder {
   }
 
   /** Once the transaction has ended, and has its token. */
-  void keep() {
+  private void keep() {
     LogSight sight =
         answered.isEmpty() || token == 0
             ? null

@@ -6,13 +6,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.state.PostgresSettings;
-import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
-import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.Note;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Parsed;
@@ -26,9 +24,8 @@ import tidemark.sql.syntax.Statement;
  * reply, which may have waited for a lock. A {@link Note.SoFar} gives both the tables and the
  * token.
  *
- * <p>At {@code REPEATABLE READ} PostgreSQL's snapshot has every commit that the site had heard of
- * before it sent the transaction, and none beyond that token. A table that the log shows untouched
- * from the one to the other is therefore the same in the snapshot as in the site.
+ * <p>At a higher level the site answers no read. Only PostgreSQL has the snapshot, and only the
+ * locks of its own reads keep a {@code TRUNCATE} or a rewrite from changing what that shows.
  */
 public final class RemoteTransaction {
 
@@ -40,14 +37,6 @@ public final class RemoteTransaction {
 
   /** With its {@code SET LOCAL}s, if the site answered any before it went. */
   private @Nullable PostgresSettings localSettings;
-
-  /** The log just before it was sent. Null if the node had none. */
-  private @Nullable LogSight before;
-
-  /** Whether a statement has been sent that fixes its snapshot, unless it fails. */
-  private boolean hasQueried;
-
-  private boolean hasSnapshot;
 
   /** Whether anything has been sent, which may have changed the default isolation level. */
   private boolean hasSent;
@@ -63,10 +52,7 @@ public final class RemoteTransaction {
    *
    * @param isWanted false if the site has nothing to gain
    */
-  void begin(State state, boolean isWanted, Routing routing) {
-    before = isWanted ? routing.backend.sight(0, state.stalenessNanos()) : null;
-    hasQueried = false;
-    hasSnapshot = false;
+  void begin(State state, boolean isWanted) {
     State.Outcomes outcomes = state.outcomes;
     // A rollback to a savepoint could undo a setting unseen.
     boolean keepsSettings =
@@ -80,12 +66,12 @@ public final class RemoteTransaction {
 
   /** Notes a statement that PostgreSQL is to run. Null stands for one that is not known. */
   void onRun(@Nullable Text text, PostgresSettings settings) {
-    if (!isFollowed || text == null) {
+    // Home's proof says nothing of Tidemark's own settings.
+    if (!isFollowed || text == null || text.traits().callsSetConfig) {
       isFollowed = false;
       return;
     }
     Traits traits = text.traits();
-    hasQueried |= isolation != null && traits.isData;
 
     try {
       isFollowed = (traits.isData && traits.statementEnds.size() == 1) || follow(text, settings);
@@ -122,13 +108,9 @@ public final class RemoteTransaction {
     return isFollowed && isolation != null;
   }
 
-  void onFailed() {
-    hasQueried = false;
-  }
-
   void onNews(Note.@Nullable SoFar news) {
     soFar = news;
-    hasSnapshot |= news != null && hasQueried;
+
     writtenVersion = 0;
   }
 
@@ -143,31 +125,7 @@ public final class RemoteTransaction {
   }
 
   public boolean allowsReads() {
-    return keepsMeanings() && !isSerializable() && (hasSnapshot || !hasOneSnapshot());
-  }
-
-  private boolean isSerializable() {
-    return "serializable".equals(isolation);
-  }
-
-  private boolean hasOneSnapshot() {
-    return "repeatable read".equals(isolation);
-  }
-
-  /** Throws unless what the site has just read of these tables is what its snapshot has. */
-  public void requireSameAsSnapshot(List<Integer> tables, State state, Routing routing) {
-    if (!hasOneSnapshot()) {
-      return;
-    }
-    LogSight now = routing.backend.sight(0, state.stalenessNanos());
-    if (before == null
-        || now == null
-        || now.closedTs() < state.token
-        || !now.history().equals(before.history())
-        || now.catalog().version() != before.catalog().version()
-        || !now.isUntouchedSince(tables, before.closedTs())) {
-      throw Reasons.because("its tables may have changed since its transaction took its snapshot");
-    }
+    return keepsMeanings() && isolation != null && isolation.startsWith("read ");
   }
 
   /** Throws unless the transaction sees in these tables what everyone else does. */
@@ -180,10 +138,5 @@ public final class RemoteTransaction {
     if (soFar == null || written == null || !Collections.disjoint(written, tables)) {
       throw Reasons.because("its transaction may have written to one of its tables");
     }
-  }
-
-  /** Whether its end cannot fail, and changes nothing that a client could wait for. */
-  boolean endsUnnoticed() {
-    return soFar != null && wantsNews() && !isSerializable() && !soFar.endMatters();
   }
 }

@@ -145,7 +145,7 @@ final class SentWrites {
     return Objects.requireNonNullElse(SqlType.ofOid(oid), SqlType.OPAQUE);
   }
 
-  private static List<@Nullable Object> valuesOf(WaitingMessage bind) {
+  static List<@Nullable Object> valuesOf(WaitingMessage bind) {
     byte[] message = bind.message.bytes();
     Fields fields = new Fields(message, bind.valuesStart, message.length);
     Formats formats = Formats.read(fields);

@@ -24,9 +24,6 @@ public final class Fetch<T> extends Pending<T> {
 
   public boolean wasDropped;
 
-  /** The one snapshot that it was to reflect, or 0. */
-  public long pinnedTs;
-
   /** Null unless it is a read. */
   public @Nullable Call call;
 

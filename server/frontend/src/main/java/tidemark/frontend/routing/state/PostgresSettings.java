@@ -16,7 +16,6 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.TimeZones;
 import tidemark.frontend.routing.text.LiteralSettings;
-import tidemark.frontend.routing.text.Sql;
 import tidemark.passthrough.wire.Profile;
 import tidemark.sql.syntax.Statement;
 
@@ -200,19 +199,6 @@ public final class PostgresSettings {
     }
     Map<String, String> fewer = new HashMap<>(changed);
     return fewer.remove(name) == null ? this : new PostgresSettings(profile, Map.copyOf(fewer));
-  }
-
-  /** What brings a connection from these earlier changes to its own. */
-  public String statementsSince(Map<String, String> earlier) {
-    StringBuilder sql = new StringBuilder();
-    for (String name : earlier.keySet()) {
-      sql.append(changed.containsKey(name) ? "" : "RESET " + Sql.name(name) + ";");
-    }
-    changed.forEach(
-        (name, value) ->
-            sql.append(
-                value.equals(earlier.get(name)) ? "" : Sql.setConfig(name, value, false) + ";"));
-    return sql.toString();
   }
 
   /** Whether the site knows all that a reset of everything would tell the client. */

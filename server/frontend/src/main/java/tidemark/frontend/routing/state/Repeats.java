@@ -259,7 +259,7 @@ public final class Repeats {
 
   /** False unless all are at hand, and small enough to need no back-pressure. */
   private boolean read(List<Repeat> group, Catalog catalog, long nowNanos) {
-    SharedToken shared = state.sharesToken && admission != null ? admission.sharedToken() : null;
+    SharedToken shared = admission != null ? admission.sharedToken() : null;
     if (shared != null) {
       state.raiseToken(shared.forAll(nowNanos));
     }

@@ -32,9 +32,6 @@ public final class Routing extends LoopShare {
   /** The least time in which PostgreSQL has answered a group. */
   public long leastTripNanos = Long.MAX_VALUE;
 
-  /** When a transaction last failed its {@code SnapshotCheck}; 0 if none has. */
-  public long snapshotLostNanos;
-
   public Routing(
       EventExecutor loop,
       Backend backend,
@@ -114,7 +111,7 @@ public final class Routing extends LoopShare {
   public long resolve(long givenToken, String text, State session) {
     if (GivenToken.isOfUnknownServer(givenToken, text, this::origin)) {
       session.demandProofFromNow();
-      return Math.max(session.token, 1);
+      return 1;
     }
     return GivenToken.resolve(givenToken, this::origin);
   }

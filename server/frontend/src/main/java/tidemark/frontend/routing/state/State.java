@@ -8,6 +8,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.frontend.routing.text.OwnChange;
 import tidemark.origin.Read;
 import tidemark.results.Source;
 
@@ -19,10 +20,10 @@ public final class State {
   public static final String POSTGRES = "postgres";
 
   // Tidemark's own settings.
-  public static final String TOKEN = "tidemark.token";
+  public static final String TOKEN = OwnChange.TOKEN;
   public static final String SNAPSHOT = "tidemark.snapshot";
   public static final String SOURCE = "tidemark.source";
-  public static final String STALENESS = "tidemark.max_staleness";
+  public static final String STALENESS = OwnChange.STALENESS;
 
   /** Fails a transaction in PostgreSQL, and says why in its log. */
   private static final String FAIL = "SET transaction_failed_in_tidemark TO on;";
@@ -49,6 +50,11 @@ public final class State {
       }
     }
 
+    /** The other bound if it is the lower, and otherwise this one. */
+    public Staleness atMost(Staleness other) {
+      return other.limitNanos < limitNanos ? other.since(sinceNanos) : this;
+    }
+
     Staleness since(long nanos) {
       return nanos == sinceNanos ? this : new Staleness(text, limitNanos, nanos);
     }
@@ -68,8 +74,8 @@ public final class State {
 
   public long token;
 
-  /** Whether it shares a token with its role's other sessions, as it does until it is given one. */
-  public boolean sharesToken = true;
+  /** The highest that the client has handed in, and not taken back. */
+  public long givenToken;
 
   public long snapshot;
 
@@ -95,12 +101,6 @@ public final class State {
   public @Nullable Outcomes outcomes;
   public @Nullable Savepoint savepoint;
   public boolean hasQueried;
-  public boolean isReadOnly;
-
-  /** The snapshot that all its reads share; 0 if each has its own, or it has had none. */
-  public long pinnedTs;
-
-  public @Nullable PinnedRead pinnedReads;
 
   /** When the site began its transaction. */
   public long beganNanos;
@@ -128,7 +128,7 @@ public final class State {
   public State copy() {
     State copy = new State(settings, staleness, clock);
     copy.token = token;
-    copy.sharesToken = sharesToken;
+    copy.givenToken = givenToken;
     copy.snapshot = snapshot;
     copy.settledTs = settledTs;
     copy.source = source;
@@ -140,9 +140,7 @@ public final class State {
     copy.outcomes = outcomes;
     copy.savepoint = savepoint;
     copy.hasQueried = hasQueried;
-    copy.isReadOnly = isReadOnly;
-    copy.pinnedTs = pinnedTs;
-    copy.pinnedReads = pinnedReads;
+
     copy.beganNanos = beganNanos;
     copy.statementsRun = statementsRun;
     copy.readsRun = readsRun;
@@ -169,10 +167,15 @@ public final class State {
     token = Math.max(token, ts);
   }
 
-  /** Takes the token of a statement's comment, which is 0 if it has none. */
+  /** Takes a token that the client hands in. 0 stands for none. */
   public void takeToken(long ts) {
-    sharesToken &= ts == 0;
+    givenToken = Math.max(givenToken, ts);
     raiseToken(ts);
+  }
+
+  public void dropToken() {
+    token = 0;
+    givenToken = 0;
   }
 
   public void answeredAt(Source where) {
@@ -196,8 +199,14 @@ public final class State {
     stalenessAfterCommit = isLocal ? stalenessAfterCommit : staleness;
   }
 
+  /** For a change that may or may not come about. */
+  public void lowerStaleness(Staleness value, boolean isLocal) {
+    staleness = staleness.atMost(value);
+    stalenessAfterCommit = isLocal ? stalenessAfterCommit : stalenessAfterCommit.atMost(value);
+  }
+
   /** Like a token, this outlasts a rollback. */
-  void demandProofFromNow() {
+  public void demandProofFromNow() {
     long nowNanos = clock.getAsLong();
     staleness = staleness.since(nowNanos);
     stalenessAfterCommit = stalenessAfterCommit.since(nowNanos);
@@ -209,19 +218,7 @@ public final class State {
     beganNanos = status == 'I' || beganNanos == 0 ? clock.getAsLong() : beganNanos;
     status = 'E';
     portals = null;
-    // A rollback to a savepoint could not bring a snapshot back.
-    boolean mayGoOn = savepoint != null && pinnedTs == 0;
-    deferred = (isOpenAtHome ? "" : mayGoOn ? deferred : "BEGIN;") + FAIL;
-    pinnedTs = 0;
-    pinnedReads = null;
-  }
-
-  /** Whether the site gives its transaction one snapshot, rather than each read its own. */
-  public boolean sharesSnapshot() {
-    return status == 'T'
-        && isReadOnly
-        && !deferred.isEmpty()
-        && isolation.equals("repeatable read");
+    deferred = (isOpenAtHome ? "" : savepoint != null ? deferred : "BEGIN;") + FAIL;
   }
 
   /** The settings with which its transaction began, if that is still the site's. */
@@ -244,8 +241,7 @@ public final class State {
     outcomes = null;
     savepoint = null;
     hasQueried = false;
-    pinnedTs = 0;
-    pinnedReads = null;
+
     deferred = "";
   }
 
@@ -280,8 +276,11 @@ public final class State {
       State initial,
       ToLongFunction<String> parseToken) {
     if (name.equals(TOKEN)) {
-      sharesToken = false;
-      token = value == null ? 0 : Math.max(token, parseToken.applyAsLong(value));
+      if (value == null) {
+        dropToken();
+      } else {
+        takeToken(parseToken.applyAsLong(value));
+      }
     } else if (name.equals(STALENESS)) {
       setStaleness(value == null ? initial.staleness : Staleness.of(value), isLocal);
     } else if (own(name) != null) {
@@ -292,8 +291,7 @@ public final class State {
   }
 
   public void resetOwn(State initial) {
-    token = 0;
-    sharesToken = initial.sharesToken;
+    dropToken();
     setStaleness(initial.staleness, false);
   }
 

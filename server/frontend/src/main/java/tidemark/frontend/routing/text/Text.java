@@ -35,10 +35,7 @@ public final class Text {
   /** Whether it has proved to be a write outside the SQL that sites know. */
   public boolean isUnreadableWrite;
 
-  // For Presumptions: what Harm found in one version of the catalog, and whether home has
-  // disagreed.
-  public long weighedVersion = -1;
-  public boolean isHarmless;
+  /** Whether home has found that it may write, though it seems only to read. */
   public boolean metObjection;
 
   private @Nullable Traits traits;

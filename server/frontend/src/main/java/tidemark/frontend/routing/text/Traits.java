@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Limits;
 import tidemark.sql.plan.SteadyFunctions;
@@ -54,6 +55,7 @@ public final class Traits {
   private static final Pattern SESSION_FUNCTIONS =
       Pattern.compile("set_config|pg_(try_)?advisory_(un)?lock(_shared|_all)?");
   private static final Pattern STALENESS = Pattern.compile("(?i)max_staleness");
+  private static final Pattern HIGH_ISOLATION = Pattern.compile("(?i)repeatable|serializable");
   private static final int MAX_NAMES = 64;
 
   /** Whether every statement is a query or a {@code SHOW}. It may still call what writes. */
@@ -73,6 +75,17 @@ public final class Traits {
 
   /** Whether its statements leave names and settings as they were, unless a routine does not. */
   public boolean keepsMeanings = true;
+
+  /** Whether it has a statement that ends a transaction, and whether its first does. */
+  public boolean endsTransaction;
+
+  public boolean beginsWithEnd;
+
+  /** Whether it may ask for {@code REPEATABLE READ} or {@code SERIALIZABLE}. */
+  public boolean raisesIsolation;
+
+  boolean resets;
+  boolean hasMalformedToken;
 
   /** Whether it may undo settings, as a rollback to a savepoint does too. */
   public boolean rollsBack;
@@ -102,6 +115,9 @@ public final class Traits {
 
   /** Whether a part of it could not be read as words. */
   boolean isMalformed;
+
+  /** Whether PostgreSQL may find other statements in it than these traits tell of. */
+  public boolean mayHideStatements;
 
   /** Where each statement ends. Empty if it defines a routine or rule, which holds statements. */
   public final List<Integer> statementEnds = new ArrayList<>(1);
@@ -153,6 +169,9 @@ public final class Traits {
     new Scan(traits, sql.substring(0, Math.min(sql.length(), Limits.STATEMENT_CHARS))).run();
     // Where a string with a backslash ends depends on a setting.
     traits.isInert &= traits.hasNoWrite && !traits.isMalformed && sql.indexOf('\\') < 0;
+    traits.mayHideStatements |=
+        sql.length() > Limits.STATEMENT_CHARS
+            || ((traits.isMalformed || sql.contains("\\'")) && sql.indexOf(';') >= 0);
     return traits;
   }
 
@@ -223,7 +242,8 @@ public final class Traits {
         Lexer.Kind kind;
         try {
           kind = lexer.next();
-        } catch (SqlException _) {
+        } catch (SqlException error) {
+          traits.hasMalformedToken |= error.is(SqlState.INVALID_PARAMETER_VALUE);
           // The lexer has moved on, and PostgreSQL is the judge of what it passed.
           traits.isMalformed = true;
           continue;
@@ -238,6 +258,7 @@ public final class Traits {
       traits.givenToken = lexer.takeToken();
       if (nestsStatements) {
         traits.statementEnds.clear();
+        traits.mayHideStatements = true;
       }
     }
 
@@ -320,7 +341,10 @@ public final class Traits {
         traits.reads |= QUERIES.contains(word(0)) && !mutates && (!shows || hasFrom || callsOthers);
         traits.statementStarts.add(statementStart);
         traits.statementEnds.add(end);
-        if (setsConfig || Set.of("set", "do").contains(leading.getFirst())) {
+        if (setsConfig || Set.of("begin", "start", "set").contains(leading.getFirst())) {
+          traits.raisesIsolation |= HIGH_ISOLATION.matcher(sql).region(statementStart, end).find();
+        }
+        if (setsConfig || Set.of("set", "reset", "do").contains(leading.getFirst())) {
           traits.setsStaleness |= STALENESS.matcher(sql).region(statementStart, end).find();
         }
       }
@@ -353,9 +377,14 @@ public final class Traits {
       traits.commits |= verb.equals("commit") || verb.equals("end") || verb.equals("prepare");
       switch (verb) {
         case "begin", "start" -> traits.opensTransaction = true;
-        case "commit", "end", "rollback", "abort" ->
-            traits.opensTransaction =
-                leading.contains("to") || (leading.contains("chain") && !leading.contains("no"));
+        case "commit", "end", "rollback", "abort" -> {
+          boolean ends = !leading.contains("to") && !word(1).equals("prepared");
+          traits.opensTransaction =
+              leading.contains("to") || (leading.contains("chain") && !leading.contains("no"));
+          traits.endsTransaction |= ends;
+          traits.beginsWithEnd |= ends && traits.statementEnds.isEmpty();
+        }
+        case "reset" -> traits.resets = true;
         case "prepare" -> {
           if (word(1).equals("transaction")) {
             traits.opensTransaction = false;

@@ -10,7 +10,6 @@ import static tidemark.e2e.postgres.RawClient.query;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.AfterAll;
@@ -65,37 +64,12 @@ class OwnSettingsTest {
     return Objects.requireNonNull(client.parameters.get("tidemark." + name));
   }
 
-  /** Sends statements as one group, and gives what {@link #answers} does. */
   private List<String> ask(boolean isSimple, String... statements) throws IOException {
-    if (isSimple) {
-      client.send(query(String.join(";", statements)));
-    } else {
-      List<FramedMessage> messages = new ArrayList<>();
-      for (String sql : statements) {
-        messages.addAll(List.of(parse("", sql), bind("", ""), execute("", 0)));
-      }
-      messages.add(FramedMessage.SYNC);
-      client.send(messages.toArray(FramedMessage[]::new));
-    }
-    return answers();
+    return Groups.ask(client, isSimple, statements);
   }
 
-  /** For each statement of a group, its one value, or else its tag or SQLSTATE. */
   private List<String> answers() throws IOException {
-    List<String> answers = new ArrayList<>();
-    String value = null;
-    for (FramedMessage reply = client.read(); reply.type() != 'Z'; reply = client.read()) {
-      switch (reply.type()) {
-        case 'D' -> value = reply.values().getFirst();
-        case 'E' -> answers.add(reply.field('C'));
-        case 'C' -> {
-          answers.add(value != null ? value : FramedMessage.string(reply.body()));
-          value = null;
-        }
-        default -> {}
-      }
-    }
-    return answers;
+    return Groups.answers(client);
   }
 
   @ParameterizedTest

@@ -597,7 +597,7 @@ class SessionDetailsTest {
   }
 
   @Test
-  void theEndOfATransactionThatOnlyReadIsAnsweredInTheSite() throws Exception {
+  void theEndOfATransactionThatOnlyReadInPostgresIsPassedThrough() throws Exception {
     try (RawClient client = far()) {
       double before = passedThrough();
       for (int i = 0; i < 3; i++) {
@@ -606,9 +606,9 @@ class SessionDetailsTest {
         assertReads(client, balance(2), "20", true);
         assertEquals(List.of("C COMMIT|", "Z I"), client.run("COMMIT"));
       }
-      assertEquals(before + 3, passedThrough());
+      assertEquals(before + 6, passedThrough());
       String open = "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction'";
-      Eventually.expect("PostgreSQL to end it", () -> fronted.direct(open).equals("0"));
+      assertEquals("0", fronted.direct(open));
     }
   }
 
@@ -703,32 +703,26 @@ class SessionDetailsTest {
   }
 
   @Test
-  void aRepeatableReadInPostgresReadsInTheSiteWhatNobodyHasWritten() throws Exception {
+  void aRepeatableReadTakesItsSnapshotWithItsFirstQuery() throws Exception {
     try (RawClient client = far();
         RawClient other = direct()) {
       String jobs = "SELECT count(*) FROM job";
       String words = "SELECT to_tsvector('simple', count(*)::text) FROM job";
-      Eventually.expect(
-          "the site to answer for the accounts",
-          () -> {
-            client.run(words);
-            client.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
-            // Neither a savepoint nor a statement that cannot be parsed takes a snapshot.
-            for (String sql : List.of("SAVEPOINT s", "SELECT FROM FROM", "ROLLBACK TO s")) {
-              client.run(sql);
-            }
-            assertReads(client, balance(2), "20", false);
-            List<String> expected = List.of(other.run(jobs).get(1), other.run(words).get(1));
-            other.run(insertJob());
-            client.run("INSERT INTO reading (id) VALUES (0)");
-            assertEquals(expected, List.of(client.run(jobs).get(1), client.run(words).get(1)));
-            assertEquals(other.run(balance(2)).get(1), client.run(balance(2)).get(1));
-            boolean isLocal = !"postgres".equals(client.parameters.get("tidemark.source"));
-            client.run("UPDATE account SET balance = 21 WHERE id = 2");
-            assertReads(client, balance(2), "21", false);
-            client.run("ROLLBACK");
-            return isLocal;
-          });
+      client.run(words);
+      client.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      // Neither a savepoint nor a statement that cannot be parsed takes a snapshot.
+      for (String sql : List.of("SAVEPOINT s", "SELECT FROM FROM", "ROLLBACK TO s")) {
+        client.run(sql);
+      }
+      other.run(insertJob());
+      assertReads(client, balance(2), "20", false);
+      List<String> expected = List.of(other.run(jobs).get(1), other.run(words).get(1));
+      other.run(insertJob());
+      client.run("INSERT INTO reading (id) VALUES (0)");
+      assertEquals(expected, List.of(client.run(jobs).get(1), client.run(words).get(1)));
+      client.run("UPDATE account SET balance = 21 WHERE id = 2");
+      assertReads(client, balance(2), "21", false);
+      client.run("ROLLBACK");
     }
   }
 
@@ -736,27 +730,16 @@ class SessionDetailsTest {
   void aRepeatableReadKeepsOneSnapshotWhereverItGoes() throws Exception {
     try (RawClient client = far();
         RawClient watcher = far()) {
-      // What it has not read may change, as if before its snapshot.
-      client.run(REPEATABLE);
-      assertReads(client, balance(2), "20", true);
-      assertReads(
-          client, "SELECT count(*) FROM (SELECT id FROM account LIMIT 2) some_of", "2", true);
       watcher.run("UPDATE account SET balance = 31 WHERE id = 3");
-      assertReads(client, MISS, "1", false);
-      watcher.run("UPDATE account SET balance = 32 WHERE id = 3");
-      assertReads(client, balance(3), "31", false);
-      client.run("COMMIT");
-
       client.run(REPEATABLE);
-      assertReads(client, balance(2), "20", true);
+      assertReads(client, balance(2), "20", false);
       watcher.run("UPDATE account SET balance = 33 WHERE id = 3");
       assertReads(watcher, balance(3), "33", true);
-      assertReads(client, balance(3), "32", true);
-      assertTrue(client.run(balance(3) + " AND random() < 2").getFirst().contains("|C40001|"));
-      assertEquals('E', client.status);
-      client.run("ROLLBACK");
+      assertReads(client, MISS, "1", false);
+      assertReads(client, balance(3), "31", false);
+      assertReads(client, balance(3) + " AND random() < 2", "31", false);
+      client.run("COMMIT");
 
-      // The retry cannot fail in the same way.
       client.run(REPEATABLE);
       assertReads(client, balance(3), "33", false);
       client.run("COMMIT");

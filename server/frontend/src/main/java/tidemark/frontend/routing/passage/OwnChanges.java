@@ -1,0 +1,167 @@
+package tidemark.frontend.routing.passage;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.frontend.routing.state.RoutedSession;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.text.OwnChange;
+import tidemark.frontend.routing.text.Text;
+
+/**
+ * Follows what the statements that are passed through do to the token and the staleness bound. What
+ * makes reads stricter counts as soon as it is sent. What relaxes them counts only once it has run.
+ */
+final class OwnChanges {
+  private static final int MAX_RESETS = 64;
+  private static final State.Staleness STRICTEST = State.Staleness.of("0");
+
+  /** A reset of the token that awaits its answer. */
+  private static final class Reset {
+    final Text text;
+    long givenSince;
+
+    Reset(Text text) {
+      this.text = text;
+    }
+  }
+
+  private final RoutedSession client;
+  private final List<Reset> resets = new ArrayList<>(0);
+
+  // Among the messages that are being sent.
+  private final Set<Text> malformed = new HashSet<>(0);
+  private final Set<Text> settingStaleness = new HashSet<>(0);
+
+  /** The highest that home has given the session. */
+  private long issuedToken;
+
+  OwnChanges(RoutedSession client) {
+    this.client = client;
+  }
+
+  /** Takes all that the messages which are about to be sent hand in. */
+  void onSend(List<WaitingMessage> requests, Function<WaitingMessage, @Nullable Text> textOf) {
+    malformed.clear();
+    settingStaleness.clear();
+    Map<String, Text> parsed = new HashMap<>(0);
+    for (WaitingMessage request : requests) {
+      if (request.type == 'P') {
+        parsed.put(request.statement, request.text());
+      } else if (request.type == 'Q') {
+        take(request.text(), request);
+      } else if (request.type == 'B') {
+        Text text = parsed.getOrDefault(request.statement, textOf.apply(request));
+        if (text != null) {
+          take(text, request);
+        }
+      }
+    }
+  }
+
+  private void take(Text text, WaitingMessage request) {
+    State state = client.state;
+    try {
+      for (OwnChange change : OwnChange.in(text, number -> valueOf(request, number))) {
+        String value = change.value();
+        if (change.name().equals(State.STALENESS)) {
+          settingStaleness.add(text);
+          state.lowerStaleness(value == null ? STRICTEST : stalenessOf(value), change.isLocal());
+        } else if (value == null) {
+          // Whatever it comes to, its writes were confirmed before now.
+          state.demandProofFromNow();
+        } else if (!value.isEmpty()) {
+          give(client.routing.parseToken(value, state));
+        } else if (resets.size() < MAX_RESETS) {
+          resets.add(new Reset(text));
+        }
+      }
+      give(client.routing.resolve(text.traits().givenToken, text.sql, state));
+    } catch (SqlException _) {
+      malformed.add(text);
+    }
+    if (OwnChange.hasMalformedComment(text)) {
+      malformed.add(text);
+    }
+  }
+
+  private void give(long token) {
+    client.state.takeToken(token);
+    resets.forEach(reset -> reset.givenSince = Math.max(reset.givenSince, token));
+  }
+
+  private static @Nullable String valueOf(WaitingMessage request, int number) {
+    List<@Nullable Object> values;
+    try {
+      values = request.type == 'B' ? SentWrites.valuesOf(request) : List.of();
+    } catch (SqlException leftToPostgres) {
+      return null;
+    }
+    if (number < 1 || number > values.size()) {
+      return null;
+    }
+    // Text is the same in binary.
+    return switch (values.get(number - 1)) {
+      case null -> "";
+      case byte[] bytes -> new String(bytes, StandardCharsets.ISO_8859_1);
+      case Object text -> text.toString();
+    };
+  }
+
+  /** PostgreSQL takes any value, so one that is no good gets the strictest meaning. */
+  State.Staleness stalenessOf(String value) {
+    try {
+      return value.isEmpty() ? client.initial.staleness : State.Staleness.of(value);
+    } catch (SqlException _) {
+      return STRICTEST;
+    }
+  }
+
+  boolean hasMalformedToken(Text text) {
+    return malformed.contains(text);
+  }
+
+  boolean setsStaleness(Text text) {
+    return text.traits().setsStaleness || settingStaleness.contains(text);
+  }
+
+  boolean setsAnyStaleness() {
+    return !settingStaleness.isEmpty();
+  }
+
+  /** The one that will have been handed in, and not taken back, if all that is sent succeeds. */
+  long expectedToken() {
+    return resets.isEmpty() ? client.state.givenToken : resets.getLast().givenSince;
+  }
+
+  void onIssued(long token) {
+    issuedToken = Math.max(issuedToken, token);
+    client.state.raiseToken(token);
+  }
+
+  /** All of a text has run without an error. */
+  void onRun(Text text) {
+    for (int i = 0; i < resets.size(); i++) {
+      if (resets.get(i).text.equals(text)) {
+        client.state.dropToken();
+        client.state.takeToken(resets.get(i).givenSince);
+        client.state.raiseToken(issuedToken);
+        resets.subList(0, i + 1).clear();
+        return;
+      }
+    }
+  }
+
+  /** Nothing is unanswered any more. */
+  void clear() {
+    resets.clear();
+  }
+}

@@ -1,0 +1,46 @@
+package tidemark.frontend.routing.passage;
+
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.passthrough.wire.FramedMessage;
+
+/**
+ * The site's refusal of a statement in a group that is passed through. PostgreSQL is given one that
+ * fails in its place, and so skips and rolls back just what it would after an error of its own.
+ */
+enum Veto {
+  NEWER_TOKEN(
+      "tidemark_token_is_newer_than_snapshot",
+      SqlState.SERIALIZATION_FAILURE,
+      "could not serialize access: the token is later than the transaction's snapshot"),
+  MALFORMED_TOKEN(
+      "tidemark_token_is_malformed",
+      SqlState.INVALID_PARAMETER_VALUE,
+      "malformed token: expected a decimal timestamp");
+
+  private static final String UNKNOWN_SETTING = "42704";
+
+  private final String setting;
+  private final String state;
+  private final String message;
+
+  Veto(String setting, String state, String message) {
+    this.setting = setting;
+    this.state = state;
+    this.message = message;
+  }
+
+  String sql() {
+    return "SET " + setting + " TO on";
+  }
+
+  /** The error that the client gets for one of PostgreSQL's. */
+  static FramedMessage translate(FramedMessage error) {
+    for (Veto veto : values()) {
+      if (error.field('C').equals(UNKNOWN_SETTING) && error.field('M').contains(veto.setting)) {
+        return FramedMessage.error("ERROR", new SqlException(veto.state, veto.message));
+      }
+    }
+    return error;
+  }
+}

@@ -1,0 +1,207 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static tidemark.e2e.postgres.Groups.answers;
+import static tidemark.e2e.postgres.Groups.ask;
+import static tidemark.e2e.postgres.Groups.last;
+import static tidemark.e2e.postgres.RawClient.bind;
+import static tidemark.e2e.postgres.RawClient.execute;
+import static tidemark.e2e.postgres.RawClient.parse;
+import static tidemark.e2e.postgres.RawClient.query;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
+import tidemark.harness.Session;
+import tidemark.passthrough.wire.FramedMessage;
+
+/** What a client is told of a transaction is what became of it in PostgreSQL. */
+class OutcomesTest {
+  private static final String READ = "SELECT n FROM item WHERE id = 1";
+  private static final String OTHER = "SELECT n FROM other WHERE id = 1";
+  private static final String RECEIPTS = "SELECT count(*) FROM receipt";
+  private static final String READ_ONLY = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+
+  private static Fronted fronted;
+  private RawClient client;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted =
+        Fronted.start(
+            dir,
+            20,
+            4,
+            """
+            CREATE TABLE item (id int PRIMARY KEY, n int);
+            CREATE TABLE other (id int PRIMARY KEY, n int);
+            INSERT INTO item VALUES (1, 0);
+            INSERT INTO other VALUES (1, 0);
+            CREATE TABLE receipt (id serial PRIMARY KEY, what text);
+            CREATE TABLE gate (id int PRIMARY KEY);
+            CREATE VIEW page AS SELECT 1 AS n;
+            CREATE FUNCTION visit() RETURNS int LANGUAGE sql
+              AS 'INSERT INTO receipt DEFAULT VALUES RETURNING 1';
+            CREATE PROCEDURE save() LANGUAGE plpgsql
+              AS 'BEGIN INSERT INTO receipt DEFAULT VALUES; COMMIT; END';
+            """);
+    fronted.trustEveryone();
+  }
+
+  @BeforeEach
+  void connect() throws Exception {
+    fronted.cluster().fault("heal");
+    fronted.direct("DELETE FROM receipt; UPDATE item SET n = 0; UPDATE other SET n = 0");
+    fronted.awaitLocal(OTHER);
+    client = new RawClient(fronted.port(Fronted.FAR), "app");
+    last(client, "SELECT random()");
+    Eventually.expect(
+        "a local read",
+        () ->
+            last(client, READ).equals("0")
+                && !"postgres".equals(client.parameters.get("tidemark.source")));
+  }
+
+  @AfterEach
+  void disconnect() throws IOException {
+    client.close();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  @Test
+  void onlyPostgresConfirmsTheCommitOfATransactionThatItHolds() throws Exception {
+    last(client, "BEGIN");
+    last(client, "SELECT n FROM item WHERE random() >= 0");
+    fronted.cluster().fault("cut", "eu");
+    assertEquals("08006", last(client, "COMMIT"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aWriteBehindAReadOnlyTransactionGetsItsOwnAnswer(boolean isSimple) throws Exception {
+    last(client, READ_ONLY);
+    last(client, READ);
+    fronted.direct("UPDATE item SET n = 1");
+    assertEquals(
+        List.of("COMMIT", "INSERT 0 1"),
+        ask(client, isSimple, "COMMIT", "INSERT INTO receipt DEFAULT VALUES"));
+    assertEquals("1", fronted.direct(RECEIPTS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"item", "other"})
+  void aReadOnlyTransactionKeepsTheSnapshotOfItsFirstRead(String table) throws Exception {
+    last(client, READ_ONLY);
+    last(client, READ);
+    fronted.direct("UPDATE " + table + " SET n = 1");
+    assertEquals("0", last(client, "SELECT n FROM " + table + " ORDER BY random()"));
+    assertEquals("COMMIT", last(client, "COMMIT"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {READ_ONLY, "BEGIN ISOLATION LEVEL REPEATABLE READ"})
+  void aTableThatASnapshotHasReadCannotBeTruncatedUnderIt(String begin) throws Exception {
+    last(client, begin);
+    last(client, OTHER);
+    last(client, READ);
+    SQLException refusal =
+        assertThrows(SQLException.class, () -> fronted.direct("BEGIN; LOCK item NOWAIT; COMMIT"));
+    assertEquals("55P03", refusal.getSQLState());
+  }
+
+  @Test
+  void aViewThatHasBegunToWriteUnknownToTheSiteMayHaveCommitted() throws Exception {
+    fronted.cluster().fault("stall", "eu");
+    fronted.direct("CREATE OR REPLACE VIEW page AS SELECT visit() AS n");
+    assertEquals("08007", loseAfterItsCommit("BEGIN; SELECT n, random() FROM page; COMMIT"));
+  }
+
+  @Test
+  void aCommitThatABackslashHidesMayHaveHappened() throws Exception {
+    last(client, "SET standard_conforming_strings = off; SET escape_string_warning = off");
+    last(client, "BEGIN");
+    assertEquals(
+        "08007", loseAfterItsCommit("INSERT INTO receipt (what) VALUES ('O\\'Brien'); COMMIT"));
+  }
+
+  @Test
+  void aCommitBehindAnEmptyRoutineMayHaveHappened() throws Exception {
+    last(client, "BEGIN");
+    assertEquals(
+        "08007",
+        loseAfterItsCommit(
+            "CREATE PROCEDURE idle() BEGIN ATOMIC END; INSERT INTO receipt DEFAULT VALUES; COMMIT"));
+  }
+
+  /** Ends the server process once a Query has made its receipt, and gives the client's error. */
+  private String loseAfterItsCommit(String sql) throws Exception {
+    try (Session admin = fronted.admin()) {
+      admin.jdbc().createStatement().execute("BEGIN; LOCK gate");
+      client.send(query(sql + "; SELECT * FROM gate"));
+      terminateOnceBlocked("%FROM gate");
+      assertEquals("1", fronted.direct(RECEIPTS));
+      return answers(client).getLast();
+    }
+  }
+
+  private static void terminateOnceBlocked(String pattern) throws InterruptedException {
+    String terminate =
+        "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity"
+            + " WHERE wait_event_type = 'Lock' AND query LIKE '%s'".formatted(pattern);
+    Eventually.expect("the statement to wait", () -> fronted.direct(terminate).equals("1"));
+  }
+
+  @Test
+  void aWriteAfterASkippedQueryRuns() throws Exception {
+    client.send(parse("", "SELECT missing FROM item"), FramedMessage.FLUSH);
+    client.until("E");
+    client.send(query("SELECT random()"));
+    // The site must have dealt with the Query before the Sync comes.
+    fronted.direct("SELECT pg_sleep(0.2)");
+    assertEquals(List.of("Z I"), client.exchange(FramedMessage.SYNC));
+    assertEquals(List.of("INSERT 0 1"), ask(client, false, "INSERT INTO receipt DEFAULT VALUES"));
+  }
+
+  @Test
+  void aProcedureMayCommitAfterAParseAndAFlush() throws Exception {
+    client.send(parse("read", READ), FramedMessage.FLUSH);
+    client.until("1");
+    assertEquals("CALL", last(client, "CALL save()"));
+    assertEquals("1", fronted.direct(RECEIPTS));
+  }
+
+  @Test
+  void aClientIsCutOffIfPostgresDiesInTheMiddleOfARow() throws Exception {
+    String sql = "SELECT repeat('x', 200000000), pg_backend_pid()";
+    client.send(parse("", sql), bind("", ""), execute("", 0), FramedMessage.SYNC);
+    String sender =
+        "SELECT coalesce(max(pid), 0) FROM pg_stat_activity"
+            + " WHERE wait_event = 'ClientWrite' AND query LIKE 'SELECT repeat%'";
+    Eventually.expect("the row to be on its way", () -> !fronted.direct(sender).equals("0"));
+    Eventually.expect(
+        "the server process to end",
+        () ->
+            fronted
+                .direct(
+                    "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE query LIKE 'SELECT repeat%'")
+                .equals("0"));
+    // A hang would be a SocketTimeoutException.
+    assertThrows(EOFException.class, () -> client.until("Z"));
+  }
+}
