@@ -116,6 +116,8 @@ On separate machines that update stalled the log for over 1.6 s: 1,168 reads wer
 
 ## A repair near the speed of a scan
 
+The horizon and the count of this section and the next two [gave wrong rows, and were taken out](bug-repair-trusted-old-rows.md).
+
 On the machines of [drafts](drafts.md), under their load, a lost slot kept 33M rows out for 72 s. PostgreSQL counts 18M of those rows in 0.9 s, filters them by `xmin` in 0.7 s, and
 sends them in 5.9 s. A comparison cost about 6 µs a row at home, nearly half of it in point look-ups, since the cursor gave up at the first gap in a page's keys.
 

@@ -27,7 +27,7 @@ public final class ColumnTypes {
    * To be raised when a release stores any value differently, or cannot trust what the last one
    * stored. Every table is then copied again.
    */
-  public static final int VERSION = 2;
+  public static final int VERSION = 3;
 
   /** Turns a value in PostgreSQL's binary form into ours, or throws {@code SqlException}. */
   public interface Decoder {

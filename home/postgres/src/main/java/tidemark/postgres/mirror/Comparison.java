@@ -55,12 +55,6 @@ final class Comparison extends Reading {
       return unwritten.get(key);
     }
 
-    /** Closes it, and gives the keys that the stream has touched; null if it does not know them. */
-    @Nullable Set<RowKey> finish() {
-      close();
-      return drafts.isEmpty() ? unwritten.keySet() : null;
-    }
-
     @Override
     public void close() {
       synchronized (Comparison.this) {
@@ -86,6 +80,7 @@ final class Comparison extends Reading {
   private final List<Draft> draftsSinceSeal = new ArrayList<>();
   private long comparedRows;
   private long correctedRows;
+  private int wrongEntries;
   private boolean isRead;
 
   /** It must begin just after a seal. */
@@ -266,6 +261,15 @@ final class Comparison extends Reading {
 
   synchronized long correctedRows() {
     return correctedRows;
+  }
+
+  /** A secondary index disagrees with the primary one. */
+  synchronized void onWrongEntries(int count) {
+    wrongEntries = count;
+  }
+
+  synchronized int wrongEntries() {
+    return wrongEntries;
   }
 
   synchronized void suspect(Set<RowKey> keys) {

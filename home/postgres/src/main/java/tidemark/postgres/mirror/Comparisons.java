@@ -4,6 +4,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 
 /**
  * Starts comparisons, and takes what they find into the seals. It belongs to the sealer's thread.
@@ -78,9 +79,9 @@ final class Comparisons {
       }
       table.endComparison();
       table.setDoubt(doubt.failed());
-      table.setHorizon(null);
       return Outcome.NOTHING;
     }
+    requireSoundIndexes(table, comparison.wrongEntries());
     int rows = comparison.settle(table, budget, copier.nowNanos());
     counters.repairedRows().add(rows);
     if (doubt == null || doubt.wasWrong()) {
@@ -92,12 +93,24 @@ final class Comparisons {
           "At least {} rows of {} differ from PostgreSQL's, and may have been served. Repairing it",
           rows,
           table.name());
-      table.setHorizon(null);
       return Outcome.FOUND_WRONG;
     }
     if (doubt != null && comparison.isWhole()) {
       return Outcome.PROVED;
     }
     return rows > 0 || table.delta().hasDraft() ? Outcome.CORRECTED : Outcome.NOTHING;
+  }
+
+  /** No log record can name a stray entry, so only new indexes make the sites let go of it. */
+  private void requireSoundIndexes(MirroredTable table, int wrongEntries) {
+    if (wrongEntries > 0) {
+      counters.wrongRows().add(wrongEntries);
+      table.countWrongRows(wrongEntries);
+      LOG.error(
+          "At least {} entries in the indexes of {} are wrong, and may have been served. Copying it again",
+          wrongEntries,
+          table.name());
+      throw new SqlException(SqlState.INTERNAL_ERROR, "its indexes were found to disagree");
+    }
   }
 }

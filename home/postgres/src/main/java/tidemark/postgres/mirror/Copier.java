@@ -6,7 +6,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
@@ -28,7 +27,6 @@ import tidemark.postgres.seal.Demands;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Intake;
-import tidemark.store.intake.Tally;
 
 /**
  * The threads and connections that copy and compare tables. Each task is one short step, and goes
@@ -62,8 +60,6 @@ final class Copier implements AutoCloseable {
   /** For the steps of large tables in a hurry, which would hold up the small ones for seconds. */
   private final ScheduledExecutorService haulers;
 
-  private final ScheduledExecutorService counter;
-
   private final AtomicInteger hauling = new AtomicInteger();
   private final AtomicLong firstSteps = new AtomicLong();
 
@@ -81,7 +77,7 @@ final class Copier implements AutoCloseable {
     this.demands = demands;
     this.copiedRows = copiedRows;
     workers = url.machine().newThreads("postgres-copier", WORKERS);
-    counter = url.machine().newThreads("postgres-counter", 1);
+
     haulers = url.machine().newThreads("postgres-hauler", haulerCount);
     var _ =
         workers.scheduleWithFixedDelay(this::tidy, IDLE_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS);
@@ -113,19 +109,6 @@ final class Copier implements AutoCloseable {
     copies.add(purge);
     purge.start();
     return purge;
-  }
-
-  /** Counts a stored table ahead of any {@link Census}. Its copy is durable after the next seal. */
-  void count(Table table) {
-    demands.add(false, Reply.of(_ -> counter.execute(() -> countNow(table)), _ -> {}));
-  }
-
-  private void countNow(Table table) {
-    try (Tally tally = intake.tally(table)) {
-      tally.rowsBut(List.of());
-    } catch (SqlException | InterruptedException _) {
-      // The connection or the tenure is over.
-    }
   }
 
   /** Returns once the stream has passed this moment. It does not wait long with a table locked. */
@@ -263,7 +246,7 @@ final class Copier implements AutoCloseable {
     copies.forEach(Reading::abandon);
     workers.shutdownNow();
     haulers.shutdownNow();
-    counter.shutdownNow();
+
     idle.forEach(Link::close);
     busy.forEach(Link::close);
   }

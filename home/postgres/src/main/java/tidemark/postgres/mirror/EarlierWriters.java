@@ -11,8 +11,9 @@ import tidemark.postgres.catalog.Followable.Leaf;
 import tidemark.postgres.connect.Link;
 
 /**
- * The transactions that were writing a table when it was published. The stream omits their earlier
- * rows, so the table is read only once they have ended.
+ * The transactions that were writing a table when it was published. The stream omits some of their
+ * rows, or has them under an enum's old labels. So the table is read only once they have ended, and
+ * their commits have been sealed.
  */
 final class EarlierWriters {
   static final long POLL_NANOS = 100 * Scheduler.MILLIS;

@@ -3,7 +3,6 @@ package tidemark.postgres.mirror;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
@@ -72,9 +71,6 @@ final class Following implements Upstream.Follower {
    * its disk, sites may have later rows, and only a new history makes them drop those.
    */
   private boolean isNewest;
-
-  /** Those of the last connection, which a lost slot does not take away. */
-  private Map<Integer, Horizon> horizons = Map.of();
 
   private int fruitlessStreams;
   private long wrongRows;
@@ -202,7 +198,7 @@ final class Following implements Upstream.Follower {
     if (anchor != null && !place.isWithinReach(state, serverPosition(link))) {
       isNewest |=
           state != null && !state.isUsable() && state.confirmedPosition() <= anchor.position();
-      horizons = serverPosition(link) > anchor.position() ? horizons : Map.of();
+
       startOver("the slot is lost, or is not where it was left");
       return;
     }
@@ -235,7 +231,6 @@ final class Following implements Upstream.Follower {
               copier,
               foreworks,
               stream::horizon,
-              horizons,
               server,
               settings.limits().heldBytes(),
               counters);
@@ -253,7 +248,6 @@ final class Following implements Upstream.Follower {
         sealer.run();
       } else {
         tables = null;
-        horizons = Map.of();
         startOver("the server's history is not the one that was followed");
       }
     } catch (SQLException e) {
@@ -265,16 +259,8 @@ final class Following implements Upstream.Follower {
       if (anchor == null || !UNREADABLE_SLOT.contains(code)) {
         throw e;
       }
-      keepHorizons();
       startOver(Link.describe(e));
-    } finally {
-      keepHorizons();
     }
-  }
-
-  private void keepHorizons() {
-    Tables last = tables;
-    horizons = last == null ? horizons : last.horizons();
   }
 
   private synchronized void setEmpty(boolean value) {

@@ -49,7 +49,7 @@ final class HeapChecks {
           SELECT FROM ONLY %s WHERE ctid < '(%d,0)' AND tableoid = %d AND NOT %s)
         """
             .formatted(
-                horizon.isKnownToServer(),
+                horizon.isRecent(),
                 heap.name().quoted(),
                 SEARCHED_PAGES,
                 heap.oid(),

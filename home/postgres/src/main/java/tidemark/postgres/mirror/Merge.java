@@ -20,10 +20,10 @@ import tidemark.store.intake.RowKey;
  * Merges a table's copy with its stream. Any thread may use it.
  *
  * <p>The table is read in many short snapshots, so that no lock is held and no change is buffered
- * for long. The stream is applied from the start, and wins: a row that was read is stored only once
- * the stream has passed its snapshot, and only if the stream has not touched its key since the seal
- * before that snapshot. Such a row has been the same throughout. (After DBLog's watermarks:
- * Andreakis and Papapanagiotou, 2019.)
+ * for long. The stream is applied from before the first of them, and wins: a row that was read is
+ * stored only once the stream has passed its snapshot, and only if the stream has not touched its
+ * key since the seal before that snapshot. Such a row has been the same throughout. (After DBLog's
+ * watermarks: Andreakis and Papapanagiotou, 2019.)
  *
  * <p>An update leaves out the large values that it did not change. If its row has not been read
  * yet, it waits here until a later snapshot supplies them.
@@ -54,10 +54,23 @@ final class Merge extends Reading {
   private Set<RowKey> sinceSeal = new HashSet<>();
   private long seals;
   private boolean isRead;
+  private volatile boolean hasBegun;
 
   Merge(Intake intake, long maxBytes) {
     this.intake = intake;
     maxPartials = maxBytes / BYTES_PER_PARTIAL;
+  }
+
+  /**
+   * The commits of the {@link EarlierWriters} have been sealed. Until now the stream was ignored,
+   * since it may have had only a part of their changes. Every snapshot will show all of those.
+   */
+  void begin() {
+    hasBegun = true;
+  }
+
+  boolean hasBegun() {
+    return hasBegun;
   }
 
   /** The stream has given the key's whole row, or deleted it. */

@@ -82,9 +82,7 @@ public final class Mirror implements Upstream {
 
   @Override
   public Follower follow(Intake intake) {
-    return follow(
-        intake,
-        new ServerFeed(settings, Requirements.streamName(intake.lineage()), counters.fingerprints));
+    return follow(intake, feedFor(intake));
   }
 
   public Follower follow(Intake intake, Feed feed) {
@@ -92,6 +90,11 @@ public final class Mirror implements Upstream {
     following = started;
     started.start();
     return started;
+  }
+
+  Feed feedFor(Intake intake) {
+    return new ServerFeed(
+        settings, Requirements.streamName(intake.lineage()), counters.fingerprints);
   }
 
   /** Compares every table now. Null unless this replica is following. Any thread may call it. */

@@ -58,7 +58,7 @@ final class MirroredTable {
 
   private @Nullable Comparison comparison;
   private @Nullable Horizon horizon;
-  private int countedIndexId;
+
   private long wrongRows;
 
   private volatile String progress = "about to start";
@@ -197,6 +197,11 @@ final class MirroredTable {
 
   private void follow(
       Succession succession, Snapshot catalogSnapshot, long roomBytes, Consumer<Doubt> onDoubt) {
+    Merge copying = merge;
+    if (copying != null && !copying.hasBegun()) {
+      arrivals.clear();
+      return;
+    }
     Set<RowKey> suspects = new HashSet<>();
     Forework.Done drafted = arrivals.finishDraft(this);
     if (arrivals.isTooMuch()) {
@@ -349,10 +354,7 @@ final class MirroredTable {
   void maybeStartUpkeep(Copier copier) {
     if (isCopied() && isConfirmed) {
       upkeep.maybeStart(copier, intake);
-      if (countedIndexId != table().primaryKey().id()) {
-        countedIndexId = table().primaryKey().id();
-        copier.count(table());
-      }
+
       discardDelta();
     }
   }
@@ -431,11 +433,7 @@ final class MirroredTable {
     doubt = value;
   }
 
-  @Nullable Horizon horizon() {
-    return horizon;
-  }
-
-  void setHorizon(@Nullable Horizon value) {
+  void setHorizon(Horizon value) {
     horizon = value;
   }
 

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,7 +28,6 @@ final class PageReader {
   private static final int MAX_HELD_PIECES = 24;
 
   private static final int HEADER_BYTES = 19;
-  private static final int ARRAY_HEADER_BYTES = 20;
 
   /** Takes the rows that have been read. */
   interface Sink {
@@ -53,7 +51,7 @@ final class PageReader {
   /** Ends the transaction that {@link #lock} began, and gives how many rows it read. */
   long read(Link link, Selection selection, Sink sink) throws SQLException, InterruptedException {
     Map<RowKey, Integer> equalRows = new HashMap<>();
-    CopyOut copy = link.copying().copyOut(statement(selection, allSlots, "%s"));
+    CopyOut copy = link.copying().copyOut(statement(selection));
     List<Delta> pieces = new ArrayList<>(List.of(new Delta(table)));
     long rows = 0;
     // Each row is a message, and the first follows the header.
@@ -85,63 +83,15 @@ final class PageReader {
     return rows;
   }
 
-  /** No array can hold arrays. */
-  boolean canReadKeys() {
-    return IntStream.of(keySlots()).noneMatch(slot -> table.columns().get(slot).type().isArray());
-  }
-
-  /**
-   * Ends the transaction that {@link #lock} began. They come as one array for each column, since a
-   * message for each row costs both sides several times as much. Gives how many there were.
-   */
-  long readKeys(Link link, Selection selection, Consumer<RowKey> onKey) throws SQLException {
-    int[] slots = keySlots();
-    CopyOut copy = link.copying().copyOut(statement(selection, slots, "array_agg(%s)"));
-    ByteBuffer in = ByteBuffer.wrap(copy.readFromCopy()).position(HEADER_BYTES + Short.BYTES);
-    while (copy.readFromCopy() != null) {
-      // Only the trailer follows.
-    }
-    link.execute("COMMIT");
-    ByteBuffer[] arrays = new ByteBuffer[slots.length];
-    for (int i = 0; i < slots.length; i++) {
-      int length = in.getInt();
-      if (length < 0) {
-        return 0;
-      }
-      arrays[i] = ByteBuffer.wrap(in.array(), in.position(), length);
-      arrays[i].position(in.position() + ARRAY_HEADER_BYTES);
-      in.position(in.position() + length);
-    }
-    @Nullable Object[] values = new Object[decoders.size()];
-    parts.mark(values, selection.leaf().table().oid());
-    long rows = 0;
-    for (; arrays[0].hasRemaining(); rows++) {
-      for (int i = 0; i < slots.length; i++) {
-        values[slots[i]] = decodeNext(arrays[i], slots[i]);
-      }
-      onKey.accept(key(values));
-    }
-    return rows;
-  }
-
-  private int[] keySlots() {
-    return table.primaryKey().columns().stream().mapToInt(Integer::intValue).toArray();
-  }
-
   private RowKey key(@Nullable Object[] values) {
     return new RowKey(table.key(table.primaryKey(), values));
   }
 
-  /** Begins a transaction. */
+  /** Begins a transaction. The name may have passed to another table, if only for a moment. */
   static void lock(Link link, Leaf leaf) throws SQLException {
-    lockAfter("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY", link, leaf);
-  }
-
-  /** The name may have passed to another table, if only for a moment. */
-  static void lockAfter(String statement, Link link, Leaf leaf) throws SQLException {
     String name = leaf.table().name().quoted();
     Batch batch = new Batch();
-    batch.execute(statement);
+    batch.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     batch.execute("LOCK TABLE ONLY " + name + " IN ACCESS SHARE MODE NOWAIT");
     Supplier<Long> oid = batch.one("SELECT ?::regclass::oid", row -> row.getLong(1), name);
     batch.run(link);
@@ -151,12 +101,11 @@ final class PageReader {
   }
 
   @SuppressWarnings("ReferenceEquality")
-  private String statement(Selection selection, int[] slots, String form) {
+  private String statement(Selection selection) {
     return "COPY (SELECT %s %s) TO STDOUT (FORMAT binary)"
         .formatted(
-            IntStream.of(slots)
+            IntStream.of(allSlots)
                 .mapToObj(i -> decoders.get(i) == Decoder.NOTHING ? "NULL" : Selection.column(i))
-                .map(form::formatted)
                 .collect(Collectors.joining(", ")),
             selection.from());
   }

@@ -22,10 +22,8 @@ import tidemark.store.intake.RowKey;
 /**
  * Some rows of a table that holds rows, by a condition in which columns go by position, as they do
  * in the stream.
- *
- * @param pages how many it spans, if it is a range of them
  */
-record Selection(Leaf leaf, String condition, long pages) {
+record Selection(Leaf leaf, String condition) {
   static final int MAX_KEYS = 1_000;
 
   static final long RANGE_BYTES = 2 << 20;
@@ -35,11 +33,7 @@ record Selection(Leaf leaf, String condition, long pages) {
   }
 
   static Selection all(Leaf leaf) {
-    return new Selection(leaf, "true", 0);
-  }
-
-  Selection and(String other) {
-    return new Selection(leaf, "(%s) AND (%s)".formatted(condition, other), pages);
+    return new Selection(leaf, "true");
   }
 
   /** The end of a query. */
@@ -70,7 +64,7 @@ record Selection(Leaf leaf, String condition, long pages) {
       for (long page = 0; page < pages; page += step) {
         String range =
             "ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(page, Math.min(pages, page + step));
-        ranges.add(new Selection(leaf, range, Math.min(step, pages - page)));
+        ranges.add(new Selection(leaf, range));
       }
     }
     return ranges;
@@ -81,7 +75,7 @@ record Selection(Leaf leaf, String condition, long pages) {
     return keys.stream()
         .gather(Gatherers.windowFixed(MAX_KEYS))
         .map(some -> anyOf(table, some))
-        .flatMap(any -> leaves.stream().map(leaf -> new Selection(leaf, any, 0)))
+        .flatMap(any -> leaves.stream().map(leaf -> new Selection(leaf, any)))
         .toList();
   }
 

@@ -13,10 +13,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Followable.Leaf;
-import tidemark.postgres.catalog.Footing;
 import tidemark.postgres.connect.Link;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
+import tidemark.store.intake.IndexAudit;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowKey;
 
@@ -25,8 +25,7 @@ import tidemark.store.intake.RowKey;
  * wrong or missing. It then sweeps the store for keys that were on no page, and looks those up,
  * which finds the rows that should not be there.
  *
- * <p>Rows behind a {@link Horizon} are left out, and a {@link Census} then mostly shows that there
- * is nothing to sweep for. If it does not, the pages are read again for their keys alone.
+ * <p>Of a table that is served, it lastly holds the secondary indexes against the primary one.
  */
 final class TableCheck {
   /** At leisure, PostgreSQL works for under 1.5% of the time, and this process for under 10%. */
@@ -40,11 +39,6 @@ final class TableCheck {
 
   private static final long URGENT_RANGE_BYTES = 6 << 20;
 
-  private static final int DENSE_ROWS = 10_000;
-
-  /** Reading so few whole takes fewer round trips than a census. */
-  private static final int FEW_PAGES = 8;
-
   /** The store's keys after one and up to another. Null is no bound. */
   private record Stretch(@Nullable RowKey after, byte @Nullable [] last) {}
 
@@ -55,7 +49,7 @@ final class TableCheck {
   private final boolean isUrgent;
   private final Table table;
   private final Table storedTable;
-  private final Footing footing;
+
   private final PageReader reader;
   private final List<Leaf> leaves;
 
@@ -69,7 +63,6 @@ final class TableCheck {
   private final TreeSet<byte[]> landmarks = new TreeSet<>(Arrays::compareUnsigned);
 
   private boolean mayHaveExtraRows = true;
-  private volatile @Nullable Horizon horizon;
 
   /** How long the current step has spent at home. At leisure there is one step at a time. */
   private volatile long homeNanos;
@@ -89,7 +82,7 @@ final class TableCheck {
     this.isUrgent = isUrgent;
     table = mirrored.table();
     storedTable = mirrored.storedTable();
-    footing = mirrored.stored().source().footing();
+
     reader = new PageReader(mirrored);
     leaves = mirrored.stored().source().leaves();
   }
@@ -97,7 +90,7 @@ final class TableCheck {
   /** Of a table that the stream has followed throughout. */
   void startCheck() {
     if (mirrored.isKeyless()) {
-      schedule(this::compareAtOnce, comparison::onRead);
+      schedule(this::compareAtOnce, () -> auditIndexes(comparison::onRead));
     } else {
       copier.schedule(comparison, 0, link -> divide(link, leaves));
     }
@@ -112,7 +105,7 @@ final class TableCheck {
     synchronized (this) {
       mayHaveExtraRows = addedLeaves == null;
     }
-    horizon = reader.canReadKeys() ? mirrored.horizon() : null;
+
     awaitWriters(new EarlierWriters(wanted), wanted, 0);
   }
 
@@ -122,7 +115,10 @@ final class TableCheck {
         delayNanos,
         link -> {
           if (writers.haveEnded(link)) {
-            divide(link, wanted);
+            // The first seal takes their commits, and by the second no window counts them as new.
+            afterSeal(
+                () ->
+                    afterSeal(() -> copier.schedule(comparison, 0, next -> divide(next, wanted))));
           } else {
             mirrored.setProgress(EarlierWriters.WAITING);
             awaitWriters(writers, wanted, EarlierWriters.POLL_NANOS);
@@ -134,12 +130,7 @@ final class TableCheck {
     long startNanos = copier.nowNanos();
     List<Selection> all =
         Selection.pages(link, wanted, isUrgent ? URGENT_RANGE_BYTES : Selection.RANGE_BYTES);
-    Horizon known = horizon;
-    if (known != null
-        && (all.stream().mapToLong(Selection::pages).sum() <= FEW_PAGES
-            || !known.holds(link, footing))) {
-      horizon = null;
-    }
+
     synchronized (this) {
       unread.addAll(all);
       ranges = all;
@@ -176,13 +167,8 @@ final class TableCheck {
 
   private void compareRange(Link link, Selection range, Findings findings)
       throws SQLException, InterruptedException {
-    Horizon known = horizon;
     PageReader.lock(link, range.leaf());
-    if (known == null) {
-      compare(link, range, findings, newKeyNoter(), /* reportsAll= */ false);
-    } else {
-      compare(link, range.and(known.isNewer()), findings, _ -> {}, /* reportsAll= */ false);
-    }
+    compare(link, range, findings, newKeyNoter(), /* reportsAll= */ false);
   }
 
   /** For the keys of one range of pages. */
@@ -201,36 +187,11 @@ final class TableCheck {
 
   /** By now the rows that moved to other pages while those were read are durable. */
   private synchronized void seekExtraRows() {
-    if (!mayHaveExtraRows) {
-      finish();
-    } else if (horizon == null) {
+    if (mayHaveExtraRows) {
       sweep();
     } else {
-      mirrored.setProgress("being counted");
-      schedule(this::takeCensus, () -> {});
-    }
-  }
-
-  private void takeCensus(Link link) throws SQLException, InterruptedException {
-    if (new Census(copier, intake, comparison, table, leaves).agrees(link)) {
       finish();
-      return;
     }
-    synchronized (this) {
-      unread.addAll(ranges);
-    }
-    runAll(this::nextKeys, () -> afterSeal(this::sweep));
-  }
-
-  private synchronized Copier.@Nullable Step nextKeys() {
-    Selection range = unread.poll();
-    if (range == null) {
-      return null;
-    }
-    return link -> {
-      PageReader.lock(link, range.leaf());
-      comparison.onCompared(reader.readKeys(link, range, newKeyNoter()));
-    };
   }
 
   private synchronized void sweep() {
@@ -240,7 +201,32 @@ final class TableCheck {
       after = new RowKey(landmark);
     }
     unswept.add(new Stretch(after, null));
-    runAll(this::nextStretch, this::finish);
+    runAll(this::nextStretch, () -> auditIndexes(this::finish));
+  }
+
+  /** A repair leaves this to the self-check, since its corrections go to every index. */
+  private void auditIndexes(Runnable next) {
+    if (comparison.trustsStore()) {
+      audit(new IndexAudit(table), next);
+    } else {
+      next.run();
+    }
+  }
+
+  private void audit(IndexAudit audit, Runnable next) {
+    if (audit.wrongEntries() > 0) {
+      comparison.onWrongEntries(audit.wrongEntries());
+    } else if (audit.isOver()) {
+      next.run();
+    } else {
+      schedule(
+          _ -> {
+            long startNanos = copier.nowNanos();
+            intake.advance(audit);
+            homeNanos = copier.nowNanos() - startNanos;
+          },
+          () -> audit(audit, next));
+    }
   }
 
   private void finish() {
@@ -344,13 +330,7 @@ final class TableCheck {
             selection,
             (pieces, isLocked) -> {
               long startNanos = copier.nowNanos();
-              if (horizon != null && pieces.stream().mapToInt(Delta::size).sum() > DENSE_ROWS) {
-                // So many new rows nearly all differ, and their draft will look each one up.
-                pieces.forEach(piece -> piece.keys().forEach(onKey));
-                pieces.forEach(piece -> piece.forEach(findings::add));
-              } else {
-                lookUpAtHome(pieces, findings, onKey, reportsAll);
-              }
+              lookUpAtHome(pieces, findings, onKey, reportsAll);
               homeNanos = copier.nowNanos() - startNanos;
               findings.reportIfMany(isLocked);
             });

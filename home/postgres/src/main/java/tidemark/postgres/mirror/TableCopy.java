@@ -55,12 +55,17 @@ final class TableCopy {
     copier.scheduleFirst(merge, this::awaitWriters);
   }
 
-  private void awaitWriters(Link link) throws SQLException, InterruptedException {
+  private void awaitWriters(Link link) throws SQLException {
     if (!writers.haveEnded(link)) {
       table.setProgress(EarlierWriters.WAITING);
       copier.schedule(merge, EarlierWriters.POLL_NANOS, this::awaitWriters);
       return;
     }
+    copier.afterSeal(merge, /* isUrgent= */ true, () -> copier.scheduleFirst(merge, this::begin));
+  }
+
+  private void begin(Link link) throws SQLException, InterruptedException {
+    merge.begin();
     List<Selection> all =
         table.isKeyless()
             ? List.of(Selection.all(leaves.getFirst()))

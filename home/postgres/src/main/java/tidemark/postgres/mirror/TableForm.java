@@ -175,7 +175,10 @@ final class TableForm {
     stored = new Stored(stored.source(), table);
   }
 
-  /** One that is no longer wanted stands in for a lacking one with the same first column. */
+  /**
+   * One that is no longer wanted stands in for a lacking one with the same first column. It must
+   * have no hidden column, whose value in the older rows, and so their keys, would be forgotten.
+   */
   private List<Index> usefulIndexes(List<Index> indexes) {
     List<Integer> lackingStarts =
         lacking(indexes).stream().map(key -> key.columns().getFirst()).toList();
@@ -184,11 +187,16 @@ final class TableForm {
       IndexKey key = keyOf(index);
       if (key != null) {
         useful.add(Translation.index(index.id(), key, useful.isEmpty()));
-      } else if (lackingStarts.contains(index.columns().getFirst())) {
+      } else if (lackingStarts.contains(index.columns().getFirst())
+          && index.columns().stream().noneMatch(this::isHidden)) {
         useful.add(index);
       }
     }
     return useful;
+  }
+
+  private boolean isHidden(int slot) {
+    return stored.source().columns().get(slot).column().isHidden();
   }
 
   private List<IndexKey> lacking(List<Index> indexes) {

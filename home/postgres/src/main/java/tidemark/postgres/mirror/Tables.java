@@ -79,7 +79,7 @@ final class Tables {
   private final Copier copier;
   private final Foreworks foreworks;
   private final LongSupplier horizonXid;
-  private final String serverRun;
+
   private final Survey survey;
   private final long maxBytes;
   private final List<MirroredTable> all = new CopyOnWriteArrayList<>();
@@ -104,6 +104,9 @@ final class Tables {
   /** The tables that the catalog may show as they were after the heartbeat of the coming seal. */
   private final Set<Long> aheadOfStream = new HashSet<>();
 
+  /** Those whose rows may not be served under that catalog, although they can be followed. */
+  private final Set<Long> withheld = new HashSet<>();
+
   private long joinedNanos;
   private long raisedNanos;
   private long scansReadNanos;
@@ -115,7 +118,6 @@ final class Tables {
       Copier copier,
       Foreworks foreworks,
       LongSupplier horizonXid,
-      Map<Integer, Horizon> horizons,
       ServerCatalog server,
       long maxBytes,
       Mirror.Counters counters)
@@ -131,7 +133,7 @@ final class Tables {
     this.copier = copier;
     this.foreworks = foreworks;
     this.horizonXid = horizonXid;
-    serverRun = Horizon.serverRun(link);
+
     survey = new Survey(copier.url);
     this.server = server;
     this.maxBytes = maxBytes;
@@ -144,7 +146,7 @@ final class Tables {
       if (source != null && new Succession(kept.footing(), source.footing()).keepsRows()) {
         MirroredTable table = MirroredTable.served(intake, source, kept, unread.of(source));
         table.describeAs(source, link);
-        table.setHorizon(horizons.get(kept.primaryIndexId()));
+
         add(table);
         if (!vouched.contains(kept.primaryIndexId())) {
           doubt(table, Doubt.lostTrack("the stream has not been followed throughout"));
@@ -182,6 +184,10 @@ final class Tables {
   void adopt(ServerCatalog newer, boolean isAhead) throws SQLException {
     Map<Long, Followable> earlier = isAhead ? followable() : Map.of();
     redefinitions.add(server, newer);
+    withheld.clear();
+    if (isAhead) {
+      withheld.addAll(LateCatalog.unsettledTables(server, newer));
+    }
     server = newer;
     verdicts = judgements.on(newer);
     isRearranged = true;
@@ -321,8 +327,9 @@ final class Tables {
     if (isRearranged || !setbacks.isEmpty()) {
       startCopies();
     }
-    isRearranged = !aheadOfStream.isEmpty();
+    isRearranged = !aheadOfStream.isEmpty() || !withheld.isEmpty();
     aheadOfStream.clear();
+    withheld.clear();
     restless.removeIf(table -> !table.isRestless());
     restless.forEach(comparisons::maybeRepair);
     selfCheck.onSealed(all, restless::add);
@@ -348,21 +355,9 @@ final class Tables {
     raisedNanos = copier.nowNanos();
     for (MirroredTable table : all) {
       if (table.isServed()) {
-        table.setHorizon(new Horizon(xid, table.kept().footing(), serverRun));
+        table.setHorizon(new Horizon(xid));
       }
     }
-  }
-
-  /** By the ids of the tables' primary indexes. */
-  Map<Integer, Horizon> horizons() {
-    Map<Integer, Horizon> horizons = new HashMap<>();
-    for (MirroredTable table : all) {
-      Horizon horizon = table.horizon();
-      if (horizon != null) {
-        horizons.put(table.table().primaryKey().id(), horizon);
-      }
-    }
-    return horizons;
   }
 
   private void settleCopies() {
@@ -435,7 +430,10 @@ final class Tables {
                 server,
                 verdicts,
                 copied.stream().map(MirroredTable::stored).toList(),
-                copied.stream().filter(MirroredTable::isServed).map(MirroredTable::stored).toList(),
+                copied.stream()
+                    .filter(table -> table.isServed() && !withheld.contains(table.oid()))
+                    .map(MirroredTable::stored)
+                    .toList(),
                 walOffset,
                 nextId),
             current);

@@ -57,7 +57,7 @@ class DraftsTest extends MirrorTest {
     proceed("UPDATE t SET kind = kind - id % 3", "UPDATE t SET id = id + 50000 WHERE id > 30000");
     commitWhileOthersWait("DELETE FROM t WHERE id % 70 = 4");
     assertDrafted();
-    assertCounted();
+    assertEquals(List.of("public.t:0"), home.verify());
   }
 
   /** An insert is in the WAL before it waits for the transaction that is deleting its key. */
@@ -119,16 +119,6 @@ class DraftsTest extends MirrorTest {
     Wait.until(
         "a writer to wait",
         () -> !app.select("SELECT 1 FROM pg_locks WHERE NOT granted").isEmpty());
-  }
-
-  /** A repair reads every key unless home's running count of the rows is right. */
-  private void assertCounted() throws Exception {
-    awaitHorizon();
-    Client holder = loseTheSlot();
-    long compared = home.count("postgres_compared_rows");
-    holder.run("COMMIT");
-    home.awaitServed(SUMS);
-    assertTrue(home.count("postgres_compared_rows") - compared < 1_000);
   }
 
   private void assertDrafted() throws SQLException {

@@ -1,6 +1,9 @@
 package tidemark.postgres.mirror;
 
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,15 +31,29 @@ import tidemark.sql.Call;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.store.DiskDatabase;
+import tidemark.store.intake.Intake;
+import tidemark.store.intake.Upstream;
 import tidemark.store.raft.StoreSettings;
 import tidemark.testkit.FreePorts;
 import tidemark.transport.loop.EventLoopScheduler;
 
 /** Real replicas in this process, which mirror one database. */
 final class Home implements AutoCloseable {
+  interface Hook {
+    void before(String method) throws Exception;
+  }
+
   private record Running(DiskDatabase store, Mirror mirror, EventLoopScheduler thread) {}
 
   final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
+
+  /**
+   * Hears the name of each call that the sealer is about to make of its stream, and may delay it.
+   */
+  volatile Hook beforeStreamCall = _ -> {};
+
+  /** That of the latest tenure. */
+  volatile Intake intake;
 
   private final Path root;
   private final MirrorSettings settings;
@@ -69,8 +86,37 @@ final class Home implements AutoCloseable {
     EventLoopScheduler thread = new EventLoopScheduler(name, Throwable::printStackTrace);
     StoreSettings store =
         new StoreSettings(
-            folder(name), name, members, InetAddress.getLoopbackAddress(), null, 256 << 20, mirror);
+            folder(name),
+            name,
+            members,
+            InetAddress.getLoopbackAddress(),
+            null,
+            256 << 20,
+            given -> follow(mirror, given));
     running.put(name, new Running(DiskDatabase.open(store, thread, metrics), mirror, thread));
+  }
+
+  private Upstream.Follower follow(Mirror mirror, Intake given) {
+    intake = given;
+    return mirror.follow(given, hooked(Feed.class, mirror.feedFor(given)));
+  }
+
+  private <T> T hooked(Class<T> type, T real) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (real instanceof Feed.Stream) {
+            beforeStreamCall.before(method.getName());
+          }
+          try {
+            Object result = method.invoke(real, arguments);
+            return result instanceof Feed.Stream stream
+                ? hooked(Feed.Stream.class, stream)
+                : result;
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
   }
 
   void stop(String name) {

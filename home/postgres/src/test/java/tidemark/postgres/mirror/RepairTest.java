@@ -3,6 +3,7 @@ package tidemark.postgres.mirror;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -87,17 +88,14 @@ class RepairTest extends MirrorTest {
     assertEquals(0, home.count("postgres_wrong_rows"));
   }
 
-  /**
-   * The writer's inserts and deletions fall between the two counts, and must not cancel one out.
-   */
+  /** The writer's inserts and deletions go on throughout, and must hide no other. */
   @Test
-  void aRepairCountsOldRowsInsteadOfReadingThem() throws Exception {
+  void aRepairComparesEveryRow() throws Exception {
     app.run("CREATE TABLE t (id int PRIMARY KEY, n int)");
     app.run("INSERT INTO t SELECT g, g FROM generate_series(1, 30000) g");
     startHome();
     assertMirrored("SELECT count(*) FROM t");
     for (int deleted = 0; deleted < 3; deleted++) {
-      awaitHorizon();
       Client holder = loseTheSlot();
       long compared = home.count("postgres_compared_rows");
       app.run("UPDATE t SET n = n + 1 WHERE id % 1000 = 0");
@@ -116,7 +114,7 @@ class RepairTest extends MirrorTest {
                 return true;
               });
       home.awaitServed("SELECT count(*) FROM t");
-      assertEquals(deleted > 0, home.count("postgres_compared_rows") - compared >= 29_000);
+      assertTrue(home.count("postgres_compared_rows") - compared >= 29_000);
       isOver.set(true);
       writing.join();
       assertEquals(
@@ -125,7 +123,6 @@ class RepairTest extends MirrorTest {
     }
   }
 
-  /** A repair reads the values only of rows that later transactions have made. */
   @Test
   void noChangeHidesAmongTheOldRows() throws Exception {
     app.run(
@@ -137,7 +134,7 @@ class RepairTest extends MirrorTest {
         "CREATE TABLE part2 (id int PRIMARY KEY)",
         "INSERT INTO part2 SELECT generate_series(2, 3000)");
     serveSmallTable();
-    // A table of a few pages is read whole.
+
     app.run("INSERT INTO t SELECT g, g FROM generate_series(10, 3000) g");
     assertMirrored("SELECT count(*) FROM moods, parts");
     Client early = connect("app");

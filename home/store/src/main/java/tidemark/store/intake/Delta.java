@@ -23,9 +23,6 @@ public final class Delta {
   private int bulkRows;
   private boolean startsEmpty;
 
-  /** By how many rows its seal makes the table grow. */
-  long growth;
-
   public Delta(Table table) {
     this.table = table;
   }

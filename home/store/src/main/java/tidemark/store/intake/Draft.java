@@ -69,7 +69,7 @@ public final class Draft implements AutoCloseable {
   private final BitSet filter = new BitSet();
 
   private long stagedBytes;
-  private long growth;
+
   private long looseInsertBytes;
   private boolean isLaid;
 
@@ -146,7 +146,7 @@ public final class Draft implements AutoCloseable {
     }
     // A row that is no different is kept too, in case another seal changes it.
     packer.add(key.bytes(), step.pair);
-    growth += RowPairs.growth(step.pair);
+
     long hash = hash(key);
     filter.set((int) hash & (FILTER_BITS - 1));
     filter.set((int) (hash >>> Integer.SIZE) & (FILTER_BITS - 1));
@@ -159,7 +159,7 @@ public final class Draft implements AutoCloseable {
   /** Deletes what has been drafted for a key, and tells whether anything has. */
   boolean takeBack(RowKey key, RowWrites writes) {
     byte[] pair = pair(key);
-    growth -= pair == null ? 0 : RowPairs.growth(pair);
+
     byte[] drafted = pair == null ? null : RowPairs.newRow(pair);
     if (drafted != null) {
       writes.addEverywhere(table, key, drafted, Layer.DELETED);
@@ -270,11 +270,6 @@ public final class Draft implements AutoCloseable {
     isLaid = true;
     intake.onLaid(this);
     return loose;
-  }
-
-  /** By how many rows it makes the table grow, without those that are loose and taken back. */
-  long growth() {
-    return growth;
   }
 
   Table table() {

@@ -4,16 +4,13 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -107,13 +104,6 @@ public final class Intake {
 
   /** They go ahead of the next batch, or as soon as one has been applied. */
   private final List<Delta> unsentCopies = new ArrayList<>();
-
-  /**
-   * By primary index, the rows that durable seals have added, less those that they have deleted.
-   */
-  private final Map<Integer, Long> growth = new HashMap<>();
-
-  private final Map<Integer, Long> rowsWithoutGrowth = new ConcurrentHashMap<>();
 
   private ByteWriter unsentWrites = new ByteWriter();
   private View view;
@@ -219,9 +209,11 @@ public final class Intake {
     return new Head();
   }
 
-  public synchronized Tally tally(Table table) {
-    long grown = growth.getOrDefault(table.primaryKey().id(), 0L);
-    return new Tally(new Head(), table, grown, rowsWithoutGrowth);
+  /** Takes the next step of an audit, on what is durable now. */
+  public void advance(IndexAudit audit) {
+    try (Head head = new Head()) {
+      audit.advance(head.durable);
+    }
   }
 
   /** The table must have the indexes that seals maintain. */
@@ -467,8 +459,7 @@ public final class Intake {
     List<Integer> unwanted =
         kept == null ? List.of() : storedIndexes.stream().filter(id -> !kept.contains(id)).toList();
     unwanted.forEach(storedIndexes::remove);
-    unwanted.forEach(growth::remove);
-    unwanted.forEach(rowsWithoutGrowth::remove);
+
     return unwanted;
   }
 
@@ -549,7 +540,7 @@ public final class Intake {
   private synchronized Sent retireOldest(View newest) {
     Sent done = inFlight.remove();
     bytesInFlight -= done.bytes;
-    done.deltas.forEach(delta -> growth.merge(delta.primaryIndexId(), delta.growth, Long::sum));
+
     view.release();
     view = newest.retain();
     sendCopies();
@@ -579,11 +570,6 @@ public final class Intake {
 
     public byte @Nullable [] row(Table table, RowKey key) {
       return row(table.primaryKey().id(), key, 0);
-    }
-
-    boolean isDurable(Table table, RowKey key) {
-      int id = table.primaryKey().id();
-      return Layer.first(durable.layers(), StorageKeys.of(id, key.bytes())) != null;
     }
 
     /** It may be a {@link LeanRow}. */

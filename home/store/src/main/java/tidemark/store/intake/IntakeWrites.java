@@ -132,10 +132,10 @@ final class IntakeWrites {
             .toList();
     List<RowChange> changes = new ArrayList<>(steps.size());
     long bytes = 0;
-    delta.growth = draft == null ? 0 : draft.growth();
+
     for (Step step : steps) {
       RowChange change = step.change;
-      delta.growth += (change.oldRow() == null ? 1 : 0) - (change.newRow() == null ? 1 : 0);
+
       changes.add(change);
       bytes += length(change.oldRow()) + length(change.newRow());
       for (IndexKeys moved : change.keys()) {

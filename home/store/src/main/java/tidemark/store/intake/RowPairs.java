@@ -45,14 +45,6 @@ final class RowPairs {
     return (areAlike ? out : out.raw(difference.grown())).toBytes();
   }
 
-  /** By how many rows it makes the table grow. */
-  static int growth(byte[] pair) {
-    ByteReader in = new ByteReader(pair);
-    boolean isDeleted = Layer.isDeleted(in.bytes());
-    int kind = in.int8();
-    return kind == INSERTED ? 1 : isDeleted && kind != UNCHANGED ? -1 : 0;
-  }
-
   static byte @Nullable [] newRow(byte[] pair) {
     byte[] row = new ByteReader(pair).bytes();
     return Layer.isDeleted(row) ? null : row;

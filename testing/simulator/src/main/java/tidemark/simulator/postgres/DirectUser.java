@@ -231,7 +231,7 @@ public final class DirectUser {
   private void rewrite(Commit commit, Table table, boolean changesRows) {
     long file = commit.contents.newOid();
     for (int i = 0; i < table.heaps.size(); i++) {
-      table.heaps.set(i, table.heaps.get(i).rewritten(file + i, changesRows));
+      table.heaps.set(i, table.heaps.get(i).rewritten(file + i));
     }
     table.columns.replaceAll(
         old ->

@@ -3,34 +3,32 @@ package tidemark.simulator.postgres;
 /**
  * Where some of a table's rows lie: the table itself, or a partition.
  *
- * @param refilled the last file that it got without the rows' old versions
  * @param published the transaction that published it, or 0
  * @param attached the transaction that made it a partition
  * @param hasHadRows in this file
  */
-record Heap(long oid, long file, long refilled, long published, long attached, boolean hasHadRows) {
+record Heap(long oid, long file, long published, long attached, boolean hasHadRows) {
   static Heap of(long oid, long xid) {
-    return new Heap(oid, oid, oid, 0, xid, false);
+    return new Heap(oid, oid, 0, xid, false);
   }
 
   Heap publishedBy(long xid) {
-    return new Heap(oid, file, refilled, xid, attached, hasHadRows);
+    return new Heap(oid, file, xid, attached, hasHadRows);
   }
 
   Heap attachedBy(long xid) {
-    return new Heap(oid, file, refilled, published, xid, hasHadRows);
+    return new Heap(oid, file, published, xid, hasHadRows);
   }
 
   Heap withRows() {
-    return new Heap(oid, file, refilled, published, attached, true);
+    return new Heap(oid, file, published, attached, true);
   }
 
-  Heap rewritten(long newFile, boolean changesRows) {
-    return new Heap(
-        oid, newFile, changesRows ? newFile : refilled, published, attached, hasHadRows);
+  Heap rewritten(long newFile) {
+    return new Heap(oid, newFile, published, attached, hasHadRows);
   }
 
   Heap truncated(long newFile) {
-    return new Heap(oid, newFile, newFile, published, attached, false);
+    return new Heap(oid, newFile, published, attached, false);
   }
 }

@@ -18,7 +18,7 @@ final class OwnStatements {
   private static final Pattern WANTED_VALUE =
       Pattern.compile("\\((\\d+), (\\d+), E'(\\d+)', (\\d+)\\)");
   private static final Pattern HORIZON =
-      Pattern.compile("SELECT \\(pg_snapshot_xmax\\S* - (\\d+) BETWEEN[^']*'([\\d.]+)'\\)");
+      Pattern.compile("SELECT \\(pg_snapshot_xmax\\S* - (\\d+) BETWEEN");
   private static final Pattern OLD_ROW =
       Pattern.compile("AND EXISTS \\(\\s*SELECT FROM ONLY .*tableoid = (\\d+) AND (.*)");
   private static final List<List<@Nullable Object>> NONE = List.of();
@@ -46,16 +46,13 @@ final class OwnStatements {
       snapshot = null;
       lockedTable = 0;
       return NONE;
-    } else if (sql.startsWith("ROLLBACK TO")) {
-      lockedTable = 0;
-      return NONE;
     } else if (sql.startsWith("LOCK TABLE ONLY")) {
       if (server.isMigrating()) {
         throw new SQLException("could not obtain lock", Link.LOCKED);
       }
       lockedTable = server.visible().contents.leaf(sql).table().oid;
       return NONE;
-    } else if (sql.startsWith("SET ") || sql.startsWith("RESET ") || sql.startsWith("SAVEPOINT")) {
+    } else if (sql.startsWith("SET ") || sql.startsWith("RESET ")) {
       return NONE;
     } else if (sql.contains("pg_sleep")) {
       return one(waitedNanos);
@@ -153,10 +150,6 @@ final class OwnStatements {
       String sql, List<Object> arguments, Contents contents) throws SQLException {
     if (sql.startsWith("COPY")) {
       return Pages.copy(sql, contents).stream().map(message -> row((Object) message)).toList();
-    } else if (sql.startsWith("SELECT count(*) FROM ONLY")) {
-      return one(Pages.count(sql, contents, server.visible().contents));
-    } else if (sql.equals("SELECT")) {
-      return NONE;
     } else if (sql.contains("?::regclass")) {
       return one(server.visible().contents.leaf(arguments.getFirst().toString()).heap().oid());
     } else if (sql.contains("pg_table_size")) {
@@ -216,19 +209,12 @@ final class OwnStatements {
       throws SQLException {
     Matcher horizon = HORIZON.matcher(sql);
     Matcher oldRow = OLD_ROW.matcher(sql);
-    if (horizon.lookingAt()) {
-      boolean isKnown =
+    if (horizon.lookingAt() && oldRow.find()) {
+      Contents.Leaf leaf = contents.leaf(sql);
+      return one(
           server.snapshot().xmax() >= Long.parseLong(horizon.group(1))
-              && server.run().equals(horizon.group(2));
-      if (horizon.end() == sql.length()) {
-        return one(isKnown);
-      } else if (oldRow.find()) {
-        Contents.Leaf leaf = contents.leaf(sql);
-        return one(
-            isKnown
-                && leaf.heap().oid() == Long.parseLong(oldRow.group(1))
-                && leaf.rows().stream().anyMatch(row -> Pages.holds(oldRow.group(2), row)));
-      }
+              && leaf.heap().oid() == Long.parseLong(oldRow.group(1))
+              && leaf.rows().stream().anyMatch(row -> Pages.holds(oldRow.group(2), row)));
     } else if (sql.matches("SELECT [\\w.( ]*pg_postmaster_start_time[^ ]*( 'hex'.)?")) {
       return one(server.run());
     } else if (sql.contains("pg_walfile_name")) {

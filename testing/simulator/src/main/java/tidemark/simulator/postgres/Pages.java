@@ -42,42 +42,22 @@ final class Pages {
     ByteWriter out = new ByteWriter().raw(new byte[HEADER_BYTES]);
     List<Row> rows =
         leaf.rows().stream().filter(row -> holds(copy.group("condition"), row)).toList();
-    if (wanted.getFirst().startsWith("array_agg")) {
-      ByteWriter keys = new ByteWriter().raw(new byte[ARRAY_HEADER_BYTES]);
-      rows.forEach(row -> table.columns.getFirst().write(row.get(Table.ID), keys));
-      out.bigEndian(1, Short.BYTES).bigEndian(keys.size(), Integer.BYTES).raw(keys.toBytes());
+    for (Row row : rows) {
+      out.bigEndian(wanted.size(), Short.BYTES);
+      for (String name : wanted) {
+        Column column = names.contains(name) ? table.columns.get(names.indexOf(name)) : null;
+        Integer value = column == null ? null : row.values().get(column.number());
+        if (column == null || value == null) {
+          out.bigEndian(-1, Integer.BYTES);
+        } else {
+          column.write(value, out);
+        }
+      }
       messages.add(out.toBytes());
       out.clear();
-    } else {
-      for (Row row : rows) {
-        out.bigEndian(wanted.size(), Short.BYTES);
-        for (String name : wanted) {
-          Column column = names.contains(name) ? table.columns.get(names.indexOf(name)) : null;
-          Integer value = column == null ? null : row.values().get(column.number());
-          if (column == null || value == null) {
-            out.bigEndian(-1, Integer.BYTES);
-          } else {
-            column.write(value, out);
-          }
-        }
-        messages.add(out.toBytes());
-        out.clear();
-      }
     }
     messages.add(out.bigEndian(-1, Short.BYTES).toBytes());
     return messages;
-  }
-
-  /** An older snapshot sees no rows in a table that has been truncated or rewritten since. */
-  static long count(String sql, Contents snapshot, Contents latest) throws SQLException {
-    Heap now = latest.leaf(sql).heap();
-    return snapshot
-        .leaf(now.oid())
-        .filter(leaf -> leaf.heap().refilled() == now.refilled())
-        .stream()
-        .flatMap(leaf -> leaf.rows().stream())
-        .filter(row -> holds(sql, row))
-        .count();
   }
 
   static boolean holds(String condition, Row row) {
