@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -28,6 +29,9 @@ public record Profile(
   /** Among the settings: the words, with blanks between, that extensions' settings start with. */
   public static final String TAKEN_PREFIXES = "tidemark.taken_prefixes";
 
+  /** Among the settings, and a session's changes to them: the id of its {@code current_user}. */
+  public static final String ROLE_ID = "tidemark.role_id";
+
   /**
    * What an open session has once new ones start otherwise. A reload of the server's files reaches
    * it, and a role's new defaults do not.
@@ -35,7 +39,9 @@ public record Profile(
    * @param atLogin what it started with, whereas this is what it has had until now
    */
   public Profile following(Profile newer, Profile atLogin) {
-    if (newer.defaults.equals(atLogin.defaults) && newer.preset.equals(atLogin.preset)) {
+    if (newer.defaults.equals(atLogin.defaults)
+        && newer.preset.equals(atLogin.preset)
+        && Objects.equals(newer.settings.get(ROLE_ID), atLogin.settings.get(ROLE_ID))) {
       return newer;
     }
     Set<String> fixed = new HashSet<>(atLogin.defaults.keySet());
@@ -45,6 +51,7 @@ public record Profile(
     Map<String, String> merged = new HashMap<>(newer.settings);
     merged.keySet().removeAll(fixed);
     merged.putAll(kept);
+    merged.compute(ROLE_ID, (name, _) -> settings.get(name));
     Map<String, String> told = new HashMap<>(newer.reported);
     reported.forEach(
         (anyCase, value) -> {

@@ -59,7 +59,7 @@ public record Definitions(
    * @param mayBecome the roles for which its memberships allow {@code SET ROLE}
    */
   public record Role(
-      Set<Long> holds, boolean readsAll, boolean bypassesPolicies, Set<String> mayBecome) {
+      long id, Set<Long> holds, boolean readsAll, boolean bypassesPolicies, Set<String> mayBecome) {
     public boolean isAmong(Set<Long> ids) {
       return !Collections.disjoint(holds, ids);
     }

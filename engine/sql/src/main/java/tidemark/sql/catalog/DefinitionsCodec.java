@@ -61,6 +61,7 @@ final class DefinitionsCodec {
             ByteReader::string,
             from ->
                 new Role(
+                    from.varLong(),
                     readIds(from),
                     from.bool(),
                     from.bool(),
@@ -80,7 +81,9 @@ final class DefinitionsCodec {
   }
 
   private static void writeRole(Role role, ByteWriter out) {
-    writeIds(role.holds(), out).bool(role.readsAll()).bool(role.bypassesPolicies());
+    writeIds(role.holds(), out.varLong(role.id()))
+        .bool(role.readsAll())
+        .bool(role.bypassesPolicies());
     writeNames(new TreeSet<>(role.mayBecome()), out);
   }
 

@@ -13,7 +13,7 @@ import tidemark.core.ByteWriter;
  */
 public record Origin(String database, long walOffset, Definitions definitions) {
   /** To be raised when a release writes definitions differently. The first had none. */
-  private static final long FORM = 2;
+  private static final long FORM = 3;
 
   private static final Pattern POSITION = Pattern.compile("(\\p{XDigit}{1,8})/(\\p{XDigit}{1,8})");
 

@@ -17,10 +17,12 @@ public final class Rights {
 
   private final Set<Long> held = new HashSet<>(Set.of(ServerCatalog.PUBLIC));
   private final Set<String> mayBecome = new HashSet<>();
+  private final long id;
   private final boolean isSuperuser;
   private final boolean bypassesPolicies;
 
   Rights(ServerCatalog server, long role) {
+    id = role;
     Role own = server.roles().get(role);
     isSuperuser = own != null && own.isSuperuser();
     bypassesPolicies = isSuperuser || (own != null && own.bypassesPolicies());
@@ -62,7 +64,7 @@ public final class Rights {
   }
 
   Definitions.Role forSites() {
-    return new Definitions.Role(held, readsAll(), bypassesPolicies, mayBecome);
+    return new Definitions.Role(id, held, readsAll(), bypassesPolicies, mayBecome);
   }
 
   private boolean readsAll() {

@@ -46,7 +46,7 @@ final class MadeUpMirror {
     Definitions definitions =
         new Definitions(
             18_0000,
-            Map.of(role, new Definitions.Role(EVERYONE, false, false, Set.of())),
+            Map.of(role, new Definitions.Role(0, EVERYONE, false, false, Set.of(role))),
             Map.of(
                 "public",
                 new Definitions.Schema(EVERYONE, relations, Set.of(), Set.of(), Map.of())),

@@ -1,12 +1,14 @@
 package tidemark.frontend.routing.local;
 
 import java.util.Map;
+import java.util.Objects;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Reasons;
+import tidemark.passthrough.wire.Profile;
 import tidemark.sql.catalog.Definitions.Role;
 import tidemark.sql.catalog.Origin;
 
-/** Decides whether the site may follow {@code SET LOCAL ROLE} without PostgreSQL. */
+/** Decides whether the site may follow {@code SET LOCAL ROLE}, and notes which role that is. */
 final class RoleChanges {
   private RoleChanges() {}
 
@@ -25,5 +27,7 @@ final class RoleChanges {
     if (!isAllowed) {
       throw Reasons.because("only PostgreSQL can check this change of role");
     }
+    String id = Long.toString(Objects.requireNonNull(roles.get(wanted)).id());
+    state.changeSettings(settings -> settings.having(Profile.ROLE_ID, id), true);
   }
 }

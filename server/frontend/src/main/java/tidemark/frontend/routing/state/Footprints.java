@@ -98,6 +98,7 @@ public final class Footprints {
 
   private static Finding find(Question question, Catalog catalog) {
     try {
+      question.view.role.requireSameIn(catalog);
       String sql = FramedMessage.toText(question.sql);
       // Texts that are not UTF-8 would be decoded alike.
       return FramedMessage.fromText(sql).equals(question.sql)

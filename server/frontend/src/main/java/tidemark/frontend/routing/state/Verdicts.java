@@ -31,14 +31,16 @@ public final class Verdicts {
   /** A role with its settings. Sessions that have equal ones share one object. */
   public static final class View {
     final Viewer viewer;
+    final ActingRole role;
 
     /** Null if only PostgreSQL knows the time zone. */
     public final @Nullable ZoneId zone;
 
     public final String zoneName;
 
-    private View(Viewer viewer) {
-      this.viewer = viewer;
+    private View(Key key) {
+      viewer = key.viewer;
+      role = key.role;
       zoneName = viewer.settings().getOrDefault("timezone", "");
       zone = zoneOrNull(zoneName);
     }
@@ -56,8 +58,10 @@ public final class Verdicts {
     }
   }
 
+  private record Key(Viewer viewer, ActingRole role) {}
+
   /** One for all loops, since a login's sessions share their settings, and so their view. */
-  private static final Cache<Viewer, View> VIEWS =
+  private static final Cache<Key, View> VIEWS =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_VIEWS).build();
 
   private final RowFormat.Recent formats;
@@ -78,10 +82,10 @@ public final class Verdicts {
     Map<String, String> all = new HashMap<>(settings.profile.settings());
     all.putAll(settings.changed);
     all.keySet().removeIf(name -> NO_MATTER.matcher(name).matches());
-    String user = String.valueOf(all.remove("session_authorization"));
-    String role = all.remove("role");
-    Viewer viewer = new Viewer(role == null || role.equals("none") ? user : role, Map.copyOf(all));
-    return VIEWS.get(viewer, View::new);
+    all.remove("session_authorization");
+    all.remove("role");
+    ActingRole role = ActingRole.of(settings);
+    return VIEWS.get(new Key(new Viewer(role.name(), Map.copyOf(all)), role), View::new);
   }
 
   /** Throws the reason if the site may not answer. */
@@ -90,7 +94,12 @@ public final class Verdicts {
       proofs = proofs.under(catalog);
       verdicts.invalidateAll();
     }
-    return verdicts.get(new Question(view, shape), question -> proofs.on(question, formats));
+    return verdicts.get(
+        new Question(view, shape),
+        question -> {
+          view.role.requireSameIn(catalog);
+          return proofs.on(question, formats);
+        });
   }
 
   /** For a query that calls only the session's functions, which no catalog has a say in. */

@@ -213,6 +213,36 @@ class TenantsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP OWNED BY acme; DROP ROLE acme; CREATE ROLE acme; GRANT SELECT ON theirs TO acme",
+        "ALTER ROLE acme RENAME TO former; ALTER ROLE globex RENAME TO acme"
+      })
+  void aSessionGetsNoRightsOfAnotherRoleThatTakesItsRolesName(String change) throws Exception {
+    String read = "SELECT id FROM theirs";
+    fronted.direct(
+        """
+        CREATE ROLE acme ROLE guest; CREATE ROLE globex;
+        CREATE TABLE theirs (id int PRIMARY KEY); INSERT INTO theirs VALUES (1);
+        GRANT SELECT ON theirs TO globex; ALTER TABLE theirs OWNER TO app;
+        """);
+    fronted.awaitLocal(read);
+    try (RawClient client = far()) {
+      assertEquals(List.of("42501"), ask(client, "SET ROLE acme", read));
+      change(change, client);
+      assertFalse(givesRows(client, read));
+    } finally {
+      fronted.direct("DROP TABLE theirs; DROP ROLE IF EXISTS acme, former, globex");
+    }
+  }
+
+  /** An error may end the session. */
+  private static boolean givesRows(RawClient client, String sql) throws IOException {
+    client.send(RawClient.query(sql));
+    return client.until("DE").getLast().startsWith("D");
+  }
+
   @Test
   void aZeroByteInASettingsValueIsRefused() throws IOException {
     try (RawClient client = far("app.tenantId", "a")) {
