@@ -27,6 +27,7 @@ import tidemark.feed.FeedMessage.View;
 import tidemark.log.Frame;
 import tidemark.net.Network;
 import tidemark.net.Peer;
+import tidemark.origin.Epochs;
 import tidemark.origin.History;
 
 /** The bytes of a {@link FeedMessage}. */
@@ -69,28 +70,29 @@ final class FeedCodec {
       case Appointment m -> m.relay().writeTo(out.int8(APPOINTMENT));
       case Probe m -> {
         out.int8(PROBE).int64(m.term()).varLong(m.sequence()).varLong(m.followers());
-        out.uuid(m.history()).varLong(m.positionTs());
+        out.uuid(m.epoch()).varLong(m.positionTs());
       }
       case Answer m -> {
         out.int8(ANSWER).int64(m.term()).varLong(m.sequence());
-        out.uuid(m.history()).varLong(m.closedTs()).int64(m.homeWallMicros());
+        m.epochs().writeTo(out);
+        out.varLong(m.closedTs()).int64(m.homeWallMicros());
         out.list(m.rivals(), Peer::writeTo);
       }
       case JoinRequest _ -> out.int8(JOIN_REQUEST);
       case Joined m -> {
-        m.history().writeTo(out.int8(JOINED));
-        out.varLong(m.ts()).bytes(m.catalog());
+        m.history().writeTo(out.int8(JOINED).varLong(m.ts()).bytes(m.catalog()));
       }
       case Fetch m -> {
-        out.int8(FETCH).uuid(m.history()).int8(m.partition()).varLong(m.requestId());
+        out.int8(FETCH).uuid(m.epoch()).int8(m.partition()).varLong(m.requestId());
         out.varLong(m.afterTs()).varLong(m.throughTs());
       }
       case Piece m -> {
-        out.int8(PIECE).uuid(m.history()).int8(m.partition()).varLong(m.requestId());
+        m.epochs().writeTo(out.int8(PIECE));
+        out.int8(m.partition()).varLong(m.requestId());
         m.frame().writeTo(out);
       }
       case NoPiece m -> {
-        out.int8(NO_PIECE).uuid(m.history()).int8(m.partition()).varLong(m.requestId());
+        out.int8(NO_PIECE).uuid(m.epoch()).int8(m.partition()).varLong(m.requestId());
         out.int8(m.reason().ordinal());
       }
       case Heartbeat m -> {
@@ -141,14 +143,15 @@ final class FeedCodec {
           new Answer(
               in.int64(),
               in.varLong(),
-              in.uuid(),
+              Epochs.readFrom(in),
               in.varLong(),
               in.int64(),
               in.list(Peer::readFrom));
       case JOIN_REQUEST -> new JoinRequest();
-      case JOINED -> new Joined(History.readFrom(in), in.varLong(), in.bytes());
+      case JOINED -> new Joined(in.varLong(), in.bytes(), History.readFrom(in));
       case FETCH -> readFetch(in);
-      case PIECE -> new Piece(in.uuid(), readPartition(in), in.varLong(), Frame.readFrom(in));
+      case PIECE ->
+          new Piece(Epochs.readFrom(in), readPartition(in), in.varLong(), Frame.readFrom(in));
       case NO_PIECE -> new NoPiece(in.uuid(), readPartition(in), in.varLong(), in.oneOf(REASONS));
       case HEARTBEAT -> new Heartbeat(in.int64(), in.varLong(), in.int64(), in.varLong());
       case STATUS -> readStatus(in);
@@ -190,12 +193,13 @@ final class FeedCodec {
 
   private static void writeStatus(Status status, ByteWriter out) {
     Progress progress = status.progress();
-    out.uuid(progress.history()).varLong(progress.positionTs());
+    out.uuid(progress.epoch()).varLong(progress.positionTs());
     out.list(progress.behind(), (each, to) -> to.int8(each.partition()).varLong(each.watermark()));
     Proof proof = status.proof();
     out.bool(proof != null);
     if (proof != null) {
-      out.int64(proof.incarnation()).varLong(proof.sentNanos()).uuid(proof.history());
+      out.int64(proof.incarnation()).varLong(proof.sentNanos());
+      proof.epochs().writeTo(out);
       out.varLong(proof.closedTs()).int64(proof.homeWallMicros());
       out.string(proof.leader()).varLong(proof.roundTripNanos());
     }
@@ -209,7 +213,7 @@ final class FeedCodec {
             ? new Proof(
                 in.int64(),
                 in.varLong(),
-                in.uuid(),
+                Epochs.readFrom(in),
                 in.varLong(),
                 in.int64(),
                 in.string(),

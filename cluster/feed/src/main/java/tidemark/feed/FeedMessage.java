@@ -5,6 +5,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tidemark.log.Frame;
 import tidemark.net.Peer;
+import tidemark.origin.Epochs;
 import tidemark.origin.History;
 
 /** What the two ends of the log, and the caches of a site, say to each other. */
@@ -15,9 +16,6 @@ sealed interface FeedMessage {
   /** In place of a request id: nobody asked for this piece. */
   long PUSHED = 0;
 
-  /** In place of a history id, from a node that has not joined. */
-  UUID NO_HISTORY = new UUID(0, 0);
-
   /** A cache asks home who its relay is, other than one that did not answer. */
   record Discover(String suspect) implements FeedMessage {}
 
@@ -25,7 +23,7 @@ sealed interface FeedMessage {
   record Appointment(Peer relay) implements FeedMessage {}
 
   /** A relay asks for proof of freshness, and renews its lease on the live stream. */
-  record Probe(long term, long sequence, int followers, UUID history, long positionTs)
+  record Probe(long term, long sequence, int followers, UUID epoch, long positionTs)
       implements FeedMessage {}
 
   /**
@@ -33,21 +31,25 @@ sealed interface FeedMessage {
    * homeWallMicros} by its wall clock. Rivals relay the same site.
    */
   record Answer(
-      long term, long sequence, UUID history, long closedTs, long homeWallMicros, List<Peer> rivals)
+      long term,
+      long sequence,
+      Epochs epochs,
+      long closedTs,
+      long homeWallMicros,
+      List<Peer> rivals)
       implements FeedMessage {}
 
   record JoinRequest() implements FeedMessage {}
 
-  record Joined(History history, long ts, byte[] catalog) implements FeedMessage {}
+  record Joined(long ts, byte[] catalog, History history) implements FeedMessage {}
 
-  record Fetch(UUID history, int partition, long requestId, long afterTs, long throughTs)
+  record Fetch(UUID epoch, int partition, long requestId, long afterTs, long throughTs)
       implements FeedMessage {}
 
   /** A stretch of the log, or of one partition's rows. It may be more or less than was asked. */
-  record Piece(UUID history, int partition, long requestId, Frame frame) implements FeedMessage {}
+  record Piece(Epochs epochs, int partition, long requestId, Frame frame) implements FeedMessage {}
 
-  record NoPiece(UUID history, int partition, long requestId, Reason reason)
-      implements FeedMessage {}
+  record NoPiece(UUID epoch, int partition, long requestId, Reason reason) implements FeedMessage {}
 
   /** Why a fetch brought nothing. */
   enum Reason {
@@ -81,14 +83,14 @@ sealed interface FeedMessage {
   record Proof(
       long incarnation,
       long sentNanos,
-      UUID history,
+      Epochs epochs,
       long closedTs,
       long homeWallMicros,
       String leader,
       long roundTripNanos) {}
 
   /** How much of the log a node has. */
-  record Progress(UUID history, long positionTs, List<Behind> behind) {
+  record Progress(UUID epoch, long positionTs, List<Behind> behind) {
     long watermark(int partition) {
       for (Behind each : behind) {
         if (each.partition() == partition) {

@@ -23,6 +23,7 @@ import tidemark.net.Departures;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.origin.CommitLog;
+import tidemark.origin.Epochs;
 import tidemark.origin.History;
 
 /**
@@ -33,6 +34,10 @@ import tidemark.origin.History;
 public final class FeedServer {
   private static final Logger LOG = LoggerFactory.getLogger(FeedServer.class);
   private static final int MAX_PROOFS_UNDER_WAY = 4096;
+
+  /** A cache that has missed more tenures than this cannot go on with what it has in memory. */
+  private static final int PROVED_EPOCHS = 16;
+
   private static final long DEPARTURES_PERIOD_NANOS = 100 * Scheduler.MILLIS;
 
   private final Scheduler scheduler;
@@ -109,7 +114,7 @@ public final class FeedServer {
     if (history != null && frame.closedTs() > frame.afterTs()) {
       Frame trimmed = shaper.admit(frame);
       log.remember(history.id(), trimmed);
-      live.add(history.id(), trimmed);
+      live.add(history, trimmed);
     }
   }
 
@@ -122,7 +127,7 @@ public final class FeedServer {
     switch (message) {
       case Probe probe -> {
         long arrivalMicros = scheduler.wallMicros();
-        prove(closedTs -> answer(from, probe, history.id(), closedTs, arrivalMicros));
+        prove(closedTs -> answer(from, probe, closedTs, arrivalMicros));
       }
       case Discover discover ->
           prove(
@@ -132,8 +137,8 @@ public final class FeedServer {
           outbox.sendReliably(
               from,
               FeedCodec.encodeCompressed(
-                  new Joined(history, database.closedTs(), database.catalog().encode())));
-      case Fetch fetch -> log.serve(from, fetch, history.id());
+                  new Joined(database.closedTs(), database.catalog().encode(), history)));
+      case Fetch fetch -> log.serve(from, fetch);
       default -> throw ByteReader.malformed();
     }
   }
@@ -144,29 +149,33 @@ public final class FeedServer {
       return;
     }
     proofsUnderWay++;
-    History asked = database.history();
+    UUID asked = Objects.requireNonNull(database.history()).id();
     database.proveAtLeisure(
         Reply.of(
             closedTs -> {
               proofsUnderWay--;
               // A mirror can start a new history meanwhile, whose timestamps prove nothing of the
               // old.
-              if (Objects.equals(asked, database.history())) {
+              History now = database.history();
+              if (now != null && now.id().equals(asked)) {
                 whenProved.accept(closedTs);
               }
             },
             _ -> proofsUnderWay--));
   }
 
-  private void answer(Peer relay, Probe probe, UUID history, long closedTs, long arrivalMicros) {
+  private void answer(Peer relay, Probe probe, long closedTs, long arrivalMicros) {
+    History history = Objects.requireNonNull(database.history());
+    Epochs epochs = history.epochs();
+    boolean isOnThisLog = epochs.has(probe.epoch(), probe.positionTs());
     if (leases.renew(relay, probe.followers())) {
       LOG.info("Streaming the log to {}", relay.name());
       live.open(relay.site());
-      if (history.equals(probe.history())) {
+      if (isOnThisLog) {
         log.pushIfSmall(relay, history, probe.positionTs());
       }
     }
-    if (history.equals(probe.history())
+    if (isOnThisLog
         && !fault(relay.site()).stalled()
         && shaper.onProgress(relay, probe.positionTs())) {
       log.reshapeQueued(relay.site());
@@ -177,7 +186,7 @@ public final class FeedServer {
         new Answer(
             probe.term(),
             probe.sequence(),
-            history,
+            epochs.last(PROVED_EPOCHS),
             closedTs,
             arrivalMicros,
             leases.rivals(relay)));

@@ -4,6 +4,7 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import tidemark.feed.FeedMessage.Proof;
+import tidemark.protocol.Branch;
 import tidemark.protocol.ProbeClock;
 
 /**
@@ -19,8 +20,8 @@ final class Freshness {
   private final long[] sentNanos = new long[CAPACITY];
   private final long[] closedTs = new long[CAPACITY];
   private final long[] homeWallMicros = new long[CAPACITY];
-  private UUID history = FeedMessage.NO_HISTORY;
-  private long historyAdoptedNanos;
+  private Branch branch = Branch.none();
+  private long branchAdoptedNanos;
   private long oldest;
   private long end;
   private volatile Proofs proofs = Proofs.NONE;
@@ -47,14 +48,14 @@ final class Freshness {
     if (proof.incarnation() != incarnation || proof.sentNanos() > nowNanos) {
       return false;
     }
-    if (!proof.history().equals(history)) {
-      // Histories have no order of their own. One that answers a probe sent after this one was
+    if (!branch.admits(proof.epochs(), proof.closedTs())) {
+      // Branches have no order of their own. One that answers a probe sent after this one was
       // adopted has outlived it; any other answer may be a straggler from before a restore.
-      if (proof.sentNanos() <= historyAdoptedNanos) {
+      if (proof.sentNanos() <= branchAdoptedNanos) {
         return false;
       }
-      history = proof.history();
-      historyAdoptedNanos = nowNanos;
+      branch = new Branch(new UUID(incarnation, end + 1), proof.epochs(), proof.closedTs());
+      branchAdoptedNanos = nowNanos;
       oldest = end;
     } else if (proof.sentNanos() <= sentNanos[slot(end - 1)]) {
       return false;
@@ -67,7 +68,11 @@ final class Freshness {
     ageByHomeClock(nowNanos);
     proofs =
         new Proofs(
-            history, inOrder(sentNanos), inOrder(closedTs), inOrder(homeWallMicros), elapsedNanos);
+            branch.name(),
+            inOrder(sentNanos),
+            inOrder(closedTs),
+            inOrder(homeWallMicros),
+            elapsedNanos);
     return true;
   }
 
@@ -85,9 +90,9 @@ final class Freshness {
     }
   }
 
-  /** The history that home last proved to be its own. */
-  UUID history() {
-    return history;
+  /** The log that home last proved to be its own. */
+  Branch branch() {
+    return branch;
   }
 
   /** Any thread may ask. */

@@ -4,7 +4,6 @@ import static tidemark.feed.FeedMessage.WHOLE_LOG;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
 import tidemark.core.Scheduler;
@@ -16,6 +15,7 @@ import tidemark.feed.FeedMessage.Progress;
 import tidemark.feed.FeedMessage.Reason;
 import tidemark.feed.Reassembly.Gap;
 import tidemark.log.Frame;
+import tidemark.protocol.Branch;
 import tidemark.protocol.Feed;
 
 /**
@@ -88,7 +88,7 @@ final class JoinedLog {
   private final Host host;
   private final Feed.Listener listener;
   private final FeedLimits limits;
-  private final UUID history;
+  private final Branch branch;
   private final long joinedTs;
   private final boolean skipped;
   private final RecentFrames backlog;
@@ -107,22 +107,22 @@ final class JoinedLog {
       Host host,
       Feed.Listener listener,
       FeedLimits limits,
-      UUID history,
+      Branch branch,
       long joinedTs,
       boolean skipped) {
     this.scheduler = scheduler;
     this.host = host;
     this.listener = listener;
     this.limits = limits;
-    this.history = history;
+    this.branch = branch;
     this.joinedTs = joinedTs;
     this.skipped = skipped;
     backlog = new RecentFrames(limits.siteBacklogBytes());
     log = new Track(WHOLE_LOG, joinedTs, limits.earlyBytes(), FIRST_SLICE_SPAN);
   }
 
-  UUID history() {
-    return history;
+  Branch branch() {
+    return branch;
   }
 
   long joinedTs() {
@@ -149,14 +149,14 @@ final class JoinedLog {
 
   Progress progress() {
     return new Progress(
-        history,
+        branch.epochs().current(),
         positionTs(),
         behind.stream().map(each -> new Behind(each.partition, each.frames.positionTs())).toList());
   }
 
   /** The node upstream has got this far, so anything less here is a gap. */
   void expect(Progress upstream, boolean isHome) {
-    if (!upstream.history().equals(history)) {
+    if (!branch.admits(upstream.epoch(), upstream.positionTs())) {
       return;
     }
     log.filler.expect(upstream.positionTs());
@@ -171,11 +171,11 @@ final class JoinedLog {
   }
 
   void onPiece(Piece piece) {
-    Track track = track(piece.history(), piece.partition());
-    if (track == null) {
+    Frame frame = piece.frame();
+    Track track = track(piece.partition());
+    if (track == null || !branch.admits(piece.epochs(), frame.closedTs())) {
       return;
     }
-    Frame frame = piece.frame();
     track.frames.add(frame);
     deliver();
     if (track == log) {
@@ -187,8 +187,8 @@ final class JoinedLog {
   }
 
   void onNoPiece(NoPiece refusal) {
-    Track track = track(refusal.history(), refusal.partition());
-    if (track != null) {
+    Track track = track(refusal.partition());
+    if (track != null && branch.epochs().has(refusal.epoch(), 0)) {
       track.filler.onNoPiece(refusal.requestId(), refusal.reason());
     }
   }
@@ -196,17 +196,18 @@ final class JoinedLog {
   /** The reply to a neighbour's fetch. */
   FeedMessage serve(Fetch fetch) {
     Reason reason = Reason.TRY_LATER;
-    if (track(fetch.history(), fetch.partition()) == log
+    if (track(fetch.partition()) == log
+        && branch.epochs().has(fetch.epoch(), fetch.afterTs())
         && fetch.afterTs() < positionTs()
         && served.isOpen(SERVED_BYTES_PER_SECOND, scheduler.nowNanos())) {
       Frame frame = backlog.read(fetch.afterTs(), fetch.throughTs(), limits.pieceBytes());
       if (frame != null) {
         served.take(frame.encoded().length);
-        return new Piece(history, WHOLE_LOG, fetch.requestId(), frame);
+        return piece(WHOLE_LOG, fetch.requestId(), frame);
       }
       reason = skipped && fetch.afterTs() < joinedTs ? Reason.LOST : Reason.ASK_HOME;
     }
-    return new NoPiece(fetch.history(), fetch.partition(), fetch.requestId(), reason);
+    return new NoPiece(fetch.epoch(), fetch.partition(), fetch.requestId(), reason);
   }
 
   void forgetRequests() {
@@ -220,8 +221,12 @@ final class JoinedLog {
     behind.forEach(track -> track.filler.stop());
   }
 
-  private @Nullable Track track(UUID ofHistory, int partition) {
-    if (stopped || !ofHistory.equals(history)) {
+  private Piece piece(int partition, long requestId, Frame frame) {
+    return new Piece(branch.epochs().last(Branch.TOLD_EPOCHS), partition, requestId, frame);
+  }
+
+  private @Nullable Track track(int partition) {
+    if (stopped) {
       return null;
     }
     return partition == WHOLE_LOG ? log : repairs[partition];
@@ -236,7 +241,7 @@ final class JoinedLog {
       }
       noteWithheld(frame);
       backlog.append(frame);
-      host.fanOut(new Piece(history, WHOLE_LOG, FeedMessage.PUSHED, frame));
+      host.fanOut(piece(WHOLE_LOG, FeedMessage.PUSHED, frame));
       listener.onFrame(frame);
       bytes += frame.encoded().length;
     }
@@ -285,7 +290,7 @@ final class JoinedLog {
         repairs[track.partition] = null;
         behind.remove(track);
       }
-      host.fanOut(new Piece(history, track.partition, FeedMessage.PUSHED, repair));
+      host.fanOut(piece(track.partition, FeedMessage.PUSHED, repair));
       listener.onRepair(repair);
       if (complete) {
         return;

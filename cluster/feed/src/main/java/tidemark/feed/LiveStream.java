@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
 import tidemark.core.Metrics;
@@ -14,6 +13,9 @@ import tidemark.feed.FeedMessage.Piece;
 import tidemark.log.Frame;
 import tidemark.net.Departures;
 import tidemark.net.Peer;
+import tidemark.origin.Epochs;
+import tidemark.origin.History;
+import tidemark.protocol.Branch;
 
 /**
  * Sends new frames to each site's relay: at once when idle, and joined together under load.
@@ -63,9 +65,10 @@ final class LiveStream {
     streams.computeIfAbsent(site, SiteStream::new).ended = false;
   }
 
-  void add(UUID history, Frame frame) {
+  void add(History history, Frame frame) {
+    Epochs epochs = history.epochs().last(Branch.TOLD_EPOCHS);
     streams.values().removeIf(stream -> stream.ended);
-    streams.values().forEach(stream -> stream.add(history, frame));
+    streams.values().forEach(stream -> stream.add(epochs, frame));
   }
 
   /** Somebody at the site may be about to wait for the frames so far. */
@@ -80,7 +83,7 @@ final class LiveStream {
     private final String site;
     private final long intervalNanos;
     private final List<Frame> waiting = new ArrayList<>();
-    private UUID history = FeedMessage.NO_HISTORY;
+    private Epochs epochs = Epochs.NONE;
     private long waitingBytes;
     private long sentNanos;
     private long dueNanos = Long.MAX_VALUE;
@@ -93,17 +96,17 @@ final class LiveStream {
       sentNanos = scheduler.nowNanos() - intervalNanos;
     }
 
-    void add(UUID frameHistory, Frame whole) {
+    void add(Epochs frameEpochs, Frame whole) {
       Frame frame = whole.encoded().length > MAX_FRAME_BYTES ? shaper.shaped(site, whole) : whole;
       int bytes = frame.encoded().length;
       if (!waiting.isEmpty()
-          && (!frameHistory.equals(history)
+          && (!frameEpochs.current().equals(epochs.current())
               || frame.afterTs() != waiting.getLast().closedTs()
               || waitingBytes + bytes > MAX_FRAME_BYTES)) {
         flush();
       }
       if (bytes <= MAX_FRAME_BYTES) {
-        history = frameHistory;
+        epochs = frameEpochs;
         waiting.add(frame);
         waitingBytes += bytes;
         flushAfter(intervalNanos);
@@ -140,13 +143,13 @@ final class LiveStream {
         byte[] message =
             FeedCodec.encodeCompressed(
                 new Piece(
-                    history,
+                    epochs,
                     FeedMessage.WHOLE_LOG,
                     FeedMessage.PUSHED,
                     shaper.shaped(site, frame).withholding(fault.withheld())));
         Fetch stretch =
             new Fetch(
-                history,
+                epochs.current(),
                 FeedMessage.WHOLE_LOG,
                 FeedMessage.PUSHED,
                 frame.afterTs(),

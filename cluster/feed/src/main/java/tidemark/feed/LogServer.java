@@ -23,6 +23,9 @@ import tidemark.log.LogRecord;
 import tidemark.net.Departures;
 import tidemark.net.Peer;
 import tidemark.origin.CommitLog;
+import tidemark.origin.History;
+import tidemark.protocol.Branch;
+import tidemark.protocol.Floor;
 
 /** Answers fetches at home, from memory if it can and otherwise from the database's log. */
 final class LogServer {
@@ -51,7 +54,7 @@ final class LogServer {
   private final RecentFrames backlog;
   private final LongAdder catchUpBytes;
   private final LongAdder repairBytes;
-  private UUID backlogHistory = FeedMessage.NO_HISTORY;
+  private UUID backlogHistory = Floor.NO_HISTORY;
   private int readsUnderWay;
 
   LogServer(
@@ -89,17 +92,24 @@ final class LogServer {
   }
 
   /** Saves a relay whose stream has just started the round trip for what it missed. */
-  void pushIfSmall(Peer relay, UUID history, long positionTs) {
+  void pushIfSmall(Peer relay, History history, long positionTs) {
     long closedTs = database.closedTs();
     Frame missed = recent(history, positionTs, closedTs, pieceBytes);
     if (missed != null && missed.closedTs() == closedTs && !faults.apply(relay.site()).stalled()) {
-      send(relay, new Fetch(history, WHOLE_LOG, FeedMessage.PUSHED, positionTs, closedTs), missed);
+      UUID epoch = history.epochs().current();
+      send(
+          relay,
+          new Fetch(epoch, WHOLE_LOG, FeedMessage.PUSHED, positionTs, closedTs),
+          history,
+          missed);
     }
   }
 
-  void serve(Peer to, Fetch fetch, UUID history) {
+  void serve(Peer to, Fetch fetch) {
+    History history = database.history();
     Allowance allowance = allowances.computeIfAbsent(to.site(), _ -> new Allowance());
-    if (!fetch.history().equals(history)
+    if (history == null
+        || !history.epochs().has(fetch.epoch(), fetch.afterTs())
         || fetch.afterTs() >= database.closedTs()
         || faults.apply(to.site()).blocks(fetch.partition())
         || !allowance.isOpen(SITE_BYTES_PER_SECOND, scheduler.nowNanos())) {
@@ -110,27 +120,28 @@ final class LogServer {
     Frame recent = recent(history, fetch.afterTs(), fetch.throughTs(), maxBytes);
     if (recent != null) {
       allowance.take(recent.encoded().length);
-      send(to, fetch, recent);
+      send(to, fetch, history, recent);
     } else if (readsUnderWay == MAX_READS_UNDER_WAY) {
       refuse(to, fetch, Reason.TRY_LATER);
     } else {
-      readStored(to, fetch, maxBytes, allowance);
+      readStored(to, fetch, history, maxBytes, allowance);
     }
   }
 
   /** Takes back the pieces that wait for a site's link, and sends them as they are shaped now. */
   void reshapeQueued(String site) {
     for (Sent piece : departures.withdraw(sent -> sent.to.site().equals(site))) {
-      serve(piece.to, piece.fetch, backlogHistory);
+      serve(piece.to, piece.fetch);
     }
   }
 
-  private @Nullable Frame recent(UUID history, long afterTs, long throughTs, int maxBytes) {
-    return history.equals(backlogHistory) ? backlog.read(afterTs, throughTs, maxBytes) : null;
+  private @Nullable Frame recent(History history, long afterTs, long throughTs, int maxBytes) {
+    return history.id().equals(backlogHistory) ? backlog.read(afterTs, throughTs, maxBytes) : null;
   }
 
   /** Charges the most that the read can bring, and gives back what it did not. */
-  private void readStored(Peer to, Fetch fetch, int maxBytes, Allowance allowance) {
+  private void readStored(
+      Peer to, Fetch fetch, History history, int maxBytes, Allowance allowance) {
     allowance.take(maxBytes);
     readsUnderWay++;
     database.readLog(
@@ -142,7 +153,7 @@ final class LogServer {
               allowance.take(stored.encoded().length - maxBytes);
               Frame frame = shaper.trimmed(stored);
               // The cache is asking for what follows in another fetch.
-              send(to, fetch, fetch.partition() == WHOLE_LOG ? cut(frame, fetch) : frame);
+              send(to, fetch, history, fetch.partition() == WHOLE_LOG ? cut(frame, fetch) : frame);
             },
             error -> {
               readsUnderWay--;
@@ -152,7 +163,7 @@ final class LogServer {
             }));
   }
 
-  private void send(Peer to, Fetch fetch, Frame frame) {
+  private void send(Peer to, Fetch fetch, History history, Frame frame) {
     boolean wholeLog = fetch.partition() == WHOLE_LOG;
     Frame shaped =
         wholeLog
@@ -160,7 +171,11 @@ final class LogServer {
             : cut(frame.only(1L << fetch.partition()), fetch);
     byte[] message =
         FeedCodec.encodeCompressed(
-            new Piece(fetch.history(), fetch.partition(), fetch.requestId(), shaped));
+            new Piece(
+                history.epochs().last(Branch.TOLD_EPOCHS),
+                fetch.partition(),
+                fetch.requestId(),
+                shaped));
     (wholeLog ? catchUpBytes : repairBytes).add(message.length);
     outbox.sendReliably(to, message);
     if (wholeLog) {
@@ -188,6 +203,6 @@ final class LogServer {
 
   private void refuse(Peer to, Fetch fetch, Reason reason) {
     outbox.sendReliably(
-        to, new NoPiece(fetch.history(), fetch.partition(), fetch.requestId(), reason));
+        to, new NoPiece(fetch.epoch(), fetch.partition(), fetch.requestId(), reason));
   }
 }

@@ -2,7 +2,6 @@ package tidemark.feed;
 
 import java.util.HashMap;
 import java.util.Map;
-import java.util.UUID;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
@@ -15,13 +14,14 @@ import tidemark.feed.FeedMessage.Piece;
 import tidemark.feed.FeedMessage.Reason;
 import tidemark.log.Frame;
 import tidemark.net.Peer;
+import tidemark.protocol.Branch;
 import tidemark.protocol.HomeRoute;
 
 /** Fetches stretches of the log that the node has already passed, or that came before it joined. */
 final class PastFetches {
   private static final long TIMEOUT_NANOS = 3 * Scheduler.SECONDS;
 
-  private record Request(Fetch fetch, boolean wentHome, Reply<Frame> reply) {}
+  private record Request(Branch branch, Fetch fetch, boolean wentHome, Reply<Frame> reply) {}
 
   private final Scheduler scheduler;
   private final Outbox outbox;
@@ -37,10 +37,12 @@ final class PastFetches {
   }
 
   /** Asks the relay, if one is given, and then home. */
-  void fetch(UUID history, long afterTs, long throughTs, @Nullable Peer relay, Reply<Frame> reply) {
+  void fetch(
+      Branch branch, long afterTs, long throughTs, @Nullable Peer relay, Reply<Frame> reply) {
     long id = requestIds.getAsLong();
-    Fetch fetch = new Fetch(history, FeedMessage.WHOLE_LOG, id, afterTs, throughTs);
-    requests.put(id, new Request(fetch, relay == null, reply));
+    Fetch fetch =
+        new Fetch(branch.epochs().current(), FeedMessage.WHOLE_LOG, id, afterTs, throughTs);
+    requests.put(id, new Request(branch, fetch, relay == null, reply));
     outbox.sendReliably(relay == null ? route.leader() : relay, fetch);
     scheduler.schedule(TIMEOUT_NANOS, () -> refuse(id, Reason.TRY_LATER));
   }
@@ -55,7 +57,7 @@ final class PastFetches {
     }
     // The id alone may be that of a request by an earlier process of this name.
     Request request = requests.get(piece.requestId());
-    if (request == null || !answers(piece, request.fetch)) {
+    if (request == null || !answers(piece, request)) {
       return false;
     }
     requests.remove(piece.requestId());
@@ -63,8 +65,9 @@ final class PastFetches {
     return true;
   }
 
-  private static boolean answers(Piece piece, Fetch fetch) {
-    return piece.history().equals(fetch.history())
+  private static boolean answers(Piece piece, Request request) {
+    Fetch fetch = request.fetch;
+    return request.branch.admits(piece.epochs(), piece.frame().closedTs())
         && piece.partition() == fetch.partition()
         && piece.frame().afterTs() <= fetch.afterTs()
         && piece.frame().closedTs() > fetch.afterTs();
@@ -81,7 +84,7 @@ final class PastFetches {
       request.reply.fail(
           new SqlException(state, "home did not send the log after " + fetch.afterTs()));
     } else {
-      fetch(fetch.history(), fetch.afterTs(), fetch.throughTs(), null, request.reply);
+      fetch(request.branch, fetch.afterTs(), fetch.throughTs(), null, request.reply);
     }
     return true;
   }

@@ -3,6 +3,7 @@ package tidemark.feed;
 import java.util.Arrays;
 import java.util.UUID;
 import tidemark.protocol.Feed;
+import tidemark.protocol.Floor;
 
 /**
  * Home's recent answers to one cache, oldest first. It never changes, so any thread may read it.
@@ -12,8 +13,7 @@ import tidemark.protocol.Feed;
  * @param heardNanos when the newest answer came, in plain elapsed time
  */
 record Proofs(UUID history, long[] sentNanos, long[] closedTs, long[] wallMicros, long heardNanos) {
-  static final Proofs NONE =
-      new Proofs(FeedMessage.NO_HISTORY, new long[0], new long[0], new long[0], 0);
+  static final Proofs NONE = new Proofs(Floor.NO_HISTORY, new long[0], new long[0], new long[0], 0);
 
   /** The part of a bound that is held back, in case this clock runs slow. */
   private static final int MARGIN_DIVISOR = 64;

@@ -179,7 +179,7 @@ final class Relay {
               new Proof(
                   heartbeat.incarnation(),
                   heartbeat.sentNanos(),
-                  answer.history(),
+                  answer.epochs(),
                   answer.closedTs(),
                   answer.homeWallMicros(),
                   leader.name(),
@@ -234,7 +234,7 @@ final class Relay {
     unanswered.addLast(new SentProbe(tick, scheduler.nowNanos(), unsent));
     unsent = new LinkedHashMap<>();
     Progress progress = host.progress();
-    Probe probe = new Probe(term, tick, followers(), progress.history(), progress.positionTs());
+    Probe probe = new Probe(term, tick, followers(), progress.epoch(), progress.positionTs());
     HomeRoute route = host.route();
     leaderKnown &= tick - answeredTick <= LEADER_SILENT_TICKS;
     for (Peer replica : leaderKnown ? List.of(route.leader()) : route.replicas()) {

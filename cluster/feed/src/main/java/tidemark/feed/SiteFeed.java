@@ -24,7 +24,10 @@ import tidemark.feed.Reassembly.Gap;
 import tidemark.log.Frame;
 import tidemark.net.Network;
 import tidemark.net.Peer;
+import tidemark.origin.Epochs;
+import tidemark.origin.History;
 import tidemark.origin.Read;
+import tidemark.protocol.Branch;
 import tidemark.protocol.Feed;
 import tidemark.protocol.HomeRoute;
 import tidemark.protocol.ProbeClock;
@@ -42,7 +45,7 @@ public final class SiteFeed implements Feed {
   private static final long HANDOVER_NANOS = 400 * Scheduler.MILLIS;
 
   private static final long SILENCE_NANOS = Membership.SILENT_TICKS * Membership.TICK_NANOS;
-  private static final Progress NOT_JOINED = new Progress(FeedMessage.NO_HISTORY, 0, List.of());
+  private static final Progress NOT_JOINED = new Progress(Epochs.NO_EPOCH, 0, List.of());
 
   private final Scheduler scheduler;
   private final Network network;
@@ -170,8 +173,13 @@ public final class SiteFeed implements Feed {
 
   @Override
   public void fetchLog(long afterTs, long throughTs, Reply<Frame> reply) {
-    UUID history = Objects.requireNonNull(log).history();
-    pastFetches.fetch(history, afterTs, throughTs, membership.followed(), reply);
+    Branch branch = Objects.requireNonNull(log).branch();
+    pastFetches.fetch(branch, afterTs, throughTs, membership.followed(), reply);
+  }
+
+  @Override
+  public Branch branch() {
+    return freshness.branch();
   }
 
   @Override
@@ -259,7 +267,7 @@ public final class SiteFeed implements Feed {
               log != null
                   ? log.serve(fetch)
                   : new NoPiece(
-                      fetch.history(), fetch.partition(), fetch.requestId(), Reason.TRY_LATER));
+                      fetch.epoch(), fetch.partition(), fetch.requestId(), Reason.TRY_LATER));
       default -> membership.onMessage(from, message);
     }
     if (log == null) {
@@ -268,13 +276,14 @@ public final class SiteFeed implements Feed {
     if (message instanceof Status status) {
       log.expect(status.progress(), /* isHome= */ false);
     } else if (message instanceof Answer answer && isRelay()) {
-      log.expect(new Progress(answer.history(), answer.closedTs(), List.of()), /* isHome= */ true);
+      Progress home = new Progress(answer.epochs().current(), answer.closedTs(), List.of());
+      log.expect(home, /* isHome= */ true);
     }
   }
 
   private boolean accept(Proof proof) {
     boolean wasSilent = silenceNanos() > SILENCE_NANOS;
-    UUID earlierHistory = freshness.history();
+    Branch earlier = branch();
     if (!freshness.accept(proof, probeClock.nowNanos(), scheduler.nowNanos())) {
       return false;
     }
@@ -286,9 +295,10 @@ public final class SiteFeed implements Feed {
     if (wasSilent || !proof.leader().equals(leader.name())) {
       replicas.stream().filter(each -> each.name().equals(proof.leader())).forEach(this::setLeader);
     }
-    if (!proof.history().equals(earlierHistory)) {
+    if (!branch().equals(earlier)) {
       proofsApply = false;
-      wantJoin(log == null ? "this node is new" : "the database has a new history");
+      wantJoin(
+          log == null ? "this node is new" : "the database has a new history, or has gone back");
     }
     return true;
   }
@@ -323,23 +333,26 @@ public final class SiteFeed implements Feed {
   }
 
   private void onJoined(Joined joined) {
-    UUID history = joined.history().id();
-    if (joinCause == null || !history.equals(freshness.history()) || joined.ts() < joinFloorTs) {
+    History history = joined.history();
+    Branch branch = branch();
+    if (joinCause == null
+        || joined.ts() < joinFloorTs
+        || !branch.admits(history.epochs(), joined.ts())) {
       return;
     }
     Catalog catalog = Catalog.decode(joined.catalog());
     isMirror = catalog.origin() != null;
     LOG.info("Joining the log at {}: {}", joined.ts(), joinCause);
     // A new history skips nothing: home still has its log for those that joined it earlier.
-    boolean skipped = log != null && log.history().equals(history);
+    boolean skipped = log != null && log.branch().equals(branch);
     if (log != null) {
       counters.rejoins().increment();
     }
     Listener cache = Objects.requireNonNull(listener);
-    log = new JoinedLog(scheduler, new Host(), cache, limits, history, joined.ts(), skipped);
+    log = new JoinedLog(scheduler, new Host(), cache, limits, branch, joined.ts(), skipped);
     joinCause = null;
     proofsApply = true;
-    cache.onJoin(joined.history(), joined.ts(), catalog);
+    cache.onJoin(new History(branch.name(), history.lost(), branch.epochs()), joined.ts(), catalog);
   }
 
   private final class Host implements Membership.Host, JoinedLog.Host {
@@ -378,10 +391,10 @@ public final class SiteFeed implements Feed {
     public long fetch(int partition, Gap gap, boolean mustAskHome) {
       Peer relay = membership.followed();
       (partition == FeedMessage.WHOLE_LOG ? counters.gaps() : counters.repairs()).increment();
-      UUID history = Objects.requireNonNull(log).history();
+      UUID epoch = Objects.requireNonNull(log).branch().epochs().current();
       outbox.sendReliably(
           relay == null || mustAskHome ? leader : relay,
-          new Fetch(history, partition, ++lastRequestId, gap.afterTs(), gap.throughTs()));
+          new Fetch(epoch, partition, ++lastRequestId, gap.afterTs(), gap.throughTs()));
       return lastRequestId;
     }
 

@@ -13,6 +13,7 @@ import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.net.Peer;
+import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.origin.Read;
 import tidemark.protocol.Feed;
@@ -31,6 +32,9 @@ final class CheckedCache implements Feed.Listener {
   int memberChanges;
   long positionTs;
 
+  private final TreeSet<Long> applied = new TreeSet<>();
+  private long joinedTs;
+  private UUID checkedEpoch = Epochs.NO_EPOCH;
   private final World world;
   private final FakeHome home;
   private final List<TreeSet<Long>> withheldRows = new ArrayList<>();
@@ -54,6 +58,8 @@ final class CheckedCache implements Feed.Listener {
       assertTrue(ts >= positionTs, "a join went backwards");
     }
     joins.add(history.id());
+    joinedTs = ts;
+    applied.clear();
     positionTs = ts;
     withheldRows.clear();
     for (int partition = 0; partition < Frame.PARTITIONS; partition++) {
@@ -67,10 +73,11 @@ final class CheckedCache implements Feed.Listener {
     assertTrue(frame.closedTs() > positionTs);
     List<LogRecord> records = frame.records();
     assertEquals(
-        List.copyOf(home.records(joins.getLast(), positionTs, frame.closedTs()).keySet()),
+        List.copyOf(home.records(epoch(), positionTs, frame.closedTs()).keySet()),
         records.stream().map(LogRecord::commitTs).toList());
     positionTs = frame.closedTs();
     for (LogRecord record : records) {
+      applied.add(record.commitTs());
       if (record instanceof RowChange change && change.isSummary()) {
         withheldRows.get(change.partition()).add(change.commitTs());
         checkWatermark(change.partition());
@@ -111,12 +118,21 @@ final class CheckedCache implements Feed.Listener {
         joins.isEmpty()
             ? Feed.UNPROVED
             : feed.freshnessFloor(joins.getLast(), node.nowNanos(), maxStalenessNanos);
-    if (floor != Feed.UNPROVED && joins.getLast().equals(home.history.id())) {
+    if (floor != Feed.UNPROVED && !epoch().equals(checkedEpoch)) {
+      checkedEpoch = epoch();
+      assertEquals(
+          home.records(epoch(), joinedTs, positionTs).keySet(), applied, "two logs are mixed");
+    }
+    if (floor != Feed.UNPROVED && epoch().equals(home.epoch())) {
       long dueTs = home.confirmed.floorEntry(world.nowNanos() - maxStalenessNanos).getValue();
-      boolean sameHistory = !home.records(home.history.id(), dueTs - 1, dueTs).isEmpty();
+      boolean sameHistory = !home.records(home.epoch(), dueTs - 1, dueTs).isEmpty();
       assertTrue(!sameHistory || floor >= dueTs, "the floor misses a confirmed write");
     }
     return floor;
+  }
+
+  UUID epoch() {
+    return feed.branch().epochs().current();
   }
 
   /** How much later than over a perfect link the log arrives here. */

@@ -19,6 +19,7 @@ import tidemark.log.RowChange;
 import tidemark.net.Peer;
 import tidemark.origin.CommitLog;
 import tidemark.origin.Database;
+import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.sql.catalog.Catalog;
 import tidemark.testkit.Links;
@@ -38,7 +39,10 @@ final class FakeHome {
 
   private final World world;
   private final RandomGenerator random;
+
+  /** For each epoch, those of the whole log up to its end. */
   private final Map<UUID, TreeMap<Long, RowChange>> records = new HashMap<>();
+
   private final TreeMap<Long, Frame> frames = new TreeMap<>();
   private final List<Reply<Long>> proofs = new ArrayList<>();
   History history;
@@ -63,8 +67,8 @@ final class FakeHome {
     return replicas.stream().map(replica -> replica.node.self()).toList();
   }
 
-  NavigableMap<Long, RowChange> records(UUID ofHistory, long afterTs, long throughTs) {
-    return records.get(ofHistory).subMap(afterTs, false, throughTs, true);
+  NavigableMap<Long, RowChange> records(UUID epoch, long afterTs, long throughTs) {
+    return records.get(epoch).subMap(afterTs, false, throughTs, true);
   }
 
   void setFault(String site, FeedFault fault) {
@@ -77,7 +81,38 @@ final class FakeHome {
     leader = -1;
     proofs.forEach(reply -> reply.fail(new SqlException(Database.UNAVAILABLE, "deposed")));
     proofs.clear();
-    world.after(nanos, () -> leader = next);
+    world.after(
+        nanos,
+        () -> {
+          openEpoch();
+          leader = next;
+        });
+  }
+
+  /** Goes on from an earlier copy of the same history. The clock may have gone back as well. */
+  void setBack(long micros, boolean withClock) {
+    Long copyTs = frames.floorKey(closedTs - micros);
+    if (copyTs == null) {
+      return;
+    }
+    clockShiftMicros -= withClock ? closedTs - copyTs : 0;
+    closedTs = copyTs;
+    frames.tailMap(copyTs, false).clear();
+    confirmed.values().removeIf(ts -> ts > copyTs);
+    List<Epochs.Epoch> kept =
+        history.epochs().list().stream().filter(epoch -> epoch.afterTs() < copyTs).toList();
+    history = new History(history.id(), history.lost(), new Epochs(kept));
+    openEpoch();
+  }
+
+  private void openEpoch() {
+    TreeMap<Long, RowChange> earlier = new TreeMap<>(records.get(epoch()).headMap(closedTs, true));
+    history = history.inEpoch(new UUID(random.nextLong(), 2), closedTs);
+    records.put(epoch(), earlier);
+  }
+
+  UUID epoch() {
+    return history.epochs().current();
   }
 
   /** Starts a new history, with timestamps below those of the last. */
@@ -105,7 +140,7 @@ final class FakeHome {
     for (int i = 0; i < writes; i++) {
       RowChange change = change(ts++);
       changes.add(change);
-      records.get(history.id()).put(change.commitTs(), change);
+      records.get(epoch()).put(change.commitTs(), change);
       confirmed.put(world.nowNanos(), change.commitTs());
     }
     Frame frame = Frame.of(closedTs, ts, changes);

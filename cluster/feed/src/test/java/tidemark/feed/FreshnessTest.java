@@ -9,6 +9,7 @@ import static tidemark.core.Scheduler.SECONDS;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import tidemark.feed.FeedMessage.Proof;
+import tidemark.origin.Epochs;
 import tidemark.protocol.Feed;
 
 class FreshnessTest {
@@ -40,7 +41,10 @@ class FreshnessTest {
   @Test
   void anAnswerMeantForAnEarlierProcessOfTheSameNameProvesNothing() {
     assertFalse(
-        freshness.accept(new Proof(7, SECONDS, OLD, 100, 0, "db", 0), 2 * SECONDS, 2 * SECONDS));
+        freshness.accept(
+            new Proof(7, SECONDS, Epochs.startingWith(OLD), 100, 0, "db", 0),
+            2 * SECONDS,
+            2 * SECONDS));
     assertEquals(Feed.UNPROVED, freshness.proofs().floor(2 * SECONDS, 2 * SECONDS));
   }
 
@@ -49,13 +53,20 @@ class FreshnessTest {
     accept(OLD, SECONDS, 900, 2 * SECONDS);
     assertTrue(accept(NEW, 3 * SECONDS, 100, 4 * SECONDS));
     assertFalse(accept(OLD, 3500 * MILLIS, 950, 4100 * MILLIS));
-    assertEquals(NEW, freshness.history());
+    assertEquals(NEW, freshness.branch().epochs().current());
     assertEquals(100, freshness.proofs().floor(SECONDS, 2 * SECONDS));
   }
 
   private boolean accept(UUID history, long sentNanos, long closedTs, long nowNanos) {
     return freshness.accept(
-        new Proof(INCARNATION, sentNanos, history, closedTs, sentNanos / 1000, "db", 0),
+        new Proof(
+            INCARNATION,
+            sentNanos,
+            Epochs.startingWith(history),
+            closedTs,
+            sentNanos / 1000,
+            "db",
+            0),
         nowNanos,
         nowNanos);
   }

@@ -10,6 +10,8 @@ import static tidemark.feed.Scene.SITE;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.net.Peer;
 import tidemark.testkit.Links;
 import tidemark.testkit.Weather;
@@ -228,6 +230,29 @@ class LogDeliveryTest {
     scene.world.runFor(3 * SECONDS);
     scene.assertSettled();
     scene.caches.forEach(cache -> assertEquals(2, cache.joins.size()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whenHomeGoesBackEveryNodeJoinsAgain(boolean withClock) {
+    Scene scene = Scene.of(3);
+
+    scene.home.setBack(SECONDS / 1000, withClock);
+    scene.world.runFor(3 * SECONDS);
+    scene.assertSettled();
+    scene.running().forEach(cache -> assertEquals(2, cache.joins.size()));
+  }
+
+  @Test
+  void aSiteThatHadNoneOfTheLostLogGoesOn() {
+    Scene scene = Scene.of(3);
+    scene.world.links().cutSite(SITE);
+    scene.world.runFor(3 * SECONDS);
+    scene.home.setBack(SECONDS / 1000, false);
+    scene.world.links().heal();
+    scene.world.runFor(5 * SECONDS);
+    scene.assertSettled();
+    scene.assertNobodyRejoined();
   }
 
   @Test

@@ -58,7 +58,7 @@ class RandomFaultsTest {
             ? scene.relays().getFirst()
             : alive.get(random.nextInt(alive.size()));
     Peer peer = victim.node.self();
-    switch (random.nextInt(11)) {
+    switch (random.nextInt(12)) {
       case 0 -> {
         victim.node.kill();
         scene.start(victim.name());
@@ -80,6 +80,7 @@ class RandomFaultsTest {
               Scene.SITE,
               new FeedFault(random.nextLong(8), random.nextLong(8), random.nextInt(4) == 0));
       case 7 -> scene.home.restore();
+      case 8 -> scene.home.setBack(random.nextLong(2_000_000), random.nextBoolean());
       default -> scene.world.links().heal();
     }
   }

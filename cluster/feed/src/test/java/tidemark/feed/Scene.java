@@ -85,7 +85,8 @@ final class Scene {
     for (CheckedCache cache : running()) {
       assertEquals(relay, cache.feed.relay());
       assertEquals(running().size(), cache.feed.members().size(), cache.name() + "'s members");
-      assertEquals(home.history.id(), cache.joins.getLast());
+      assertEquals(home.epoch(), cache.epoch());
+      assertEquals(cache.feed.branch().name(), cache.joins.getLast());
       assertTrue(cache.serves(), cache.name());
       assertTrue(cache.extraLagMillis(cache.feed.watermark()) < 100, cache.name() + " lags");
     }

@@ -15,7 +15,10 @@ public interface Feed extends HomeRoute {
 
   /** Takes the log. */
   interface Listener {
-    /** The log starts, or starts afresh, just after {@code ts}. Nothing from before is of use. */
+    /**
+     * The log starts, or starts afresh, just after {@code ts}. Nothing from before is of use. The
+     * history has the name of the {@link Branch} as its id.
+     */
     void onJoin(History history, long ts, Catalog catalog);
 
     /** The next frame, which starts exactly where the last one, or the join, ended. */

@@ -13,6 +13,15 @@ import tidemark.origin.Slice;
  *     carries
  */
 public record Fetched(UUID history, List<Slice> slices, boolean isLinkFull) {
+  public Fetched leaving(Branch branch) {
+    return new Fetched(branch.epochOf(history), slices, isLinkFull);
+  }
+
+  public Fetched entering(Branch branch) {
+    long ts = slices.stream().mapToLong(Slice::snapshotTs).max().orElse(0);
+    return new Fetched(branch.historyOf(history, ts), slices, isLinkFull);
+  }
+
   public void writeTo(ByteWriter out) {
     out.uuid(history).list(slices, Slice::writeTo).bool(isLinkFull);
   }

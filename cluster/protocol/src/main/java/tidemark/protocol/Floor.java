@@ -9,7 +9,7 @@ import tidemark.core.SqlState;
 /**
  * How recent an answer must be. It is worked out where a read enters, and travels with it.
  *
- * @param history the history that {@code ts} belongs to
+ * @param history the history that {@code ts} belongs to; between nodes, the epoch
  * @param ts the highest of the token, the freshness floor and the recovered watermark
  * @param proved false if {@code ts} says nothing of freshness, which home must then prove itself
  */
@@ -25,6 +25,14 @@ public record Floor(UUID history, long token, long ts, boolean proved) {
 
   public Floor atLeast(long lowestTs) {
     return lowestTs <= ts ? this : new Floor(history, token, lowestTs, proved);
+  }
+
+  public Floor leaving(Branch branch) {
+    return new Floor(branch.epochOf(history), token, ts, proved);
+  }
+
+  public Floor entering(Branch branch) {
+    return new Floor(branch.historyOfBound(history, ts), token, ts, proved);
   }
 
   public void writeTo(ByteWriter out) {

@@ -22,6 +22,7 @@ import tidemark.net.Peer;
 import tidemark.net.PendingRequest;
 import tidemark.net.PendingRequests;
 import tidemark.net.Ration;
+import tidemark.origin.Epochs;
 import tidemark.origin.Layout;
 import tidemark.origin.ReadResult;
 import tidemark.origin.Write;
@@ -147,14 +148,18 @@ public final class HomeClient {
 
   /** Fails with {@link SqlState#NEEDS_PAGES} if the result is large. */
   public void read(HomeRead read, long deadlineNanos, Reply<HomeRead.Answer> reply) {
-    read(HomeProtocol.READ, read, HomeRead.Answer::readFrom, deadlineNanos, reply);
+    read(HomeProtocol.READ, read, this::readAnswer, deadlineNanos, reply);
+  }
+
+  private HomeRead.Answer readAnswer(ByteReader in) {
+    return HomeRead.Answer.readFrom(in).entering(route.branch());
   }
 
   /** For a result of any size. It is neither shared nor kept. */
   public void readInPages(HomeRead read, Reply<ReadResult> reply) {
     Function<ByteReader, ReadResult> decoder =
         in -> {
-          ReadResult first = HomeRead.Answer.readFrom(in).toResult(read.pinnedTs(), Source.HOME);
+          ReadResult first = readAnswer(in).toResult(read.pinnedTs(), Source.HOME);
           if (!in.bool()) {
             return first;
           }
@@ -192,7 +197,8 @@ public final class HomeClient {
       submitTo(
           proved && read.pinnedTs() == 0 ? reader() : route.leader(),
           kind,
-          out -> read.writeTo(out.varLong(ration.wantedPerSecond(nowNanos))),
+          out ->
+              read.leaving(route.branch()).writeTo(out.varLong(ration.wantedPerSecond(nowNanos))),
           in -> {
             takeGrant(in);
             return decoder.apply(in);
@@ -241,7 +247,7 @@ public final class HomeClient {
     }
     submit(
         HomeProtocol.CATALOG,
-        floor::writeTo,
+        floor.leaving(route.branch())::writeTo,
         in -> Catalog.decode(in.bytes()),
         deadlineNanos,
         reply);
@@ -253,7 +259,7 @@ public final class HomeClient {
         replica,
         HomeProtocol.FETCH,
         request::writeTo,
-        PackedFetch::readFrom,
+        in -> PackedFetch.readFrom(in).entering(route.branch()),
         defaultDeadline(),
         reply);
   }
@@ -407,6 +413,7 @@ public final class HomeClient {
     switch (status) {
       case HomeProtocol.DONE -> {
         obstacle = null;
+        route.branch().learn(Epochs.readFrom(in));
         pending.succeed(request, in);
       }
       case HomeProtocol.FAILED -> onFailure(request, SqlException.readFrom(in));

@@ -30,11 +30,23 @@ public record HomeRead(Call call, Floor floor, long pinnedTs, boolean shared) {
       return new Answer(in.uuid(), in.varLong(), Fill.readFrom(in));
     }
 
+    public Answer leaving(Branch branch) {
+      return new Answer(branch.epochOf(history), floorTs, fill);
+    }
+
+    public Answer entering(Branch branch) {
+      return new Answer(branch.historyOf(history, fill.throughTs()), floorTs, fill);
+    }
+
     /** The result for the client, labelled no higher than it need be. */
     public ReadResult toResult(long pinnedTs, Source source) {
       long label = pinnedTs != 0 ? pinnedTs : Math.max(fill.fromTs(), floorTs);
       return new ReadResult(fill.rows(), label, fill.catalogVersion(), source, history);
     }
+  }
+
+  public HomeRead leaving(Branch branch) {
+    return new HomeRead(call, floor.leaving(branch), pinnedTs, shared);
   }
 
   public void writeTo(ByteWriter out) {

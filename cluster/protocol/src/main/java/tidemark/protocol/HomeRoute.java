@@ -25,6 +25,9 @@ public interface HomeRoute {
    */
   long homeMicros();
 
+  /** The log that home last proved to be its own. */
+  Branch branch();
+
   /** The time that passed at home between two timestamps, which in a mirror count bytes of WAL. */
   default long microsBetween(long fromTs, long toTs) {
     return toTs - fromTs;

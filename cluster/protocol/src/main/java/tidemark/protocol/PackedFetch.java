@@ -20,6 +20,15 @@ public record PackedFetch(UUID history, List<PackedSlice> slices, boolean isLink
     return new Fetched(history, slices.stream().map(PackedSlice::unpack).toList(), isLinkFull);
   }
 
+  public PackedFetch leaving(Branch branch) {
+    return new PackedFetch(branch.epochOf(history), slices, isLinkFull);
+  }
+
+  public PackedFetch entering(Branch branch) {
+    long ts = slices.stream().mapToLong(PackedSlice::snapshotTs).max().orElse(0);
+    return new PackedFetch(branch.historyOf(history, ts), slices, isLinkFull);
+  }
+
   public void writeTo(ByteWriter out) {
     out.uuid(history).list(slices, PackedSlice::writeTo).bool(isLinkFull);
   }

@@ -9,11 +9,21 @@ import tidemark.core.ByteWriter;
  * Names one unbroken line of commits. A restore starts a new one.
  *
  * @param lost the spans of timestamps that restores have discarded
+ * @param epochs tell this line from another that went on from a copy of the same disk
  */
-public record History(UUID id, List<Span> lost) {
+public record History(UUID id, List<Span> lost, Epochs epochs) {
 
   /** The timestamps above {@code afterTs} and up to {@code throughTs}. */
   public record Span(long afterTs, long throughTs) {}
+
+  /** One that has just begun. Its first epoch has the same id. */
+  public History(UUID id, List<Span> lost) {
+    this(id, lost, Epochs.startingWith(id));
+  }
+
+  public History inEpoch(UUID epoch, long afterTs) {
+    return new History(id, lost, epochs.then(epoch, afterTs));
+  }
 
   public boolean hasLost(long ts) {
     for (Span span : lost) {
@@ -26,9 +36,13 @@ public record History(UUID id, List<Span> lost) {
 
   public void writeTo(ByteWriter out) {
     out.uuid(id).list(lost, (span, to) -> to.varLong(span.afterTs).varLong(span.throughTs));
+    epochs.writeTo(out);
   }
 
+  /** It must come last, since folders of the first two formats store no epochs. */
   public static History readFrom(ByteReader in) {
-    return new History(in.uuid(), in.list(from -> new Span(from.varLong(), from.varLong())));
+    UUID id = in.uuid();
+    List<Span> lost = in.list(from -> new Span(from.varLong(), from.varLong()));
+    return in.remaining() == 0 ? new History(id, lost) : new History(id, lost, Epochs.readFrom(in));
   }
 }

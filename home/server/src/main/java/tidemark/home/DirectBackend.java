@@ -14,6 +14,7 @@ import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
+import tidemark.protocol.Branch;
 import tidemark.protocol.Floor;
 import tidemark.protocol.HomeClient;
 import tidemark.protocol.HomeRead;
@@ -38,6 +39,7 @@ final class DirectBackend implements Backend, HomeRoute {
   private final Database database;
   private final List<Peer> replicas;
   private final HomeClient home;
+  private final Branch noBranch = Branch.none();
   private volatile @Nullable Applied applied;
 
   /** The time at the leader less this node's elapsed time, in microseconds; null while leading. */
@@ -166,6 +168,12 @@ final class DirectBackend implements Backend, HomeRoute {
       }
     }
     return replicas.getFirst();
+  }
+
+  /** It keeps no rows, and the leader checks the epoch of each floor. */
+  @Override
+  public Branch branch() {
+    return noBranch;
   }
 
   @Override

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -30,12 +31,14 @@ import tidemark.net.Ration;
 import tidemark.net.ThreadDelay;
 import tidemark.origin.Backend;
 import tidemark.origin.Database;
+import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.origin.Layout;
 import tidemark.origin.RowStream;
 import tidemark.origin.Snapshots.Asker;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
+import tidemark.protocol.Branch;
 import tidemark.protocol.BusyIndex;
 import tidemark.protocol.FetchRequest;
 import tidemark.protocol.Floor;
@@ -242,7 +245,7 @@ public final class HomeServer {
         reply,
         floorTs -> {
           Function<Fill, HomeRead.Answer> answer =
-              fill -> new HomeRead.Answer(history.id(), floorTs, fill);
+              fill -> new HomeRead.Answer(epochNow(history), floorTs, fill);
           Reply<Fill> onFill = reply.after(fill -> reply.succeed(answer.apply(fill)::writeTo));
           if (kind == HomeProtocol.READ_IN_PAGES) {
             readInPages(exchange, read, asker, answer, reply);
@@ -292,13 +295,19 @@ public final class HomeServer {
             () -> cursor.isOpen() && reply.isWanted()));
   }
 
+  /** The epoch for an answer. Another leader may have begun one since the request came. */
+  private UUID epochNow(History asked) {
+    History now = database.history();
+    return (now != null && now.id().equals(asked.id()) ? now : asked).epochs().current();
+  }
+
   /** Goes on once this replica has closed the floor, proving freshness if the sender could not. */
   private void reach(Floor floor, History history, Reply<?> reply, LongConsumer then) {
     if (history.hasLost(floor.token())) {
       reply.fail(Floor.lostToken(floor.token()));
       return;
     }
-    boolean sameHistory = history.id().equals(floor.history());
+    boolean sameHistory = history.epochs().has(floor.history(), floor.ts());
     boolean proved = floor.proved() && sameHistory;
     long ts = sameHistory ? floor.ts() : floor.token();
     if (proved && ts <= database.closedTs()) {
@@ -346,7 +355,7 @@ public final class HomeServer {
             .start()
             .replyWith(
                 (packed, out) -> {
-                  PackedFetch fetched = new PackedFetch(history.id(), packed, isLinkFull);
+                  PackedFetch fetched = new PackedFetch(epochNow(history), packed, isLinkFull);
                   bytes.take((double) fetched.rowBytes());
                   fetched.writeTo(out);
                 }));
@@ -438,6 +447,9 @@ public final class HomeServer {
           value -> {
             running.remove(id);
             ByteWriter out = header(HomeProtocol.DONE);
+            History history = database.history();
+            (history == null ? Epochs.NONE : history.epochs().last(Branch.TOLD_EPOCHS))
+                .writeTo(out);
             encoder.accept(value, out);
             if (out.size() > Network.MAX_MESSAGE_BYTES) {
               fail(new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the answer is too large"));

@@ -86,7 +86,7 @@ public final class CacheNode implements Backend {
     this.feed = feed;
 
     this.placement = new Placement(scheduler, network.self());
-    this.neighbours = new Neighbours(scheduler, network, placement, random);
+    this.neighbours = new Neighbours(scheduler, network, placement, feed::branch, random);
     this.home = new HomeClient(scheduler, network, feed, placement::size, random);
     this.logWait = new LogWait(scheduler, feed);
     this.activity = new Activity(metrics);

@@ -24,6 +24,7 @@ import tidemark.disk.DiskWriter.Report;
 import tidemark.disk.blocks.Tree.Reach;
 import tidemark.log.Frame;
 import tidemark.log.LogPoint;
+import tidemark.origin.Epochs;
 import tidemark.origin.Slice;
 import tidemark.results.Frontier;
 import tidemark.results.LogView;
@@ -59,7 +60,7 @@ public final class DiskTier {
   private static final long MAX_REST_NANOS = 600 * Scheduler.SECONDS;
   private static final Report NOTHING = new Report(0, Spans.NONE, 0, 0, 0);
 
-  private record Joined(UUID history, LogView log) {}
+  private record Joined(UUID history, Supplier<Epochs> epochs, LogView log) {}
 
   private final Scheduler scheduler;
   private final DiskSettings settings;
@@ -82,7 +83,7 @@ public final class DiskTier {
   private long queueAfterTs;
 
   /** Counts fresh starts, so that news from before one is ignored. */
-  private final AtomicInteger epoch = new AtomicInteger();
+  private final AtomicInteger starts = new AtomicInteger();
 
   /** The writer has been given every frame up to this. */
   private long handedTs;
@@ -145,8 +146,8 @@ public final class DiskTier {
   }
 
   /** The node has joined the log, and will pass on every frame once it is in this view. */
-  public void onJoin(UUID history, LogView log) {
-    joined = new Joined(history, log);
+  public void onJoin(UUID history, Supplier<Epochs> epochs, LogView log) {
+    joined = new Joined(history, epochs, log);
     detach();
     step();
   }
@@ -270,11 +271,11 @@ public final class DiskTier {
   }
 
   private DiskReader openReader(UUID history) {
-    int openedIn = epoch.get();
+    int openedIn = starts.get();
     return new DiskReader(
         writer.view(history),
         reads,
-        error -> scheduler.execute(inEpoch(openedIn, () -> fail(error))));
+        error -> scheduler.execute(unlessStartedAfresh(openedIn, () -> fail(error))));
   }
 
   /** Saves what has been written and closes the files. Any thread may ask. */
@@ -340,8 +341,9 @@ public final class DiskTier {
     queue.clear();
     queuedBytes = 0;
     queueAfterTs = frontier.ts();
+    Epochs epochs = now.epochs.get();
     onWriter(
-        () -> writer.attach(now.history, frontier.ts(), frontier.catalog()),
+        () -> writer.attach(now.history, epochs, frontier.ts(), frontier.catalog()),
         done -> {
           attached = true;
           handedTs = done.ts();
@@ -378,13 +380,21 @@ public final class DiskTier {
     if (flushes) {
       flushDueNanos = nowNanos + (promisedBytes > 0 ? FETCHED_FLUSH_NANOS : LOG_FLUSH_NANOS);
     }
-    onWriter(() -> writer.run(jobs, flushes), _ -> jobs.forEach(this::forget));
+    UUID epoch = Objects.requireNonNull(joined).epochs.get().current();
+    onWriter(
+        () -> {
+          writer.reach(epoch);
+          return writer.run(jobs, flushes);
+        },
+        _ -> jobs.forEach(this::forget));
   }
 
   private void onWriter(Supplier<Report> work, Consumer<Report> then) {
     writing = true;
-    int startedIn = epoch.get();
-    settings.writer().execute(() -> scheduler.execute(inEpoch(startedIn, attempt(work, then))));
+    int startedIn = starts.get();
+    settings
+        .writer()
+        .execute(() -> scheduler.execute(unlessStartedAfresh(startedIn, attempt(work, then))));
   }
 
   /** Does the work, and gives what the scheduler's thread should do about it. */
@@ -402,9 +412,9 @@ public final class DiskTier {
     }
   }
 
-  private Runnable inEpoch(int startedIn, Runnable task) {
+  private Runnable unlessStartedAfresh(int startedIn, Runnable task) {
     return () -> {
-      if (epoch.get() == startedIn && !closing) {
+      if (starts.get() == startedIn && !closing) {
         task.run();
       }
     };
@@ -437,7 +447,7 @@ public final class DiskTier {
   }
 
   private void detach() {
-    epoch.incrementAndGet();
+    starts.incrementAndGet();
     attached = false;
     current = false;
     writing = false;

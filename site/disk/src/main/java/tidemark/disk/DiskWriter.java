@@ -9,10 +9,10 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.core.SqlException;
 import tidemark.disk.Format.Contents;
 import tidemark.disk.blocks.DiskFile;
 import tidemark.disk.blocks.Store;
+import tidemark.origin.Epochs;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Table;
 
@@ -23,13 +23,16 @@ final class DiskWriter {
   /** How the disk stands after some work. */
   record Report(long ts, Spans coverage, long bytes, long roomBytes, long memoryBytes) {}
 
+  private record Published(UUID history, DiskView view) {}
+
   private final Disk disk;
   private final Set<String> excludedTables;
   private final Executor saver;
   private @Nullable DiskFile file;
   private @Nullable Store store;
   private @Nullable RowKeeper keeper;
-  private volatile @Nullable DiskView view;
+  private @Nullable UUID history;
+  private volatile @Nullable Published published;
   private volatile long memoryBytes;
   private boolean wantsSave;
   private boolean closed;
@@ -43,8 +46,8 @@ final class DiskWriter {
 
   /** The newest view if it is of this history. Any thread may ask. */
   @Nullable DiskView view(UUID history) {
-    DiskView newest = view;
-    return newest != null && newest.contents().history().equals(history) ? newest : null;
+    Published newest = published;
+    return newest != null && newest.history.equals(history) ? newest.view : null;
   }
 
   /** Any thread may set the budget for blocks. */
@@ -64,20 +67,22 @@ final class DiskWriter {
       Store found = open();
       byte[] label = found.foundLabel();
       keeper = label == null ? null : new RowKeeper(found.rows(), Format.decode(label));
-    } catch (UncheckedIOException | UnusableException | SqlException e) {
-      LOG.warn("Discarding what is on the disk: {}", e.getMessage());
+    } catch (RuntimeException e) {
+      // Whatever the damage has led to, the rows can be fetched again.
+      LOG.warn("Discarding what is on the disk: {}", e.toString());
       discard();
     }
   }
 
   /** Goes on with the rows that are there if the log can bring them to a timestamp. */
-  Report attach(UUID history, long ts, Catalog catalog) {
+  Report attach(UUID joinedHistory, Epochs epochs, long ts, Catalog catalog) {
     if (closed) {
       throw new UnusableException("the node is stopping");
     }
+    history = joinedHistory;
     Contents found = keeper == null ? null : keeper.contents();
     if (found != null && !found.coverage().ranges().isEmpty()) {
-      String objection = objection(found, history, ts);
+      String objection = objection(found, epochs, ts);
       if (objection == null) {
         LOG.info("The disk holds rows as at {}; catching up to {}", found.ts(), ts);
         return publish();
@@ -86,13 +91,13 @@ final class DiskWriter {
     }
     closeStore();
     disk.erase();
-    keeper = new RowKeeper(open().rows(), new Contents(history, ts, catalog, Spans.NONE));
+    keeper = new RowKeeper(open().rows(), new Contents(epochs.current(), ts, catalog, Spans.NONE));
     return publish();
   }
 
-  private @Nullable String objection(Contents found, UUID history, long ts) {
-    if (!found.history().equals(history)) {
-      return "they are from another cluster or history";
+  private @Nullable String objection(Contents found, Epochs epochs, long ts) {
+    if (!epochs.has(found.epoch(), found.ts())) {
+      return "they are from another cluster or history, or the database has gone back";
     }
     return found.ts() > ts ? "they are ahead of the database" : exclusion(found);
   }
@@ -108,6 +113,13 @@ final class DiskWriter {
       }
     }
     return null;
+  }
+
+  /** The jobs that follow come from a log that has got as far as this epoch. */
+  void reach(UUID epoch) {
+    if (keeper != null) {
+      keeper.reach(epoch);
+    }
   }
 
   Report run(List<DiskJob> jobs, boolean flushes) {
@@ -132,7 +144,8 @@ final class DiskWriter {
   private Report publish() {
     Store open = Objects.requireNonNull(store);
     Contents contents = Objects.requireNonNull(keeper).contents();
-    view = new DiskView(contents, open.snapshot());
+    published =
+        new Published(Objects.requireNonNull(history), new DiskView(contents, open.snapshot()));
     long bytes = open.bytes();
     return new Report(
         contents.ts(), contents.coverage(), bytes, disk.roomBytes(bytes), open.memoryBytes());
@@ -163,7 +176,7 @@ final class DiskWriter {
   }
 
   private void closeStore() {
-    view = null;
+    published = null;
     keeper = null;
     store = null;
     if (file != null) {

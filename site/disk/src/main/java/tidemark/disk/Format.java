@@ -9,16 +9,16 @@ import tidemark.sql.catalog.Catalog;
 /** The label that is saved with a cache's rows. */
 final class Format {
   /** Raise it when this, the blocks, or the encoding of keys, rows or the catalog changes. */
-  static final int VERSION = 4;
+  static final int VERSION = 5;
 
-  /** Which rows a store holds, and as of when. */
-  record Contents(UUID history, long ts, Catalog catalog, Spans coverage) {}
+  /** Which rows a store holds, and as of which point of the log. */
+  record Contents(UUID epoch, long ts, Catalog catalog, Spans coverage) {}
 
   private Format() {}
 
   static byte[] encode(Contents contents) {
     return new ByteWriter()
-        .uuid(contents.history)
+        .uuid(contents.epoch)
         .int64(contents.ts)
         .int64(contents.catalog.version())
         .bytes(contents.catalog.encode())
@@ -28,10 +28,10 @@ final class Format {
 
   static Contents decode(byte[] label) {
     ByteReader in = new ByteReader(label);
-    UUID history = in.uuid();
+    UUID epoch = in.uuid();
     long ts = in.int64();
     long catalogVersion = in.int64();
     Catalog catalog = Catalog.decode(in.bytes()).withVersion(catalogVersion);
-    return new Contents(history, ts, catalog, new Spans(in.list(KeyRange::readFrom)));
+    return new Contents(epoch, ts, catalog, new Spans(in.list(KeyRange::readFrom)));
   }
 }

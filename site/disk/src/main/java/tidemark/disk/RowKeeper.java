@@ -39,11 +39,11 @@ final class RowKeeper {
   private static final int MAX_AWAITED_ROWS = 1 << 16;
 
   private final TreeWriter rows;
-  private final UUID history;
 
   /** For each hole that a repair may fill, the commit that left it. */
   private final Map<KeyRange, Long> awaited = new HashMap<>();
 
+  private UUID epoch;
   private long ts;
   private Plans plans;
   private Spans coverage;
@@ -51,14 +51,18 @@ final class RowKeeper {
   /** The rows must have these contents. */
   RowKeeper(TreeWriter rows, Contents contents) {
     this.rows = rows;
-    this.history = contents.history();
+    this.epoch = contents.epoch();
     this.ts = contents.ts();
     this.plans = new Plans(contents.catalog());
     this.coverage = contents.coverage();
   }
 
   Contents contents() {
-    return new Contents(history, ts, plans.catalog(), coverage);
+    return new Contents(epoch, ts, plans.catalog(), coverage);
+  }
+
+  void reach(UUID newEpoch) {
+    epoch = newEpoch;
   }
 
   void run(List<DiskJob> jobs) {

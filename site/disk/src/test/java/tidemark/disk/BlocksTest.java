@@ -27,6 +27,7 @@ import tidemark.disk.memory.MemoryDisk;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
+import tidemark.origin.Epochs;
 import tidemark.origin.Slice;
 
 /** Blocks and changes together must read as a plain sorted map does. */
@@ -44,7 +45,7 @@ class BlocksTest {
 
   private DiskWriter open() {
     DiskWriter opened = Sample.writer(disk, saves::add, 1 << random.nextInt(24));
-    opened.attach(HISTORY, ts, sample.catalog);
+    opened.attach(HISTORY, Epochs.startingWith(HISTORY), ts, sample.catalog);
     return opened;
   }
 

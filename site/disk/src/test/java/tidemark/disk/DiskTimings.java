@@ -19,6 +19,7 @@ import tidemark.core.Rows;
 import tidemark.disk.file.FileDisk;
 import tidemark.log.Frame;
 import tidemark.log.RowChange;
+import tidemark.origin.Epochs;
 import tidemark.origin.Slice;
 
 /**
@@ -44,7 +45,7 @@ class DiskTimings {
   void measure(@TempDir Path dir) throws Exception {
     writer =
         Sample.writer(new FileDisk(dir, 1L << 32), Runnable::run, Long.getLong("memory", 16 << 20));
-    writer.attach(HISTORY, ts, sample.catalog);
+    writer.attach(HISTORY, Epochs.startingWith(HISTORY), ts, sample.catalog);
     List<DiskJob> blocks = new ArrayList<>();
     for (long hotel = 0; hotel < HOTELS; hotel += HOTELS_PER_BLOCK) {
       blocks.add(Sample.keep(block(hotel)));

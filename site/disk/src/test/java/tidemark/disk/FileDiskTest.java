@@ -7,8 +7,11 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +22,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidemark.core.KeyRange;
 import tidemark.disk.blocks.DiskFile;
 import tidemark.disk.file.FileDisk;
+import tidemark.origin.Epochs;
 import tidemark.origin.Slice;
 
 /** What a process finds in real files that an earlier one left. */
@@ -56,7 +61,7 @@ class FileDiskTest {
 
   private DiskWriter.Report restart(UUID history, long ts) {
     writer = Sample.writer(disk, Runnable::run, 1 << 20);
-    return writer.attach(history, ts, sample.catalog);
+    return writer.attach(history, Epochs.startingWith(history), ts, sample.catalog);
   }
 
   private Slice read(UUID history, KeyRange range, boolean descending, int maxBytes) {
@@ -89,6 +94,31 @@ class FileDiskTest {
             ahead.read(ranges.get(i), false, 1 << 20).entries());
       }
     }
+  }
+
+  @Test
+  void keepsItsRowsOnlyIfTheirEpochLastedUntilTheirTimestamp() {
+    UUID next = new UUID(2, 2);
+    Epochs first = Epochs.startingWith(HISTORY);
+    writer = Sample.writer(disk, Runnable::run, 1 << 20);
+    assertEquals(TS, writer.attach(next, first.then(next, TS), TS + 50, sample.catalog).ts());
+    assertArrayEquals(rows.entries(), read(next, rows.range(), false, 1 << 30).entries());
+
+    DiskWriter.Report report =
+        writer.attach(next, first.then(next, TS - 1), TS + 50, sample.catalog);
+    assertEquals(List.of(), report.coverage().ranges());
+  }
+
+  @Test
+  void discardsAFileWhoseHeadNamesNoBytes() throws IOException {
+    try (Stream<Path> files = Files.walk(dir);
+        FileChannel file =
+            FileChannel.open(
+                files.filter(each -> each.endsWith("rows")).findAny().orElseThrow(),
+                StandardOpenOption.WRITE)) {
+      file.write(ByteBuffer.allocate(511), 1);
+    }
+    assertEquals(List.of(), restart(HISTORY, TS).coverage().ranges());
   }
 
   @Test
@@ -157,7 +187,7 @@ class FileDiskTest {
     assertTrue(found == null || Arrays.equals(rows.entries(), found.entries()));
     assertEquals(claimsRows && found == null, !failures.isEmpty());
     writer.discard();
-    writer.attach(HISTORY, TS, sample.catalog);
+    writer.attach(HISTORY, Epochs.startingWith(HISTORY), TS, sample.catalog);
     writer.run(List.of(Sample.keep(rows)), false);
     assertArrayEquals(rows.entries(), read(HISTORY, rows.range(), false, 1 << 30).entries());
     writer.close();

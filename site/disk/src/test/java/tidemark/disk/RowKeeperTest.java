@@ -20,6 +20,7 @@ import tidemark.log.BulkChange;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
+import tidemark.origin.Epochs;
 
 class RowKeeperTest {
   private static final UUID HISTORY = new UUID(1, 1);
@@ -31,7 +32,7 @@ class RowKeeperTest {
 
   private DiskWriter open(MemoryDisk disk, long ts) {
     DiskWriter writer = Sample.writer(disk, Runnable::run, 0);
-    writer.attach(HISTORY, ts, sample.catalog);
+    writer.attach(HISTORY, Epochs.startingWith(HISTORY), ts, sample.catalog);
     return writer;
   }
 

@@ -10,7 +10,7 @@ import tidemark.net.Peer;
 /** The first thing that a dialling node says: its versions, who it is and whom it wants. */
 public final class Hello {
   public static final int MAX_BYTES = 1024;
-  public static final int PROTOCOL_VERSION = 4;
+  public static final int PROTOCOL_VERSION = 5;
 
   private Hello() {}
 

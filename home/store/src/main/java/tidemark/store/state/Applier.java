@@ -2,6 +2,7 @@ package tidemark.store.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
@@ -84,8 +85,10 @@ public final class Applier {
           lost.add(new History.Span(progress.closedTs(), ts - 1));
         }
         history = new History(opening.historyId(), List.copyOf(lost));
-        Meta.put(edits, history);
+      } else {
+        history = Objects.requireNonNull(history).inEpoch(opening.historyId(), ts);
       }
+      Meta.put(edits, history);
       runs.abandonAll(edits);
       progress =
           new Progress(

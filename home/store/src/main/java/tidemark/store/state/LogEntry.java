@@ -17,7 +17,7 @@ public sealed interface LogEntry {
   /**
    * Starts a tenure, after which the batches of all others are void.
    *
-   * @param historyId names the history, if the database is new or just restored
+   * @param historyId names the epoch, and the history too if the database is new or just restored
    * @param startTs the time, below which that history does not start
    */
   record Opening(long tenure, UUID historyId, long startTs) implements LogEntry {

@@ -61,7 +61,7 @@ final class PlanGossip {
             Neighbours.Ask.PLAN,
             (in, reply) -> {
               List<Rumour> rumours =
-                  in.uuid().equals(history.id())
+                  parts.route().branch().historyOfBound(in.uuid(), 0).equals(history.id())
                       ? plan.rumours(in.list(ByteReader::varInt))
                       : List.of();
               reply.succeed(out -> out.list(rumours, Rumour::writeTo));
@@ -101,7 +101,9 @@ final class PlanGossip {
         .ask(
             neighbour,
             Neighbours.Ask.PLAN,
-            out -> out.uuid(history.id()).list(plan.laidOut(), (id, to) -> to.varLong(id)),
+            out ->
+                out.uuid(parts.route().branch().epochOf(history.id()))
+                    .list(plan.laidOut(), (id, to) -> to.varLong(id)),
             PERIOD_NANOS,
             in -> in.list(Rumour::readFrom),
             Reply.of(plan::hear, _ -> {}));

@@ -15,6 +15,7 @@ import tidemark.log.LogPoint;
 import tidemark.net.Peer;
 import tidemark.origin.History;
 import tidemark.origin.Slice;
+import tidemark.protocol.Branch;
 import tidemark.protocol.FetchRequest;
 import tidemark.protocol.Fetched;
 import tidemark.protocol.PackedFetch;
@@ -94,10 +95,16 @@ final class RowFetcher {
           Neighbours.Ask.ROWS,
           request,
           timeoutNanos,
-          PackedFetch::readFrom,
+          in -> PackedFetch.readFrom(in).entering(branch()),
           unpacking(reply));
     } else {
-      neighbours.ask(peer, Neighbours.Ask.ROWS, request, timeoutNanos, Fetched::readFrom, reply);
+      neighbours.ask(
+          peer,
+          Neighbours.Ask.ROWS,
+          request,
+          timeoutNanos,
+          in -> Fetched.readFrom(in).entering(branch()),
+          reply);
     }
   }
 
@@ -159,7 +166,8 @@ final class RowFetcher {
     ranges.removeIf(range -> log.catalog().tableOfIndex(range.indexId()) == null);
     PackedSlice ready = ranges.size() == 1 ? recent.find(ranges.getFirst(), oldestTs) : null;
     if (ready != null) {
-      reply.succeed(new PackedFetch(history.id(), List.of(ready), false)::writeTo);
+      reply.succeed(
+          new PackedFetch(history.id(), List.of(ready), false).leaving(branch())::writeTo);
       return;
     }
     stock.copy(
@@ -174,12 +182,16 @@ final class RowFetcher {
                 reply.after(
                     packed -> {
                       packed.slices().forEach(recent::add);
-                      reply.succeed(packed::writeTo);
+                      reply.succeed(packed.leaving(branch())::writeTo);
                     }));
           } else {
-            reply.succeed(fetched::writeTo);
+            reply.succeed(fetched.leaving(branch())::writeTo);
           }
         });
+  }
+
+  private Branch branch() {
+    return parts.route().branch();
   }
 
   private Reply<PackedFetch> unpacking(Reply<Fetched> reply) {
@@ -229,6 +241,10 @@ final class RowFetcher {
   }
 
   private List<Slice> install(List<Slice> slices, int round) {
+    if (!branch().name().equals(history.id())) {
+      // They waited for the log, and the disk has meanwhile been given to another history.
+      return List.of();
+    }
     List<Slice> installed = new ArrayList<>();
     for (Slice slice : slices) {
       if (stock.install(slice, round)) {

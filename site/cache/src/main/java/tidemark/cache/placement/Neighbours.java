@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -22,10 +23,13 @@ import tidemark.net.Network.Service;
 import tidemark.net.Peer;
 import tidemark.net.PendingRequest;
 import tidemark.net.PendingRequests;
+import tidemark.origin.Epochs;
+import tidemark.protocol.Branch;
 
 /**
- * Requests and replies between the caches of a site. A message is its kind, a request id and a
- * body. A request that goes unanswered is not repeated: its sender tries somewhere else.
+ * Requests and replies between the caches of a site. A message is its kind, a request id, the
+ * sender's last epochs and a body. A request that goes unanswered is not repeated: its sender tries
+ * somewhere else.
  */
 public final class Neighbours implements Network.Receiver {
   /** What a neighbour can be asked. */
@@ -72,6 +76,7 @@ public final class Neighbours implements Network.Receiver {
   private final Scheduler scheduler;
   private final Network network;
   private final Placement placement;
+  private final Supplier<Branch> branch;
   private final Map<Integer, Handler> handlers = new HashMap<>();
   private final PendingRequests<Request<?>> pending;
 
@@ -79,7 +84,12 @@ public final class Neighbours implements Network.Receiver {
   private final Map<Asked, AtomicBoolean> answering = new HashMap<>();
 
   public Neighbours(
-      Scheduler scheduler, Network network, Placement placement, RandomGenerator random) {
+      Scheduler scheduler,
+      Network network,
+      Placement placement,
+      Supplier<Branch> branch,
+      RandomGenerator random) {
+    this.branch = branch;
     this.scheduler = scheduler;
     this.network = network;
     this.placement = placement;
@@ -119,6 +129,7 @@ public final class Neighbours implements Network.Receiver {
     ByteReader in = new ByteReader(message);
     int kind = in.int8();
     long id = in.int64();
+    branch.get().learn(Epochs.readFrom(in));
     Handler handler = handlers.get(kind);
     if (handler != null) {
       answer(from, id, handler, in);
@@ -196,6 +207,7 @@ public final class Neighbours implements Network.Receiver {
 
   private void send(Peer to, int kind, long id, Consumer<ByteWriter> body) {
     ByteWriter out = new ByteWriter(256).int8(kind).int64(id);
+    branch.get().epochs().last(Branch.TOLD_EPOCHS).writeTo(out);
     body.accept(out);
     network.send(to, Service.SITE, Lane.REQUEST, out.toBytes());
   }

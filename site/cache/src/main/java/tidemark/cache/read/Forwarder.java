@@ -7,6 +7,7 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.net.Peer;
+import tidemark.protocol.Floor;
 import tidemark.protocol.HomeClient;
 import tidemark.protocol.HomeRead;
 import tidemark.protocol.HomeRoute;
@@ -51,7 +52,8 @@ final class Forwarder {
               new Demand.Sink() {
                 @Override
                 public void deliver(HomeRead.Answer answer, Source source) {
-                  reply.succeed(out -> answer.writeTo(out.int8(source.ordinal())));
+                  reply.succeed(
+                      out -> answer.leaving(route.branch()).writeTo(out.int8(source.ordinal())));
                 }
 
                 @Override
@@ -69,8 +71,8 @@ final class Forwarder {
                 }
               };
           long deadlineNanos = scheduler.nowNanos() + HomeClient.PATIENCE_NANOS;
-          Demand demand =
-              new Demand(read.call(), read.floor(), read.pinnedTs(), deadlineNanos, sink);
+          Floor floor = read.floor().entering(route.branch());
+          Demand demand = new Demand(read.call(), floor, read.pinnedTs(), deadlineNanos, sink);
           demand.wantsProof = in.bool();
           demand.waitedFor(Source.SITE);
           resolver.accept(demand);
@@ -87,11 +89,13 @@ final class Forwarder {
         owner,
         Neighbours.Ask.READ,
         out -> {
-          demand.toRequest().writeTo(out);
+          demand.toRequest().leaving(route.branch()).writeTo(out);
           out.varLong(Math.max(0, timeoutNanos)).bool(withProof);
         },
         timeoutNanos,
-        in -> new OwnerAnswer(in.oneOf(SOURCES), HomeRead.Answer.readFrom(in)),
+        in ->
+            new OwnerAnswer(
+                in.oneOf(SOURCES), HomeRead.Answer.readFrom(in).entering(route.branch())),
         Reply.of(reply -> sink.deliver(reply.answer, reply.source), sink::fail, sink::isWanted));
   }
 
