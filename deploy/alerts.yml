@@ -114,7 +114,10 @@ groups:
           description: They are down or cut off. Remove one that is gone for good with `tidemark status --forget`.
 
       - alert: TidemarkNoLeader
-        expr: max(tidemark_db_leader) == 0
+        # A dead node publishes nothing, so with all of them dead there is no series to be 0.
+        expr: >-
+          max(tidemark_db_leader) == 0
+          or (absent(tidemark_db_leader) and count(up{job="tidemark"} == 0))
         for: 30s
         labels:
           severity: critical

@@ -15,9 +15,8 @@ The mirror's own check shows only that the store fits the slot, which it does wh
 with all that it has. [Epochs](epochs.md) has the design. The wire protocol and the cache's disk have new versions, so
 a disk that may have mixed two logs is emptied.
 
-Two more holes of the same kind were closed on the way. Rows that had been fetched, and were waiting for the log, could
-be written to the disk after the cache had joined another history. And home labelled an answer with the history that it
-had when the request came, not when it answered.
+One more hole of the same kind was found by reading, and closed. Rows that had been fetched, and were waiting for the
+log, could be written to the disk after the cache had joined another history.
 
 **Cost.** A frame, a reply from home and a message between caches name up to three epochs, of about 24 bytes each. A
 proof names up to 16. Every cache's disk is emptied once at the upgrade.

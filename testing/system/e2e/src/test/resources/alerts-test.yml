@@ -106,6 +106,7 @@ tests:
       - { series: 'tidemark_reads_refused_total{site="eu"}', values: 5+0x18 }
       - { series: 'up{job="tidemark", site="eu"}', values: 0+0x18 }
       - { series: 'up{job="tidemark", site="ap"}', values: 1+0x18 }
+      - { series: 'tidemark_db_leader{instance="db-1"}', values: 1+0x18 }
     promql_expr_test:
       - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
         eval_time: 3m
@@ -139,6 +140,16 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidemarkNoLeader"}', value: 1 }
           - { labels: '{alertname="TidemarkDatabaseDiskLow", instance="db-1"}', value: 1 }
+
+  - name: every home node is dead
+    interval: 10s
+    input_series:
+      - { series: 'up{job="tidemark", instance="db-1"}', values: 0+0x12 }
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - { labels: '{alertname="TidemarkNoLeader"}', value: 1 }
 
   - name: a cache's disk fails, one stays cold, one warms, and one plans no rows
     interval: 1m

@@ -110,6 +110,7 @@ public final class HomeClient {
   private final Interests interests;
   private final Executor writes = new Gathering(this::whenWritesAreDue, Runnable::run);
   private long writesSentNanos;
+  private long repliedNanos = Long.MIN_VALUE;
 
   private String lastLeader = "";
   private volatile @Nullable String obstacle;
@@ -288,6 +289,16 @@ public final class HomeClient {
     submit(HomeProtocol.TIME, _ -> {}, ByteReader::varLong, defaultDeadline(), reply);
   }
 
+  /** Asks for nothing but a reply. */
+  public void ping(Reply<Boolean> reply) {
+    submit(HomeProtocol.PING, _ -> {}, _ -> true, defaultDeadline(), reply);
+  }
+
+  /** When any replica last replied to this node itself, and not by way of its relay. */
+  public long repliedNanos() {
+    return repliedNanos;
+  }
+
   public boolean isLinkDown() {
     return route.silenceNanos() > LINK_DOWN_NANOS + route.roundTripNanos();
   }
@@ -397,6 +408,7 @@ public final class HomeClient {
 
   private void onReply(Peer from, ByteReader in) {
     readers.onReply(from);
+    repliedNanos = scheduler.nowNanos();
     long id = in.int64();
     int status = in.int8();
     if (status == HomeProtocol.PAGE || status == HomeProtocol.CURSOR) {

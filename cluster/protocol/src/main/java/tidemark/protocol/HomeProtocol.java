@@ -34,6 +34,9 @@ public final class HomeProtocol {
   /** The request lists the indexes that its site holds and reads, and the answer those of all. */
   public static final int BUSY_INDEXES = 10;
 
+  /** Neither it nor its answer has a body. */
+  public static final int PING = 11;
+
   public static final int DONE = 0;
 
   /** The body is the error. */

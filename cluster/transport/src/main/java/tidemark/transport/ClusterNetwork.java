@@ -23,6 +23,7 @@ import tidemark.transport.tcp.TcpConnection;
 import tidemark.transport.tls.Credentials;
 import tidemark.transport.wire.Complaints;
 import tidemark.transport.wire.Envelope;
+import tidemark.transport.wire.Listing;
 import tidemark.transport.wire.NetworkCounters;
 import tidemark.transport.wire.NetworkCounters.Drop;
 import tidemark.transport.wire.NodeContext;
@@ -63,6 +64,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
         new NodeContext(
             scheduler,
             self,
+            new Listing(),
             credentials,
             new Events(),
             new NetworkCounters(metrics),
@@ -102,6 +104,10 @@ public final class ClusterNetwork implements Network, AutoCloseable {
   /** May be called from any thread. */
   public Credentials credentials() {
     return node.credentials();
+  }
+
+  public Listing listing() {
+    return node.listing();
   }
 
   /** The network for services that live on another thread, and are called on that. */

@@ -32,7 +32,13 @@ final class SideNetwork implements Network, PeerConnection.Events {
     redials = new Redials(thread);
     context =
         new NodeContext(
-            thread, node.self(), node.credentials(), this, node.traffic(), node.complaints());
+            thread,
+            node.self(),
+            node.listing(),
+            node.credentials(),
+            this,
+            node.traffic(),
+            node.complaints());
   }
 
   @Override

@@ -20,6 +20,7 @@ import tidemark.transport.quic.Shard;
 import tidemark.transport.wire.Envelope;
 import tidemark.transport.wire.FrameReader;
 import tidemark.transport.wire.Hello;
+import tidemark.transport.wire.Listing;
 
 /** Damaged input may be refused as malformed, and must raise nothing else. */
 class DecoderFuzzTest {
@@ -68,9 +69,10 @@ class DecoderFuzzTest {
   @Test
   void hellos() {
     Peer self = new Peer("db-1", "home", "db.example:7000");
-    byte[] hello = Hello.write(new Peer("eu-1", "eu", "eu.example:7000"), self).body();
+    byte[] hello =
+        Hello.write(new Peer("eu-1", "eu", "eu.example:7000"), self, new Listing()).body();
     for (int round = 0; round < ROUNDS; round++) {
-      attempt(() -> Hello.read(new Envelope(Envelope.HELLO, damage(hello)), self));
+      attempt(() -> Hello.read(new Envelope(Envelope.HELLO, damage(hello)), self, new Listing()));
     }
     assertTrue(refused > 0 && refused < ROUNDS);
   }

@@ -20,6 +20,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tidemark.core.ByteReader;
+import tidemark.core.Release;
 import tidemark.core.SqlException;
 import tidemark.net.Network;
 import tidemark.net.Network.Lane;
@@ -28,6 +29,7 @@ import tidemark.net.Peer;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.wire.Envelope;
 import tidemark.transport.wire.Hello;
+import tidemark.transport.wire.Listing;
 
 class InSiteTest {
   @RegisterExtension final TestCluster cluster = new TestCluster();
@@ -116,7 +118,9 @@ class InSiteTest {
   void aNodeOfAnotherReleaseIsRefusedInWords() {
     Envelope hello = new Envelope(Envelope.HELLO, new byte[] {1});
     String reason =
-        assertThrows(SqlException.class, () -> Hello.read(hello, new Peer("a", "eu", "a:1")))
+        assertThrows(
+                SqlException.class,
+                () -> Hello.read(hello, new Peer("a", "eu", "a:1"), new Listing()))
             .getMessage();
     assertTrue(reason.startsWith("it runs an older release of Tidemark"), reason);
   }
@@ -127,11 +131,13 @@ class InSiteTest {
     TestNode b = cluster.start("b", "eu");
     a.send(b.peer, Lane.REQUEST, new byte[] {1});
     b.receive();
-    ByteBuf hello = Hello.write(new Peer("x", "eu", "x:1"), b.peer).writeFrame(Unpooled.buffer());
+    ByteBuf hello =
+        Hello.write(new Peer("x", "eu", "x:1"), b.peer, new Listing())
+            .writeFrame(Unpooled.buffer());
     List<ByteBuf> inputs =
         List.of(
             Unpooled.copiedBuffer("GET / HTTP/1.1\r\n\r\n", StandardCharsets.UTF_8),
-            hello.copy().setByte(Envelope.HEADER_BYTES, Hello.PROTOCOL_VERSION + 1),
+            hello.copy().setByte(Envelope.HEADER_BYTES, Release.PROTOCOL_VERSION + 1),
             hello.copy().writeInt(Network.MAX_MESSAGE_BYTES + 1).writeByte(0),
             hello.copy().writeInt(0).writeByte(200));
     for (ByteBuf input : inputs) {

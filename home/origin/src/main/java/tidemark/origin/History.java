@@ -2,6 +2,7 @@ package tidemark.origin;
 
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 
@@ -23,6 +24,10 @@ public record History(UUID id, List<Span> lost, Epochs epochs) {
 
   public History inEpoch(UUID epoch, long afterTs) {
     return new History(id, lost, epochs.then(epoch, afterTs));
+  }
+
+  public History losing(Span span) {
+    return new History(id, Stream.concat(lost.stream(), Stream.of(span)).toList(), epochs);
   }
 
   public boolean hasLost(long ts) {

@@ -47,6 +47,11 @@ final class DirectBackend implements Backend, HomeRoute {
 
   private final ProbeClock probeClock;
   private long proofSentNanos;
+  private long leaderReachedNanos = Long.MIN_VALUE;
+
+  /** The log comes by another port than the one that statements take, and may come alone. */
+  private volatile boolean isLeaderOutOfReach;
+
   private @Nullable Floor proof;
 
   DirectBackend(
@@ -69,9 +74,22 @@ final class DirectBackend implements Backend, HomeRoute {
   private void askTheTime(Peer self) {
     if (self.name().equals(database.leader()) || database.catalog().origin() != null) {
       leaderOffset = null;
+      noteLeaderReached();
     } else {
-      home.time(Reply.of(ts -> leaderOffset = ts - scheduler.nowNanos() / 1_000, _ -> {}));
+      long askedNanos = scheduler.nowNanos();
+      home.time(
+          Reply.of(
+              ts -> {
+                leaderOffset = ts - scheduler.nowNanos() / 1_000;
+                noteLeaderReached();
+              },
+              _ -> isLeaderOutOfReach = leaderReachedNanos < askedNanos));
     }
+  }
+
+  private void noteLeaderReached() {
+    leaderReachedNanos = scheduler.nowNanos();
+    isLeaderOutOfReach = false;
   }
 
   @Override
@@ -145,12 +163,18 @@ final class DirectBackend implements Backend, HomeRoute {
 
   @Override
   public boolean isReady() {
-    return database.history() != null && silenceNanos() < Read.MAX_STALENESS_NANOS;
+    return database.history() != null
+        && silenceNanos() < Read.MAX_STALENESS_NANOS
+        && !isLeaderOutOfReach;
   }
 
   @Override
   public @Nullable String obstacle() {
     String own = database.obstacle();
+    if (own == null && isLeaderOutOfReach && silenceNanos() < Read.MAX_STALENESS_NANOS) {
+      return "It gets the log, but the leader does not answer on its node port, at "
+          + leader().address();
+    }
     return own != null ? own : home.obstacle();
   }
 

@@ -193,6 +193,7 @@ public final class HomeServer {
       }
       case HomeProtocol.TIME ->
           database.prove(exchange.start().replyWith((closedTs, out) -> out.varLong(closedTs)));
+      case HomeProtocol.PING -> exchange.start().<Boolean>replyWith((_, _) -> {}).succeed(true);
       case HomeProtocol.BUSY_INDEXES -> {
         List<BusyIndex> all =
             busyIndexes.exchange(

@@ -63,6 +63,11 @@ public final class DiskDatabase implements AutoCloseable {
   private final Replica replica;
   private volatile Set<String> unreachable = Set.of();
   private volatile @Nullable RaftNode node;
+
+  /** Why it takes no part, and will not until somebody acts. */
+  private volatile @Nullable String verdict;
+
+  private boolean isFromSeed;
   private boolean isFull;
   private long failedNanos;
   private long warnedNanos = System.nanoTime();
@@ -129,7 +134,7 @@ public final class DiskDatabase implements AutoCloseable {
       throws IOException {
     DiskDatabase database = new DiskDatabase(settings, scheduler, metrics, limits, usableBytes);
     try {
-      database.node = database.startNode();
+      database.startNode();
     } catch (IOException | RuntimeException e) {
       database.close();
       throw e;
@@ -144,6 +149,19 @@ public final class DiskDatabase implements AutoCloseable {
 
   public Database database() {
     return replica;
+  }
+
+  /** Whether its cluster began with a restore or a rebuild, or grew from a lone replica. */
+  public boolean isFromSeed() {
+    return isFromSeed;
+  }
+
+  /** Stops serving for good, and says why from then on. Any thread may call it. */
+  public void standAside(String why) {
+    if (verdict == null) {
+      verdict = "The database replica %s has stopped: %s".formatted(settings.self(), why);
+      LOG.error(verdict);
+    }
   }
 
   /** Injects a fault: refuses whatever these replicas send, until the next call. */
@@ -209,8 +227,18 @@ public final class DiskDatabase implements AutoCloseable {
     running().snapshot();
   }
 
-  private RaftNode startNode() throws IOException {
-    return RaftNode.start(settings, directory, replica, name -> unreachable.contains(name));
+  private void startNode() throws IOException {
+    String divergence = directory.divergence();
+    if (divergence != null) {
+      standAside(
+          divergence
+              + ". Keep its data folder, since it may hold the only copy of some commits. Start it on an empty one, or see `tidemark rebuild --help` to go on from its data");
+      return;
+    }
+    RaftNode started =
+        RaftNode.start(settings, directory, replica, name -> unreachable.contains(name));
+    isFromSeed = started.isFromSeed();
+    node = started;
   }
 
   private RaftNode running() throws IOException {
@@ -256,13 +284,17 @@ public final class DiskDatabase implements AutoCloseable {
   private synchronized void watchNode() {
     RaftNode current = node;
     try {
-      if (current != null) {
+      if (verdict != null) {
+        closeNode();
+        replica.setObstacle(verdict);
+        warnOf(verdict);
+      } else if (current != null) {
         current.maintain();
         replica.setObstacle(current.obstacle());
         warnOf(current.trouble());
       } else if (!isClosed && System.nanoTime() - failedNanos > REOPEN_PERIOD.toNanos()) {
-        node = startNode();
-        LOG.info("The database is open again");
+        LOG.info("Opening the database again");
+        startNode();
       }
     } catch (IOException | RuntimeException e) {
       LOG.error("The database has failed, and will be opened again", e);

@@ -18,6 +18,14 @@ import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.grpc.RaftServerProtocolServiceGrpc;
+import org.apache.ratis.thirdparty.io.grpc.CallOptions;
+import org.apache.ratis.thirdparty.io.grpc.ManagedChannel;
+import org.apache.ratis.thirdparty.io.grpc.Status;
+import org.apache.ratis.thirdparty.io.grpc.StatusRuntimeException;
+import org.apache.ratis.thirdparty.io.grpc.netty.NettyChannelBuilder;
+import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.util.FileUtils;
 import org.apache.ratis.util.NetUtils;
 import org.junit.jupiter.api.AfterEach;
@@ -25,12 +33,23 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.origin.Database;
 import tidemark.origin.History;
 import tidemark.origin.Write;
+import tidemark.store.files.Backups;
+import tidemark.store.files.DataDirectory;
+import tidemark.store.intake.Intake;
+import tidemark.store.intake.RemoteUpstream;
+import tidemark.store.intake.Upstream;
 import tidemark.store.raft.StoreSettings;
+import tidemark.store.rocks.RocksStorage;
+import tidemark.store.rows.Progress;
+import tidemark.store.rows.Storage;
+import tidemark.store.state.Meta;
+import tidemark.testkit.KnownBug;
 
 /** Real replicas whose folders are lost, put back, swapped, or given more company. */
 class ClusterIdentityTest {
@@ -192,6 +211,7 @@ class ClusterIdentityTest {
     cluster.write(Sql.whole(Sql.copy("INSERT INTO t VALUES ($1, 'bulk')", rows)));
     cluster.running.get("db-1").snapshot();
     long label = cluster.run("UPDATE t SET v = 'alone'");
+    long aloneTs = label;
     History before = history("db-1");
     cluster.stopAll();
     // As after a crash, when the tables are behind the log.
@@ -206,7 +226,9 @@ class ClusterIdentityTest {
     label = cluster.run("DELETE FROM t WHERE id = 1");
     for (String name : allBut("db-1")) {
       assertEquals("5000", cluster.select(name, label, "SELECT count(*) FROM t WHERE v = 'alone'"));
-      assertEquals(before, history(name));
+      assertEquals(before.id(), history(name).id());
+      assertEquals(before.lost(), history(name).lost());
+      assertTrue(history(name).epochs().has(before.epochs().current(), aloneTs));
     }
   }
 
@@ -286,6 +308,210 @@ class ClusterIdentityTest {
     FileUtils.deleteFully(cluster.directory("db-2"));
     cluster.startAll();
     assertAllHave(cluster.run("INSERT INTO t VALUES (2, 'restored')"), "first;restored");
+  }
+
+  /** A PostgreSQL that never says anything. */
+  private record Silent(String database, List<String> hosts, String server)
+      implements RemoteUpstream, Upstream.Follower {
+    @Override
+    public Follower follow(Intake intake) {
+      return this;
+    }
+
+    @Override
+    public void prove(boolean isUrgent, Reply<Long> reply) {}
+
+    @Override
+    public void onTick(long nowNanos) {}
+
+    @Override
+    public void stop(SqlException why) {}
+  }
+
+  private void awaitAdmitted(String name) {
+    DiskCluster.eventually(() -> cluster.running.get(name).database().leader());
+  }
+
+  @Test
+  void aReplacementWithAStrayUpstreamIsKeptOut() throws IOException {
+    startWithARow();
+    cluster.stop("db-3");
+    setAside("db-3");
+    cluster.upstreams.put("db-3", new Silent("shop", List.of("pg:5432"), "1"));
+    cluster.start("db-3");
+    assertWaiting("it is given pg:5432/shop to mirror, but db-1 is given no PostgreSQL", "db-3");
+  }
+
+  @Test
+  void mirrorsMustLeadToOneDatabaseEvenAfterAnOrderlyStop() throws IOException {
+    ALL.forEach(name -> cluster.upstreams.put(name, new Silent("shop", List.of("pg:5432"), "1")));
+    cluster.startAll();
+    ALL.forEach(this::awaitAdmitted);
+    for (Silent wrong :
+        List.of(
+            new Silent("test", List.of("pg:5432"), "1"),
+            new Silent("shop", List.of("staging:5432"), "2"))) {
+      cluster.stop("db-3");
+      cluster.upstreams.put("db-3", wrong);
+      cluster.start("db-3");
+      assertWaiting("the same --postgres", "db-3");
+    }
+    for (Silent right :
+        List.of(
+            new Silent("shop", List.of("alias:5432"), "1"),
+            new Silent("shop", List.of("pg:5432", "standby:5432"), ""))) {
+      cluster.stop("db-3");
+      cluster.upstreams.put("db-3", right);
+      cluster.start("db-3");
+      awaitAdmitted("db-3");
+    }
+  }
+
+  private Path backUpARow() throws IOException {
+    list(1);
+    Path backup = root.resolve("backup");
+    cluster.backUp("db-1", startWithARow(), backup);
+    cluster.stopAll();
+    setAside("db-1");
+    list(3);
+    return backup;
+  }
+
+  @Test
+  void replicasThatWereEachRestoredStartAboveTheHighestBoundOfAll() throws IOException {
+    Path backup = backUpARow();
+    long aboveTs = 1_000 * System.currentTimeMillis();
+    for (String name : ALL) {
+      aboveTs += 3_600_000_000L;
+      DiskDatabase.restore(backup, cluster.directory(name), aboveTs);
+    }
+    cluster.startAll();
+    long label = cluster.run("INSERT INTO t VALUES (2, 'new')");
+    assertTrue(label > aboveTs);
+    assertAllHave(label, "first;new");
+  }
+
+  @Test
+  void aReplicaWhoseDataIsNotTheLeadersStopsForGood() throws IOException {
+    startWithARow();
+    String odd = cluster.follower();
+    cluster.stop(odd);
+    DataDirectory directory = new DataDirectory(cluster.directory(odd));
+    try (RocksStorage storage = new RocksStorage(directory.state(), Backups.CACHE_BYTES);
+        Storage.Edits edits = storage.edit()) {
+      Progress was = Meta.progress(storage.snapshot());
+      Meta.put(
+          edits,
+          new Progress(Math.max(0, was.index()), 1, Long.MAX_VALUE / 2, 0, 0, 0, 0, List.of()));
+      Meta.put(edits, new History(UUID.randomUUID(), List.of()));
+      edits.commit();
+      storage.flush();
+    }
+    String leader = cluster.leader();
+    cluster.start(odd);
+    awaitAdmitted(odd);
+    // Each new leader says what it builds on.
+    cluster.stop(leader);
+    cluster.start(leader);
+    DiskCluster.eventually(() -> Files.exists(directory.root().resolve("DIVERGED")) ? 1 : null);
+    cluster.stop(odd);
+    cluster.start(odd);
+    assertWaiting("has stopped: its data goes up to", odd);
+  }
+
+  @Test
+  void aRebuildDoubtsTheTokensOfEntriesThatItDoesNotKnowToBeCommitted() throws IOException {
+    long kept = startWithARow();
+    cluster.stop("db-1");
+    Path mark = new DataDirectory(cluster.directory("db-1")).group().resolve("applied");
+    byte[] earlier = Files.readAllBytes(mark);
+    cluster.start("db-1");
+    long doubtful = cluster.run("INSERT INTO t VALUES (2, 'last')");
+    assertAllHave(doubtful, "first;last");
+    cluster.stopAll();
+    // As if it had only taken the later entries into its log.
+    Files.write(mark, earlier);
+    FileUtils.deleteFully(cluster.directory("db-1").resolve("state"));
+
+    assertTrue(DiskDatabase.rebuild(cluster.directory("db-1"), 0) < doubtful);
+    list(1);
+    cluster.startAll();
+    assertAllHave(cluster.run("DELETE FROM t WHERE id = 3"), "first;last");
+    assertTrue(history("db-1").hasLost(doubtful));
+    assertFalse(history("db-1").hasLost(kept));
+  }
+
+  @Test
+  void aReplacementThatIsSentADamagedSnapshotGetsAnother() throws IOException {
+    DiskDatabase.restore(backUpARow(), cluster.directory("db-1"), 0);
+    cluster.startAll();
+    assertAllHave(cluster.run("INSERT INTO t VALUES (2, 'new')"), "first;new");
+    String lost = cluster.follower();
+    cluster.stop(lost);
+    FileUtils.deleteFully(cluster.directory(lost));
+    for (String name : allBut(lost)) {
+      DataDirectory directory = new DataDirectory(cluster.directory(name));
+      for (Path file :
+          DataDirectory.list(directory.snapshot(directory.listSnapshots().getLast()))) {
+        if (file.toString().endsWith(".sst")) {
+          // A new file, since the state shares the old one.
+          byte[] bytes = Files.readAllBytes(file);
+          bytes[3] ^= 1;
+          Files.delete(file);
+          Files.write(file, bytes);
+        }
+      }
+    }
+    cluster.start(lost);
+    DiskCluster.eventually(() -> cluster.run("UPDATE t SET v = v") > 0 ? history(lost) : null);
+    assertAllHave(cluster.run("UPDATE t SET v = v"), "first;new");
+  }
+
+  @Test
+  void aReplicaOfTheLastReleaseGetsNoAnswerToItsRollCall() throws IOException {
+    cluster.start("db-1");
+    // Any message will do, since the call is turned away by its name.
+    var rollCall =
+        RaftServerProtocolServiceGrpc.getRequestVoteMethod().toBuilder()
+            .setFullMethodName("tidemark.Replica/standing")
+            .build();
+    ManagedChannel channel =
+        NettyChannelBuilder.forTarget(three.getFirst().address())
+            .proxyDetector(_ -> null)
+            .usePlaintext()
+            .build();
+    try {
+      StatusRuntimeException refusal =
+          assertThrows(
+              StatusRuntimeException.class,
+              () ->
+                  ClientCalls.blockingUnaryCall(
+                      channel,
+                      rollCall,
+                      CallOptions.DEFAULT,
+                      RequestVoteRequestProto.getDefaultInstance()));
+      assertEquals(Status.Code.UNIMPLEMENTED, refusal.getStatus().getCode());
+    } finally {
+      channel.shutdownNow();
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <second> but was: <first>")
+  void aCommitOutlivesBothOfItsDisksBeingSetBack() throws IOException {
+    startWithARow();
+    cluster.stopAll();
+    Path first = copyOf("db-1");
+    Path second = copyOf("db-2");
+    cluster.startAll();
+    assertAllHave(cluster.run("DELETE FROM t WHERE id = 2"), "first");
+    cluster.stop("db-3");
+    cluster.run("UPDATE t SET v = 'second'");
+    cluster.stopAll();
+    put(first, "db-1");
+    put(second, "db-2");
+    cluster.startAll();
+    assertAllHave(cluster.run("DELETE FROM t WHERE id = 2"), "second");
   }
 
   @Test

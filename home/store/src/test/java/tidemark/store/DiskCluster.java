@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ import tidemark.origin.Database;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.results.Fill;
+import tidemark.store.intake.Upstream;
 import tidemark.store.raft.Backup;
 import tidemark.store.raft.StoreSettings;
 import tidemark.store.rows.StoreLimits;
@@ -50,6 +52,7 @@ public final class DiskCluster implements AutoCloseable, Scheduler {
 
   public final Map<String, DiskDatabase> running = new TreeMap<>();
   final List<StoreSettings.Member> members = new ArrayList<>();
+  final Map<String, Upstream> upstreams = new HashMap<>();
   StoreLimits limits = StoreLimits.DEFAULT;
   StoreSettings.Tls tls;
   InetAddress bind = InetAddress.getLoopbackAddress();
@@ -75,7 +78,8 @@ public final class DiskCluster implements AutoCloseable, Scheduler {
 
   void start(String name) throws IOException {
     StoreSettings settings =
-        new StoreSettings(directory(name), name, members, bind, tls, cacheBytes, null);
+        new StoreSettings(
+            directory(name), name, members, bind, tls, cacheBytes, upstreams.get(name));
     running.put(
         name,
         DiskDatabase.open(
@@ -184,7 +188,7 @@ public final class DiskCluster implements AutoCloseable, Scheduler {
     try (Backup backup = running.get(name).backup(neededTs)) {
       ByteArrayOutputStream files = new ByteArrayOutputStream();
       backup.writeTo(files);
-      Backup.save(new ByteArrayInputStream(files.toByteArray()), target);
+      Backup.save(new ByteArrayInputStream(files.toByteArray()), directory(name), target);
       return backup.closedTs();
     }
   }

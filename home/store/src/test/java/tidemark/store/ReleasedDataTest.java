@@ -141,6 +141,22 @@ class ReleasedDataTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"lone", "backup", "restored"})
+  void whatWasStoredInTheSecondFormat(String folder) throws IOException {
+    extract("format-2", folder);
+    cluster.members.add(new StoreSettings.Member("db-1", "127.0.0.1:8991"));
+    if (folder.equals("backup")) {
+      DiskDatabase.restore(root.resolve("backup"), cluster.directory("db-1"), 0);
+    }
+    assertWhole();
+    cluster.run("INSERT INTO guests (handle, age) VALUES ('d', 40)");
+    assertRefused("23505", "INSERT INTO guests (handle) VALUES ('a')");
+    if (!folder.equals("backup")) {
+      assertEverywhere("7", "SELECT id FROM last");
+    }
+  }
+
   private long now() {
     return DiskCluster.eventually(() -> cluster.<Long>ask(cluster.leader(), Database::prove));
   }
@@ -159,9 +175,9 @@ class ReleasedDataTest {
   private void assertWhole() throws IOException {
     cluster.startAll();
     for (String name : cluster.running.keySet()) {
-      // Those builds refuse any format but the first.
+      // Those builds refuse any later format than their own.
       assertEquals(
-          "tidemark database 2\n", Files.readString(cluster.directory(name).resolve("FORMAT")));
+          "tidemark database 3\n", Files.readString(cluster.directory(name).resolve("FORMAT")));
     }
     List<String> answers = Files.readAllLines(root.resolve("answers"));
     assertFalse(answers.isEmpty());

@@ -38,7 +38,10 @@ final class BackupCommand implements Callable<Integer> {
     Files.createDirectories(target.toAbsolutePath().getParent());
     String timestamp =
         Control.call(
-            dataDir, "database replica", List.of("backup"), files -> Backup.save(files, target));
+            dataDir,
+            "database replica",
+            List.of("backup"),
+            files -> Backup.save(files, dataDir, target));
     Instant time = Instant.EPOCH.plus(Long.parseLong(timestamp), ChronoUnit.MICROS);
     System.out.printf("backed up to %s, as of timestamp %s (%s)%n", target, timestamp, time);
     return 0;

@@ -84,6 +84,7 @@ public final class Node {
     }
     EventLoopScheduler scheduler = new EventLoopScheduler(settings.self().name());
     ClusterNetwork network = new ClusterNetwork(scheduler, settings.self(), credentials, metrics);
+    network.listing().set(settings.replicas().stream().map(Peer::name).toList());
     wiring =
         new Wiring(
             settings,

@@ -36,6 +36,7 @@ import tidemark.store.raft.Backup;
 import tidemark.store.raft.StoreSettings;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.tls.Credentials;
+import tidemark.transport.wire.Listing;
 
 /** A database replica: the store, and the servers through which caches reach it. */
 public final class ReplicaRole {
@@ -70,6 +71,16 @@ public final class ReplicaRole {
     }
     DiskDatabase opened =
         DiskDatabase.open(storeSettings(wiring), wiring.scheduler(), wiring.metrics());
+    Listing listing = wiring.network().listing();
+    // A restore or a rebuild may leave fewer replicas than the caches still list.
+    if (wiring.settings().replicas().size() == 1 && !opened.isFromSeed()) {
+      listing.guard(
+          why ->
+              opened.standAside(
+                  why
+                      + ", and so has founded a second database. Stop it, move its data folder aside, and start it with the same --db list"));
+    }
+    wiring.scheduler().execute(() -> opened.database().follow(_ -> listing.noteRunning()));
     RosterFile roster = new RosterFile(dataDir, wiring.scheduler().newWorkers("roster", 1));
     Serving role = wiring.scheduler().call(() -> new Serving(wiring, opened, roster));
     serving = role;
@@ -111,7 +122,7 @@ public final class ReplicaRole {
             ? new StoreSettings.Tls(credentials.keyManager(), credentials::replicaOf)
             : null,
         node.memoryBytes(),
-        mirror);
+        mirror == null || postgres == null ? null : new LocatedMirror(mirror, postgres.url()));
   }
 
   /** Raft takes the port after the node port. */

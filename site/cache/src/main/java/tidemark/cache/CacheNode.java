@@ -70,6 +70,7 @@ public final class CacheNode implements Backend {
   private final Practice practice;
   private final Entrance entrance;
   private final Handover handover;
+  private final WayHome wayHome;
   private final Unreadiness unreadiness;
   private volatile @Nullable Holdings holdings;
 
@@ -102,6 +103,7 @@ public final class CacheNode implements Backend {
     this.practice = new Practice(parts, resolver::newLoopReads);
     this.entrance = new Entrance(feed, metrics);
     this.handover = new Handover(parts, () -> holdings);
+    this.wayHome = new WayHome(scheduler, home, feed::hasFreshProof);
     this.unreadiness = new Unreadiness(scheduler, home, this::isReady);
     gauge(metrics, "tidemark_results", "Results kept", held -> held.results.size());
     gauge(
@@ -270,7 +272,7 @@ public final class CacheNode implements Backend {
 
   @Override
   public boolean isReady() {
-    return holdings != null && feed.hasFreshProof();
+    return holdings != null && feed.hasFreshProof() && !wayHome.isBroken();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package tidemark.cache;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -35,8 +36,7 @@ class LaggingFollowerTest {
   private final SimNode first = world.start("db-1", "home");
   private final SimNode second = world.start("db-2", "home");
 
-  @Test
-  void itsWritesAreNotTooOldToRun() {
+  private Backend followerBehindBy(long lagNanos) {
     Replica leader = replica(first);
     Replica follower = replica(second);
     AtomicLong next = new AtomicLong();
@@ -45,13 +45,31 @@ class LaggingFollowerTest {
         (entry, _) -> {
           long index = next.getAndIncrement();
           first.execute(() -> leader.apply(index, entry, true));
-          second.schedule(LAG_NANOS + index, () -> follower.apply(index, entry, true));
+          second.schedule(lagNanos + index, () -> follower.apply(index, entry, true));
         });
     follower.load(new MemoryStorage(), (_, onDoubt) -> onDoubt.run());
     leader.onLeader("db-1");
     follower.onLeader("db-1");
     serve(first, leader);
-    Backend backend = serve(second, follower);
+    return serve(second, follower);
+  }
+
+  @Test
+  void itIsNotReadyWhileOnlyTheLogReachesIt() {
+    Backend backend = followerBehindBy(0);
+    world.runFor(2 * Scheduler.SECONDS);
+    assertTrue(backend.isReady());
+    world.links().cut((from, to) -> !from.equals(to));
+    world.runFor(7 * Scheduler.SECONDS);
+    assertFalse(backend.isReady());
+    assertTrue(backend.obstacle().contains("its node port"), backend.obstacle());
+    world.links().heal();
+    assertTrue(world.runUntil(backend::isReady, 2 * Scheduler.SECONDS));
+  }
+
+  @Test
+  void itsWritesAreNotTooOldToRun() {
+    Backend backend = followerBehindBy(LAG_NANOS);
     world.runFor(LAG_NANOS + 2 * Scheduler.SECONDS);
 
     Shape create = new Shape("CREATE TABLE t (id int PRIMARY KEY)", List.of());

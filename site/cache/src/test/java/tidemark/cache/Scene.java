@@ -169,6 +169,10 @@ final class Scene {
     return caches.get(node);
   }
 
+  boolean isRelay(int node) {
+    return feeds.get(node).isRelay();
+  }
+
   void pass(long millis) {
     world.runFor(millis * Scheduler.MILLIS);
   }

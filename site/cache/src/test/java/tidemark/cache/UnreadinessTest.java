@@ -14,7 +14,9 @@ import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.feed.SiteFeed;
 import tidemark.net.Network;
+import tidemark.net.Peer;
 import tidemark.protocol.HomeProtocol;
+import tidemark.testkit.Links;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 
@@ -50,5 +52,22 @@ class UnreadinessTest {
     follower.powerOff();
     world.runFor(15 * Scheduler.SECONDS);
     assertTrue(cache.obstacle().startsWith("No home node in --db answers"), cache.obstacle());
+  }
+
+  @Test
+  void aCacheThatReachesOnlyItsRelayIsNotReady() {
+    Scene scene = Scene.resultsOnly(2);
+    scene.pass(30_000);
+    int cut = scene.isRelay(0) ? 1 : 0;
+    assertTrue(scene.cache(cut).isReady());
+    Peer member = scene.process(cut).self();
+    scene.world.links().cut((from, to) -> from.equals(member) && to.site().equals(Links.HOME));
+    scene.pass(30_000);
+    assertTrue(scene.cache(1 - cut).isReady());
+    assertFalse(scene.cache(cut).isReady());
+    assertTrue(scene.cache(cut).obstacle().contains("can be reached"), scene.cache(cut).obstacle());
+    scene.world.links().heal();
+    scene.pass(3_000);
+    assertTrue(scene.cache(cut).isReady());
   }
 }

@@ -2,6 +2,7 @@ package tidemark.testkit;
 
 import java.io.IOException;
 import java.net.BindException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.util.ArrayList;
@@ -41,6 +42,8 @@ public final class FreePorts {
         CLAIMS.add(bind(first));
         for (int port = first + 1; port < first + BLOCK; port++) {
           bind(port).close();
+          // A node port takes QUIC too.
+          new DatagramSocket(port, InetAddress.getLoopbackAddress()).close();
         }
         return first + 1;
       } catch (BindException _) {

@@ -33,7 +33,7 @@ final class QuicCaller implements QuicSession.Owner {
     if (connection != null) {
       connection.receive(envelope);
     } else if (envelope.tag() == Envelope.HELLO) {
-      Peer peer = Hello.read(envelope, node.self());
+      Peer peer = Hello.read(envelope, node.self(), node.listing());
       session.requirePeer(peer);
       QuicSender sender = session.startSending(endpoint.pathTo(peer.site()));
       FarConnection accepted = new FarConnection(node, peer, session.thread(), sender::send);

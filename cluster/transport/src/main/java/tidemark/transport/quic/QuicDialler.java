@@ -168,7 +168,8 @@ final class QuicDialler implements QuicSession.Owner {
     session = established;
     silence = new Silence();
     sender = established.startSending(endpoint.pathTo(replica.site()));
-    List<Envelope> messages = new ArrayList<>(List.of(Hello.write(node.self(), replica)));
+    List<Envelope> messages =
+        new ArrayList<>(List.of(Hello.write(node.self(), replica, node.listing())));
     waiting.forEach(entry -> messages.add(entry.message()));
     waiting.clear();
     waitingBytes = 0;

@@ -105,7 +105,7 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (side != null) {
       connection.send(Envelope.side(side));
     }
-    connection.send(Hello.write(node.self(), peer));
+    connection.send(Hello.write(node.self(), peer, node.listing()));
     node.scheduler()
         .schedule(
             delayNanos,
@@ -219,7 +219,7 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
       if (peer == null && side == null && envelope.tag() == Envelope.SIDE) {
         side = envelope.sideService();
       } else if (peer == null) {
-        Peer caller = Hello.read(envelope, node.self());
+        Peer caller = Hello.read(envelope, node.self(), node.listing());
         prove(caller);
         peer = caller;
         frames.allow(Network.MAX_MESSAGE_BYTES);

@@ -1,5 +1,8 @@
 package tidemark.transport.wire;
 
+import static tidemark.core.Release.PROTOCOL_VERSION;
+
+import java.util.List;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
@@ -7,22 +10,25 @@ import tidemark.core.SqlState;
 import tidemark.core.TimeZones;
 import tidemark.net.Peer;
 
-/** The first thing that a dialling node says: its versions, who it is and whom it wants. */
+/**
+ * The first thing that a dialling node says: its versions, who it is, whom it wants and its list of
+ * home nodes.
+ */
 public final class Hello {
-  public static final int MAX_BYTES = 1024;
-  public static final int PROTOCOL_VERSION = 5;
+  public static final int MAX_BYTES = 2048;
 
   private Hello() {}
 
-  public static Envelope write(Peer self, Peer wanted) {
+  public static Envelope write(Peer self, Peer wanted, Listing listing) {
     ByteWriter out = new ByteWriter().varLong(PROTOCOL_VERSION).string(wanted.name());
     self.writeTo(out);
+    out.list(listing.names(), (name, to) -> to.string(name)).bool(listing.hasRun());
     out.string(TimeZones.rulesVersion());
     return new Envelope(Envelope.HELLO, out.toBytes());
   }
 
   /** The caller. Throws 08P01, with the reason, if this node should not talk to it. */
-  public static Peer read(Envelope hello, Peer self) {
+  public static Peer read(Envelope hello, Peer self, Listing listing) {
     if (hello.tag() != Envelope.HELLO || hello.body().length > MAX_BYTES) {
       throw refusal("it did not start with a hello");
     }
@@ -39,12 +45,18 @@ public final class Hello {
     if (!wanted.equals(self.name())) {
       throw refusal(caller.name() + " wants " + wanted + ", but this node is " + self.name());
     }
+    List<String> listed = in.list(ByteReader::string);
+    boolean hasRun = in.bool();
     // Results pass between nodes, so they must agree on what a local time means.
     String zoneRules = in.string();
     if (!zoneRules.equals(TimeZones.rulesVersion())) {
       throw refusal(
           "%s has time zone rules %s and this node %s"
               .formatted(caller.name(), zoneRules, TimeZones.rulesVersion()));
+    }
+    String objection = listing.objection(caller.name(), listed, hasRun);
+    if (objection != null) {
+      throw refusal(objection);
     }
     return caller;
   }

@@ -8,6 +8,7 @@ import tidemark.transport.tls.Credentials;
 public record NodeContext(
     EventLoopScheduler scheduler,
     Peer self,
+    Listing listing,
     Credentials credentials,
     PeerConnection.Events events,
     NetworkCounters traffic,

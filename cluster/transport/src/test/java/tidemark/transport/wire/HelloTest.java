@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import tidemark.core.SqlException;
 import tidemark.core.TimeZones;
@@ -14,14 +16,38 @@ class HelloTest {
   void aNodeWithOtherTimeZoneRulesIsRefused() {
     Peer caller = new Peer("eu-1", "eu", "eu.example:7000");
     Peer self = new Peer("db-1", "home", "home.example:7000");
-    Envelope hello = Hello.write(caller, self);
-    assertEquals(caller, Hello.read(hello, self));
+    Envelope hello = Hello.write(caller, self, new Listing());
+    assertEquals(caller, Hello.read(hello, self, new Listing()));
 
     byte[] older = hello.body().clone();
     older[older.length - TimeZones.rulesVersion().length()] = '1';
     SqlException refusal =
         assertThrows(
-            SqlException.class, () -> Hello.read(new Envelope(Envelope.HELLO, older), self));
+            SqlException.class,
+            () -> Hello.read(new Envelope(Envelope.HELLO, older), self, new Listing()));
     assertTrue(refusal.getMessage().contains("eu-1 has time zone rules 1"), refusal.getMessage());
+  }
+
+  @Test
+  void aHomeNodeRefusesThoseThatListOthersAndStopsOnlyForARunningReplica() {
+    Peer caller = new Peer("db-2", "home", "two.example:7000");
+    Peer self = new Peer("db-1", "home", "one.example:7000");
+    List<String> reasons = new ArrayList<>();
+    Listing own = new Listing();
+    own.set(List.of("db-1"));
+    own.guard(reasons::add);
+    Listing theirs = new Listing();
+    theirs.set(List.of("db-1"));
+    assertEquals(caller, Hello.read(Hello.write(caller, self, theirs), self, own));
+
+    theirs.set(List.of("db-1", "db-2", "db-3"));
+    assertThrows(
+        SqlException.class, () -> Hello.read(Hello.write(caller, self, theirs), self, own));
+    assertEquals(List.of(), reasons);
+
+    theirs.noteRunning();
+    assertThrows(
+        SqlException.class, () -> Hello.read(Hello.write(caller, self, theirs), self, own));
+    assertEquals(1, reasons.size());
   }
 }

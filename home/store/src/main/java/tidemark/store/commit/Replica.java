@@ -37,6 +37,7 @@ import tidemark.store.state.Applier;
 import tidemark.store.state.KeptLog;
 import tidemark.store.state.Layouts;
 import tidemark.store.state.LogEntry;
+import tidemark.store.state.LogEntry.Basis;
 import tidemark.store.state.LogEntry.Batch;
 import tidemark.store.state.Outcomes;
 import tidemark.store.state.PastViews;
@@ -80,6 +81,7 @@ public final class Replica implements Database {
   private @Nullable Applier applier;
   private volatile @Nullable String leader;
   private volatile @Nullable String obstacle;
+  private volatile long restoredAboveTs;
 
   /** Null until the replica has caught up. */
   private @Nullable View view;
@@ -127,16 +129,22 @@ public final class Replica implements Database {
   public long load(Storage storage, ReplicatedLog log) {
     Applier loaded = new Applier(storage, environment.folder(), limits);
     applier = loaded;
+    restoredAboveTs = loaded.restoredAboveTs();
     View start = loaded.view();
     try {
       Outcomes outcomes = KeptLog.outcomes(start);
 
       scheduler.execute(this::withdraw);
-      sequencer.execute(() -> sequencer.onLoad(storage, log, outcomes));
+      sequencer.execute(() -> sequencer.onLoad(storage, log, outcomes, loaded.restoredAboveTs()));
     } finally {
       start.release();
     }
     return loaded.index();
+  }
+
+  /** Above which a restore has asked the history to start. Any thread may ask. */
+  public long restoredAboveTs() {
+    return restoredAboveTs;
   }
 
   /** Stops answering until the next {@link #load}. */
@@ -159,6 +167,9 @@ public final class Replica implements Database {
     LogEntry entry = LogEntry.decode(bytes);
     if (!current.apply(index, entry)) {
       sequencer.execute(() -> sequencer.onVoid(entry));
+      return;
+    }
+    if (entry instanceof Basis) {
       return;
     }
     View applied = current.view();

@@ -25,6 +25,7 @@ import tidemark.store.rows.StoreErrors;
 import tidemark.store.rows.StoreLimits;
 import tidemark.store.rows.View;
 import tidemark.store.state.LogEntry;
+import tidemark.store.state.LogEntry.Basis;
 import tidemark.store.state.LogEntry.Batch;
 import tidemark.store.state.LogEntry.Opening;
 import tidemark.store.state.Outcomes;
@@ -63,6 +64,7 @@ final class Sequencer {
   private long tenureId;
 
   private long openedNanos;
+  private long restoredAboveTs;
   private @Nullable SqlException refusal;
   private int recordedRefusals;
 
@@ -91,8 +93,9 @@ final class Sequencer {
         });
   }
 
-  void onLoad(Storage newStorage, ReplicatedLog newLog, Outcomes recorded) {
+  void onLoad(Storage newStorage, ReplicatedLog newLog, Outcomes recorded, long aboveTs) {
     endTenure();
+    restoredAboveTs = aboveTs;
     storage = newStorage;
     log = newLog;
     outcomes = recorded;
@@ -131,6 +134,10 @@ final class Sequencer {
     } else if (tenure != null) {
       tenure.onApplied(view);
     } else {
+      append(
+          tenureId,
+          new Basis(tenureId, Objects.requireNonNull(view.history()).id(), view.closedTs())
+              .encode());
       tenure = begin(tenureId, view);
       LOG.info("Leading the database from timestamp {}", view.closedTs());
       tenure.onTick(environment.nanos().getAsLong());
@@ -225,9 +232,10 @@ final class Sequencer {
       RandomGenerator random = environment.random();
       tenureId = random.nextLong() | 1;
       openedNanos = environment.nanos().getAsLong();
-      long startTs = upstream == null ? environment.wallMicros().getAsLong() : 0;
+      long nowTs = upstream == null ? environment.wallMicros().getAsLong() : 0;
+      long startTs = Math.max(nowTs, Math.max(restoredAboveTs, log.restoredAboveTs()) + 1);
       UUID historyId = new UUID(random.nextLong(), random.nextLong());
-      append(tenureId, new Opening(tenureId, historyId, startTs).encode());
+      append(tenureId, new Opening(tenureId, historyId, startTs, true).encode());
     }
   }
 

@@ -13,7 +13,7 @@ import tidemark.core.Scheduler;
  * The last entry that this replica has applied, in a file beside its Raft log. An entry is synced
  * before it is applied and never cut afterwards, so a log that ends below the mark is damaged.
  *
- * <p>It errs low: it survives a kill exactly, and a power loss as it was about a second before.
+ * <p>It errs low: it survives a kill exactly, and a power loss as it was when last synced.
  */
 public final class AppliedMark implements AutoCloseable {
   /** The index and its complement, so that a spoilt file is not believed. */
@@ -59,6 +59,11 @@ public final class AppliedMark implements AutoCloseable {
       file.write(buffer.clear().putLong(applied).putLong(~applied).flip(), 0);
       index = applied;
     }
+  }
+
+  /** Makes it exact after a power loss too. */
+  public void sync() throws IOException {
+    file.force(false);
   }
 
   /** For one thread, which need not be the one that raises it. */

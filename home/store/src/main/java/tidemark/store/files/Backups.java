@@ -4,8 +4,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.util.FileUtils;
 import tidemark.store.rocks.OwnerOnly;
+import tidemark.store.rocks.RocksCheck;
 import tidemark.store.rocks.RocksStorage;
 import tidemark.store.rows.Progress;
 import tidemark.store.rows.Storage;
@@ -13,7 +13,10 @@ import tidemark.store.rows.Storage.Space;
 import tidemark.store.rows.StorageKeys;
 import tidemark.store.state.Meta;
 
-/** A backup is a directory with a checkpoint of the state and, written last, a FORMAT file. */
+/**
+ * A backup is a directory with a checkpoint of the state, its {@link Contents} and, written last, a
+ * FORMAT file.
+ */
 public final class Backups {
   public static final long CACHE_BYTES = 8 << 20;
 
@@ -33,17 +36,29 @@ public final class Backups {
     }
     requireEmpty(target);
     DataDirectory directory = new DataDirectory(target);
+    try {
+      sow(backup, directory, aboveTs);
+    } finally {
+      directory.clearScratch();
+    }
+    DataDirectory.writeFormat(target);
+  }
+
+  private static void sow(Path backup, DataDirectory directory, long aboveTs) throws IOException {
     Path draft = directory.scratch("restore");
     copy(backup.resolve("state"), draft);
+    Contents.check(backup, draft);
+    RocksCheck.verify(draft, backup);
     try (RocksStorage storage = new RocksStorage(draft, CACHE_BYTES)) {
+      if (Meta.history(storage.snapshot()) == null) {
+        throw new RocksCheck.DamageException(backup, "it holds no database");
+      }
       beginNewHistory(storage, aboveTs);
       storage.flush();
       Path checkpoint = directory.scratch("snapshot");
       storage.checkpoint(checkpoint);
       DataDirectory.move(checkpoint, directory.restored());
     }
-    FileUtils.deleteFully(draft);
-    DataDirectory.writeFormat(target);
   }
 
   /**

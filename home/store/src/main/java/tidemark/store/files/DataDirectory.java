@@ -1,6 +1,7 @@
 package tidemark.store.files;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -13,6 +14,7 @@ import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
+import org.jspecify.annotations.Nullable;
 import tidemark.store.rocks.OwnerOnly;
 
 /**
@@ -21,6 +23,8 @@ import tidemark.store.rocks.OwnerOnly;
  * <pre>
  * FORMAT                          the version of everything here
  * CLUSTER                         which cluster it belongs to
+ * DIVERGED                        there once the data has proved not to be the leader's
+ * REFUSED                         there from a damaged snapshot's arrival until it is cleared away
  * JOINING                         there until a replica that began empty has caught up
  * MIRROR                          there if the tables are a mirror of PostgreSQL's
  * PASS                            left by the last orderly stop
@@ -37,10 +41,11 @@ public record DataDirectory(Path root) {
   public static final UUID GROUP = UUID.fromString("74696465-6d61-726b-0000-000000000001");
 
   /** To be raised when anything is stored that the last release would misread. */
-  private static final String FORMAT = "tidemark database 2";
+  static final String FORMAT = "tidemark database 3";
 
   /** Each is a subset of the next, so it needs no conversion. */
-  private static final List<String> READABLE_FORMATS = List.of("tidemark database 1", FORMAT);
+  private static final List<String> READABLE_FORMATS =
+      List.of("tidemark database 1", "tidemark database 2", FORMAT);
 
   /** Makes the directory, or checks that this program can read it. */
   public static DataDirectory open(Path root) throws IOException {
@@ -51,6 +56,9 @@ public record DataDirectory(Path root) {
       checkFormat(root);
       directory.checkLog();
       directory.raiseFormat();
+    } else if (Files.exists(root.resolve("scratch"))) {
+      throw new IOException(
+          root + " holds a restore that did not finish: empty it, and restore again");
     } else {
       OwnerOnly.folderUnlessPresent(root);
       sync(Files.writeString(directory.joining(), ""));
@@ -95,7 +103,11 @@ public record DataDirectory(Path root) {
   }
 
   public static void writeFormat(Path directory) throws IOException {
-    replace(directory.resolve("FORMAT"), FORMAT + "\n");
+    writeFormat(directory, FORMAT);
+  }
+
+  public static void writeFormat(Path directory, String format) throws IOException {
+    replace(directory.resolve("FORMAT"), format + "\n");
   }
 
   /** Writes a file durably, and wholly or not at all. */
@@ -118,6 +130,55 @@ public record DataDirectory(Path root) {
               .formatted(directory, found, FORMAT));
     }
     return found;
+  }
+
+  /** From now on the replica does not start on this data. */
+  public void markDiverged(String why) {
+    try {
+      replace(diverged(), why);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * How its data has proved not to be the leader's; null if it has not, or a seed is to replace it.
+   */
+  public @Nullable String divergence() throws IOException {
+    return Files.exists(diverged()) && !Files.exists(restored())
+        ? Files.readString(diverged())
+        : null;
+  }
+
+  private Path diverged() {
+    return root.resolve("DIVERGED");
+  }
+
+  public void markSnapshotRefused() throws IOException {
+    replace(refused(), "");
+  }
+
+  public boolean hasRefusedSnapshot() {
+    return Files.exists(refused());
+  }
+
+  /**
+   * Drops a refused snapshot and the log that rests on it. The replica then counts as one that has
+   * lost its disk.
+   */
+  public void forgetLog() throws IOException {
+    replace(joining(), "");
+    Files.deleteIfExists(pass());
+    for (Path path : List.of(log(), snapshots(), AppliedMark.path(this))) {
+      FileUtils.deleteFully(path);
+    }
+    sync(group());
+    Files.delete(refused());
+    sync(root);
+  }
+
+  private Path refused() {
+    return root.resolve("REFUSED");
   }
 
   public boolean isJoining() {
@@ -147,7 +208,8 @@ public record DataDirectory(Path root) {
 
   /** Deletes what the seed in {@link #restored} takes the place of. */
   public void clearForSeed() throws IOException {
-    for (Path path : List.of(state(), raft(), identity(), joining(), pass())) {
+    for (Path path :
+        List.of(state(), raft(), identity(), joining(), pass(), diverged(), refused())) {
       FileUtils.deleteFully(path);
     }
     sync(root);

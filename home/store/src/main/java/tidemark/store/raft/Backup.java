@@ -14,8 +14,10 @@ import java.util.UUID;
 import org.apache.ratis.thirdparty.com.google.common.io.ByteStreams;
 import org.apache.ratis.util.FileUtils;
 import tidemark.store.files.Backups;
+import tidemark.store.files.Contents;
 import tidemark.store.files.DataDirectory;
 import tidemark.store.rocks.OwnerOnly;
+import tidemark.store.rocks.RocksCheck;
 import tidemark.store.rocks.RocksStorage;
 import tidemark.store.state.Meta;
 
@@ -68,8 +70,13 @@ public final class Backup implements Closeable {
     out.flush();
   }
 
-  /** Makes a new folder, durably, from what {@link #writeTo} wrote. A failure leaves none. */
-  public static void save(InputStream stream, Path target) throws IOException {
+  /**
+   * Makes a new folder, durably, from what {@link #writeTo} wrote. A failure leaves none.
+   *
+   * @param source the replica's folder. It may run an earlier release, whose format the backup then
+   *     has.
+   */
+  public static void save(InputStream stream, Path source, Path target) throws IOException {
     Path folder = Files.createDirectory(target).toRealPath();
     try {
       Path state = OwnerOnly.folder(OwnerOnly.folder(folder).resolve("state"));
@@ -78,7 +85,9 @@ public final class Backup implements Closeable {
         saveFile(in, state);
       }
       DataDirectory.sync(state);
-      DataDirectory.writeFormat(folder);
+      RocksCheck.verify(state, source);
+      Contents.write(folder);
+      DataDirectory.writeFormat(folder, DataDirectory.checkFormat(source));
       OwnerOnly.file(folder.resolve("FORMAT"));
       DataDirectory.sync(folder.resolve(".."));
     } catch (IOException | RuntimeException e) {

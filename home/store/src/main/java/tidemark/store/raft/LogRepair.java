@@ -25,7 +25,8 @@ import tidemark.store.files.Transfers;
  * does not start.
  *
  * <p>A power loss keeps any of the unsynced blocks, so whole entries may follow a torn one. What
- * tells that from damage is {@link AppliedMark}.
+ * tells that from damage is {@link AppliedMark}. A replica with the only copy syncs each entry by
+ * itself, and then its mark, so there a whole entry after a flaw is always damage.
  */
 final class LogRepair {
   private static final Logger LOG = LoggerFactory.getLogger(LogRepair.class);
@@ -40,8 +41,10 @@ final class LogRepair {
   private final DataDirectory directory;
   private final OptionalLong applied;
   private final long snapshotIndex;
+  private final boolean hasOnlyCopy;
 
-  private LogRepair(DataDirectory directory) throws IOException {
+  private LogRepair(DataDirectory directory, boolean hasOnlyCopy) throws IOException {
+    this.hasOnlyCopy = hasOnlyCopy;
     this.directory = directory;
     this.applied = AppliedMark.read(directory);
     List<TermIndex> snapshots = directory.listSnapshots();
@@ -49,9 +52,9 @@ final class LogRepair {
   }
 
   /** The caller must hold the folder's lock, or it may cut a write that is under way. */
-  static void run(DataDirectory directory) throws IOException {
+  static void run(DataDirectory directory, boolean hasOnlyCopy) throws IOException {
     Transfers.recover(directory);
-    new LogRepair(directory).check();
+    new LogRepair(directory, hasOnlyCopy).check();
   }
 
   private void check() throws IOException {
@@ -97,7 +100,7 @@ final class LogRepair {
 
   private boolean isTorn(SegmentFile file) {
     // With no mark to go by, any whole entry further on may have been confirmed.
-    int unsynced = applied.isPresent() ? UNSYNCED_ENTRIES : 0;
+    int unsynced = applied.isPresent() && !hasOnlyCopy ? UNSYNCED_ENTRIES : 0;
     return file.looksTorn() && !file.goesOnTo(file.nextIndex() + unsynced);
   }
 

@@ -61,6 +61,9 @@ final class RaftConfiguration {
     // A commit waits while the next stretch of the file is filled and synced, on every replica at
     // the same entry. The default of 4 MB takes over 10 ms.
     Log.setPreallocatedSize(properties, SizeInBytes.valueOf("256KB"));
+    if (settings.hasOnlyCopy()) {
+      Log.setForceSyncNum(properties, 1);
+    }
     // These entries would double the syncs and the messages. Recovery does what they guard.
     Log.setLogMetadataEnabled(properties, false);
     // Or else a follower starts on an entry only when the one before it is on disk.

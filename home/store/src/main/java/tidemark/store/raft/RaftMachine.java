@@ -36,8 +36,10 @@ import tidemark.store.files.Backups;
 import tidemark.store.files.DataDirectory;
 import tidemark.store.files.Transfers;
 import tidemark.store.rocks.OwnerOnly;
+import tidemark.store.rocks.RocksCheck;
 import tidemark.store.rocks.RocksStorage;
 import tidemark.store.rows.Storage;
+import tidemark.store.state.DivergedException;
 import tidemark.store.state.Meta;
 import tidemark.store.state.ReplicatedLog;
 
@@ -58,6 +60,7 @@ final class RaftMachine extends BaseStateMachine {
 
   private final DataDirectory directory;
   private final long cacheBytes;
+  private final boolean hasOnlyCopy;
   private final Replica replica;
   private final ReplicatedLog log;
   private final Predicate<TermIndex> catchesUpAt;
@@ -69,17 +72,19 @@ final class RaftMachine extends BaseStateMachine {
   private volatile @Nullable Checkpoint prepared;
   private volatile @Nullable Throwable failure;
   private volatile LifeCycle.State state = LifeCycle.State.NEW;
+  private volatile boolean hasRefusedSnapshot;
   private boolean isCaughtUp;
 
   RaftMachine(
       DataDirectory directory,
-      long cacheBytes,
+      StoreSettings settings,
       Replica replica,
       ReplicatedLog log,
       Predicate<TermIndex> catchesUpAt) {
     this.catchesUpAt = catchesUpAt;
     this.directory = directory;
-    this.cacheBytes = cacheBytes;
+    this.cacheBytes = settings.blockCacheBytes();
+    this.hasOnlyCopy = settings.hasOnlyCopy();
     this.replica = replica;
     this.log = log;
     this.transfers = new Transfers(directory);
@@ -91,7 +96,7 @@ final class RaftMachine extends BaseStateMachine {
     super.initialize(server, group, files);
     // Ratis now holds the folder's lock, and has not yet read its log.
     OwnerOnly.folder(directory.raft());
-    LogRepair.run(directory);
+    LogRepair.run(directory, hasOnlyCopy);
     mark = new AppliedMark(directory);
     directory.clearScratch();
     // Only now, because Ratis empties its directories when it first uses them.
@@ -111,6 +116,7 @@ final class RaftMachine extends BaseStateMachine {
     if (!snapshots.isEmpty()) {
       TermIndex last = snapshots.getLast();
       if (isBehind(opened, last)) {
+        requireSound(last);
         LOG.info("Starting from the snapshot at {}", last);
         opened.close();
         directory.replaceState(last);
@@ -124,6 +130,39 @@ final class RaftMachine extends BaseStateMachine {
     prepared = null;
     replica.load(opened, log);
     state = LifeCycle.State.RUNNING;
+  }
+
+  /** Nothing else checks what a leader sends. The state that it was to replace is left as it is. */
+  private void requireSound(TermIndex last) throws IOException {
+    try {
+      RocksCheck.verify(directory.snapshot(last));
+    } catch (RocksCheck.DamageException e) {
+      failure = e;
+      hasRefusedSnapshot = state == LifeCycle.State.PAUSED;
+      if (hasRefusedSnapshot) {
+        directory.markSnapshotRefused();
+      }
+      throw e;
+    }
+  }
+
+  /** Whether it has failed on a snapshot, which it has to be sent again. */
+  boolean hasRefusedSnapshot() {
+    return hasRefusedSnapshot;
+  }
+
+  /** Reads all of the latest snapshot. */
+  boolean isSnapshotSound() throws IOException {
+    SnapshotInfo latest = snapshot;
+    try {
+      if (latest != null) {
+        RocksCheck.verify(directory.snapshot(latest.getTermIndex()));
+      }
+      return true;
+    } catch (RocksCheck.DamageException e) {
+      LOG.warn("This replica's snapshot cannot be sent: {}", e.getMessage());
+      return false;
+    }
   }
 
   private static boolean isBehind(Storage storage, TermIndex snapshot) {
@@ -157,13 +196,21 @@ final class RaftMachine extends BaseStateMachine {
     LogEntryProto entry = transaction.getLogEntry();
     byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
     try {
-      Objects.requireNonNull(mark).raise(entry.getIndex());
+      AppliedMark applied = Objects.requireNonNull(mark);
+      applied.raise(entry.getIndex());
+      if (hasOnlyCopy) {
+        applied.sync();
+      }
       isCaughtUp =
           isCaughtUp || (isNearLeader(entry) && catchesUpAt.test(TermIndex.valueOf(entry)));
       replica.apply(entry.getIndex(), bytes, isCaughtUp);
     } catch (IOException e) {
       failure = e;
       throw new UncheckedIOException(e);
+    } catch (DivergedException e) {
+      failure = e;
+      directory.markDiverged(String.valueOf(e.getMessage()));
+      throw e;
     } catch (RuntimeException | Error e) {
       failure = e;
       throw e;

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.apache.ratis.conf.Parameters;
@@ -39,8 +40,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.store.commit.Replica;
 import tidemark.store.files.DataDirectory;
+import tidemark.store.intake.RemoteUpstream;
 import tidemark.store.recovery.ClusterIdentity;
 import tidemark.store.recovery.Question;
+import tidemark.store.recovery.Question.Purpose;
 import tidemark.store.recovery.Reach;
 import tidemark.store.recovery.Recovery;
 import tidemark.store.state.ReplicatedLog;
@@ -70,6 +73,8 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private final Thread caller =
       Thread.ofPlatform().name("db-roll-call").daemon().unstarted(this::callRoll);
   private volatile @Nullable Exception rollCallFailure;
+  private final AtomicBoolean isNewSnapshotWanted = new AtomicBoolean();
+  private final boolean isFromSeed;
   private final RaftMachine machine;
   private final RaftServer server;
   private final LogSegments segments;
@@ -79,10 +84,17 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
       throws IOException {
     ClusterIdentity identity = Seeds.prepare(directory, settings.names());
     segments = new LogSegments(directory.log());
-    recovery = new Recovery(directory, identity, settings.self(), settings.names(), this::ask);
-    machine =
-        new RaftMachine(
-            directory, settings.blockCacheBytes(), replica, this, recovery::catchesUpAt);
+    recovery =
+        new Recovery(
+            directory,
+            identity,
+            settings.self(),
+            settings.names(),
+            settings.upstream() instanceof RemoteUpstream remote ? remote : null,
+            replica::restoredAboveTs,
+            this::ask);
+    isFromSeed = identity.isSeeded();
+    machine = new RaftMachine(directory, settings, replica, this, recovery::catchesUpAt);
     List<RaftPeer> peers =
         settings.members().stream()
             .map(
@@ -92,7 +104,10 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     Parameters parameters =
         RaftConfiguration.parameters(
             settings,
-            new ReplicaFilter(isCutOff, recovery::admits, machine::appliedIndex),
+            new ReplicaFilter(
+                isCutOff,
+                (sender, message) -> machine.failure() == null && recovery.admits(sender, message),
+                machine::appliedIndex),
             RollCall.service(settings.self(), this::answer));
     server =
         RaftServer.newBuilder()
@@ -129,6 +144,11 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
 
   @Override
   public void append(byte[] entry, Runnable onDoubt) {
+    // Replicas of the first release vote without asking whether a candidate may stand.
+    if (recovery.trouble() != null) {
+      onDoubt.run();
+      return;
+    }
     RaftClientRequest request =
         RaftClientRequest.newBuilder()
             .setClientId(client)
@@ -155,6 +175,16 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   }
 
   @Override
+  public long restoredAboveTs() {
+    return recovery.aboveTs();
+  }
+
+  /** Whether its cluster began with a restore or a rebuild, or grew from a lone replica. */
+  public boolean isFromSeed() {
+    return isFromSeed;
+  }
+
+  @Override
   public boolean isBacklogged() {
     try {
       OptionalLong furthest =
@@ -174,6 +204,9 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   }
 
   private Question.Answer answer(Question question) throws IOException {
+    if (question.purpose() == Purpose.SNAPSHOT) {
+      isNewSnapshotWanted.set(true);
+    }
     return recovery.answer(question, reach().orElseThrow(() -> new IOException("it is busy")));
   }
 
@@ -224,8 +257,20 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     }
     segments.releaseDeleted();
     machine.tendFiles();
-    if (machine.hasPreparedSnapshot() || machine.isSnapshotDue(worstFollower(info))) {
+    if (isNewSnapshotWanted.getAndSet(false) && !machine.isSnapshotSound()) {
+      replaceSnapshot();
+    } else if (machine.hasPreparedSnapshot() || machine.isSnapshotDue(worstFollower(info))) {
       snapshot();
+    }
+  }
+
+  /** A snapshot shares its files with the state, so a new one may have the same damage. */
+  private void replaceSnapshot() throws IOException {
+    snapshot();
+    if (!machine.isSnapshotSound()) {
+      LOG.error(
+          "This replica's data is damaged. Once the others are well, start it on an empty folder");
+      handOver();
     }
   }
 
@@ -329,6 +374,8 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
       server.close();
       if (machine.failure() == null) {
         recovery.leave();
+      } else if (machine.hasRefusedSnapshot()) {
+        recovery.askForNewSnapshot();
       }
     } finally {
       machine.close();

@@ -21,13 +21,16 @@ import org.apache.ratis.thirdparty.io.grpc.stub.ClientCalls;
 import org.apache.ratis.thirdparty.io.grpc.stub.ServerCalls;
 import org.apache.ratis.thirdparty.io.netty.handler.ssl.SslContext;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Release;
 import tidemark.store.recovery.Question;
 import tidemark.store.recovery.Question.Answer;
 import tidemark.store.recovery.Recovery;
 
 /** Asks another replica for its {@code Standing}, on its Raft port. */
 final class RollCall implements Recovery.Answerer, AutoCloseable {
-  private static final String SERVICE = "tidemark.Replica";
+  /** A replica of another release finds no such service, and so takes no part beside this one. */
+  private static final String SERVICE = "tidemark.Replica" + Release.PROTOCOL_VERSION;
+
   private static final long TIMEOUT_MILLIS = 2_000;
   private static final long LEAVING_TIMEOUT_MILLIS = 500;
 
@@ -87,7 +90,7 @@ final class RollCall implements Recovery.Answerer, AutoCloseable {
       String address = settings.addressOf(name);
       throw new IOException(
           switch (e.getStatus().getCode()) {
-            case UNIMPLEMENTED -> "an older version of Tidemark runs at " + address;
+            case UNIMPLEMENTED -> "another release of Tidemark runs at " + address;
             case NOT_FOUND -> "another replica runs at " + address;
             default -> "down, out of reach or refusing this certificate at " + address;
           },

@@ -12,8 +12,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.protocol.TermIndex;
@@ -23,14 +23,17 @@ import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.origin.History;
+import tidemark.store.files.AppliedMark;
 import tidemark.store.files.Backups;
 import tidemark.store.files.DataDirectory;
 import tidemark.store.recovery.ClusterIdentity;
+import tidemark.store.rocks.RocksCheck;
 import tidemark.store.rocks.RocksStorage;
 import tidemark.store.rows.Progress;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.StoreLimits;
 import tidemark.store.state.Applier;
+import tidemark.store.state.DivergedException;
 import tidemark.store.state.LogEntry;
 import tidemark.store.state.Meta;
 
@@ -45,6 +48,9 @@ public final class Seeds {
 
   /** Readies a folder to run as one of these replicas, whose names are sorted. */
   static ClusterIdentity prepare(DataDirectory directory, List<String> listed) throws IOException {
+    if (directory.hasRefusedSnapshot()) {
+      whileLocked(directory, directory::forgetLog);
+    }
     if (!Files.exists(directory.restored())) {
       List<String> members = members(directory);
       if (members.isEmpty() || members.equals(listed)) {
@@ -60,7 +66,9 @@ public final class Seeds {
       }
       // A lone replica holds every commit, so its history goes on.
       LOG.info("The lone database in {} becomes a cluster of {}", directory.root(), listed);
-      whileLocked(directory, () -> sow(directory, Seeds::restartLog));
+      whileLocked(
+          directory,
+          () -> sow(directory, /* hasOnlyCopy= */ true, (storage, _) -> restartLog(storage)));
     }
     whileLocked(directory, directory::clearForSeed);
     ClusterIdentity identity = ClusterIdentity.ofSeed(read(directory, Seeds::fingerprint));
@@ -77,16 +85,30 @@ public final class Seeds {
     if (!Files.exists(directory.log())) {
       throw new IOException(directory.root() + " is no replica's data folder");
     }
-    directory.raiseFormat();
-    Consumer<Storage> newHistory =
-        storage -> {
+    long[] sureTs = {0};
+    ObjLongConsumer<Storage> newHistory =
+        (storage, committedTs) -> {
           if (read(storage, Meta::progress).closedTs() == 0) {
             throw new IllegalStateException("this replica has no data");
           }
+          sureTs[0] = committedTs;
+          doubtTokensAbove(storage, committedTs);
           Backups.beginNewHistory(storage, aboveTs);
         };
-    whileLocked(directory, () -> sow(directory, newHistory));
-    return read(directory, Meta::progress).closedTs();
+    whileLocked(directory, () -> sow(directory, /* hasOnlyCopy= */ false, newHistory));
+    return sureTs[0];
+  }
+
+  /** Another leader may have overruled the last entries, and given their timestamps to others. */
+  private static void doubtTokensAbove(Storage storage, long committedTs) {
+    long closedTs = read(storage, Meta::progress).closedTs();
+    History history = read(storage, Meta::history);
+    if (history != null && committedTs < closedTs) {
+      try (Storage.Edits edits = storage.edit()) {
+        Meta.put(edits, history.losing(new History.Span(committedTs, closedTs)));
+        edits.commit();
+      }
+    }
   }
 
   private static ClusterIdentity unnamed(DataDirectory directory) throws IOException {
@@ -114,9 +136,15 @@ public final class Seeds {
     }
   }
 
-  /** Applies the whole log to a copy of the state. The folder changes only with the last step. */
-  private static void sow(DataDirectory directory, Consumer<Storage> finish) throws IOException {
-    LogRepair.run(directory);
+  /**
+   * Applies the whole log to a copy of the state. The folder changes only with the last step.
+   *
+   * @param finish is also told the timestamp up to which the entries are known to be committed
+   */
+  private static void sow(
+      DataDirectory directory, boolean hasOnlyCopy, ObjLongConsumer<Storage> finish)
+      throws IOException {
+    LogRepair.run(directory, hasOnlyCopy);
     Path draft = directory.scratch("seed-draft");
     try (RocksStorage state = new RocksStorage(directory.state(), CACHE_BYTES)) {
       List<TermIndex> snapshots = directory.listSnapshots();
@@ -129,8 +157,7 @@ public final class Seeds {
     }
     Path seed = directory.scratch("seed");
     try (RocksStorage storage = new RocksStorage(draft, CACHE_BYTES)) {
-      replay(directory, storage);
-      finish.accept(storage);
+      finish.accept(storage, replay(directory, storage));
       storage.flush();
       storage.checkpoint(seed);
     } catch (IllegalStateException e) {
@@ -138,34 +165,48 @@ public final class Seeds {
     } finally {
       FileUtils.deleteFully(draft);
     }
+    RocksCheck.verify(seed);
+    directory.raiseFormat();
     DataDirectory.move(seed, directory.restored());
   }
 
-  /** The last entries may not have been confirmed, but nothing here says which ones were. */
-  private static void replay(DataDirectory directory, Storage storage) throws IOException {
+  /**
+   * Gives the timestamp that the entries known to be committed reach. Later ones may have been
+   * confirmed too, so they are kept.
+   */
+  private static long replay(DataDirectory directory, Storage storage) throws IOException {
     // With no folder in the background, the applier folds when it has to.
     Applier applier = new Applier(storage, _ -> {}, StoreLimits.DEFAULT);
     List<TermIndex> snapshots = directory.listSnapshots();
     long[] reached = {
       Math.max(applier.index(), snapshots.isEmpty() ? -1 : snapshots.getLast().getIndex())
     };
-    for (LogSegmentPath segment : segments(directory)) {
-      LogSegment.readSegmentFile(
-          segment.getPath().toFile(),
-          segment.getStartEnd(),
-          RaftConfiguration.MAX_ENTRY,
-          CorruptionPolicy.EXCEPTION,
-          null,
-          entry -> {
-            if (entry.getIndex() > reached[0] + 1) {
-              throw new IllegalStateException("the Raft log lacks entry " + (reached[0] + 1));
-            }
-            if (entry.getIndex() > reached[0]) {
-              reached[0]++;
-              apply(applier, entry);
-            }
-          });
+    long markedIndex = AppliedMark.read(directory).orElse(Long.MAX_VALUE);
+    long[] committedTs = {applier.closedTs()};
+    try {
+      for (LogSegmentPath segment : segments(directory)) {
+        LogSegment.readSegmentFile(
+            segment.getPath().toFile(),
+            segment.getStartEnd(),
+            RaftConfiguration.MAX_ENTRY,
+            CorruptionPolicy.EXCEPTION,
+            null,
+            entry -> {
+              if (entry.getIndex() > reached[0] + 1) {
+                throw new IllegalStateException("the Raft log lacks entry " + (reached[0] + 1));
+              }
+              if (entry.getIndex() > reached[0]) {
+                reached[0]++;
+                apply(applier, entry);
+                committedTs[0] =
+                    entry.getIndex() <= markedIndex ? applier.closedTs() : committedTs[0];
+              }
+            });
+      }
+    } catch (DivergedException e) {
+      LOG.warn("Leaving out the rest of the log: {}", e.getMessage());
     }
+    return committedTs[0];
   }
 
   private static void apply(Applier applier, LogEntryProto entry) {

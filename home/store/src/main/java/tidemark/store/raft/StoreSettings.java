@@ -45,6 +45,11 @@ public record StoreSettings(
     }
   }
 
+  /** Whether a commit that this replica loses is lost for good. */
+  boolean hasOnlyCopy() {
+    return members.size() == 1 && upstream == null;
+  }
+
   /** The members' names, sorted. */
   List<String> names() {
     return members.stream().map(Member::name).sorted().toList();

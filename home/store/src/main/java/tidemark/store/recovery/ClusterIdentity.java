@@ -36,7 +36,7 @@ public record ClusterIdentity(String origin, @Nullable UUID cluster, List<String
     return unsettled(SEED + fingerprint);
   }
 
-  boolean isSeeded() {
+  public boolean isSeeded() {
     return origin.startsWith(SEED);
   }
 

@@ -11,7 +11,22 @@ import tidemark.core.ByteWriter;
  * @param run tells the asker's present run from its others
  * @param pass the one in the asker's folder or, if it is leaving, a new one for the other to keep
  */
-public record Question(String from, String to, UUID run, UUID pass, boolean isLeaving) {
+public record Question(String from, String to, UUID run, UUID pass, Purpose purpose) {
+  /** Why it is asked. */
+  public enum Purpose {
+    STANDING,
+    /** The answer should also name the server that the replica's PostgreSQL URL leads to. */
+    SERVER,
+    /** The asker was sent a snapshot that it could not read, so a new one should be made. */
+    SNAPSHOT,
+    LEAVING
+  }
+
+  private static final Purpose[] PURPOSES = Purpose.values();
+
+  public boolean isLeaving() {
+    return purpose == Purpose.LEAVING;
+  }
 
   /** {@code vouches} says that the asker's folder is the one with which it last stopped. */
   public record Answer(Standing standing, boolean vouches) {
@@ -27,12 +42,19 @@ public record Question(String from, String to, UUID run, UUID pass, boolean isLe
     }
   }
 
+  @SuppressWarnings("EnumOrdinal")
   public byte[] encode() {
-    return new ByteWriter().string(from).string(to).uuid(run).uuid(pass).bool(isLeaving).toBytes();
+    return new ByteWriter()
+        .string(from)
+        .string(to)
+        .uuid(run)
+        .uuid(pass)
+        .int8(purpose.ordinal())
+        .toBytes();
   }
 
   public static Question decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return new Question(in.string(), in.string(), in.uuid(), in.uuid(), in.bool());
+    return new Question(in.string(), in.string(), in.uuid(), in.uuid(), in.oneOf(PURPOSES));
   }
 }

@@ -3,20 +3,25 @@ package tidemark.store.recovery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.thirdparty.com.google.common.base.Suppliers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.store.files.DataDirectory;
+import tidemark.store.intake.RemoteUpstream;
 import tidemark.store.recovery.Question.Answer;
+import tidemark.store.recovery.Question.Purpose;
 
 /**
  * Raft trusts a replica's disk to remember its votes and acknowledgements, but a replica that has
@@ -40,6 +45,9 @@ public final class Recovery {
   private final String self;
   private final List<String> members;
   private final Answerer others;
+  private final Source source;
+  private final Supplier<String> server;
+  private final LongSupplier ownAboveTs;
   private final Passes passes = new Passes();
   private final UUID run = UUID.randomUUID();
   private volatile ClusterIdentity identity;
@@ -47,13 +55,19 @@ public final class Recovery {
   private volatile @Nullable Reach promised;
   private volatile String obstacle = "it has not yet heard from the other replicas";
   private volatile boolean isCaughtUp;
+  private volatile long aboveTs;
 
-  /** The members' names are sorted. */
+  /**
+   * @param members sorted
+   * @param ownAboveTs above which this replica's restore asked the new history to start
+   */
   public Recovery(
       DataDirectory directory,
       ClusterIdentity identity,
       String self,
       List<String> members,
+      @Nullable RemoteUpstream upstream,
+      LongSupplier ownAboveTs,
       Answerer others)
       throws IOException {
     this.directory = directory;
@@ -61,6 +75,12 @@ public final class Recovery {
     this.self = self;
     this.members = members;
     this.others = others;
+    this.ownAboveTs = ownAboveTs;
+    source = Source.of(upstream);
+    server =
+        upstream == null
+            ? () -> ""
+            : Suppliers.memoizeWithExpiration(upstream::server, 1, TimeUnit.SECONDS);
     this.isJoining = directory.isJoining();
     if (members.size() == 1) {
       // It elects itself at once, and has nobody to ask.
@@ -68,34 +88,57 @@ public final class Recovery {
     }
   }
 
-  private synchronized Standing standing(Reach reach) {
-    return new Standing(identity, members, isJoining, reach, promised);
+  private synchronized Standing standing(Reach reach, Source told) {
+    return new Standing(
+        identity, members, isJoining, reach, promised, told, ownAboveTs.getAsLong());
   }
 
-  public synchronized Answer answer(Question question, Reach own) {
-    return new Answer(standing(own), members.contains(question.from()) && passes.answer(question));
+  /** It may block, if it is asked for the server. */
+  public Answer answer(Question question, Reach own) {
+    Source told = question.purpose() == Purpose.SERVER ? source.at(server.get()) : source;
+    synchronized (this) {
+      return new Answer(
+          standing(own, told), members.contains(question.from()) && passes.answer(question));
+    }
   }
 
-  private Answer ask(String name) throws IOException {
+  private Answer ask(String name, Purpose purpose) throws IOException {
     // Read only now, because mending the log withdraws the pass.
-    return others.ask(new Question(self, name, run, Passes.read(directory), false));
+    return others.ask(new Question(self, name, run, Passes.read(directory), purpose));
+  }
+
+  /** Tells the others that the snapshot which one of them has sent cannot be read. */
+  public void askForNewSnapshot() {
+    for (String name : otherNames()) {
+      try {
+        ask(name, Purpose.SNAPSHOT);
+      } catch (IOException e) {
+        LOG.debug("Could not ask {} for a new snapshot", name, e);
+      }
+    }
   }
 
   /** Asks the others where they stand. It is to be repeated until {@link #isCaughtUp}. */
   public void callRoll(Reach own) throws IOException {
-    SortedMap<String, Standing> present = new TreeMap<>(Map.of(self, standing(own)));
+    SortedMap<String, Standing> present = new TreeMap<>();
+    Source ownSource = source;
     SortedMap<String, String> absent = new TreeMap<>();
     for (String name : otherNames()) {
       try {
-        Answer answer = ask(name);
+        Answer answer = ask(name, Purpose.STANDING);
+        if (answer.standing().source().needsServerToCompare(source)) {
+          ownSource = source.at(server.get());
+          answer = ask(name, Purpose.SERVER);
+        }
         present.put(name, answer.standing());
-        if (answer.vouches()) {
+        if (answer.vouches() && answer.standing().source().agreesWith(ownSource)) {
           limit(answer.standing().reach());
         }
       } catch (IOException e) {
         absent.put(name, String.valueOf(e.getMessage()));
       }
     }
+    present.put(self, standing(own, ownSource));
     conclude(new Roll(self, present, absent));
   }
 
@@ -105,6 +148,7 @@ public final class Recovery {
       found = settle(roll);
     }
     if (found == null) {
+      aboveTs = roll.aboveTs();
       limit(roll.othersReach());
     } else if (promised == null && !found.equals(obstacle)) {
       obstacle = found;
@@ -127,9 +171,12 @@ public final class Recovery {
       // A new one for each, since one that seems to have failed may have got it.
       String text = UUID.randomUUID() + "\n";
       try {
-        others.ask(new Question(self, name, run, Passes.of(text), true));
-        DataDirectory.replace(directory.pass(), text);
-        return;
+        Question leaving = new Question(self, name, run, Passes.of(text), Purpose.LEAVING);
+        // One that waits may have been started wrongly, and its word would then count for nothing.
+        if (others.ask(leaving).standing().promised() != null) {
+          DataDirectory.replace(directory.pass(), text);
+          return;
+        }
       } catch (IOException e) {
         LOG.debug("Could not leave a pass with {}", name, e);
       }
@@ -180,7 +227,7 @@ public final class Recovery {
   /** A candidate votes for itself, and Ratis has no sure way to stop it. So its voters check. */
   private boolean mayStand(String name, RequestVoteRequestProto vote) {
     try {
-      Standing candidate = ask(name).standing();
+      Standing candidate = ask(name, Purpose.STANDING).standing();
       return Objects.equals(candidate.identity().cluster(), identity.cluster())
           && candidate.promised() != null
           && keeps(candidate.promised(), vote);
@@ -207,6 +254,11 @@ public final class Recovery {
       isCaughtUp = true;
     }
     return isCaughtUp;
+  }
+
+  /** Above which any replica's restore has asked the new history to start. */
+  public long aboveTs() {
+    return aboveTs;
   }
 
   public boolean isCaughtUp() {

@@ -13,13 +13,16 @@ import tidemark.store.files.Backups;
  * @param isJoining whether it began with an empty disk, and has not caught up since
  * @param promised the most that it can have voted for or acknowledged before it started; null until
  *     it knows
+ * @param aboveTs above which its restore asked the new history to start; 0 if there was none
  */
 record Standing(
     ClusterIdentity identity,
     List<String> listed,
     boolean isJoining,
     Reach reach,
-    @Nullable Reach promised) {
+    @Nullable Reach promised,
+    Source source,
+    long aboveTs) {
 
   /** Whether it holds nothing, and belongs to no cluster. */
   boolean isBlank() {
@@ -43,6 +46,8 @@ record Standing(
     if (promised != null) {
       promised.writeTo(out);
     }
+    source.writeTo(out);
+    out.int64(aboveTs);
   }
 
   static Standing readFrom(ByteReader in) {
@@ -51,6 +56,8 @@ record Standing(
         in.list(ByteReader::string),
         in.bool(),
         Reach.readFrom(in),
-        in.bool() ? Reach.readFrom(in) : null);
+        in.bool() ? Reach.readFrom(in) : null,
+        Source.readFrom(in),
+        in.int64());
   }
 }

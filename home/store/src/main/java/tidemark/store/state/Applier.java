@@ -16,6 +16,7 @@ import tidemark.store.rows.Storage.Space;
 import tidemark.store.rows.StorageKeys;
 import tidemark.store.rows.StoreLimits;
 import tidemark.store.rows.View;
+import tidemark.store.state.LogEntry.Basis;
 import tidemark.store.state.LogEntry.Batch;
 import tidemark.store.state.LogEntry.Opening;
 
@@ -57,10 +58,23 @@ public final class Applier {
     return new View(storage.snapshot(), progress, history, plans, runs.committed());
   }
 
-  /** False if the entry is void. */
+  public long closedTs() {
+    return progress.closedTs();
+  }
+
+  /** Above which a restore has asked the history to start; 0 if none has. */
+  public long restoredAboveTs() {
+    return restoredAboveTs;
+  }
+
+  /**
+   * False if the entry is void. Throws {@link DivergedException}, and changes nothing, if it shows
+   * that this replica is not like the leader.
+   */
   public boolean apply(long index, LogEntry entry) {
     switch (entry) {
       case Opening opening -> open(index, opening);
+      case Basis basis -> check(basis);
       case Batch batch -> {
         if (batch.tenure() != progress.tenure() || batch.frame().afterTs() != progress.closedTs()) {
           return false;
@@ -71,11 +85,23 @@ public final class Applier {
     return true;
   }
 
+  /** A replica that differed would take every batch of the tenure for a void one. */
+  private void check(Basis basis) {
+    if (basis.tenure() == progress.tenure()
+        && (basis.closedTs() != progress.closedTs()
+            || !basis.history().equals(Objects.requireNonNull(history).id()))) {
+      throw new DivergedException(
+          "its data goes up to timestamp %d, where the leader's goes up to %d after the same log"
+              .formatted(progress.closedTs(), basis.closedTs()));
+    }
+  }
+
   private void open(long index, Opening opening) {
     boolean isNew = progress.tenure() == Progress.NO_HISTORY;
+    long aboveTs = opening.isStartFinal() ? 0 : restoredAboveTs;
     long ts =
         isNew
-            ? Math.max(opening.startTs(), Math.max(progress.closedTs(), restoredAboveTs) + 1)
+            ? Math.max(opening.startTs(), Math.max(progress.closedTs(), aboveTs) + 1)
             : progress.closedTs();
     try (Storage.Edits edits = storage.edit()) {
       if (isNew) {

@@ -9,6 +9,10 @@ import tidemark.log.Frame;
 
 /** An entry of the replicated log. */
 public sealed interface LogEntry {
+  int BATCH = 0;
+  int OPENING = 1;
+  int BASIS = 2;
+
   /** Names one unbroken spell of one sequencer. */
   long tenure();
 
@@ -19,11 +23,23 @@ public sealed interface LogEntry {
    *
    * @param historyId names the epoch, and the history too if the database is new or just restored
    * @param startTs the time, below which that history does not start
+   * @param isStartFinal false in the first two formats, where each replica raised the start to what
+   *     its own restore had asked for
    */
-  record Opening(long tenure, UUID historyId, long startTs) implements LogEntry {
+  record Opening(long tenure, UUID historyId, long startTs, boolean isStartFinal)
+      implements LogEntry {
     @Override
     public byte[] encode() {
-      return new ByteWriter().bool(true).int64(tenure).uuid(historyId).int64(startTs).toBytes();
+      ByteWriter out = new ByteWriter().int8(OPENING).int64(tenure).uuid(historyId).int64(startTs);
+      return out.bool(isStartFinal).toBytes();
+    }
+  }
+
+  /** What the leader held once it had applied its opening. Every replica must hold the same. */
+  record Basis(long tenure, UUID history, long closedTs) implements LogEntry {
+    @Override
+    public byte[] encode() {
+      return new ByteWriter().int8(BASIS).int64(tenure).uuid(history).int64(closedTs).toBytes();
     }
   }
 
@@ -103,7 +119,7 @@ public sealed interface LogEntry {
       for (Staged piece : staged) {
         size += piece.chunk.length;
       }
-      ByteWriter out = new ByteWriter(size).bool(false).int64(tenure);
+      ByteWriter out = new ByteWriter(size).int8(BATCH).int64(tenure);
       frame.writeTo(out);
       out.varLong(commits).int64(lastCommitTs).bool(isLandmark).bytes(catalog);
       out.list(staged, (piece, to) -> to.varLong(piece.runId).bytes(piece.chunk));
@@ -121,9 +137,16 @@ public sealed interface LogEntry {
 
   static LogEntry decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    if (in.bool()) {
-      return new Opening(in.int64(), in.uuid(), in.int64());
-    }
+    return switch (in.int8()) {
+      case BATCH -> readBatch(in);
+      case OPENING ->
+          new Opening(in.int64(), in.uuid(), in.int64(), in.remaining() > 0 && in.bool());
+      case BASIS -> new Basis(in.int64(), in.uuid(), in.int64());
+      default -> throw ByteReader.malformed();
+    };
+  }
+
+  private static Batch readBatch(ByteReader in) {
     return new Batch(
         in.int64(),
         Frame.readFrom(in),

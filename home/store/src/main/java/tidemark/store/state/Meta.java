@@ -36,7 +36,7 @@ public final class Meta {
     return bytes == null ? null : History.readFrom(new ByteReader(bytes));
   }
 
-  static void put(Storage.Edits edits, History history) {
+  public static void put(Storage.Edits edits, History history) {
     ByteWriter out = new ByteWriter();
     history.writeTo(out);
     edits.put(Space.META, HISTORY, out.toBytes());

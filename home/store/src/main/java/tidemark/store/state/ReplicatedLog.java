@@ -12,6 +12,11 @@ public interface ReplicatedLog {
    */
   void append(byte[] entry, Runnable onDoubt);
 
+  /** Above which the other replicas' restores have asked a new history to start. */
+  default long restoredAboveTs() {
+    return 0;
+  }
+
   /** Whether every other replica has many entries yet to apply, so that bulk work should wait. */
   default boolean isBacklogged() {
     return false;

@@ -3,6 +3,7 @@ package tidemark.store.raft;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -10,12 +11,16 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.store.DiskCluster;
 import tidemark.store.DiskDatabase;
 import tidemark.store.files.DataDirectory;
@@ -71,8 +76,82 @@ class BackupTest {
     assertEquals(List.of(), DataDirectory.list(root.resolve("db-1/scratch")));
     for (int length : List.of(0, 4, files.size() / 2, files.size() - 1)) {
       var part = new ByteArrayInputStream(files.toByteArray(), 0, length);
-      assertThrows(EOFException.class, () -> Backup.save(part, root.resolve("backup")));
+      assertThrows(
+          EOFException.class,
+          () -> Backup.save(part, cluster.directory("db-1"), root.resolve("backup")));
       assertFalse(Files.exists(root.resolve("backup")));
     }
+  }
+
+  private void assertRefused(Path backup) throws IOException {
+    Path target = root.resolve("new");
+    String message =
+        assertThrows(IOException.class, () -> DiskDatabase.restore(backup, target, 0)).getMessage();
+    assertTrue(message.contains(backup + " is damaged or incomplete"), message);
+    assertEquals(List.of(), DataDirectory.list(target));
+  }
+
+  private static byte[] flipped(byte[] whole) {
+    byte[] bytes = whole.clone();
+    bytes[3] ^= 1;
+    return bytes;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCopyThatBrokeOffOrHasAChangedBitIsNotRestored(boolean hasList) throws IOException {
+    Path backup = root.resolve("backup");
+    cluster.backUp("db-1", cluster.run("INSERT INTO t VALUES (1)"), backup);
+    if (!hasList) {
+      Files.delete(backup.resolve("SHA256SUMS"));
+      assertRefused(backup);
+      DataDirectory.writeFormat(backup, "tidemark database 2");
+    }
+    List<Path> files = DataDirectory.list(backup.resolve("state"));
+    for (Path file : files) {
+      if (hasList ? Files.size(file) > 3 : file.toString().endsWith(".sst")) {
+        byte[] whole = Files.readAllBytes(file);
+        Files.write(file, flipped(whole));
+        assertRefused(backup);
+        Files.write(file, whole);
+      }
+    }
+    DiskDatabase.restore(backup, root.resolve("whole"), 0);
+    for (Path file : files.reversed()) {
+      boolean isOptions = file.getFileName().toString().startsWith("OPTIONS");
+      if (!isOptions) {
+        Files.write(file, Arrays.copyOf(Files.readAllBytes(file), (int) Files.size(file) / 2));
+        assertRefused(backup);
+      }
+      Files.delete(file);
+    }
+    assertRefused(backup);
+  }
+
+  @Test
+  void aReplicaWithAChangedBitGivesNoBackup() throws IOException {
+    cluster.backUp("db-1", cluster.run("INSERT INTO t VALUES (1)"), root.resolve("first"));
+    for (Path file : DataDirectory.list(root.resolve("db-1/state"))) {
+      if (file.toString().endsWith(".sst")) {
+        Files.write(file, flipped(Files.readAllBytes(file)), StandardOpenOption.WRITE);
+      }
+    }
+    assertThrows(IOException.class, () -> cluster.backUp("db-1", label, root.resolve("second")));
+    assertFalse(Files.exists(root.resolve("second")));
+  }
+
+  @Test
+  void aBackupHasTheFormatOfTheReplicaThatGaveIt() throws IOException {
+    DataDirectory.writeFormat(cluster.directory("db-1"), "tidemark database 2");
+    cluster.backUp("db-1", label, root.resolve("backup"));
+    assertEquals("tidemark database 2", DataDirectory.checkFormat(root.resolve("backup")));
+    assertThrows(IOException.class, () -> DiskDatabase.rebuild(cluster.directory("db-1"), 0));
+    assertEquals("tidemark database 2", DataDirectory.checkFormat(cluster.directory("db-1")));
+  }
+
+  @Test
+  void aRestoreThatWasKilledIsNoNewDatabase() throws IOException {
+    new DataDirectory(root.resolve("new")).scratch("restore");
+    assertThrows(IOException.class, () -> DataDirectory.open(root.resolve("new")));
   }
 }

@@ -35,6 +35,7 @@ class LogRepairTest {
   private static final int BLOCK = 4096;
 
   @TempDir Path root;
+  private boolean hasOnlyCopy;
   private final Random random = new Random(1);
   private DataDirectory directory;
   private Path open;
@@ -80,7 +81,7 @@ class LogRepairTest {
 
   private int entriesAfterRepair(byte[] bytes) throws IOException {
     var range = LogSegmentPath.matchLogSegment(Files.write(open, bytes)).getStartEnd();
-    LogRepair.run(directory);
+    LogRepair.run(directory, hasOnlyCopy);
     return LogSegment.readSegmentFile(
         open.toFile(), range, SizeInBytes.ONE_MB, CorruptionPolicy.EXCEPTION, null, null);
   }
@@ -92,7 +93,8 @@ class LogRepairTest {
   }
 
   private void assertDamaged() {
-    String message = assertThrows(IOException.class, () -> LogRepair.run(directory)).getMessage();
+    String message =
+        assertThrows(IOException.class, () -> LogRepair.run(directory, hasOnlyCopy)).getMessage();
     assertTrue(message.contains("the Raft log is damaged"), message);
   }
 
@@ -117,6 +119,16 @@ class LogRepairTest {
         }
       }
     }
+  }
+
+  @Test
+  void theOnlyCopyTakesAHoleBeforeAWholeEntryForDamageWhateverItsMarkSays() throws IOException {
+    byte[] whole = write(open, 0, 40, 3_000);
+    applied(9);
+    int sector = (ends.get(20) / 512 + 1) * 512;
+    hasOnlyCopy = true;
+    assertDamaged(open, zeroed(whole, sector, sector + 512));
+    assertEquals(39, entriesAfterRepair(zeroed(whole, ends.get(39) - 4, whole.length)));
   }
 
   @Test
@@ -192,7 +204,7 @@ class LogRepairTest {
     byte[] whole = write(finished, 0, 5, 300);
     int lastStart = ends.get(3);
     write(open.resolveSibling("log_inprogress_5"), 5, 5, 300);
-    LogRepair.run(directory);
+    LogRepair.run(directory, hasOnlyCopy);
     assertDamaged(finished, zeroed(whole, lastStart, whole.length));
     Files.delete(finished);
     assertDamaged();
@@ -202,7 +214,7 @@ class LogRepairTest {
   void aCrashBetweenShorteningAFileAndRenamingItIsMended() throws IOException {
     write(open.resolveSibling("log_0-9"), 0, 5, 300);
     applied(4);
-    LogRepair.run(directory);
+    LogRepair.run(directory, hasOnlyCopy);
     assertEquals(List.of(open), DataDirectory.list(directory.log()));
   }
 

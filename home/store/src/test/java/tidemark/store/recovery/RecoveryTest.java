@@ -29,7 +29,7 @@ class RecoveryTest {
   private static final ClusterIdentity OURS =
       new ClusterIdentity(ClusterIdentity.EMPTY, new UUID(1, 1), NAMES);
   private static final ClusterIdentity NONE = ClusterIdentity.unsettled(ClusterIdentity.EMPTY);
-  private static final Standing BLANK = new Standing(NONE, NAMES, true, Reach.NOTHING, null);
+  private static final Standing BLANK = standing(NONE, NAMES, true, Reach.NOTHING, null);
 
   @TempDir Path root;
   private final Map<String, Standing> others = new HashMap<>();
@@ -41,7 +41,7 @@ class RecoveryTest {
     if (identity.cluster() != null && directory.isJoining()) {
       directory.endJoining();
     }
-    return new Recovery(directory, identity, "b", NAMES, this::ask);
+    return new Recovery(directory, identity, "b", NAMES, null, () -> 0, this::ask);
   }
 
   private Answer ask(Question sent) throws IOException {
@@ -57,8 +57,17 @@ class RecoveryTest {
     return new Reach(term, TermIndex.valueOf(lastTerm, lastIndex));
   }
 
+  private static Standing standing(
+      ClusterIdentity identity,
+      List<String> listed,
+      boolean isJoining,
+      Reach reach,
+      Reach promised) {
+    return new Standing(identity, listed, isJoining, reach, promised, Source.BUILT_IN, 0);
+  }
+
   private static Standing running(Reach reach) {
-    return new Standing(OURS, NAMES, false, reach, Reach.NOTHING);
+    return standing(OURS, NAMES, false, reach, Reach.NOTHING);
   }
 
   private static RequestVoteRequestProto vote(long term, long lastTerm, long lastIndex) {
@@ -118,9 +127,9 @@ class RecoveryTest {
     Recovery b = start(OURS);
     others.putAll(Map.of("a", running(reach(2, 2, 50)), "c", running(reach(2, 2, 50))));
     b.callRoll(reach(2, 2, 50));
-    others.put("c", new Standing(OURS, NAMES, false, reach(2, 2, 60), null));
+    others.put("c", standing(OURS, NAMES, false, reach(2, 2, 60), null));
     assertFalse(b.admits("c", vote(3, 2, 60)));
-    others.put("c", new Standing(OURS, NAMES, false, reach(2, 2, 60), reach(3, 2, 90)));
+    others.put("c", standing(OURS, NAMES, false, reach(2, 2, 60), reach(3, 2, 90)));
     assertFalse(b.admits("c", vote(4, 2, 60)) || b.admits("c", vote(3, 2, 90)));
     assertTrue(b.admits("c", vote(4, 2, 90)));
   }
@@ -167,7 +176,7 @@ class RecoveryTest {
   void anEmptyDiskCountsAsLostUntilItHasCaughtUp() throws IOException {
     Recovery b = start(NONE);
     others.put("a", running(reach(2, 2, 90)));
-    others.put("c", new Standing(OURS, NAMES, true, reach(2, 2, 10), null));
+    others.put("c", standing(OURS, NAMES, true, reach(2, 2, 10), null));
     b.callRoll(Reach.NOTHING);
     assertWaits(b, "b, c have lost their data");
     others.put("c", running(reach(2, 2, 90)));
@@ -181,7 +190,7 @@ class RecoveryTest {
   @Test
   void foundersGoOnOnlyWhenAllHaveRecordedTheId() throws IOException {
     Recovery b = start(NONE);
-    others.putAll(Map.of("a", new Standing(OURS, NAMES, false, Reach.NOTHING, null), "c", BLANK));
+    others.putAll(Map.of("a", standing(OURS, NAMES, false, Reach.NOTHING, null), "c", BLANK));
     b.callRoll(Reach.NOTHING);
     assertNotNull(ClusterIdentity.read(new DataDirectory(root)));
     assertWaits(b, "c must first hear");
@@ -195,7 +204,7 @@ class RecoveryTest {
     Recovery b = start(NONE);
     ClusterIdentity seeded =
         new ClusterIdentity(ClusterIdentity.ofSeed("x").origin(), new UUID(1, 1), NAMES);
-    Standing empty = new Standing(seeded, NAMES, false, Reach.NOTHING, null);
+    Standing empty = standing(seeded, NAMES, false, Reach.NOTHING, null);
     others.putAll(Map.of("a", empty, "c", empty));
     b.callRoll(Reach.NOTHING);
     assertWaits(b, "no replica holds the data");
@@ -205,11 +214,11 @@ class RecoveryTest {
   void seedsFromDifferentBackupsAndDifferentListsAreRefused() throws IOException {
     Recovery b = start(ClusterIdentity.ofSeed("monday"));
     Reach seed = new Reach(0, Backups.RESTORED);
-    others.put("a", new Standing(ClusterIdentity.ofSeed("tuesday"), NAMES, false, seed, null));
+    others.put("a", standing(ClusterIdentity.ofSeed("tuesday"), NAMES, false, seed, null));
     others.put("c", BLANK);
     b.callRoll(seed);
     assertWaits(b, "different databases");
-    others.put("a", new Standing(NONE, List.of("a", "b"), true, Reach.NOTHING, null));
+    others.put("a", standing(NONE, List.of("a", "b"), true, Reach.NOTHING, null));
     b.callRoll(seed);
     assertWaits(b, "differs from the list on a");
   }

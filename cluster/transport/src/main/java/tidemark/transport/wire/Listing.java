@@ -1,0 +1,57 @@
+package tidemark.transport.wire;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The home nodes that this node was started with. One that has lost its list founds a database of
+ * its own, at the address where the cluster expects one of its replicas. Only a caller's longer
+ * list can show that. Any thread may use it.
+ */
+public final class Listing {
+  private volatile List<String> names = List.of();
+  private volatile boolean hasRun;
+  private volatile @Nullable Consumer<String> onStray;
+
+  public void set(List<String> homeNodes) {
+    names = List.copyOf(homeNodes);
+  }
+
+  /** This node is a replica, and has taken part in a running database. */
+  public void noteRunning() {
+    hasRun = true;
+  }
+
+  /**
+   * From now on, callers that list other home nodes are refused.
+   *
+   * @param stray is told why, if such a caller is itself a replica of a running database
+   */
+  public void guard(Consumer<String> stray) {
+    onStray = stray;
+  }
+
+  List<String> names() {
+    return names;
+  }
+
+  boolean hasRun() {
+    return hasRun;
+  }
+
+  /** Why a caller is refused; null if it is not. */
+  @Nullable String objection(String caller, List<String> listed, boolean isOfRunningDatabase) {
+    Consumer<String> stray = onStray;
+    if (stray == null || names.containsAll(listed)) {
+      return null;
+    }
+    String why =
+        "%s lists the home nodes %s, but this one was started with only %s"
+            .formatted(caller, String.join(", ", listed), String.join(", ", names));
+    if (isOfRunningDatabase) {
+      stray.accept(why);
+    }
+    return why;
+  }
+}

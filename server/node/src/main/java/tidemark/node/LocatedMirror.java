@@ -1,0 +1,36 @@
+package tidemark.node;
+
+import java.sql.SQLException;
+import java.util.List;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.postgres.mirror.Mirror;
+import tidemark.store.intake.Intake;
+import tidemark.store.intake.RemoteUpstream;
+
+/** A mirror, and where this node was told to find its PostgreSQL. */
+record LocatedMirror(Mirror mirror, PostgresUrl url) implements RemoteUpstream {
+  @Override
+  public Follower follow(Intake intake) {
+    return mirror.follow(intake);
+  }
+
+  @Override
+  public String database() {
+    return url.database();
+  }
+
+  @Override
+  public List<String> hosts() {
+    return url.hosts().stream().map(PostgresUrl.Host::toString).toList();
+  }
+
+  @Override
+  public String server() {
+    try (Link link = Link.open(url)) {
+      return link.serverStart();
+    } catch (SQLException _) {
+      return "";
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package tidemark.e2e;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.harness.Programs;
+import tidemark.harness.Session;
+import tidemark.testkit.FreePorts;
+
+/** Nodes that are started one by one, as an operator does, with an old folder or a wrong list. */
+class OperatorSlipsTest {
+  private static final int CACHE = 4;
+  private static final String READ = "SELECT v FROM t WHERE id = 1";
+
+  @TempDir private Path dir;
+  private final Map<Integer, Process> processes = new HashMap<>();
+  private int firstPort;
+
+  @BeforeEach
+  void takePorts() throws IOException {
+    firstPort = FreePorts.block();
+  }
+
+  @AfterEach
+  void stop() {
+    processes.values().forEach(Programs::kill);
+  }
+
+  private int sqlPort(int node) {
+    return firstPort + 10 * node;
+  }
+
+  private String homes(int count) {
+    return IntStream.rangeClosed(1, count)
+        .mapToObj(n -> "db-%d=127.0.0.1:%d".formatted(n, sqlPort(n) + 2))
+        .collect(Collectors.joining(","));
+  }
+
+  private Path folder(int node) {
+    return dir.resolve("data-" + node);
+  }
+
+  private void start(int node, String homes) throws IOException {
+    List<String> arguments =
+        new ArrayList<>(
+            node == CACHE
+                ? List.of("cache", "--name=eu-1", "--site=eu")
+                : List.of("db", "--name=db-" + node));
+    arguments.addAll(
+        List.of(
+            "--sql-port=" + sqlPort(node),
+            "--http-port=" + (sqlPort(node) + 1),
+            "--node-port=" + (sqlPort(node) + 2),
+            "--db=" + homes,
+            "--memory=64m",
+            "--data-dir=" + folder(node)));
+    processes.put(node, Programs.start(Programs.tidemark(arguments), dir.resolve(node + ".log")));
+  }
+
+  private void stop(int node) throws InterruptedException {
+    Process process = processes.remove(node);
+    process.destroy();
+    process.waitFor();
+  }
+
+  private String readiness(int node) throws IOException, InterruptedException {
+    URI probe = URI.create("http://127.0.0.1:%d/readyz".formatted(sqlPort(node) + 1));
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return http.send(HttpRequest.newBuilder(probe).build(), HttpResponse.BodyHandlers.ofString())
+          .body()
+          .strip();
+    }
+  }
+
+  private void awaitReady(int... nodes) throws InterruptedException {
+    for (int node : nodes) {
+      Eventually.expect("node " + node + " to be ready", () -> readiness(node).equals("ok"));
+    }
+  }
+
+  private Session session(int node) throws SQLException {
+    return new Session(
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/tidemark?user=tidemark&socketTimeout=60"
+                .formatted(sqlPort(node))));
+  }
+
+  private void write(int node, String sql) throws InterruptedException {
+    Eventually.expect(
+        sql,
+        () -> {
+          try (Session session = session(node)) {
+            return session.write(sql) > 0;
+          }
+        });
+  }
+
+  private void createTable(int node) throws InterruptedException {
+    write(node, "CREATE TABLE IF NOT EXISTS t (id int PRIMARY KEY, v text)");
+    write(node, "INSERT INTO t VALUES (1, 'old'), (2, '') ON CONFLICT DO NOTHING");
+  }
+
+  /** What the cache itself first answers with the token of a new write. */
+  private String cachedValue() throws InterruptedException {
+    List<String> values = new ArrayList<>();
+    Eventually.expect(
+        "an answer of the cache's own",
+        () -> {
+          try (Session session = session(CACHE)) {
+            session.write("UPDATE t SET v = 'later' WHERE id = 2");
+            values.add(session.read(READ));
+            return session.source().equals("node");
+          }
+        });
+    return values.getLast();
+  }
+
+  @Test
+  void aCacheDropsWhatAnOldCopyOfHomeLacksWhetherItRanMeanwhileOrNot() throws Exception {
+    start(1, homes(1));
+    start(CACHE, homes(1));
+    createTable(1);
+    stop(1);
+    Path copy = dir.resolve("copy");
+    Programs.run(new ProcessBuilder("cp", "-a", folder(1).toString(), copy.toString()))
+        .requireSuccess();
+    start(1, homes(1));
+    write(1, "UPDATE t SET v = 'lost' WHERE id = 1");
+    assertEquals("lost", cachedValue());
+    stop(CACHE);
+    Path disk = dir.resolve("disk");
+    Programs.run(new ProcessBuilder("cp", "-a", folder(CACHE).toString(), disk.toString()))
+        .requireSuccess();
+    start(CACHE, homes(1));
+    assertEquals("lost", cachedValue());
+
+    stop(1);
+    Files.move(folder(1), dir.resolve("newest"));
+    Files.move(copy, folder(1));
+    start(1, homes(1));
+    assertEquals("old", cachedValue());
+
+    stop(CACHE);
+    Files.move(folder(CACHE), dir.resolve("newest-disk"));
+    Files.move(disk, folder(CACHE));
+    start(CACHE, homes(1));
+    assertEquals("old", cachedValue());
+  }
+
+  @Test
+  void aReplacementWithoutItsListStopsAndNoCacheFollowsIt() throws Exception {
+    for (int node = 1; node <= 3; node++) {
+      start(node, homes(3));
+    }
+    awaitReady(1, 2, 3);
+    createTable(2);
+    stop(1);
+    Files.move(folder(1), dir.resolve("lost"));
+    start(1, homes(1));
+    Eventually.expect("the reason", () -> readiness(1).contains("has founded a second database"));
+    start(CACHE, homes(3));
+    assertEquals("old", cachedValue());
+  }
+}
