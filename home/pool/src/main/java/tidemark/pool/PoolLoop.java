@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.net.InetAddress;
 import java.net.SocketAddress;
 import java.net.UnknownHostException;
@@ -63,12 +64,18 @@ record PoolLoop(EventLoopScheduler loop) implements PoolThread {
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true);
     if (SocketTypes.EPOLL) {
-      // No TCP_USER_TIMEOUT: it would also end a COPY that PostgreSQL is slow to read.
       socket
           .option(EpollChannelOption.TCP_KEEPIDLE, 1)
           .option(EpollChannelOption.TCP_KEEPINTVL, 1)
           .option(EpollChannelOption.TCP_KEEPCNT, SILENCE_MILLIS / 1_000 - 1);
     }
-    return socket.connect(address);
+    ChannelFuture connecting = socket.connect(address);
+    connecting.addListener(
+        _ -> {
+          if (connecting.isSuccess() && connecting.channel() instanceof EpollSocketChannel channel) {
+            SilenceWatch.start(channel, SILENCE_MILLIS);
+          }
+        });
+    return connecting;
   }
 }
