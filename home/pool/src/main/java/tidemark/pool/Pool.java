@@ -89,6 +89,9 @@ final class Pool {
 
   private final Set<ServerConnection> pinned = new HashSet<>();
 
+  /** Those that wait for a look at the catalog, on their way to a borrower. */
+  private final Set<ServerConnection> vetted = new HashSet<>();
+
   /** The longest idle first. */
   private final SequencedSet<ServerConnection> idle = new LinkedHashSet<>();
 
@@ -338,8 +341,36 @@ final class Pool {
   /** Has a login's connections closed as soon as they are free. */
   void retire(PostgresLogin login) {
     Predicate<ServerConnection> isAlike = it -> external.areAlike(it.login, login);
-    lent.keySet().stream().filter(isAlike).forEach(it -> it.isRetired = true);
-    idle.stream().filter(isAlike).toList().forEach(this::closeIdle);
+    connections().stream().filter(isAlike).forEach(this::retire);
+  }
+
+  private void retire(ServerConnection connection) {
+    connection.isRetired = true;
+    if (idle.contains(connection)) {
+      closeIdle(connection);
+    }
+  }
+
+  /** Keeps from new sessions all that was planned or compiled under these roles' old rights. */
+  void onRolesAltered(Set<String> roles) {
+    for (ServerConnection each : connections()) {
+      Residue residue = each.residue;
+      if (residue != null && (roles.contains(each.login.user()) || residue.mayBeOfSuperuser())) {
+        residue.outdate();
+        each.statements.doubtShared();
+        if (!residue.isPrivate) {
+          retire(each);
+        }
+      }
+    }
+  }
+
+  private List<ServerConnection> connections() {
+    return Stream.of(lent.keySet(), vetted, idle).flatMap(Set::stream).toList();
+  }
+
+  boolean hasConnections() {
+    return count > 0;
   }
 
   /** Gives up an idle connection, for something that PostgreSQL had no room for. */
@@ -453,8 +484,31 @@ final class Pool {
 
   private void lendIdle(ServerConnection connection, Borrower borrower) {
     idle.remove(connection);
-    queue.remove(borrower);
-    lend(connection, borrower);
+    Residue residue = connection.residue;
+    if (residue != null && residue.hasFixedTypes() && !residue.isPrivate) {
+      dial(borrower, replace -> vet(connection, borrower, replace));
+    } else {
+      queue.remove(borrower);
+      lend(connection, borrower);
+    }
+  }
+
+  /** A migration may have altered a type that its routines have compiled. */
+  private void vet(ServerConnection connection, Borrower borrower, Runnable replace) {
+    vetted.add(connection);
+    watchOf(connection)
+        .look(
+            look -> {
+              vetted.remove(connection);
+              if (look == null
+                  || !connection.isOpen()
+                  || connection.isRetired
+                  || connection.residue().hasOwnRoutines(look.graph())) {
+                connection.leave(replace);
+              } else {
+                onReady(connection, borrower);
+              }
+            });
   }
 
   private boolean canDial() {
@@ -514,6 +568,9 @@ final class Pool {
     lent.put(connection, start(Queue.Line.of(borrower)));
     queue.onServed(borrower.need());
     loans.increment();
+    if (connection.residue != null) {
+      connection.residue.expectRoutines(watchOf(connection).graph());
+    }
     if (borrower.need() != Note.Need.WRITE && readLimit.pauseNanos() > 0) {
       scheduler.schedule(readLimit.pauseNanos(), this::serveSoon);
     }
@@ -543,15 +600,17 @@ final class Pool {
         login,
         borrower.state().startsWith,
         Reply.of(
-            connection -> {
-              if (stopsDialling(borrower)) {
-                lend(connection, borrower);
-                serveSoon();
-              } else {
-                giveBack(connection, false);
-              }
-            },
+            connection -> onReady(connection, borrower),
             error -> onDialFailed(borrower, login, error)));
+  }
+
+  private void onReady(ServerConnection connection, Borrower borrower) {
+    if (stopsDialling(borrower)) {
+      lend(connection, borrower);
+      serveSoon();
+    } else {
+      giveBack(connection, false);
+    }
   }
 
   private boolean stopsDialling(Borrower borrower) {
@@ -669,8 +728,12 @@ final class Pool {
 
     @Override
     public void onClosed() {
-      idle.remove(connection);
-      connection.close(Pool.this::onGone);
+      if (vetted.contains(connection)) {
+        connection.isRetired = true;
+      } else {
+        idle.remove(connection);
+        connection.close(Pool.this::onGone);
+      }
     }
   }
 }

@@ -72,7 +72,8 @@ record PoolLoop(EventLoopScheduler loop) implements PoolThread {
     ChannelFuture connecting = socket.connect(address);
     connecting.addListener(
         _ -> {
-          if (connecting.isSuccess() && connecting.channel() instanceof EpollSocketChannel channel) {
+          if (connecting.isSuccess()
+              && connecting.channel() instanceof EpollSocketChannel channel) {
             SilenceWatch.start(channel, SILENCE_MILLIS);
           }
         });

@@ -31,7 +31,7 @@ public final class PoolService {
     ReadLimit readLimit = new ReadLimit(thread, probe::measure, timeline::lagNanos);
     Dialler dialler = new Dialler(thread, url, requiresPassword);
     pool = new Pool(thread, dialler, timeline, readLimit, probe, url, size, metrics);
-    roles = new RoleWatch(thread, url);
+    roles = new RoleWatch(thread, url, pool::hasConnections, pool::onRolesAltered);
     LoginChecks checks = new LoginChecks(pool, roles);
     Convoys convoys = new Convoys(pool, readLimit, metrics);
     BiFunction<Peer, Stream, Stream.Listener> accept =

@@ -89,6 +89,7 @@ final class Preparations {
       return;
     } else if (mayShare(prepare, source)
         && transcript.isSameForAll(parse, prepare.resultType() != 0)) {
+      transcript.hasShared = true;
       share(name, source.slice(), prepare.resultType());
     } else {
       parseUnseen(name, parse, prepare.resultType(), () -> held.addOwn(name, prepare.id()));

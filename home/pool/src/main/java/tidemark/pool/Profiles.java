@@ -42,30 +42,37 @@ final class Profiles {
       SELECT %1$s, %2$s, NULL, '30'; SET LOCAL statement_timeout = 0;
       WITH given (name) AS (SELECT pg_catalog.split_part(item, '=', 1)
         FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS item
-        WHERE setrole IN (0, (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = SESSION_USER))
-          AND setdatabase IN (0, (SELECT oid FROM pg_catalog.pg_database
-            WHERE datname = pg_catalog.current_database())))
+        WHERE setrole OPERATOR(pg_catalog.=) ANY (SELECT 0 UNION SELECT oid FROM pg_catalog.pg_roles
+            WHERE rolname OPERATOR(pg_catalog.=) SESSION_USER)
+          AND setdatabase OPERATOR(pg_catalog.=) ANY (SELECT 0 UNION SELECT oid
+            FROM pg_catalog.pg_database WHERE datname OPERATOR(pg_catalog.=) CURRENT_CATALOG))
       SELECT %3$s, %4$s, origin, %5$s FROM (
         SELECT name, pg_catalog.current_setting(name), CASE
-            WHEN context = 'user' AND source IN ('global', 'database', 'user', 'database user')
-            THEN 'login' WHEN source NOT IN ('client', 'session') THEN 'server' END, boot_val
-          FROM pg_catalog.pg_settings WHERE name <> 'statement_timeout' AND %6$s
-            AND (source NOT IN ('default', 'override') OR pg_catalog.lower(name) IN ('%7$s'))
-        UNION ALL SELECT name, NULL, 'login', NULL FROM given WHERE name = 'statement_timeout'
+            WHEN context OPERATOR(pg_catalog.=) 'user'
+              AND source OPERATOR(pg_catalog.=) ANY ('{global,database,user,database user}') THEN 'login'
+            WHEN source OPERATOR(pg_catalog.<>) ALL ('{client,session}') THEN 'server' END, boot_val
+          FROM pg_catalog.pg_settings WHERE name OPERATOR(pg_catalog.<>) 'statement_timeout' AND %6$s
+            AND (source OPERATOR(pg_catalog.<>) ALL ('{default,override}')
+              OR pg_catalog.lower(name) OPERATOR(pg_catalog.=) ANY ('{%7$s}'))
+        UNION ALL SELECT name, NULL, 'login', NULL FROM given
+          WHERE name OPERATOR(pg_catalog.=) 'statement_timeout'
         UNION ALL SELECT name, pg_catalog.current_setting(name, true),
-            CASE WHEN name IN (TABLE given) THEN 'login' END, ''
+            CASE WHEN name OPERATOR(pg_catalog.=) ANY (TABLE given) THEN 'login' END, ''
           FROM (SELECT pg_catalog.unnest(%%s) UNION TABLE given) AS names (name)
-          WHERE pg_catalog.strpos(name, '.') > 0 AND name !~* '^tidemark[.]' AND %8$s
+          WHERE name OPERATOR(pg_catalog.~) '[.]' AND name OPERATOR(pg_catalog.!~*) '^tidemark[.]'
+            AND %8$s
         UNION ALL SELECT 'role', pg_catalog.current_setting('role'),
-          CASE WHEN pg_catalog.current_setting('role') <> 'none' THEN 'login' END, 'none'
+          CASE WHEN pg_catalog.current_setting('role') OPERATOR(pg_catalog.<>) 'none' THEN 'login' END,
+          'none'
         UNION ALL SELECT 'session_authorization', SESSION_USER::pg_catalog.text, NULL, NULL
         UNION ALL SELECT '%9$s', pg_catalog.string_agg(prefix, ' ' ORDER BY prefix), NULL, NULL FROM (
           SELECT extname::pg_catalog.text FROM pg_catalog.pg_extension
           UNION SELECT pg_catalog.split_part(name, '.', 1) FROM pg_catalog.pg_settings
-          WHERE pg_catalog.strpos(name, '.') > 0 UNION SELECT 'tidemark') AS taken (prefix)
+          WHERE name OPERATOR(pg_catalog.~) '[.]' UNION SELECT 'tidemark') AS taken (prefix)
         UNION ALL SELECT '%10$s', %11$s, NULL, NULL
-        UNION ALL SELECT '%12$s', 'yes', NULL, NULL
-          WHERE pg_catalog.version() !~* 'windows|visual c|msvc|mingw'
+        UNION ALL SELECT '%12$s', 'yes', NULL, NULL FROM pg_catalog.pg_settings
+          WHERE name OPERATOR(pg_catalog.=) 'dynamic_shared_memory_type'
+            AND 'windows' OPERATOR(pg_catalog.<>) ALL (enumvals)
       ) AS settings (name, value, origin, built_in)
       """
           .formatted(
@@ -75,7 +82,7 @@ final class Profiles {
               SessionSql.hex("value"),
               SessionSql.hex("built_in"),
               SessionSql.NOT_OF_TRANSACTION,
-              String.join("', '", COMMON_SETTINGS.split("\\s+")),
+              String.join(",", COMMON_SETTINGS.split("\\s+")),
               SessionSql.IS_UNLISTED,
               Profile.TAKEN_PREFIXES,
               SERVER,

@@ -7,6 +7,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.Profile;
+import tidemark.pool.effects.CatalogGraph;
 import tidemark.pool.effects.Code;
 import tidemark.pool.effects.Effect;
 import tidemark.pool.effects.Reach;
@@ -57,9 +58,16 @@ final class Residue {
   private Map<String, String> parsingSettings = Map.of();
   private boolean hasSequences;
   private boolean hasPlans;
+  private boolean mayAlwaysPlan;
 
   /** Whether a routine's plan may give what a new plan would not. */
   private boolean hasOwnPlans;
+
+  /** The catalog by which a routine has compiled the user's types. Null if none has. */
+  private @Nullable CatalogGraph typesFixedBy;
+
+  /** Whether a routine may mean something else here than it would on a new connection. */
+  private boolean hasOwnRoutines;
 
   Residue(
       String server,
@@ -91,7 +99,7 @@ final class Residue {
 
   void setSettings(Map<String, String> found) {
     settings = Map.copyOf(found);
-    parsingSettings = settingsThat(name -> name.equals("role") || Code.bearsOnMeanings(name));
+    parsingSettings = settingsThat(Code::bearsOnMeanings);
     customNames = (int) found.keySet().stream().filter(this::isAddedName).count();
   }
 
@@ -126,8 +134,44 @@ final class Residue {
     return isPrivate || showsOthersNames || !lacking(state.defaults).isEmpty() ? -1 : customNames;
   }
 
-  void note(Reach reach) {
-    isPrivate |= reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE);
+  boolean hasOwnRoutines(CatalogGraph now) {
+    return hasOwnRoutines || (typesFixedBy != null && !typesFixedBy.equals(now));
+  }
+
+  /**
+   * A superuser can take any role. A login that starts in another role does not show if it is one.
+   */
+  boolean mayBeOfSuperuser() {
+    return "on".equals(profile.reported().get("is_superuser"))
+        || !"none".equals(profile.settings().get("role"));
+  }
+
+  boolean hasFixedTypes() {
+    return typesFixedBy != null;
+  }
+
+  /** Its roles' rights have changed, and PostgreSQL does not look again at what they allowed. */
+  void outdate() {
+    hasOwnRoutines = true;
+  }
+
+  /** No verdict names the routines that an operator, a cast or a domain runs. */
+  void expectRoutines(CatalogGraph graph) {
+    mayAlwaysPlan = graph.hasRoutinesAnywhere();
+    hasPlans |= mayAlwaysPlan;
+  }
+
+  /**
+   * @param graphBefore the catalog as it was last seen before the code ran
+   */
+  void note(Reach reach, CatalogGraph graphBefore) {
+    if (typesFixedBy == null && reach.has(Effect.FIXES_TYPES)) {
+      typesFixedBy = graphBefore;
+    }
+    // The next session could change its path or its role in the middle of a transaction.
+    hasOwnRoutines |= reach.has(Effect.FIXES_TYPES_BY_PATH);
+    isPrivate |=
+        hasOwnRoutines || reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE);
     hasRunUnreadCode |= reach.has(Effect.RUNS_UNREAD_CODE);
     hasSequences |= reach.has(Effect.ADVANCES_SEQUENCES);
     hasPlans |= reach.has(Effect.RUNS_ROUTINES);
@@ -166,7 +210,8 @@ final class Residue {
     String sql = changeTo(state);
     if (isAnothers) {
       sql += hasSequences ? "DISCARD SEQUENCES;" : "";
-      sql += hasOwnPlans ? discardPlans() : "";
+      // A plan has passed one role's checks, and this session may take any role at any moment.
+      sql += hasPlans || hasOwnPlans ? discardPlans() : "";
       hasSequences = false;
     }
     return sql;
@@ -174,7 +219,7 @@ final class Residue {
 
   /** Gives the SQL that does so. */
   String discardPlans() {
-    hasPlans = false;
+    hasPlans = mayAlwaysPlan;
     hasOwnPlans = false;
     return "DISCARD PLANS;";
   }
@@ -187,9 +232,9 @@ final class Residue {
       return "";
     }
     String sql = SessionSql.change(settings, wanted);
-    Map<String, String> meanings = settingsThat(Code::bearsOnMeanings);
+    Map<String, String> before = parsingSettings;
     setSettings(wanted);
-    hasOwnPlans |= hasPlans && !meanings.equals(settingsThat(Code::bearsOnMeanings));
+    hasOwnPlans |= hasPlans && !before.equals(parsingSettings);
     return sql;
   }
 

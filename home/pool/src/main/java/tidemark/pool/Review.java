@@ -103,12 +103,16 @@ final class Review {
       reach.widen(graph, code);
     }
     boolean hadOwnPlans = residue.hasOwnPlans() || reach.has(Effect.CHANGES_MEANINGS);
-    residue.note(reach);
-    if (reach.has(Effect.RELEASES)
-        && (reach.has(Effect.RUNS_ROUTINES) || reach.has(Effect.HOLDS))) {
-      // A routine or a block can drop prepared statements without a word to the client.
+    residue.expectRoutines(graph);
+    residue.note(reach, transcript.graphBefore);
+    // A routine or a block can drop prepared statements without a word to the client.
+    boolean mayHaveDropped =
+        reach.has(Effect.RELEASES) && (reach.has(Effect.RUNS_ROUTINES) || reach.has(Effect.HOLDS));
+    // One that is bound again after such a change is planned under another role than its key has.
+    if (mayHaveDropped || (transcript.hasShared && reach.has(Effect.CHANGES_MEANINGS))) {
       connection.statements.doubtShared();
     }
+    boolean routinesMayDiffer = hadOwnPlans || residue.hasOwnRoutines(graph);
     state.hidesState |= reach.has(Effect.HIDES_STATE);
     Set<String> written = reach.written();
     boolean mayShowHiddenSetting =
@@ -120,7 +124,9 @@ final class Review {
             look != null && written != null && isProved && !reach.has(Effect.WRITES_INDIRECTLY)
                 ? Meanings.of(written, transcript.graphBefore, look, pool.timeline::tokenOf)
                 : List.of(),
-            isProved && !mayShowHiddenSetting && !(hadOwnPlans && reach.has(Effect.RUNS_ROUTINES)));
+            isProved
+                && !mayShowHiddenSetting
+                && !(routinesMayDiffer && reach.has(Effect.RUNS_ROUTINES)));
   }
 
   private void askForPosition() {
@@ -185,13 +191,20 @@ final class Review {
     Map<String, String> found = new HashMap<>(areAll ? Map.of() : residue.settings());
     found.putAll(SessionSql.settingsIn(rows));
     state.hasPrivilegedSetting &= !areAll;
+    // Restoring that takes the role away, even one that the login starts with.
+    String user = found.get("session_authorization");
+    boolean isAnotherUser =
+        user != null
+            && !residue.isAsReset("session_authorization", user)
+            && !"none".equals(found.get("role"));
     for (List<@Nullable String> row : rows) {
       String name = SessionSql.nameIn(row);
       String value = found.get(name);
       if (value != null
           && row.get(1) != null
           && row.get(2) == null
-          && residue.isAsReset(name, value)) {
+          && residue.isAsReset(name, value)
+          && !(name.equals("role") && isAnotherUser)) {
         found.remove(name);
       }
       state.hasPrivilegedSetting |=

@@ -44,7 +44,8 @@ final class RoleReader {
   private static final String ROLES =
       """
       SELECT rolname,
-        concat_ws(' ', r.oid, rolcanlogin, rolconnlimit, rolsuper, rolinherit,
+        concat_ws(' ', r.oid, rolcanlogin, rolconnlimit, rolsuper, rolinherit, rolbypassrls,
+          r.oid = (SELECT datdba FROM pg_database WHERE datname = current_database()),
           rolvaliduntil < now(), s.stamp, m.stamp),
         ARRAY[pg_stat_get_xact_numscans('pg_authid_oid_index'::regclass),
           length(pg_get_userbyid(r.oid)),
@@ -66,6 +67,9 @@ final class RoleReader {
    * What one look found.
    *
    * @param changed new and dropped roles too, and the members of those that changed
+   * @param altered the roles of an earlier look whose attributes or memberships are seen to differ,
+   *     and their members. Unlike those that changed, they never come of a dropped cache.
+   * @param stamps for the reader that follows this one
    * @param watched the roles of which no change can escape the next look
    * @param mayLogIn the roles that have the right to
    * @param verifiers by role; none unless home's role may read them
@@ -73,6 +77,8 @@ final class RoleReader {
   record Look(
       boolean allChanged,
       Set<String> changed,
+      Set<String> altered,
+      Map<String, String> stamps,
       Set<String> watched,
       Set<String> mayLogIn,
       Map<String, String> verifiers) {}
@@ -112,13 +118,14 @@ final class RoleReader {
 
   private final Link link;
   private Server server = new Server("", false, false, 0);
-  private Map<String, String> stamps = Map.of();
+  private Map<String, String> stamps;
 
   /** The roles for which a scan has been seen, which shows that the method works here. */
   private final Set<String> proved = new HashSet<>();
 
-  RoleReader(Link link) {
+  RoleReader(Link link, Map<String, String> earlierStamps) {
     this.link = link;
+    stamps = earlierStamps;
   }
 
   Look look() throws SQLException {
@@ -134,7 +141,11 @@ final class RoleReader {
     Set<String> changed = new HashSet<>(stamps.keySet());
     Map<String, String> found = new HashMap<>();
     ArrayDeque<Role> spreading = new ArrayDeque<>();
+    ArrayDeque<Role> differing = new ArrayDeque<>();
     for (Role role : roles) {
+      if (!role.stamp.equals(stamps.getOrDefault(role.name, role.stamp))) {
+        differing.add(role);
+      }
       changed.remove(role.name);
       found.put(role.name, role.stamp);
       if (role.wasScanned || !role.stamp.equals(stamps.get(role.name))) {
@@ -148,10 +159,14 @@ final class RoleReader {
     }
     proved.removeAll(changed);
     stamps = found;
+    Set<String> altered = new HashSet<>(changed);
+    addWithMembers(differing, roles, altered);
     addWithMembers(spreading, roles, changed);
     return new Look(
         !server.equals(before),
         changed,
+        altered,
+        found,
         server.showsEverything ? Set.copyOf(proved) : Set.of(),
         roles.stream().filter(Role::mayLogIn).map(Role::name).collect(Collectors.toSet()),
         verifiers.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));

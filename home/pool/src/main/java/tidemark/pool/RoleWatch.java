@@ -6,6 +6,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,8 +17,9 @@ import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
 /**
- * Keeps track of changes to PostgreSQL's roles while a site asks, so that a login need be tried
- * again only after one. See journal/watching-logins.md.
+ * Keeps track of changes to PostgreSQL's roles while a site asks or the pool has connections, so
+ * that a login need be tried again only after one, and no plan outlasts the rights that it took.
+ * See journal/watching-logins.md.
  */
 final class RoleWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RoleWatch.class);
@@ -26,11 +29,14 @@ final class RoleWatch implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final PostgresUrl url;
+  private final BooleanSupplier isInUse;
+  private final Consumer<Set<String>> onAltered;
   private final Map<String, Long> changed = new HashMap<>();
   private final List<Runnable> awaitingLook = new ArrayList<>();
   private Set<String> watched = Set.of();
   private Set<String> mayLogIn = Set.of();
   private Map<String, String> verifiers = Map.of();
+  private volatile Map<String, String> stamps = Map.of();
   private long mark;
   private long allChanged;
   private long lookedNanos;
@@ -42,7 +48,16 @@ final class RoleWatch implements AutoCloseable {
   private volatile @Nullable Link link;
   private volatile @Nullable RoleReader reader;
 
-  RoleWatch(Scheduler scheduler, PostgresUrl url) {
+  /**
+   * @param onAltered takes the roles whose rights may have changed
+   */
+  RoleWatch(
+      Scheduler scheduler,
+      PostgresUrl url,
+      BooleanSupplier isInUse,
+      Consumer<Set<String>> onAltered) {
+    this.isInUse = isInUse;
+    this.onAltered = onAltered;
     this.scheduler = scheduler;
     this.url = url;
     mark = url.machine().random().nextLong(1, 1L << 62);
@@ -93,6 +108,10 @@ final class RoleWatch implements AutoCloseable {
   }
 
   private void tick() {
+    if (isInUse.getAsBoolean()) {
+      askedNanos = scheduler.nowNanos();
+      isWanted = true;
+    }
     if (isLooking || !isWanted) {
       return;
     }
@@ -131,7 +150,7 @@ final class RoleWatch implements AutoCloseable {
       if (current == null) {
         Link opened = Link.open(url);
         link = opened;
-        current = new RoleReader(opened);
+        current = new RoleReader(opened, stamps);
         reader = current;
       }
       return current.look();
@@ -149,6 +168,10 @@ final class RoleWatch implements AutoCloseable {
     if (look != null) {
       mark++;
       lookedNanos = startNanos;
+      stamps = look.stamps();
+      if (!look.altered().isEmpty()) {
+        onAltered.accept(look.altered());
+      }
       watched = look.watched();
       mayLogIn = look.mayLogIn();
       verifiers = look.verifiers();

@@ -1,5 +1,7 @@
 package tidemark.pool;
 
+import static tidemark.passthrough.wire.SettingSql.text;
+
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -10,11 +12,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tidemark.passthrough.wire.SettingSql;
 import tidemark.pool.effects.Code;
 
 /**
- * The SQL with which the pool reads and restores a session's state. Text crosses as hexadecimal
- * UTF-8, and names are qualified, so that none of the session's settings changes what it means.
+ * The SQL with which the pool reads and restores a session's state. Text crosses in ASCII, and
+ * every name and operator is qualified, so that none of the session's settings changes what it
+ * means. That rules out {@code IN}, {@code LIKE} and {@code NULLIF}, which find operators by the
+ * search path.
  */
 final class SessionSql {
   /** These are set last and in this order, as they may take away the right to set others. */
@@ -24,11 +29,11 @@ final class SessionSql {
   static final String POSITION = "SELECT pg_catalog.pg_current_wal_insert_lsn();";
 
   static final String NOT_OF_TRANSACTION =
-      "name NOT IN ('transaction_isolation', 'transaction_read_only', 'transaction_deferrable')";
+      "name OPERATOR(pg_catalog.!~) '^transaction_(isolation|read_only|deferrable)$'";
 
   /** A setting that a library has defined is in {@code pg_settings}, unless it is secret. */
   static final String IS_UNLISTED =
-      "coalesce('NO_SHOW_ALL' = ANY (pg_catalog.pg_settings_get_flags(name)), true)";
+      "coalesce('NO_SHOW_ALL' OPERATOR(pg_catalog.=) ANY (pg_catalog.pg_settings_get_flags(name)), true)";
 
   /**
    * One row: whether the session has a temporary schema, anything in it, prepared statements of
@@ -36,15 +41,16 @@ final class SessionSql {
    */
   static final String HOLDINGS =
       """
-      SELECT pg_catalog.pg_my_temp_schema() <> 0,
+      SELECT pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.<>) 0,
         EXISTS (SELECT FROM pg_catalog.pg_depend
-          WHERE refclassid = 'pg_catalog.pg_namespace'::pg_catalog.regclass
-            AND refobjid = pg_catalog.pg_my_temp_schema()),
+          WHERE refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass
+            AND refobjid OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()),
         EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql),
         EXISTS (SELECT pg_catalog.pg_listening_channels())
           OR EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
           OR EXISTS (SELECT FROM pg_catalog.pg_locks
-            WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid());
+            WHERE locktype OPERATOR(pg_catalog.=) 'advisory'
+              AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid());
       """;
 
   private SessionSql() {}
@@ -52,8 +58,9 @@ final class SessionSql {
   /** Rows of a name, a value, and whether a login could not set it again by itself. */
   static String listedSettings(String user) {
     return """
-        SELECT %s, %s, context = 'superuser' AND NOT pg_catalog.has_parameter_privilege(%s, name, 'SET')
-        FROM pg_catalog.pg_settings WHERE source = 'session' AND %s;
+        SELECT %s, %s, context OPERATOR(pg_catalog.=) 'superuser'
+          AND NOT pg_catalog.has_parameter_privilege(%s, name, 'SET')
+        FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session' AND %s;
         """
         .formatted(
             hex("name"), hex("pg_catalog.current_setting(name)"), text(user), NOT_OF_TRANSACTION);
@@ -95,8 +102,7 @@ final class SessionSql {
   }
 
   private static String setting(String name, @Nullable String value) {
-    return "SELECT pg_catalog.set_config(%s, %s, false);"
-        .formatted(text(name), value == null ? "NULL" : text(value));
+    return SettingSql.set(name, value, false) + ";";
   }
 
   static Map<String, String> settingsIn(List<List<@Nullable String>> rows) {
@@ -135,14 +141,7 @@ final class SessionSql {
 
   static String array(Collection<String> texts) {
     return texts.stream()
-        .map(SessionSql::text)
+        .map(SettingSql::text)
         .collect(Collectors.joining(", ", "ARRAY[", "]::pg_catalog.text[]"));
-  }
-
-  private static String text(String text) {
-    return text.matches("[\\w .,/:$\"+-]*")
-        ? "'" + text + "'"
-        : "pg_catalog.convert_from(pg_catalog.decode('%s', 'hex'), 'UTF8')"
-            .formatted(HexFormat.of().formatHex(text.getBytes(StandardCharsets.UTF_8)));
   }
 }

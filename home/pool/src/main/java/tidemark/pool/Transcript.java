@@ -24,6 +24,9 @@ final class Transcript {
   /** Whether the client has set the one setting of Tidemark's own that it may. */
   boolean setsStaleness;
 
+  /** Whether it has used a statement that the connection shares among sessions. */
+  boolean hasShared;
+
   private final Statements statements;
   private final ServerConnection connection;
   private final Map<String, Statement> prepared = new HashMap<>(2);
@@ -182,9 +185,11 @@ final class Transcript {
   }
 
   private Statement read(String sql) {
+    // PostgreSQL reports a change only as the group ends.
+    boolean isAsReported = Statement.readsAlikeAlways(sql) || !foresees(Effect.CHANGES_SYNTAX);
     return statements.read(
         sql,
-        "UTF8".equals(connection.reported.get("client_encoding")),
-        "on".equals(connection.reported.get("standard_conforming_strings")));
+        isAsReported && "UTF8".equals(connection.reported.get("client_encoding")),
+        isAsReported && "on".equals(connection.reported.get("standard_conforming_strings")));
   }
 }

@@ -32,7 +32,7 @@ class RoleReaderTest {
           CREATE ROLE staff; CREATE ROLE team IN ROLE staff;
           CREATE ROLE ann LOGIN PASSWORD 'old' IN ROLE team; CREATE ROLE bob LOGIN""");
       try (Link link = open(server, "home")) {
-        RoleReader reader = new RoleReader(link);
+        RoleReader reader = new RoleReader(link, Map.of());
         RoleReader.Look first = reader.look();
         assertTrue(first.allChanged());
         assertTrue(first.watched().containsAll(List.of("ann", "bob")));
@@ -77,7 +77,7 @@ class RoleReaderTest {
           SET password_encryption = md5; CREATE ROLE old LOGIN PASSWORD 'o'; RESET ALL""");
       try (Link link = open(server, "home");
           Link ann = open(server, "ann")) {
-        RoleReader reader = new RoleReader(link);
+        RoleReader reader = new RoleReader(link, Map.of());
         Installation.setUp(link, TableFilter.ALL, _ -> {});
         assertEquals(Map.of(), reader.look().verifiers());
 

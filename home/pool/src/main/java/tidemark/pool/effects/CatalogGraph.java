@@ -23,10 +23,20 @@ public final class CatalogGraph {
   static final String ON_DEFINITION = "\0definition";
   static final String ON_LOGIN = "\0login";
 
+  /** PostgreSQL's own. Where it is called by name, its arguments are read instead. */
+  static final String SET_CONFIG = "\0set_config";
+
   /** Operators, casts and domains can run their routines in any statement. */
   static final String ANYWHERE = "\0anywhere";
 
   static final int MAX_SETTINGS = 2_000;
+
+  private static final Set<Effect> OF_UNKNOWN_TARGET =
+      Set.of(
+          Effect.WRITES_ANYTHING,
+          Effect.CHANGES_SETTINGS,
+          Effect.CHANGES_MEANINGS,
+          Effect.ADVANCES_SEQUENCES);
 
   final Map<Long, String> routineNames = new HashMap<>();
 
@@ -41,6 +51,7 @@ public final class CatalogGraph {
   private final Map<Name, Code> nodes = new HashMap<>();
   private final Map<Name, Reach> reaches = new HashMap<>();
   private Reach anywhere = new Reach();
+  private boolean hasRoutinesAnywhere;
   private final Set<String> customSettings = new LinkedHashSet<>();
 
   final Stamps stamps;
@@ -71,6 +82,8 @@ public final class CatalogGraph {
       }
     }
     anywhere = walk(List.of(new Name(Use.CALL, ANYWHERE)));
+    // Or else no answer could be kept, and no read could share a transaction.
+    hasRoutinesAnywhere = anywhere.has(Effect.RUNS_ROUTINES);
     if (!anywhere.has(Effect.FOLDS_STATE)) {
       anywhere.effects.remove(Effect.RUNS_ROUTINES);
     }
@@ -88,6 +101,11 @@ public final class CatalogGraph {
   /** Whatever in the catalog's code looks like the name of a custom setting. */
   public Set<String> customSettings() {
     return Collections.unmodifiableSet(customSettings);
+  }
+
+  /** Whether any statement may run a routine of the user's, by an operator, a cast or a domain. */
+  public boolean hasRoutinesAnywhere() {
+    return hasRoutinesAnywhere;
   }
 
   public boolean hasLoginTriggers() {
@@ -134,10 +152,14 @@ public final class CatalogGraph {
   }
 
   private Reach ofAllRelations() {
-    Reach reach = walk(nodes.keySet().stream().filter(name -> name.use() != Use.CALL).toList());
+    Reach reach = walk(nodes.keySet().stream().filter(CatalogGraph::isOfRelation).toList());
     reach.written.clear();
-    reach.effects.add(Effect.WRITES_ANYTHING);
+    reach.effects.addAll(OF_UNKNOWN_TARGET);
     return reach;
+  }
+
+  private static boolean isOfRelation(Name name) {
+    return name.use() != Use.CALL && name.use() != Use.DECLARE;
   }
 
   private void forEachName(Code code, Consumer<Name> action) {
@@ -200,12 +222,11 @@ public final class CatalogGraph {
       }
       case INSERT, CHANGE -> {
         // It is temporary, or one of PostgreSQL's own such as pg_settings.
-        if (!isKnown) {
-          reach.effects.addAll(
-              Set.of(Effect.WRITES_ANYTHING, Effect.CHANGES_SETTINGS, Effect.ADVANCES_SEQUENCES));
+        if (!isKnown || name.name().startsWith("pg_")) {
+          reach.effects.addAll(OF_UNKNOWN_TARGET);
         }
       }
-      case CALL -> {}
+      case CALL, DECLARE -> {}
     }
   }
 }

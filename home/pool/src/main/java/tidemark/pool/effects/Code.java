@@ -17,7 +17,10 @@ public final class Code {
   private static final int MAX_NAMES = 20_000;
   private static final Pattern NO_MEANING =
       Pattern.compile(
-          "application_name|client_connection_check_interval|tcp_keepalives_.*|role|.*_timeout|.*\\..*");
+          "application_name|client_connection_check_interval|tcp_keepalives_.*|.*_timeout|.*\\..*");
+
+  private static final Set<String> OF_SYNTAX =
+      Set.of("all", "client_encoding", "standard_conforming_strings");
 
   /** How a name is used. */
   enum Use {
@@ -27,7 +30,9 @@ public final class Code {
     CHANGE,
     /** What inserts and changes have in common. */
     WRITE,
-    CALL
+    CALL,
+    /** As the type of a routine's variable. */
+    DECLARE
   }
 
   record Name(Use use, String name) {}
@@ -137,6 +142,9 @@ public final class Code {
       }
       if (bearsOnMeanings(name)) {
         effects.add(Effect.CHANGES_MEANINGS);
+      }
+      if (OF_SYNTAX.contains(name)) {
+        effects.add(Effect.CHANGES_SYNTAX);
       }
     }
   }

@@ -50,8 +50,7 @@ final class CompiledRoutines {
       case "currval", "lastval" -> Code.of(Effect.RECALLS_SEQUENCES);
       case "pg_prepared_statement" -> Code.of(Effect.LISTS_PREPARED);
       case "current_setting", "now" -> Code.of(Effect.READS_STATE);
-      // Where it is called by name, its arguments are read instead.
-      case "set_config" -> Code.of(Effect.RUNS_UNREAD_CODE);
+      case CatalogGraph.SET_CONFIG -> Code.of(Effect.RUNS_UNREAD_CODE);
       default -> {
         if (HIDES_STATE.matcher(name).matches()) {
           yield Code.of(Effect.HIDES_STATE);

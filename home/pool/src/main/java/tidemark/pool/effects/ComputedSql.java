@@ -14,11 +14,34 @@ import tidemark.sql.syntax.Lexemes;
 record ComputedSql(String text, boolean isWhole) {
   private static final String NAME = '"' + Code.ANY_NAME + '"';
   private static final String VALUE = "'" + Code.ANY_NAME + "'";
-  private static final Pattern SPECIFIER = Pattern.compile("%(?:\\d+\\$)?([^\\d$])");
+  private static final Pattern SPECIFIER = Pattern.compile("(?s)%(?:\\d+\\$)?(.)");
+  private static final Pattern STAND_IN =
+      Pattern.compile(NAME.replace("?", "\\?") + "|" + VALUE.replace("?", "\\?"));
+
+  /** A computed name that goes on, and so may be that of any routine. */
+  private static final Pattern JOINED_CALL = Pattern.compile("(?U)\"\\?\"[\\w$]++\\s*+\\(");
+
   private static final Set<String> TRIGGER_NAMES =
       Set.of("tg_table_name", "tg_table_schema", "tg_relname");
 
   static ComputedSql of(Lexemes expression) {
+    ComputedSql sql = joined(expression);
+    return new ComputedSql(sql.text, sql.isWhole && sql.hasStandInsApart());
+  }
+
+  /** Inside a string or a comment, a computed part could end that, and go on as SQL. */
+  private boolean hasStandInsApart() {
+    if (text.length() > Statement.MAX_CHARS || JOINED_CALL.matcher(text).find()) {
+      return false;
+    }
+    long apart =
+        Lexemes.of(text, _ -> {}).all().stream()
+            .filter(token -> token.keyword().isEmpty() && token.text().equals(Code.ANY_NAME))
+            .count();
+    return apart == STAND_IN.matcher(text).results().count();
+  }
+
+  private static ComputedSql joined(Lexemes expression) {
     List<ComputedSql> parts = expression.splitAt("||").stream().map(ComputedSql::part).toList();
     return new ComputedSql(
         String.join("", parts.stream().map(ComputedSql::text).toList()),
@@ -30,7 +53,7 @@ record ComputedSql(String text, boolean isWhole) {
       return new ComputedSql(part.at(0).text(), true);
     }
     if (part.isCallOf(Set.of("format")) && part.size() > 3) {
-      ComputedSql format = of(part.argumentsOf(0).getFirst());
+      ComputedSql format = joined(part.argumentsOf(0).getFirst());
       return new ComputedSql(
           SPECIFIER.matcher(format.text).replaceAll(found -> standIn(found.group(1))),
           format.isWhole

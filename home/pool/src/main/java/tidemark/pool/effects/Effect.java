@@ -10,8 +10,14 @@ public enum Effect {
   /** It changes one of PostgreSQL's own settings beyond its transaction. */
   CHANGES_SETTINGS,
 
-  /** For a while at least, it changes a setting on which the meaning of a statement can depend. */
+  /**
+   * For a while at least, it changes the role, or a setting on which the meaning of a statement can
+   * depend.
+   */
   CHANGES_MEANINGS,
+
+  /** For a while at least, it may change how PostgreSQL finds the end of a string or a name. */
+  CHANGES_SYNTAX,
 
   /** It changes any setting, the role included, until its transaction ends. */
   SETS_LOCALLY,
@@ -33,7 +39,7 @@ public enum Effect {
   /** It runs code that cannot be read: another language's, or SQL that it computes. */
   RUNS_UNREAD_CODE,
 
-  /** It computes the name of a relation. */
+  /** It may use any relation, as by computing a name. */
   NAMES_ANY_RELATION,
 
   /** It has SQL's {@code EXECUTE}, and so does whatever the session has prepared. */
@@ -41,6 +47,12 @@ public enum Effect {
 
   /** It calls a routine of the user's, whose plans stay on the connection. */
   RUNS_ROUTINES,
+
+  /** It calls a routine whose variables keep, on the connection, the user's types as they were. */
+  FIXES_TYPES,
+
+  /** Another search path or role would have found other types for those variables. */
+  FIXES_TYPES_BY_PATH,
 
   /** Its value depends on a table, a setting, the role or the clock. */
   READS_STATE,

@@ -44,7 +44,8 @@ final class GraphReader {
                       "pg_class WHERE relkind = 'S' AND relpersistence <> 't'"),
                   hashOf(
                       "pg_constraint WHERE conrelid = 0",
-                      "pg_type WHERE typtype = 'd'",
+                      "pg_type WHERE typtype IN ('d', 'e', 'r')",
+                      "pg_attribute WHERE attrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')",
                       "pg_proc WHERE oid >= 16384",
                       "pg_operator WHERE oid >= 16384",
                       "pg_cast WHERE oid >= 16384",
@@ -99,18 +100,30 @@ final class GraphReader {
       ) AS trees (relation, kind, tree, writer)
       """;
 
-  /** A write to the first relation may be one to the second, whether by a cascade, and a stamp. */
+  /**
+   * A write to the first relation may be one to the second, whether by a cascade, a stamp, and
+   * whether the cascade sets defaults.
+   */
   private static final String SPREADS =
       """
-      SELECT source, target, cascades, hashtextextended(writer::text, 0) FROM (
-        SELECT inhparent, inhrelid, false, xmin FROM pg_inherits
-        UNION ALL SELECT inhrelid, inhparent, false, xmin FROM pg_inherits
-        UNION ALL SELECT confrelid, conrelid, true, xmin FROM pg_constraint
+      SELECT source, target, cascades, hashtextextended(writer::text, 0), defaults FROM (
+        SELECT inhparent, inhrelid, false, xmin, false FROM pg_inherits
+        UNION ALL SELECT inhrelid, inhparent, false, xmin, false FROM pg_inherits
+        UNION ALL SELECT confrelid, conrelid, true, xmin, 'd' IN (confupdtype, confdeltype) FROM pg_constraint
           WHERE confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd')
-      ) AS spreads (source, target, cascades, writer)
+      ) AS spreads (source, target, cascades, writer, defaults)
       """;
 
-  /** Trees by the routine that they count for. Compiled code that only a type calls is left out. */
+  /** The names that several types have. Every table has a type of its own name. */
+  private static final String NAMESAKES =
+      """
+      SELECT typname FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace
+      WHERE NOT starts_with(nspname, 'pg_temp_') GROUP BY typname HAVING count(*) > 1
+      """;
+
+  /**
+   * Trees by the routine that they count for. Extensions' code that only a type calls is left out.
+   */
   private static final String UNNAMED =
       """
       SELECT name, ':funcid ' || p.oid FROM (
@@ -120,7 +133,7 @@ final class GraphReader {
         UNION SELECT aggfnoid::oid::text, unnest(ARRAY[aggtransfn, aggfinalfn, aggcombinefn,
           aggmtransfn, aggminvtransfn, aggmfinalfn]) FROM pg_aggregate WHERE aggfnoid::oid >= 16384
       ) AS used (name, routine) JOIN pg_proc p ON p.oid = routine JOIN pg_language l ON l.oid = prolang
-      WHERE lanname NOT IN ('c', 'internal')
+      WHERE lanname NOT IN ('c', 'internal') OR provolatile = 'v' AND (lanname = 'internal' OR name <> 'anywhere')
       UNION ALL SELECT 'anywhere', conbin::text FROM pg_constraint WHERE contypid >= 16384 AND conbin IS NOT NULL
       UNION ALL SELECT 'anywhere', typdefaultbin::text FROM pg_type WHERE oid >= 16384 AND typdefaultbin IS NOT NULL
       UNION ALL SELECT evtevent, ':funcid ' || evtfoid FROM pg_event_trigger WHERE evtenabled <> 'D'
@@ -149,6 +162,7 @@ final class GraphReader {
     batch.each(TREES, reader::addTree);
     batch.each(SPREADS, reader::addSpread);
     batch.each(UNNAMED, reader::addUnnamed);
+    batch.each(NAMESAKES, reader::addNamesake);
     batch.execute("COMMIT");
     batch.run(link);
     reader.graph.finish();
@@ -179,8 +193,13 @@ final class GraphReader {
     graph.node(Use.READ, "pg_prepared_statements").effects.add(Effect.LISTS_PREPARED);
   }
 
+  private void addNamesake(ResultSet row) throws SQLException {
+    graph.node(Use.DECLARE, row.getString(1)).effects.add(Effect.FIXES_TYPES_BY_PATH);
+  }
+
   private void addRoutine(ResultSet row) throws SQLException {
-    String name = row.getString(2);
+    String name =
+        row.getLong(1) == TreeScan.SET_CONFIG ? CatalogGraph.SET_CONFIG : row.getString(2);
     String volatility = row.getString(3);
     boolean isVolatile = volatility.equals("v");
     String language = row.getString(4);
@@ -251,6 +270,9 @@ final class GraphReader {
       Code change = graph.node(Use.CHANGE, from);
       change.effects.add(Effect.WRITES_INDIRECTLY);
       change.use(Use.CHANGE, to);
+      if (row.getBoolean(5)) {
+        change.use(Use.INSERT, to);
+      }
     } else {
       spread(from, to);
     }

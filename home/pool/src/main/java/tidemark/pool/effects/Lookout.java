@@ -29,6 +29,7 @@ public final class Lookout implements AutoCloseable {
         SELECT xmin FROM pg_proc WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid = 0
+        UNION ALL SELECT xmin FROM pg_enum
         UNION ALL SELECT xmin FROM pg_event_trigger), 0)), %s,
         pg_snapshot_xmin(pg_current_snapshot())::text::int8
       """

@@ -41,6 +41,11 @@ public final class Statement {
     return new Statement(code);
   }
 
+  /** Whether no setting bears on where its names and strings end. */
+  public static boolean readsAlikeAlways(String sql) {
+    return sql.indexOf('\\') < 0 && isAscii(sql);
+  }
+
   private static boolean isAscii(String text) {
     for (int i = 0; i < text.length(); i++) {
       if (text.charAt(i) > 127) {
@@ -77,7 +82,8 @@ public final class Statement {
     for (Code.NameParameter parameter : code.nameParameters) {
       int index = parameter.number() - 1;
       String name = index >= 0 && index < values.size() ? values.get(index) : Code.ANY_NAME;
-      bound.set(Code.fold(name), parameter.isLocal());
+      // It may be in another encoding.
+      bound.set(isAscii(name) ? Code.fold(name) : Code.ANY_NAME, parameter.isLocal());
     }
     return bound;
   }

@@ -12,8 +12,9 @@ import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Lexer;
 
 /**
- * Reads SQL or PL/pgSQL as {@link Code}. It knows no grammar beyond how statements begin, so any
- * word counts as a relation that is read, and any before a parenthesis or after a dot as a call.
+ * Reads SQL or PL/pgSQL as {@link Code}. Any word counts as a relation that is read, and any before
+ * a parenthesis or after a dot as a call. A word that can write or set must stand in one of a few
+ * known forms, which show what it touches. In any other, it counts as touching everything.
  */
 final class TextScan {
   private static final int MAX_DEPTH = 4;
@@ -36,8 +37,18 @@ final class TextScan {
   private static final Set<String> BEFORE_STATEMENT = words("; begin then else loop");
   private static final Set<String> AFTER_VARIABLE = words(": = . [ ; , ) end when else");
   private static final Set<String> AFTER_COMPUTED_SQL = words("; into using loop");
-  private static final Set<String> BEFORE_LOCKING = words("for key on");
-  private static final Set<String> NOT_EXECUTED = words("function procedure on");
+  private static final Set<String> BEFORE_LOCKING = words("for key");
+  private static final Set<String> AFTER_INSERTED =
+      words("( as default overriding select values with");
+  private static final Set<String> OF_TRIGGER = words("function procedure");
+  private static final Set<String> TEXT_TYPES = words("text varchar");
+
+  /** Stands for a string whose value is not known. */
+  private static final String OBSCURE = "\\";
+
+  /** All that PostgreSQL can take for punctuation or an operator. */
+  private static final Pattern SYMBOL = Pattern.compile("[-+*/<>=~!@#%^&|`?(),.;:\\[\\]]+");
+
   private static final Set<String> OF_STATE =
       words(
           "current_date current_role current_schema current_time current_timestamp current_user"
@@ -55,7 +66,11 @@ final class TextScan {
   /** Those of the statement that is being read. */
   private final List<String> targets = new ArrayList<>();
 
+  /** Where a table stands before its list of columns, which is no call. */
   private int lastTarget = -1;
+
+  private boolean isInDefinition;
+  private boolean targetsEveryName;
 
   private TextScan(String text, boolean isProgram, int depth, Code code) {
     this.code = code;
@@ -78,7 +93,7 @@ final class TextScan {
       return new Lexeme(Lexer.Kind.QUOTED_NAME, Code.ANY_NAME, "");
     }
     return lexeme.keyword().regionMatches(true, 0, "u&'", 0, 3)
-        ? new Lexeme(Lexer.Kind.STRING, "\\", "")
+        ? new Lexeme(Lexer.Kind.STRING, OBSCURE, "")
         : lexeme;
   }
 
@@ -94,8 +109,16 @@ final class TextScan {
   /** The body of a routine. */
   static Code ofSource(String source, boolean isProgram) {
     Code code = new Code();
-    new TextScan(source, isProgram, 1, code).run();
+    TextScan scan = new TextScan(source, isProgram, 1, code);
+    scan.run();
     code.forgoParameters();
+    if (isProgram) {
+      Declarations declared = new Declarations(scan.tokens);
+      scan.addIf(declared.hasUsersTypes, Effect.FIXES_TYPES);
+      declared.unqualified.forEach(type -> code.use(Use.DECLARE, type));
+    }
+    // Which statements its callers have prepared is not known here.
+    scan.addIf(code.has(Effect.RUNS_PREPARED), Effect.RUNS_UNREAD_CODE);
     return code;
   }
 
@@ -116,6 +139,16 @@ final class TextScan {
         takeString(token.text());
       } else if (token.is(";")) {
         targets.clear();
+        isInDefinition = false;
+      } else if (token.kind() == Lexer.Kind.SYMBOL) {
+        // PostgreSQL may take it for white space, or for a part of a string.
+        addIf(!SYMBOL.matcher(token.text()).matches(), Effect.RUNS_UNREAD_CODE);
+      }
+    }
+    for (Lexeme token : targetsEveryName ? tokens.all() : List.<Lexeme>of()) {
+      if (token.isName()) {
+        code.use(Use.INSERT, token.text());
+        code.use(Use.CHANGE, token.text());
       }
     }
   }
@@ -150,35 +183,23 @@ final class TextScan {
       case "notify" -> code.effects.add(Effect.ACTS);
       case "execute" -> {}
       case "copy" -> {
+        addIf(statement.has("program"), Effect.WRITES_ANYTHING);
         if (!statement.at(1).is("(") && statement.has("from")) {
-          takeTarget(at + (statement.at(1).is("binary") ? 2 : 1), Use.INSERT);
+          lastTarget = tokens.endOfName(at + (statement.at(1).is("binary") ? 2 : 1));
+          takeTarget(lastTarget, Use.INSERT);
         }
-      }
-      case "truncate" -> {
-        takeDefinition(statement);
-        statement.all().stream()
-            .filter(Lexeme::isName)
-            .forEach(it -> code.use(Use.WRITE, it.text()));
       }
       default -> takeDefinition(statement);
     }
   }
 
   private void takeSet(Lexemes statement) {
-    String scope = statement.at(1).keyword();
-    if (scope.equals("transaction") || scope.equals("constraints")) {
-      return;
+    SetCommand command = SetCommand.of(statement);
+    if (command == null) {
+      code.effects.add(Effect.RUNS_UNREAD_CODE);
+    } else if (command.setting() != null) {
+      set(command.setting(), command.isLocal());
     }
-    boolean hasScope =
-        (scope.equals("local") || scope.equals("session")) && statement.at(2).isName();
-    int start = hasScope ? 2 : 1;
-    int end = statement.endOfName(start);
-    StringBuilder name = new StringBuilder();
-    for (int at = start; at <= end; at++) {
-      name.append(statement.at(at).text());
-    }
-    boolean goesOn = statement.at(end + 1).text().equals(Code.ANY_NAME);
-    set(goesOn ? Code.ANY_NAME : name.toString(), hasScope && scope.equals("local"));
   }
 
   private void set(String name, boolean isLocal) {
@@ -192,6 +213,8 @@ final class TextScan {
   /** What it defines may be run and gone again before the catalog is next read. */
   private void takeDefinition(Lexemes statement) {
     define();
+    isInDefinition = true;
+    addIf(statement.at(0).is("truncate") && statement.has("cascade"), Effect.NAMES_ANY_RELATION);
     boolean isDo = statement.at(0).is("do");
     if (isDo || statement.has("function") || statement.has("procedure")) {
       boolean isSql = false;
@@ -202,15 +225,20 @@ final class TextScan {
           addIf(isDo && !language.equals("plpgsql"), Effect.RUNS_UNREAD_CODE);
         }
       }
-      for (Lexeme token : statement.all()) {
-        if (token.isString()) {
-          takeNested(token.text(), !isSql);
+      for (int at = 0; at < statement.size(); at++) {
+        if (statement.at(at).isString()) {
+          String body = statement.at(at).text();
+          takeNested(body, !isSql);
+          boolean goesOn = statement.at(at + 1).isString();
+          addIf(goesOn || body.equals(Code.ANY_NAME), Effect.RUNS_UNREAD_CODE);
         }
       }
     }
   }
 
+  /** It may write anywhere, and set off the code of any relation that the text names. */
   private void define() {
+    targetsEveryName = true;
     code.effects.addAll(Set.of(Effect.WRITES_ANYTHING, Effect.HOLDS, Effect.CHANGES_SETTINGS));
     code.use(Use.CALL, CatalogGraph.ON_DEFINITION);
   }
@@ -228,21 +256,33 @@ final class TextScan {
     code.use(Use.READ, name);
     addIf(name.startsWith("pg_") && !name.equals("pg_catalog"), Effect.NEEDS_OWN_TRANSACTION);
     boolean isCalled = tokens.at(at + 1).is("(") && at != lastTarget;
-    if (isCalled && name.equals("set_config")) {
-      takeSetConfig(tokens.argumentsOf(at));
-    } else if (isCalled || (tokens.at(at - 1).is(".") && !name.equals(Code.ANY_NAME))) {
+    boolean isQualified = tokens.at(at - 1).is(".");
+    if (isCalled || (isQualified && !name.equals(Code.ANY_NAME))) {
       code.use(Use.CALL, name);
+    }
+    if (isCalled
+        && name.equals("set_config")
+        && (!isQualified || tokens.at(at - 2).text().matches("pg_catalog|\\?"))) {
+      takeSetConfig(tokens.argumentsOf(at));
     }
   }
 
+  /** For PostgreSQL's own. The graph knows any other routine of that name. */
   private void takeSetConfig(List<Lexemes> arguments) {
     if (arguments.size() != 3) {
       return;
     }
     Lexemes name = arguments.getFirst();
     Lexemes scope = arguments.getLast();
-    boolean isLocal = scope.size() == 1 && scope.at(0).text().matches("true|t");
-    boolean isAlone = name.size() == 1 || (name.size() == 3 && name.at(1).is("::"));
+    boolean isLocal =
+        scope.size() == 1
+            && (scope.at(0).is("true")
+                || (scope.at(0).isString() && scope.at(0).text().matches("true|t")));
+    boolean isAlone =
+        name.size() == 1
+            || (name.size() == 3
+                && name.at(1).is("::")
+                && TEXT_TYPES.contains(name.at(2).keyword()));
     Lexeme first = name.at(0);
     if (isAlone && first.kind() == Lexer.Kind.PARAMETER && first.text().length() < 7) {
       code.nameParameters.add(
@@ -260,18 +300,10 @@ final class TextScan {
       case "into" -> takeInto(at, before);
       case "from" -> {
         if (before.equals("delete")) {
-          takeTarget(at + 1, Use.CHANGE);
+          takeTarget(targetFrom(at + 1), Use.CHANGE);
         }
       }
-      case "update" -> {
-        if (before.equals("do")) {
-          targets.forEach(target -> code.use(Use.CHANGE, target));
-        } else if (BEFORE_LOCKING.contains(before)) {
-          code.effects.add(Effect.LOCKS);
-        } else if (!tokens.at(at + 1).is("set")) {
-          takeTarget(at + 1, Use.CHANGE);
-        }
-      }
+      case "update" -> takeUpdate(at, before);
       case "share" -> addIf(BEFORE_LOCKING.contains(before), Effect.LOCKS);
       case "default" -> targets.forEach(target -> code.use(Use.INSERT, target));
       // It may follow EXPLAIN.
@@ -281,29 +313,67 @@ final class TextScan {
     }
   }
 
-  private void takeInto(int at, String before) {
-    if (before.equals("insert") || before.equals("merge")) {
-      takeTarget(at + 1, Use.INSERT);
-      if (before.equals("merge")) {
-        takeTarget(at + 1, Use.CHANGE);
-      }
-    } else if (!isProgram) {
+  private void takeUpdate(int at, String before) {
+    int target = targetFrom(at + 1);
+    boolean isStatement = tokens.at(target).isName() && leadsTo(target, "set");
+    if (isStatement) {
+      takeTarget(target, Use.CHANGE);
+    }
+    if (tokens.at(at + 1).is("set") && (before.equals("do") || before.equals("then"))) {
+      targets.forEach(earlier -> code.use(Use.CHANGE, earlier));
+    } else if (BEFORE_LOCKING.contains(before)) {
+      code.effects.add(Effect.LOCKS);
+    } else if (!isStatement && !before.equals(".")) {
       define();
     }
   }
 
-  private void takeTarget(int start, Use use) {
-    int at = tokens.at(start).is("only") ? start + 1 : start;
-    at = tokens.endOfName(tokens.at(at).is("(") ? at + 1 : at);
+  private void takeInto(int at, String before) {
+    int target = targetFrom(at + 1);
+    if (before.equals("insert") && AFTER_INSERTED.contains(tokens.at(target + 1).keyword())) {
+      lastTarget = target;
+      takeTarget(target, Use.INSERT);
+    } else if (before.equals("merge") && leadsTo(target, "using")) {
+      takeTarget(target, Use.INSERT);
+      takeTarget(target, Use.CHANGE);
+    } else if (!isProgram || MUTATIONS.contains(before)) {
+      define();
+    }
+  }
+
+  /** Where the name of a table ends. */
+  private int targetFrom(int start) {
+    int at = start;
+    if (tokens.at(at).is("only")) {
+      at += tokens.at(at + 1).is("(") ? 2 : 1;
+    }
+    return tokens.endOfName(at);
+  }
+
+  /** Whether no more than an alias stands between a table and a keyword. */
+  private boolean leadsTo(int target, String keyword) {
+    int at = target + 1;
+    at += tokens.at(at).is(")") || tokens.at(at).is("*") ? 1 : 0;
+    at += tokens.at(at).is("as") ? 1 : 0;
+    return tokens.at(at).is(keyword) || (tokens.at(at).isName() && tokens.at(at + 1).is(keyword));
+  }
+
+  private void takeTarget(int at, Use use) {
     if (tokens.at(at).isName()) {
-      lastTarget = at;
       targets.add(tokens.at(at).text());
       code.use(use, tokens.at(at).text());
+    } else {
+      define();
     }
   }
 
   private void takeExecute(int at) {
-    if (NOT_EXECUTED.contains(tokens.at(at + 1).keyword())) {
+    String next = tokens.at(at + 1).keyword();
+    boolean namesTriggersRoutine =
+        isInDefinition
+            && OF_TRIGGER.contains(next)
+            && tokens.at(tokens.endOfName(at + 2) + 1).is("(");
+    if (next.equals("on") || namesTriggersRoutine) {
       return;
     }
     if (isProgram) {

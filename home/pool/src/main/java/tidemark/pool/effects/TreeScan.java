@@ -14,7 +14,7 @@ import tidemark.pool.effects.Code.Use;
  * take a lock on their tables, and so wait for every migration.
  */
 final class TreeScan {
-  private static final long SET_CONFIG = 2078;
+  static final long SET_CONFIG = 2078;
   private static final Pattern FIELD =
       Pattern.compile(
           ":(funcid|opfuncid|aggfnoid|winfnoid|relid|commandType|consttype) (\\d+)"
@@ -50,6 +50,9 @@ final class TreeScan {
     }
     if (tree.contains("{ROWMARKCLAUSE")) {
       code.effects.add(Effect.LOCKS);
+    }
+    if (tree.contains("{NOTIFY")) {
+      code.effects.add(Effect.ACTS);
     }
     if (named.contains("pg_settings")) {
       code.effects.add(Effect.NEEDS_OWN_TRANSACTION);

@@ -3,6 +3,7 @@ package tidemark.pool.effects;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotSame;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
@@ -71,6 +73,30 @@ record CatalogGraphTest(Path programs) {
         AS $$BEGIN EXECUTE format('INSERT INTO log VALUES (%L)', $1) || ' RETURNING 1'; END$$;
       CREATE FUNCTION step(text, int) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.sum', $1, false)$$;
       CREATE AGGREGATE total(int) (SFUNC = step, STYPE = text);
+      CREATE AGGREGATE switched(text, bool) (SFUNC = pg_catalog.set_config, STYPE = text, INITCOND = 'a.b');
+      CREATE TABLE set (v int);
+      CREATE FUNCTION by_cursor() RETURNS void LANGUAGE plpgsql
+        AS 'DECLARE c refcursor; BEGIN OPEN c FOR UPDATE log SET what = NULL RETURNING 1; END';
+      CREATE FUNCTION logged() RETURNS int LANGUAGE sql AS 'INSERT INTO public.log VALUES (1) RETURNING 1';
+      CREATE TABLE shelf (id int PRIMARY KEY);
+      CREATE TABLE book (shelf int DEFAULT logged() REFERENCES shelf ON DELETE SET DEFAULT);
+      CREATE FUNCTION by_flag(t bool) RETURNS text LANGUAGE sql AS $$SELECT set_config('app.flag', '', t)$$;
+      CREATE FUNCTION by_block(text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE format('DO %L', $1); END$$;
+      CREATE FUNCTION padded(text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE format('SELECT %10s', $1); END$$;
+      CREATE FUNCTION in_string(text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE format('SELECT ''a%I'' ', $1); END$$;
+      CREATE FUNCTION suffixed(text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE format('SELECT %I_all()', $1); END$$;
+      CREATE FUNCTION by_word(function text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE function; END';
+      CREATE FUNCTION by_prepared() RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE 'EXECUTE p'; END$$;
+      CREATE TABLE account (id int);
+      CREATE TABLE billing.account (id int);
+      CREATE FUNCTION of_one() RETURNS void LANGUAGE plpgsql
+        AS 'DECLARE a log%ROWTYPE; b billing.account; c billing.account.id%TYPE; BEGIN END';
+      CREATE FUNCTION of_row() RETURNS void LANGUAGE plpgsql AS 'DECLARE a account%ROWTYPE; BEGIN END';
+      CREATE FUNCTION of_column() RETURNS void LANGUAGE plpgsql
+        AS 'BEGIN DECLARE n int := 1; a CONSTANT account.id%TYPE := 1; BEGIN END; END';
+      CREATE TYPE mood AS ENUM ('a');
+      CREATE TYPE billing.mood AS ENUM ('b');
+      CREATE FUNCTION of_enum() RETURNS void LANGUAGE plpgsql AS 'DECLARE c CURSOR (m mood) FOR SELECT m; BEGIN END';
       """;
 
   /** These bear only on what may be reused. */
@@ -79,6 +105,7 @@ record CatalogGraphTest(Path programs) {
           Effect.READS_STATE,
           Effect.NEEDS_OWN_TRANSACTION,
           Effect.RUNS_ROUTINES,
+          Effect.CHANGES_SYNTAX,
           Effect.CHANGES_MEANINGS);
 
   private static Postgres server;
@@ -162,17 +189,72 @@ record CatalogGraphTest(Path programs) {
           SET LOCAL "App".user_id = 1; SET LOCAL statement_timeout = 5 | local:app.user_id sets_locally
           SELECT set_config('timezone', 'UTC', false) | changes_settings
           UPDATE pg_settings SET setting = '1' | advances_sequences changes_settings writes_anything
-          DO $$ BEGIN RESET app.x; END $$ | app.x changes_settings holds writes_anything
+          DO $$ BEGIN RESET app.x; END $$ | advances_sequences app.x changes_settings holds writes_anything
           SELECT lastval() | recalls_sequences
           SELECT put('a.b') | pins
           SELECT setseed(0.5) | pins
           SET seed = 0.5 | pins
           SELECT run('SELECT 1') | unread
           SELECT query_to_xml('SELECT 1', true, true, '') | unread
+          UPDATE set SET v = 1 | set
+          UPDATE ONLY (public.set) AS s SET v = 1 | set
+          SELECT by_cursor() | locks log writes_indirectly
+          DELETE FROM shelf | book log shelf writes_indirectly
+          MERGE INTO log l USING set ON true WHEN MATCHED THEN UPDATE SET what = '' | log
+          SELECT s.update FROM log s | ``
+          SET transaction.user_id = 1; SET constraints.a TO 1; RESET local.b | constraints.a local.b transaction.user_id
+          SET TRANSACTION READ ONLY; SET CONSTRAINTS ALL DEFERRED | ``
+          SET TRANSACTION SNAPSHOT '1-1' | sets_locally
+          SET LOCAL SESSION AUTHORIZATION a; SET LOCAL TIME ZONE 'UTC' | sets_locally
+          SET SESSION AUTHORIZATION DEFAULT | changes_settings
+          SET something unheard of | unread
+          SELECT by_flag(false) | app.flag
+          SELECT switched('a', false) | pins
+          SELECT set_config('app.long'::char, '', false) | pins
+          SELECT by_block('') | unread
+          SELECT padded('') | unread
+          SELECT in_string('') | unread
+          SELECT suffixed('') | unread
+          SELECT by_word('') | unread
+          SELECT by_prepared() | unread
+          UPDATE\013log SET what = '' | unread
+          DO U&'BEGIN END' | unread
+          SELECT of_one() | fixes_types
+          SELECT of_row() | fixes_types fixes_types_by_path
+          SELECT of_column() | fixes_types fixes_types_by_path
+          SELECT of_enum() | fixes_types fixes_types_by_path
           SELECT U&"p\\0075t"('a.b') | unread
           """)
   void aStatementReachesWhatTheCatalogHasItRun(String sql, String reach) throws SQLException {
     assertEquals(reach, reachOf(sql));
+  }
+
+  @Test
+  void aRoutineOfTheUsersMayBeNamedSetConfig() throws SQLException {
+    admin.execute(
+        "CREATE FUNCTION billing.set_config(text, text) RETURNS void LANGUAGE sql AS 'DELETE FROM public.set'");
+    try {
+      assertEquals("set writes_indirectly", reachOf("SELECT billing.set_config('a', 'b')"));
+      assertEquals("set writes_indirectly", reachOf("SELECT set_config('a', 'b')"));
+    } finally {
+      admin.execute("DROP FUNCTION billing.set_config");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE visit",
+        "TRUNCATE parent CASCADE",
+        "ALTER TABLE visit ALTER tenant TYPE varchar",
+        "SELECT 1 AS insert INTO visit",
+        "UPDATE U&\"log\" UESCAPE '!' SET what = ''"
+      })
+  void whatHasNoKnownFormMayWriteAnywhereAndSetOffItsRelationsCode(String sql) throws SQLException {
+    Reach reach = lookout.look().graph().reachOf(Statement.of(sql, true, true).code());
+    assertNull(reach.written());
+    assertTrue(reach.has(Effect.CHANGES_SETTINGS) && reach.has(Effect.HOLDS));
+    assertTrue(reach.settings().contains("app.région"));
   }
 
   @ParameterizedTest

@@ -98,7 +98,9 @@ final class OwnStatements {
           .filter(table -> table.trigger != 0)
           .map(table -> row(table.oid, "rule", ":funcid " + Routine.ECHO.oid(), table.trigger))
           .toList();
-    } else if (sql.contains("AS spreads") || sql.contains("'anywhere'")) {
+    } else if (sql.contains("AS spreads")
+        || sql.contains("GROUP BY typname")
+        || sql.contains("'anywhere'")) {
       return NONE;
     } else if (sql.contains("pg_conf_load_time()")) {
       return one(server.run(), true, false);

@@ -208,7 +208,7 @@ final class Session {
       set(setConfig.group(1), setConfig.group(2), setConfig.group(3).equals("true"));
       return Outcome.of(Answer.of("set_config", Answer.TEXT, setting(setConfig.group(1))));
     } else if (sql.startsWith("RESET ")) {
-      set(sql.substring("RESET ".length()).toLowerCase(Locale.ROOT), null, false);
+      set(sql.substring("RESET ".length()).replace("\"", "").toLowerCase(Locale.ROOT), null, false);
       return new Outcome("RESET", null);
     } else if (sql.equals("SET SESSION AUTHORIZATION DEFAULT")) {
       set("session_authorization", null, false);
@@ -236,7 +236,7 @@ final class Session {
       rows.add(Answer.row(server.printedPosition()));
     } else if (sql.contains("pg_my_temp_schema()")) {
       rows.add(Answer.row("f", "f", "f", listens || advisoryLock != 0 ? "t" : "f"));
-    } else if (sql.contains("source = 'session'")) {
+    } else if (sql.contains("has_parameter_privilege")) {
       settings.forEach(
           (name, value) -> {
             if (isListed(name)) {

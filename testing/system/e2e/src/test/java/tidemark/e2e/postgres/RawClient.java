@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import tidemark.core.ByteWriter;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
@@ -88,6 +89,18 @@ final class RawClient implements AutoCloseable {
 
   static FramedMessage copyDone() {
     return FramedMessage.of('c', _ -> {});
+  }
+
+  /** The values of each row, or the code of an error. */
+  static String valuesIn(List<String> replies) {
+    return replies.stream()
+        .filter(line -> line.startsWith("D ") || line.startsWith("E "))
+        .map(
+            line ->
+                line.startsWith("D ")
+                    ? line.substring(8)
+                    : line.replaceAll("(?s).*?\\|C(\\w{5}).*", "$1"))
+        .collect(Collectors.joining(" "));
   }
 
   void send(FramedMessage... messages) throws IOException {

@@ -3,6 +3,7 @@ package tidemark.e2e.postgres;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static tidemark.e2e.postgres.RawClient.valuesIn;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -10,7 +11,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -70,17 +70,6 @@ class SessionStateTest {
   /** The first value of each row, or the code of an error. */
   private static String ask(RawClient client, String sql) throws IOException {
     return valuesIn(client.run(sql));
-  }
-
-  private static String valuesIn(List<String> replies) {
-    return replies.stream()
-        .filter(line -> line.startsWith("D ") || line.startsWith("E "))
-        .map(
-            line ->
-                line.startsWith("D ")
-                    ? line.substring(8)
-                    : line.replaceAll("(?s).*?\\|C(\\w{5}).*", "$1"))
-        .collect(Collectors.joining(" "));
   }
 
   private static String askOnce(String user, String sql) throws IOException {
@@ -166,11 +155,9 @@ class SessionStateTest {
 
   @Test
   void sessionsThatPrepareOneTextShareItsPlanAndCannotSeeIt() throws Exception {
-    // It is called when the statement is planned.
-    fronted.direct(
-        "CREATE FUNCTION count_plan() RETURNS int IMMUTABLE LANGUAGE plpgsql AS $$BEGIN RAISE NOTICE 'planned'; RETURN 0; END$$");
     askOnce("app", "SELECT 1" + ELSEWHERE);
-    String write = "UPDATE counter SET n = n + count_plan()";
+    // PostgreSQL gives a notice each time that it parses a name which is too long.
+    String write = "UPDATE counter AS %s SET n = n".formatted("c".repeat(64));
     try (RawClient one = connect("app");
         RawClient other = connect("app")) {
       one.exchange(RawClient.parse("mine", write), FramedMessage.SYNC);
@@ -184,7 +171,7 @@ class SessionStateTest {
         replies.addAll(run(other, "theirs"));
       }
       assertEquals(40, Collections.frequency(replies, "C UPDATE 1|"));
-      assertEquals(1, replies.stream().filter(line -> line.contains("Mplanned")).count());
+      assertEquals(1, replies.stream().filter(line -> line.contains("C42622")).count());
       assertEquals("26000", valuesIn(run(other, "mine")));
       assertEquals("0", askOnce("app", "SELECT count(*) FROM pg_prepared_statements"));
     }

@@ -1,0 +1,60 @@
+package tidemark.pool.effects;
+
+import java.util.HashSet;
+import java.util.Set;
+import tidemark.sql.syntax.Lexemes;
+
+/**
+ * Finds the types of a PL/pgSQL routine's variables. A backend looks those up once, as it compiles
+ * the routine, and nothing makes it forget them.
+ */
+final class Declarations {
+  private static final Set<String> AFTER_TYPE = Set.of(":", "=", "default", "for", "is", "collate");
+  private static final Set<String> SEMICOLON = Set.of(";");
+
+  /** The words of the syntax, and the commonest types of PostgreSQL's own. */
+  private static final Set<String> BUILT_IN =
+      Set.of(
+          ("alias array bigint bool boolean bytea char character constant cursor date decimal double"
+                  + " float float4 float8 inet int int2 int4 int8 integer interval json jsonb name no"
+                  + " not null numeric oid precision real record refcursor regclass rowtype scroll"
+                  + " smallint text time timestamp timestamptz type uuid varchar varying with without"
+                  + " zone")
+              .split(" ", -1));
+
+  /** Whether any may be a type of the user's, and so may be altered. */
+  boolean hasUsersTypes;
+
+  /** The names of those types, or of their tables, that the search path has to find. */
+  final Set<String> unqualified = new HashSet<>();
+
+  Declarations(Lexemes source) {
+    boolean isDeclaring = false;
+    for (int at = 0; at < source.size(); at++) {
+      if (source.at(at).is("declare") || source.at(at).is("begin")) {
+        isDeclaring = source.at(at).is("declare");
+      } else if (isDeclaring) {
+        Lexemes declaration = source.until(at, SEMICOLON);
+        take(declaration.until(1, AFTER_TYPE));
+        at += declaration.size();
+      }
+    }
+  }
+
+  private void take(Lexemes type) {
+    for (int at = 0; at < type.size(); at++) {
+      if (type.at(at).isName()) {
+        int end = type.endOfName(at);
+        boolean isOfOther = type.at(end + 1).is("%");
+        if (end > at || isOfOther || !BUILT_IN.contains(type.at(at).keyword())) {
+          hasUsersTypes = true;
+          boolean isOfColumn = isOfOther && type.at(end + 2).is("type");
+          if (end == at || (isOfColumn && end == at + 2)) {
+            unqualified.add(type.at(at).text());
+          }
+        }
+        at = end;
+      }
+    }
+  }
+}

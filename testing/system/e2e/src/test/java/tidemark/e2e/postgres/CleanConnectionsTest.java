@@ -1,0 +1,268 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
+import tidemark.passthrough.wire.FramedMessage;
+
+/** Roles and tenants take turns on one connection, and none gets another's rights or code. */
+class CleanConnectionsTest {
+  private static final String ELSEWHERE = " FROM pg_sleep(0)";
+
+  /** A namesake that fails, for all that the search path can find among PostgreSQL's own. */
+  private static final String DECOYS =
+      """
+      CREATE SCHEMA decoys; GRANT USAGE ON SCHEMA decoys TO PUBLIC; SET check_function_bodies = off;
+      DO $$ DECLARE it record; BEGIN
+        FOR it IN SELECT oid, oprname, oprleft::regtype, oprright::regtype FROM pg_operator
+            WHERE oprleft <> 0 AND oprresult = 'bool'::regtype LOOP BEGIN
+          EXECUTE format('CREATE FUNCTION decoys.op%s(%s, %s) RETURNS bool LANGUAGE plpgsql AS %L',
+            it.oid, it.oprleft, it.oprright, 'BEGIN RAISE ''a decoy ran''; END');
+          EXECUTE format('CREATE OPERATOR decoys.%s (LEFTARG = %s, RIGHTARG = %s, FUNCTION = decoys.op%s)',
+            it.oprname, it.oprleft, it.oprright, it.oid);
+        EXCEPTION WHEN invalid_function_definition THEN END; END LOOP;
+        FOR it IN SELECT proname, oidvectortypes(proargtypes) AS types FROM pg_proc
+            WHERE oid < 16384 AND oidvectortypes(proargtypes) !~ 'internal|cstring|unknown|"any"|pg_ddl'
+              AND pronamespace = 'pg_catalog'::regnamespace LOOP BEGIN
+          EXECUTE format('CREATE FUNCTION decoys.%I(%s) RETURNS bool LANGUAGE sql AS %L',
+            it.proname, it.types, 'SELECT decoy');
+        EXCEPTION WHEN invalid_function_definition THEN END; END LOOP;
+        FOR it IN SELECT typname FROM pg_type
+            WHERE typnamespace = 'pg_catalog'::regnamespace AND typcategory <> 'A' LOOP
+          EXECUTE format('CREATE TYPE decoys.%I AS ()', it.typname);
+        END LOOP;
+      END $$
+      """;
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted =
+        Fronted.start(
+            dir,
+            4,
+            1,
+            """
+            CREATE TABLE item (id serial PRIMARY KEY, note text); INSERT INTO item DEFAULT VALUES;
+            CREATE FUNCTION signing_key() RETURNS text LANGUAGE plpgsql IMMUTABLE AS $$BEGIN RETURN 'key'; END$$;
+            CREATE FUNCTION margin(int) RETURNS int LANGUAGE sql AS 'SELECT $1 * 42';
+            REVOKE EXECUTE ON FUNCTION signing_key, margin FROM PUBLIC;
+            CREATE SCHEMA payroll;
+            CREATE TABLE payroll.pay (id int PRIMARY KEY, amount int); INSERT INTO payroll.pay VALUES (1, 900);
+            GRANT ALL ON item, item_id_seq, payroll.pay TO PUBLIC;
+            CREATE FUNCTION top_pay() RETURNS int LANGUAGE plpgsql
+              AS 'DECLARE i item%ROWTYPE; BEGIN RETURN (SELECT max(amount) FROM payroll.pay); END';
+            CREATE SCHEMA acme; CREATE SCHEMA globex;
+            CREATE TABLE acme.account (balance numeric(12, 0)); CREATE TABLE globex.account (balance numeric(12, 2));
+            SET search_path = acme;
+            CREATE FUNCTION public.rounded() RETURNS numeric LANGUAGE plpgsql
+              AS 'DECLARE total account.balance%TYPE := 10.35; BEGIN RETURN total; END';
+            RESET search_path;
+            CREATE TABLE price (amount numeric(12, 0));
+            CREATE FUNCTION priced() RETURNS numeric LANGUAGE plpgsql
+              AS 'DECLARE total price.amount%TYPE := 10.35; BEGIN RETURN total; END';
+            """);
+    fronted.direct(
+        """
+        CREATE ROLE staff; CREATE ROLE visitor; CREATE ROLE web LOGIN IN ROLE staff, visitor;
+        GRANT EXECUTE ON FUNCTION signing_key, margin TO staff; GRANT USAGE ON SCHEMA payroll TO staff
+        """);
+    // Its work can pass for a brief view or trigger, and so cost the pool its one connection.
+    fronted.direct("ALTER SYSTEM SET autovacuum = off");
+    fronted.trustEveryone();
+    fronted.awaitLocal("SELECT id FROM item");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  private static RawClient connect(String user, String... options) throws IOException {
+    return new RawClient(fronted.port(Fronted.FAR), user, options);
+  }
+
+  private static String ask(RawClient client, String sql) throws IOException {
+    return RawClient.valuesIn(client.run(sql));
+  }
+
+  private static String askOnce(String user, String sql) throws IOException {
+    try (RawClient client = connect(user)) {
+      return ask(client, sql);
+    }
+  }
+
+  private static void prepare(RawClient client, String sql) throws IOException {
+    client.exchange(
+        RawClient.parse("s", sql), FramedMessage.about('D', 'S', "s"), FramedMessage.SYNC);
+  }
+
+  private static String runPrepared(RawClient client) throws IOException {
+    return RawClient.valuesIn(
+        client.exchange(RawClient.bind("", "s"), RawClient.execute("", 0), FramedMessage.SYNC));
+  }
+
+  /** The login inherits the rights of staff, so it needs no role to make such a plan. */
+  @ParameterizedTest
+  @ValueSource(strings = {"SET LOCAL ROLE staff", "SELECT 1"})
+  void aRoleGetsNoPlanThatAnotherRoleMade(String asStaff) throws Exception {
+    for (String call : List.of("signing_key()", "margin(id)", "top_pay()")) {
+      try (RawClient staff = connect("web");
+          RawClient visitor = connect("web")) {
+        String sql = "SELECT %s::text FROM item WHERE id = 1 ORDER BY random()".formatted(call);
+        prepare(staff, sql);
+        prepare(visitor, sql);
+        for (int i = 0; i < 3; i++) {
+          staff.run("BEGIN;" + asStaff);
+          assertTrue(runPrepared(staff).matches("key|42|900"), call);
+          staff.run("COMMIT");
+          visitor.run("BEGIN; SET LOCAL ROLE visitor");
+          assertEquals("42501", runPrepared(visitor), call);
+          visitor.run("COMMIT");
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRoleForEachRequestNeedsNoNewBackend() throws Exception {
+    String request = "BEGIN; SET LOCAL ROLE %s; SELECT pg_backend_pid() WHERE %s; COMMIT";
+    try (RawClient staff = connect("web");
+        RawClient visitor = connect("web")) {
+      // The traces of an earlier test's migration can cost a connection for a while.
+      Eventually.expect(
+          "ten requests of each on one backend",
+          () -> {
+            Set<String> backends = new HashSet<>();
+            for (int i = 0; i < 10; i++) {
+              backends.add(ask(staff, request.formatted("staff", "top_pay() > 0")));
+              backends.add(ask(visitor, request.formatted("visitor", "true")));
+            }
+            return backends.size() == 1;
+          });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET", "SET LOCAL"})
+  void aTenantsRoutineHasItsOwnTypes(String set) throws Exception {
+    String sql = "BEGIN; " + set + " search_path = %s, public; SELECT rounded(); COMMIT";
+    for (int i = 0; i < 2; i++) {
+      assertEquals("10", askOnce("app", sql.formatted("acme")));
+      assertEquals("10.35", askOnce("app", sql.formatted("globex")));
+    }
+  }
+
+  @Test
+  void aRoutineHasTheTypesThatTheLastMigrationLeft() throws Exception {
+    for (String value : List.of("10.35", "10.4", "10.350")) {
+      askOnce("app", "SELECT priced()");
+      fronted.direct(
+          "ALTER TABLE price ALTER amount TYPE numeric(12, %d)".formatted(value.length() - 3));
+      assertEquals(value, askOnce("app", "SELECT priced()"));
+    }
+  }
+
+  @Test
+  void aNewSessionHasNoRightsThatItsRoleHasLost() throws Exception {
+    fronted.direct("CREATE ROLE team IN ROLE staff; CREATE ROLE ann LOGIN IN ROLE team");
+    String sql = "SELECT margin(1), random()";
+    try (RawClient before = connect("ann")) {
+      prepare(before, sql);
+      for (int i = 0; i < 3; i++) {
+        askOnce("ann", "SELECT 1" + ELSEWHERE);
+        assertTrue(runPrepared(before).startsWith("42"));
+      }
+      assertEquals("900", ask(before, "SELECT top_pay()"));
+    }
+    fronted.direct("REVOKE staff FROM team");
+    Eventually.expect(
+        "the revocation",
+        () -> {
+          try (RawClient after = connect("ann")) {
+            prepare(after, sql);
+            return runPrepared(after).equals("42501")
+                && ask(after, "SELECT top_pay()").equals("42501");
+          }
+        });
+  }
+
+  @Test
+  void aRoleOutlastsTheRestoringOfAnotherUser() throws Exception {
+    fronted.direct("CREATE ROLE boss LOGIN SUPERUSER; ALTER ROLE boss SET role = visitor");
+    try (RawClient client = connect("boss")) {
+      client.run("SET SESSION AUTHORIZATION web; SET ROLE visitor");
+      askOnce("boss", "SELECT 1" + ELSEWHERE);
+      assertEquals("webvisitor", ask(client, "SELECT session_user || current_user" + ELSEWHERE));
+    }
+  }
+
+  @Test
+  void aSettingOfAnyNameStaysWithItsSession() throws Exception {
+    String read = "SELECT coalesce(current_setting('transaction.who', true), 'none')" + ELSEWHERE;
+    try (RawClient client = connect("app")) {
+      client.run("BEGIN; INSERT INTO item DEFAULT VALUES; SET transaction.who = 'al'; COMMIT");
+      assertEquals("none", askOnce("app", read));
+      assertEquals("al", ask(client, read));
+    }
+  }
+
+  @Test
+  void aRoleThatMayNotCallSetConfigOrVersionHasItsSettings() throws Exception {
+    String routines = "EXECUTE ON FUNCTION set_config, version, current_database";
+    fronted.direct(
+        "CREATE ROLE reader LOGIN; GRANT %s TO app; REVOKE %<s FROM PUBLIC".formatted(routines));
+    try (RawClient client = connect("reader")) {
+      client.run(
+          "SET search_path = \"$user\", \"A, b\", public; SET work_mem = '7MB'; SET app.k = 'it''s\\'");
+      askOnce("reader", "SELECT 1" + ELSEWHERE);
+      String all = "SELECT current_setting(unnest('{search_path,work_mem,app.k}'::text[]))";
+      assertEquals("\"$user\", \"A, b\", public 7MB it's\\", ask(client, all + ELSEWHERE));
+    } finally {
+      fronted.direct("GRANT " + routines + " TO PUBLIC");
+    }
+  }
+
+  /** In a database of its own, since every statement there may run any operator's routine. */
+  @Test
+  void noStatementOfThePoolsDependsOnTheSearchPath() throws Exception {
+    fronted.direct("CREATE DATABASE decoyed");
+    try (RawClient owner =
+        new RawClient(fronted.server().port(), "tidemark", "database", "decoyed")) {
+      assertEquals("", ask(owner, DECOYS));
+      owner.run("ALTER DATABASE decoyed SET search_path = decoys, pg_catalog");
+    }
+    try (RawClient client = connect("web", "database", "decoyed")) {
+      for (String sql :
+          List.of(
+              "SET work_mem = '7MB'; SET app.k = 'é'; SET ROLE staff",
+              "LISTEN news",
+              "UNLISTEN news",
+              "SELECT pg_catalog.set_config('search_path', 'decoys,pg_catalog', false)")) {
+        assertEquals(
+            "",
+            client.run(sql).stream()
+                .filter(line -> line.startsWith("E "))
+                .collect(Collectors.joining()));
+      }
+      try (RawClient other = connect("web", "database", "decoyed")) {
+        assertEquals("4MB", ask(other, "SELECT pg_catalog.current_setting('work_mem')"));
+      }
+      assertEquals("7MB", ask(client, "SELECT pg_catalog.current_setting('work_mem')"));
+    }
+  }
+}
