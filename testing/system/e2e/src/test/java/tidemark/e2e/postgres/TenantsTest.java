@@ -9,6 +9,7 @@ import static tidemark.e2e.postgres.RawClient.bind;
 import static tidemark.e2e.postgres.RawClient.execute;
 import static tidemark.e2e.postgres.RawClient.parse;
 
+import tidemark.harness.Session;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -230,7 +231,13 @@ class TenantsTest {
     fronted.awaitLocal(read);
     try (RawClient client = far()) {
       assertEquals(List.of("42501"), ask(client, "SET ROLE acme", read));
-      change(change, client);
+      fronted.direct(change + "; INSERT INTO theirs VALUES (2)");
+      // A read that meets a new catalog is passed through, so this lets the site have it first.
+      try (Session owner = fronted.far()) {
+        Eventually.expect(
+            "the change to reach the site",
+            () -> owner.read("SELECT max(id) FROM theirs").equals("2") && owner.source().equals("node"));
+      }
       assertFalse(givesRows(client, read));
     } finally {
       fronted.direct("DROP TABLE theirs; DROP ROLE IF EXISTS acme, former, globex");
