@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.disk.Disk;
@@ -74,6 +75,7 @@ final class CacheCommand extends NodeCommand {
       names = "--pin",
       paramLabel = "TABLE",
       split = ",",
+      converter = TableName.class,
       description = "Tables to fetch in full, ahead of any read.")
   private Set<String> pinned = Set.of();
 
@@ -81,8 +83,17 @@ final class CacheCommand extends NodeCommand {
       names = "--exclude",
       paramLabel = "TABLE",
       split = ",",
+      converter = TableName.class,
       description = "Tables whose rows are never held.")
   private Set<String> excluded = Set.of();
+
+  /** As a catalog names a table. */
+  static final class TableName implements ITypeConverter<String> {
+    @Override
+    public String convert(String written) {
+      return written.strip().replaceFirst("^public\\.", "");
+    }
+  }
 
   CacheCommand() {
     ContainerLimit.bytes().ifPresent(limit -> memoryBytes = JvmOptions.cacheMemoryWithin(limit));

@@ -80,6 +80,11 @@ final class InitCommand implements Callable<Integer> {
       }
       found(cluster, authorityKey);
     }
+    UserCopies.requireNothingMore(
+        cluster.users(),
+        hostsByNode.keySet().stream()
+            .map(name -> new Secrets(nodeDir(dir, name)).users())
+            .toList());
     CertificateAuthority authority = CertificateAuthority.load(cluster.authority(), authorityKey);
     if (renew) {
       authority = authority.renewed();

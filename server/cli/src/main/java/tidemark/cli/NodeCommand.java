@@ -128,6 +128,7 @@ abstract class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--insecure",
+      fallbackValue = "true",
       description =
           "Listen beyond loopback without --secrets. Whoever can connect can read and write everything.")
   private boolean insecure;

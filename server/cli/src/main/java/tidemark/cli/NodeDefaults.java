@@ -1,7 +1,7 @@
 package tidemark.cli;
 
 import java.io.IOException;
-import java.io.Reader;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -36,7 +36,9 @@ final class NodeDefaults implements IDefaultValueProvider {
       return null;
     }
     String value = fromEnvironment(option.longestName());
-    return value != null ? value : file(option.command()).getProperty(key(option.longestName()));
+    value = value != null ? value : file(option.command()).getProperty(key(option.longestName()));
+    // Picocli would take a dollar sign for the start of a variable.
+    return value == null ? null : value.replace("$", "$$");
   }
 
   private @Nullable String fromEnvironment(String flag) {
@@ -61,8 +63,8 @@ final class NodeDefaults implements IDefaultValueProvider {
 
   private static Properties read(Path path, CommandSpec command) {
     Properties settings = new Properties();
-    try (Reader reader = Files.newBufferedReader(path)) {
-      settings.load(reader);
+    try {
+      settings.load(new StringReader(Files.readString(path).replaceFirst("^\uFEFF", "")));
     } catch (IOException | IllegalArgumentException e) {
       throw new CommandLine.ParameterException(
           command.commandLine(), "cannot read the config file " + path + ": " + e);

@@ -8,8 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -70,16 +70,13 @@ final class UserCommand implements Callable<Integer> {
     if (readOnly && readWrite) {
       throw new UserError("give --read-only or --read-write, not both");
     }
+    List<Path> copies = UserCopies.in(dir);
+    UserCopies.requireNothingMore(users, copies);
     UsersFile content = UsersFile.read(users);
     String outcome = action == Action.ADD ? add(content) : remove(content);
     PrivateFiles.update(users, content.text());
-    Path nodes = InitCommand.nodeDir(dir, "");
-    if (Files.isDirectory(nodes)) {
-      try (Stream<Path> folders = Files.list(nodes)) {
-        for (Path folder : folders.filter(Files::isDirectory).toList()) {
-          PrivateFiles.update(new Secrets(folder).users(), content.text());
-        }
-      }
+    for (Path copy : copies) {
+      PrivateFiles.update(copy, content.text());
     }
     System.out.println(outcome);
     return 0;

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +57,32 @@ class NodeSettingsTest {
     assertEquals(new Peer("eu-1", "eu", "127.0.0.1:1"), settings.self());
     assertEquals(List.of("a", "b"), settings.replicas().stream().map(Peer::name).toList());
     assertEquals(3L << 29, settings.memoryBytes());
+  }
+
+  @Test
+  void dollarSignsInASettingStayAsTheyAre() {
+    String password = "pa$$wo${sys:user.name}rd$";
+    CommandLine line = new CommandLine(new DbCommand());
+    line.setDefaultValueProvider(new NodeDefaults(Map.of("TIDEMARK_POSTGRES", password)::get))
+        .parseArgs("--name=db-1", "--data-dir=" + dir);
+    assertEquals(password, line.getCommandSpec().findOption("--postgres").getValue());
+  }
+
+  @Test
+  void aSwitchThatIsGivenTwiceStaysOn() {
+    Map<String, String> environment = Map.of("TIDEMARK_INSECURE", "true");
+    assertNotNull(parse(CACHE + " --bind=0.0.0.0 --insecure", environment).settings());
+  }
+
+  @Test
+  void aFileFromWindowsListsTablesAsPeopleWriteThem() throws IOException {
+    Path file =
+        Files.writeString(dir.resolve("node.conf"), "\uFEFFexclude = logs, public.cards ,a.b\r\n");
+    CommandLine line = new CommandLine(new CacheCommand());
+    line.setDefaultValueProvider(new NodeDefaults(Map.of("TIDEMARK_CONFIG", file.toString())::get))
+        .parseArgs(CACHE.split(" ", -1));
+    assertEquals(
+        Set.of("logs", "cards", "a.b"), line.getCommandSpec().findOption("--exclude").getValue());
   }
 
   @Test

@@ -45,6 +45,17 @@ class SecretsCommandsTest {
   }
 
   @Test
+  void aUserWhoIsOnlyInANodesCopyIsNotLost() throws IOException {
+    Files.writeString(users, UsersFile.read(users).put("app", "secret", true).text());
+    assertEquals(1, run("user add reports"));
+    assertEquals(1, run("init --renew eu-1=localhost"));
+    assertTrue(UsersFile.read(users).rights().containsKey("app"));
+
+    Files.writeString(dir.resolve("users"), Files.readString(users));
+    assertEquals(0, run("user remove app"));
+  }
+
+  @Test
   void changedFilesKeepTheirMode() throws IOException {
     Files.setPosixFilePermissions(users, PosixFilePermissions.fromString("rw-r-----"));
     changeEverything();

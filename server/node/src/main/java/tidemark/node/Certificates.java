@@ -142,9 +142,18 @@ final class Certificates {
   private void reloadServer() throws IOException {
     Pem latest = readServer();
     if (!latest.equals(server)) {
+      requireInDate(latest.chain()[0]);
       security.replaceCertificate(latest.key(), latest.chain());
       server = latest;
       onReplaced(secrets.serverCertificate());
+    }
+  }
+
+  private void requireInDate(X509Certificate certificate) throws IOException {
+    Instant from = certificate.getNotBefore().toInstant();
+    Instant until = certificate.getNotAfter().toInstant();
+    if (clock.instant().isBefore(from) || clock.instant().isAfter(until)) {
+      throw new IOException("it is valid only from %s until %s".formatted(from, until));
     }
   }
 

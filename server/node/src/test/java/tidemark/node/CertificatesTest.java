@@ -8,13 +8,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import javax.net.ssl.X509KeyManager;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.transport.tls.CertificateAuthority;
 import tidemark.transport.tls.NodeRole;
 import tidemark.transport.tls.Pem;
@@ -55,6 +59,29 @@ class CertificatesTest {
     assertEquals(
         (double) second.chain()[0].getNotAfter().toInstant().getEpochSecond(),
         metrics.value("tidemark_certificate_expiry_timestamp_seconds", "file", "node.crt"));
+    certificates.security().close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-365, 20 * 365})
+  void aServerCertificateThatIsOutOfDateReplacesNone(int daysFromNow) throws IOException {
+    InstantSource clock =
+        InstantSource.offset(InstantSource.system(), Duration.ofDays(daysFromNow));
+    AtomicReference<InstantSource> time = new AtomicReference<>(InstantSource.system());
+    Certificates certificates =
+        new Certificates(secrets, "db-1", Set.of("db-1"), () -> time.get().instant());
+    PrometheusMetrics metrics = new PrometheusMetrics();
+    certificates.publish(metrics);
+    Pem server = authority.issueServer(List.of("localhost"));
+    Files.writeString(secrets.serverCertificate(), server.certificate());
+    Files.writeString(secrets.serverKey(), server.privateKey());
+    time.set(clock);
+    certificates.poll();
+    assertEquals(1, metrics.value("tidemark_certificates_unusable"));
+
+    time.set(InstantSource.system());
+    certificates.poll();
+    assertEquals(0, metrics.value("tidemark_certificates_unusable"));
     certificates.security().close();
   }
 

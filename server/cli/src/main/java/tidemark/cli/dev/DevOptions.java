@@ -105,10 +105,9 @@ final class DevOptions {
   @Option(
       names = "--postgres",
       paramLabel = "URL",
-      defaultValue = "${env:TIDEMARK_POSTGRES}",
       description =
           "Run in front of this PostgreSQL database, with no sample data. Runs `postgres setup` first.")
-  @Nullable String postgres;
+  @Nullable String postgres = System.getenv("TIDEMARK_POSTGRES");
 
   @Mixin TableOptions tables = new TableOptions();
 

@@ -30,6 +30,8 @@ public final class Clients {
   /** A loop tells the others what it holds only when that has changed by so much. */
   private static final long REPORTED_STEP_BYTES = 64 << 10;
 
+  private static final int SPARE_PLACES = 64;
+
   public static final long EASE_OFF_MILLIS = 100;
   private static final long BULK_BYTES = 128 << 10;
 
@@ -148,7 +150,16 @@ public final class Clients {
 
   /** Null if there is no room for another connection. */
   public @Nullable Account admit(Client client) {
-    if (connections.incrementAndGet() > maxConnections) {
+    return admit(client, maxConnections);
+  }
+
+  /** Gives one of a few places beyond the limit, so that a full node still answers its probes. */
+  public @Nullable Account admitBriefly(Client client) {
+    return admit(client, maxConnections + SPARE_PLACES);
+  }
+
+  private @Nullable Account admit(Client client, int limit) {
+    if (connections.incrementAndGet() > limit) {
       connections.decrementAndGet();
       refused.increment();
       return null;
@@ -156,6 +167,10 @@ public final class Clients {
     Account account = new Account(client);
     accounts.add(account);
     return account;
+  }
+
+  public boolean isFull() {
+    return connections.get() >= maxConnections;
   }
 
   public SqlException tooMany() {

@@ -66,6 +66,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private long waitingBytes;
   private @Nullable Received current;
   private @Nullable HttpQuery query;
+
+  /** If so it gets one answer, and runs no query. */
+  private boolean isBeyondLimit;
+
   private boolean advancing;
   private boolean closing;
   private boolean answeredLately = true;
@@ -78,7 +82,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
 
   /** Gives false if the node has no room for the connection. */
   boolean admit() {
-    Clients.Account admitted = port.clients.admit(this);
+    isBeyondLimit = port.clients.isFull();
+    Clients.Account admitted = port.clients.admitBriefly(this);
     if (admitted == null) {
       return false;
     }
@@ -192,6 +197,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
       requireSameOrigin(request.head().headers());
     }
     if (url.path().equals(HttpPort.QUERY_PATH) && method.equals("POST")) {
+      if (isBeyondLimit) {
+        throw port.clients.tooMany();
+      }
       chooseDatabase(request, MODE_LOOKS);
       return;
     }
@@ -399,6 +407,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     answeredLately = true;
     closing =
         request.refusal() != null
+            || isBeyondLimit
             || !HttpUtil.isKeepAlive(request.head())
             || port.clients.isDraining();
     FullHttpResponse message =

@@ -43,7 +43,11 @@ final class HttpQuery {
   private static final class Result {
     final List<String> names = new ArrayList<>();
     final List<Integer> types = new ArrayList<>();
-    final List<FramedMessage> rows = new ArrayList<>();
+
+    /** The bodies of its DataRows. An object for each would take several times their bytes. */
+    final ByteWriter rows = new ByteWriter();
+
+    long rowCount;
     long count = -1;
 
     /**
@@ -192,7 +196,7 @@ final class HttpQuery {
   }
 
   long heldBytes() {
-    return receivedBytes + session.heldBytes();
+    return (long) shown.rows.array().length + current.rows.array().length + session.heldBytes();
   }
 
   void abandon() {
@@ -209,7 +213,10 @@ final class HttpQuery {
       switch (reply.type()) {
         case 't' -> parameterTypes = typesIn(body);
         case 'T' -> describe(body);
-        case 'D' -> current.rows.add(reply);
+        case 'D' -> {
+          current.rows.raw(reply.bytes(), FramedMessage.HEADER_BYTES, body.remaining());
+          current.rowCount++;
+        }
         case 'C' -> complete(FramedMessage.string(body));
         case 'E' -> error = withFields(reply);
         case 'Z' -> {
@@ -261,9 +268,12 @@ final class HttpQuery {
           json.writeArrayPropertyStart("columns");
           shown.names.forEach(json::writeString);
           json.writeEndArray().writeArrayPropertyStart("rows");
-          shown.rows.forEach(row -> writeRow(row.body(), json));
+          ByteBuffer rows = ByteBuffer.wrap(shown.rows.array(), 0, shown.rows.size());
+          while (rows.hasRemaining()) {
+            writeRow(rows, json);
+          }
           json.writeEndArray();
-          json.writeNumberProperty("row_count", Math.max(shown.count, shown.rows.size()));
+          json.writeNumberProperty("row_count", Math.max(shown.count, shown.rowCount));
           json.writeStringProperty("snapshot", state.own(State.SNAPSHOT));
           json.writeStringProperty("token", state.own(State.TOKEN));
           json.writeStringProperty("source", state.source);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Metrics;
 import tidemark.core.SqlException;
@@ -49,6 +50,29 @@ class HttpPortTest {
     backend.ready = false;
     assertTrue(send("GET /readyz HTTP/1.1\r\n\r\n").startsWith("503"));
     assertEquals("200 ok\n", send("GET /healthz HTTP/1.1\r\n\r\n"));
+  }
+
+  @Test
+  void aFullNodeAnswersProbesButNoQuery() {
+    Stream.generate(() -> new EmbeddedChannel(port))
+        .limit(9)
+        .forEach(it -> assertTrue(it.isOpen()));
+    for (int i = 0; i < 200; i++) {
+      assertEquals("200 ok\n", sendOnce("GET /healthz HTTP/1.1\r\n\r\n"));
+    }
+    String refusal = sendOnce(post("", "{\"sql\": \"SELECT 1\"}"));
+    assertTrue(refusal.startsWith("503 {\"code\":\"53300\""), refusal);
+    assertTrue(
+        Stream.generate(() -> new EmbeddedChannel(port)).limit(200).anyMatch(it -> !it.isOpen()));
+  }
+
+  private String sendOnce(String request) {
+    EmbeddedChannel extra = new EmbeddedChannel(port);
+    assertTrue(extra.isOpen());
+    extra.writeInbound(Unpooled.copiedBuffer(request, StandardCharsets.UTF_8));
+    String response = receive(extra);
+    assertFalse(extra.isOpen());
+    return response;
   }
 
   @Test

@@ -10,6 +10,10 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -111,6 +115,17 @@ class HttpValuesTest {
           """)
   void aValueThatWouldChangeIsRefused(String column, String value) throws Exception {
     assertAnswer("400 {\"code\":\"22", insertion(column, value));
+  }
+
+  @Test
+  void resultsOfManyShortRowsDoNotEndTheCache() throws Exception {
+    String query = "{\"sql\": \"SELECT FROM (SELECT generate_series(1, 8000000), random()) g\"}";
+    try (ExecutorService clients = Executors.newVirtualThreadPerTaskExecutor()) {
+      // A client that holds too much may be disconnected.
+      clients.invokeAll(
+          Collections.<Callable<Integer>>nCopies(3, () -> post("app:secret", query).length()));
+    }
+    assertAnswer("200 ", "{\"sql\": \"SELECT 1\"}");
   }
 
   @Test

@@ -9,7 +9,6 @@ import static tidemark.e2e.postgres.RawClient.bind;
 import static tidemark.e2e.postgres.RawClient.execute;
 import static tidemark.e2e.postgres.RawClient.parse;
 
-import tidemark.harness.Session;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
+import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** However a session chooses its tenant, the site shows it the rows that PostgreSQL would. */
@@ -236,7 +236,9 @@ class TenantsTest {
       try (Session owner = fronted.far()) {
         Eventually.expect(
             "the change to reach the site",
-            () -> owner.read("SELECT max(id) FROM theirs").equals("2") && owner.source().equals("node"));
+            () ->
+                owner.read("SELECT max(id) FROM theirs").equals("2")
+                    && owner.source().equals("node"));
       }
       assertFalse(givesRows(client, read));
     } finally {
