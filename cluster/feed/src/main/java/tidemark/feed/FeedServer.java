@@ -79,7 +79,15 @@ public final class FeedServer {
             metrics);
     log =
         new LogServer(
-            scheduler, database, outbox, shaper, departures, this::fault, metrics, limits);
+            scheduler,
+            database,
+            outbox,
+            shaper,
+            departures,
+            new LargePieces(scheduler, network, limits.pieceBytes()),
+            this::fault,
+            metrics,
+            limits);
     metrics.gauge(
         "tidemark_log_relays",
         "Relays to which this replica streams the log.",

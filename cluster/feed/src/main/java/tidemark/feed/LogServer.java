@@ -50,6 +50,7 @@ final class LogServer {
   private final LogShaper shaper;
   private final Departures<Sent> departures;
   private final Function<String, FeedFault> faults;
+  private final LargePieces large;
   private final int pieceBytes;
   private final RecentFrames backlog;
   private final LongAdder catchUpBytes;
@@ -63,6 +64,7 @@ final class LogServer {
       Outbox outbox,
       LogShaper shaper,
       Departures<Sent> departures,
+      LargePieces large,
       Function<String, FeedFault> faults,
       Metrics metrics,
       FeedLimits limits) {
@@ -71,6 +73,7 @@ final class LogServer {
     this.outbox = outbox;
     this.shaper = shaper;
     this.departures = departures;
+    this.large = large;
     this.faults = faults;
     pieceBytes = limits.pieceBytes();
     backlog = new RecentFrames(limits.homeBacklogBytes());
@@ -116,6 +119,9 @@ final class LogServer {
       refuse(to, fetch, Reason.TRY_LATER);
       return;
     }
+    if (isOnItsWay(to, fetch)) {
+      return;
+    }
     int maxBytes = fetch.partition() == WHOLE_LOG ? pieceBytes : REPAIR_READ_FACTOR * pieceBytes;
     Frame recent = recent(history, fetch.afterTs(), fetch.throughTs(), maxBytes);
     if (recent != null) {
@@ -128,8 +134,13 @@ final class LogServer {
     }
   }
 
+  private boolean isOnItsWay(Peer to, Fetch fetch) {
+    return fetch.partition() == WHOLE_LOG && large.answer(to, fetch);
+  }
+
   /** Takes back the pieces that wait for a site's link, and sends them as they are shaped now. */
   void reshapeQueued(String site) {
+    large.forget(site);
     for (Sent piece : departures.withdraw(sent -> sent.to.site().equals(site))) {
       serve(piece.to, piece.fetch);
     }
@@ -151,6 +162,9 @@ final class LogServer {
             stored -> {
               readsUnderWay--;
               allowance.take(stored.encoded().length - maxBytes);
+              if (isOnItsWay(to, fetch)) {
+                return;
+              }
               Frame frame = shaper.trimmed(stored);
               // The cache is asking for what follows in another fetch.
               send(to, fetch, history, fetch.partition() == WHOLE_LOG ? cut(frame, fetch) : frame);
@@ -180,6 +194,7 @@ final class LogServer {
     outbox.sendReliably(to, message);
     if (wholeLog) {
       departures.add(new Sent(to, fetch), message);
+      large.add(to, shaped, message);
     }
   }
 

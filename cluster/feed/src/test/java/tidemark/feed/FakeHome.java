@@ -50,6 +50,10 @@ final class FakeHome {
   long clockShiftMicros;
   long keptMicros = Long.MAX_VALUE / 2;
   double writesPerMilli = 0.2;
+
+  /** How many more rows the next commit changes, over as many times 100 microseconds. */
+  int burst;
+
   int leader;
   boolean confirmsToTheSite;
 
@@ -131,14 +135,17 @@ final class FakeHome {
 
   private void commit() {
     world.after(MILLIS, this::commit);
-    int writes = (int) (writesPerMilli + random.nextDouble());
+    int writes = (int) (writesPerMilli + random.nextDouble()) + burst;
+    int step = burst > 0 ? 100 : 1;
+    burst = 0;
     if (leader < 0 || (writes == 0 && proofs.isEmpty())) {
       return;
     }
     long ts = Math.max(closedTs + 1, EPOCH_MICROS + world.nowNanos() / 1000 + clockShiftMicros);
     List<RowChange> changes = new ArrayList<>();
     for (int i = 0; i < writes; i++) {
-      RowChange change = change(ts++);
+      RowChange change = change(ts);
+      ts += step;
       changes.add(change);
       records.get(epoch()).put(change.commitTs(), change);
       confirmed.put(world.nowNanos(), change.commitTs());

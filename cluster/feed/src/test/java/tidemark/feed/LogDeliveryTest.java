@@ -12,6 +12,7 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.log.RowChange;
 import tidemark.net.Peer;
 import tidemark.testkit.Links;
 import tidemark.testkit.Weather;
@@ -251,6 +252,32 @@ class LogDeliveryTest {
     scene.home.setBack(SECONDS / 1000, false);
     scene.world.links().heal();
     scene.world.runFor(5 * SECONDS);
+    scene.assertSettled();
+    scene.assertNobodyRejoined();
+  }
+
+  @Test
+  void aLargeCommitCrossesAThinLinkOnce() {
+    Scene scene = Scene.of(3);
+    scene.world.links().setCapacity(SITE, 500_000);
+    long[] rows = {0};
+    scene
+        .world
+        .links()
+        .setTap(
+            (from, _, _, _, message) -> {
+              if (!from.site().equals(SITE)
+                  && FeedCodec.decode(message) instanceof FeedMessage.Piece piece) {
+                rows[0] +=
+                    piece.frame().records().stream()
+                        .filter(record -> record instanceof RowChange change && !change.isSummary())
+                        .count();
+              }
+            });
+    scene.home.writesPerMilli = 0;
+    scene.home.burst = 50_000;
+    scene.world.runFor(15 * SECONDS);
+    assertTrue(rows[0] < 60_000, rows[0] + " rows were sent");
     scene.assertSettled();
     scene.assertNobodyRejoined();
   }

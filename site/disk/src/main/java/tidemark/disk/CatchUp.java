@@ -97,7 +97,14 @@ final class CatchUp {
   }
 
   private void onFrame(Stretch stretch, Frame frame) {
+    if (!stretch.equals(stretches.get(stretch.afterTs))) {
+      return;
+    }
     stretch.frame = frame;
+    // One large frame may span many stretches, and home sends it only once.
+    if (frame.closedTs() > stretch.throughTs) {
+      skipThrough(stretch, frame.closedTs());
+    }
     long brought = frame.closedTs() - stretch.afterTs;
     if (frame.closedTs() < stretch.throughTs) {
       length = Math.max(brought, (stretch.throughTs - stretch.afterTs) / MAX_STRETCHES + 1);
@@ -107,6 +114,16 @@ final class CatchUp {
     } else if (frame.encoded().length < AMPLE_BYTES) {
       length = Math.max(length, 2 * brought);
     }
+  }
+
+  private void skipThrough(Stretch brought, long ts) {
+    for (Stretch later :
+        List.copyOf(stretches.subMap(brought.afterTs, false, ts, false).values())) {
+      if (later.frame == null && later.throughTs <= ts) {
+        stretches.remove(later.afterTs);
+      }
+    }
+    plannedTs = Math.max(plannedTs, ts);
   }
 
   private void onError(Stretch stretch, SqlException error) {
