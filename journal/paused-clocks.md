@@ -29,3 +29,7 @@ ages that proof by the same clock.
 
 With both clocks stopped and no message yet, the woken machine is in exactly the state in which it
 was paused, so it answers as it would have then. Only a round trip for each read would help.
+
+No other witness helps. The processor's counter stops with the clocks. Packets that were sent meanwhile are lost or still
+on their way. A neighbour could be asked in less time than home, but that is still a message for every read, and it may
+have been paused too. `ClockJumpTest.noStaleReadIsServedJustAfterAFreezeThatStoppedBothClocks` is expected to fail.

@@ -15,12 +15,7 @@ In the modules whose tests start servers, one test class runs for every five cor
 The module `drivers` runs [real clients](../../docs/reference/built-in.md) against a cluster. Tests whose programs are
 not installed are skipped; `.ci/run` installs them all on Debian.
 
-`FullDiskTest` needs a small file system to itself, and is skipped without one. As root:
-
-```sh
-mkdir /tmp/small && unshare -m sh -c 'mount -t tmpfs -o size=500m tmpfs /tmp/small &&
-  mvn -q -pl home/store -am test -Dtest=FullDiskTest -DsmallDisk=/tmp/small'
-```
+`FullDiskTest` needs a small file system to itself, and is skipped without one. `.ci/full-disk` makes one and runs it.
 
 ## Each promise
 

@@ -9,6 +9,7 @@ import static tidemark.core.Scheduler.SECONDS;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.testkit.KnownBug;
 
 /** {@link CheckedCache#serves} holds each floor against true time. */
 class ClockJumpTest {
@@ -30,6 +31,14 @@ class ClockJumpTest {
     assertEquals(millis < 1500, cache.serves());
     scene.runChecking(3 * SECONDS, cache::serves);
     assertTrue(cache.serves());
+  }
+
+  @Test
+  @KnownBug(failsWith = "the floor misses a confirmed write")
+  void noStaleReadIsServedJustAfterAFreezeThatStoppedBothClocks() {
+    cache.node.stepWallClock(-10_000_000);
+    freezeFor(10 * SECONDS);
+    assertFalse(cache.serves());
   }
 
   @Test

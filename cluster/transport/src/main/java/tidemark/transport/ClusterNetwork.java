@@ -16,6 +16,7 @@ import tidemark.net.Network;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
+import tidemark.transport.loop.Addresses;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.loop.SocketTypes;
 import tidemark.transport.quic.QuicEndpoint;
@@ -84,8 +85,23 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     listener = SocketTypes.bound(TcpConnection.listen(node, address), "TCP", address);
     if (acceptFarSites) {
       farSites.listen(address);
+      if (address.getAddress().isAnyLocalAddress()) {
+        listenAtOwnAddress(address.getPort());
+      }
     }
     node.scheduler().repeat(KEEP_CONNECTED_PERIOD_NANOS, this::connectKeptPeers);
+  }
+
+  /**
+   * Replies from a wildcard socket leave from the machine's first address, which may not be the one
+   * dialled.
+   */
+  private void listenAtOwnAddress(int port) {
+    try {
+      farSites.listen(new InetSocketAddress(Addresses.lookUp(self().address()).getAddress(), port));
+    } catch (IOException _) {
+      // It is not this machine's, as behind a router that translates addresses.
+    }
   }
 
   /**

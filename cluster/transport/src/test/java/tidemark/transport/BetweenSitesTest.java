@@ -43,6 +43,15 @@ class BetweenSitesTest {
   }
 
   @Test
+  void aHomeNodeThatListensEverywhereIsReachedAtItsSecondAddress() throws Exception {
+    db = cluster.startOnEveryAddress("db-1", "home");
+    cache = cluster.start("far-1", "far");
+    reach(db);
+    db.send(cache.peer, Lane.REQUEST, new byte[] {7});
+    assertArrayEquals(new byte[] {7}, cache.receive().message());
+  }
+
+  @Test
   void everyLaneCarriesEverySizeBothWays() throws Exception {
     connect(LinkConditions.of(10, 0));
     for (Lane lane : Lane.values()) {

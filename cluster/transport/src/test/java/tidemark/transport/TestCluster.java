@@ -3,6 +3,7 @@ package tidemark.transport;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -25,6 +26,11 @@ public final class TestCluster implements AfterEachCallback, AutoCloseable {
 
   public TestNode start(String name, String site, Credentials credentials) throws IOException {
     return add(new TestNode(name, site, TestNode.freeAddress(), credentials));
+  }
+
+  TestNode startOnEveryAddress(String name, String site) throws IOException {
+    InetSocketAddress all = new InetSocketAddress("0.0.0.0", TestNode.freeAddress().getPort());
+    return add(new TestNode(name, site, all, Credentials.insecure()));
   }
 
   TestNode restart(TestNode stopped) throws IOException {

@@ -44,7 +44,9 @@ public final class TestNode implements AutoCloseable {
   TestNode(String name, String site, InetSocketAddress address, Credentials credentials)
       throws IOException {
     this.address = address;
-    peer = new Peer(name, site, "127.0.0.1:" + address.getPort());
+    // One that listens everywhere is known by an address that is not the first.
+    String host = address.getAddress().isAnyLocalAddress() ? "127.0.0.2:" : "127.0.0.1:";
+    peer = new Peer(name, site, host + address.getPort());
     scheduler = new EventLoopScheduler(name, bugs::add);
     network = new ClusterNetwork(scheduler, peer, credentials, new Counters());
     network.listen(

@@ -165,7 +165,8 @@ final class DirectBackend implements Backend, HomeRoute {
   public boolean isReady() {
     return database.history() != null
         && silenceNanos() < Read.MAX_STALENESS_NANOS
-        && !isLeaderOutOfReach;
+        && !isLeaderOutOfReach
+        && database.obstacle() == null;
   }
 
   @Override

@@ -83,8 +83,7 @@ public final class DiskDatabase implements AutoCloseable {
     this.settings = settings;
     this.directory = DataDirectory.open(settings.directory());
     directory.claimFor(settings.upstream() != null);
-    // Given no directory, it leaves a copy of the library among the temporary files at each kill.
-    NativeLibraryLoader.getInstance().loadLibrary(directory.root().toString());
+    loadRocksDb(directory.root());
     this.scheduler = scheduler;
     this.space = new DiskSpace(directory.root(), usableBytes);
     int cores = Runtime.getRuntime().availableProcessors();
@@ -107,6 +106,16 @@ public final class DiskDatabase implements AutoCloseable {
         "tidemark_db_disk_free_bytes",
         "Room on the replica's disk.",
         () -> (double) usableBytes.getAsLong());
+  }
+
+  /** Given no folder, it leaves a copy of the library among the temporary files at each kill. */
+  private static void loadRocksDb(Path folder) throws IOException {
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
+    } catch (UnsatisfiedLinkError e) {
+      LOG.info("No program may run from {}, so RocksDB is loaded from a temporary file", folder);
+      NativeLibraryLoader.getInstance().loadLibrary(null);
+    }
   }
 
   /** Opens or creates the replica. It blocks, but not until there is a leader. */

@@ -11,8 +11,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
@@ -465,6 +469,30 @@ class ClusterIdentityTest {
     cluster.start(lost);
     DiskCluster.eventually(() -> cluster.run("UPDATE t SET v = v") > 0 ? history(lost) : null);
     assertAllHave(cluster.run("UPDATE t SET v = v"), "first;new");
+  }
+
+  @Test
+  void aLeaderThatFindsItsRowsDamagedHandsOverAndSaysSo() throws IOException {
+    startWithARow();
+    String damaged = cluster.leader();
+    cluster.backUp(damaged, 0, root.resolve("flushed"));
+    for (Path file : DataDirectory.list(cluster.directory(damaged).resolve("state"))) {
+      if (file.toString().endsWith(".sst")
+          && Files.readString(file, StandardCharsets.ISO_8859_1).contains("first")
+          && Files.readString(file, StandardCharsets.ISO_8859_1).contains("default")) {
+        try (FileChannel rows = FileChannel.open(file, StandardOpenOption.WRITE)) {
+          rows.write(ByteBuffer.wrap(new byte[] {-1, -1}), 3);
+        }
+      }
+    }
+    assertEquals(
+        "XX000",
+        assertThrows(SqlException.class, () -> cluster.select(damaged, 0, "SELECT v FROM t"))
+            .state());
+    Database database = cluster.running.get(damaged).database();
+    assertTrue(DiskCluster.eventually(database::obstacle).contains("are damaged"));
+    DiskCluster.eventually(() -> cluster.leader().equals(damaged) ? null : 1);
+    assertEquals("first", cluster.select(cluster.leader(), 0, "SELECT v FROM t"));
   }
 
   @Test

@@ -28,7 +28,8 @@ public final class Addresses {
         });
   }
 
-  private static InetSocketAddress lookUp(String address) throws UnknownHostException {
+  /** It blocks. */
+  public static InetSocketAddress lookUp(String address) throws UnknownHostException {
     int colon = address.lastIndexOf(':');
     if (colon < 1) {
       throw new IllegalArgumentException("an address is host:port, not " + address);

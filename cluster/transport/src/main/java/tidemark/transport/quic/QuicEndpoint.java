@@ -4,6 +4,7 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -95,6 +96,8 @@ public final class QuicEndpoint implements AutoCloseable {
               .streamHandler(QuicSession.STREAM_INITIALIZER)
               .build();
       Bootstrap socket = SocketTypes.udp(loops.next(), codec);
+      // A socket for one address may stand beside a wildcard one.
+      socket.option(ChannelOption.SO_REUSEADDR, true);
       if (LISTENING_THREADS > 1) {
         socket.option(EpollChannelOption.SO_REUSEPORT, true);
       }

@@ -312,7 +312,7 @@ public final class Replica implements Database {
   }
 
   private void withViews(long pinnedTs, Reply<?> reply, Consumer<Reads.Views> read) {
-    if (view == null || pinnedTs > closedTs) {
+    if (view == null || pinnedTs > closedTs || leavesReadsToOthers()) {
       reply.fail(recovering());
       return;
     }
@@ -353,13 +353,18 @@ public final class Replica implements Database {
         reply);
   }
 
+  /** Its files may be damaged. A leader has nobody to leave them to. */
+  private boolean leavesReadsToOthers() {
+    return obstacle != null && !name.equals(leader);
+  }
+
   private boolean doCopiesWait() {
     return copyQueue.count() > 4 * environment.copiers().count();
   }
 
   private <T> void onView(
       Admission queue, Executor workers, int readCount, Function<View, T> work, Reply<T> reply) {
-    if (view == null) {
+    if (view == null || leavesReadsToOthers()) {
       reply.fail(recovering());
     } else if (queue.admit(0, reply)) {
       reads.add(readCount);

@@ -265,6 +265,12 @@ final class RaftMachine extends BaseStateMachine {
     return failure;
   }
 
+  /** What a read has found wrong with the state; null if none has. */
+  @Nullable String damage() {
+    RocksStorage current = storage;
+    return current == null ? null : current.damage();
+  }
+
   long appliedIndex() {
     return getLastAppliedTermIndex().getIndex();
   }

@@ -63,6 +63,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private static final long SILENT_MILLIS = 2_000;
   private static final Duration ROLL_CALL_PERIOD = Duration.ofMillis(25);
   private static final Duration SLOW_ROLL_CALL_PERIOD = Duration.ofMillis(200);
+  private static final Duration DAMAGED_LEAD = Duration.ofSeconds(5);
   private static final int QUICK_ROLL_CALLS = 200;
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
 
@@ -78,6 +79,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private final RaftMachine machine;
   private final RaftServer server;
   private final LogSegments segments;
+  private long handOverDueNanos = System.nanoTime();
 
   private RaftNode(
       StoreSettings settings, DataDirectory directory, Replica replica, Predicate<String> isCutOff)
@@ -240,9 +242,13 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
             .max(snapshot == null ? Reach.NOTHING : new Reach(term, snapshot.getTermIndex())));
   }
 
-  /** Why this replica takes no part in the group yet; null if it does. */
+  /** Why this replica takes no part in the group yet, or should not serve; null if neither. */
   public @Nullable String obstacle() {
-    return recovery.trouble();
+    String damage = machine.damage();
+    return damage == null
+        ? recovery.trouble()
+        : "The files of the database replica %s are damaged (%s). Start it on an empty folder if the others are well, or else restore a backup"
+            .formatted(server.getId(), damage);
   }
 
   /** Throws if the node has failed. Takes a snapshot, and so shortens the log, when one is due. */
@@ -254,6 +260,11 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     DivisionInfo info = server.getDivision(GROUP).getInfo();
     if (!info.isAlive()) {
       throw new IOException("the Raft server has stopped");
+    }
+    // It still votes and keeps the log, so that the group does not lose its margin.
+    if (machine.damage() != null && System.nanoTime() - handOverDueNanos > 0) {
+      handOverDueNanos = System.nanoTime() + DAMAGED_LEAD.toNanos();
+      handOver();
     }
     segments.releaseDeleted();
     machine.tendFiles();

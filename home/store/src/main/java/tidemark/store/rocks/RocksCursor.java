@@ -230,7 +230,7 @@ final class RocksCursor implements Cursor {
       if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Incomplete) {
         return true;
       }
-      throw RocksStorage.failure(e);
+      throw storage.readFailure(e);
     }
   }
 

@@ -34,6 +34,7 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
@@ -69,6 +70,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private final RocksDB db;
   private final WriteOptions unlogged;
   private volatile boolean isClosing;
+  private volatile @Nullable String damage;
 
   public RocksStorage(Path directory, long cacheBytes) throws IOException {
     OwnerOnly.folder(directory);
@@ -279,6 +281,18 @@ public final class RocksStorage implements Storage, AutoCloseable {
     return new UncheckedIOException(new IOException("storage failed: " + e.getMessage(), e));
   }
 
+  UncheckedIOException readFailure(RocksDBException e) {
+    if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) {
+      damage = e.getMessage();
+    }
+    return failure(e);
+  }
+
+  /** What a read has found wrong with the files; null if none has. */
+  public @Nullable String damage() {
+    return damage;
+  }
+
   private final class RocksEdits implements Edits {
     private final WriteBatch batch = new WriteBatch();
     private byte @Nullable [] deletedKeyToSurvey;
@@ -333,7 +347,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
       try {
         return db.get(family(space), options, key);
       } catch (RocksDBException e) {
-        throw failure(e);
+        throw readFailure(e);
       } finally {
         leave();
       }

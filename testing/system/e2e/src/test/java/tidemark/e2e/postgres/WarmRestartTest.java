@@ -1,6 +1,7 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -48,8 +49,9 @@ class WarmRestartTest {
         dev.fault("start", FAR);
         Eventually.expect("the disk to catch up", this::isWarm);
 
-        assertSameAnswersFromTheNode();
         assertEquals(fetches, dev.metric("db-1", FETCHES));
+        assertSameAnswersFromTheNode();
+        assertTrue(dev.metric(FAR, "tidemark_disk_reads_total") > 0);
         assertEquals(0, dev.metric(FAR, "tidemark_disk_failures_total"));
       }
     }
@@ -66,7 +68,7 @@ class WarmRestartTest {
     }
   }
 
-  private void assertSameAnswersFromTheNode() throws SQLException {
+  private void assertSameAnswersFromTheNode() throws SQLException, InterruptedException {
     try (Session direct = connect(server.port());
         Session far = connect(cluster.node(FAR).sqlPort())) {
       far.write(
@@ -77,8 +79,13 @@ class WarmRestartTest {
         String sql =
             "SELECT id, n, body FROM t WHERE id BETWEEN %d AND %d ORDER BY id"
                 .formatted(id - 1, id + 2);
-        assertEquals(direct.read(sql), far.read(sql));
-        assertEquals("node", far.source());
+        // On a busy machine a read may leave the node, because the disk or a proof is slow.
+        Eventually.expect(
+            "the node's own answer",
+            () -> {
+              assertEquals(direct.read(sql), far.read(sql));
+              return far.source().equals("node");
+            });
       }
     }
   }
