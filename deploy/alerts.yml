@@ -6,9 +6,9 @@ groups:
       - alert: TidemarkPartitionLagging
         expr: |
           max by (site, partition) (
-            max without (partition) (tidemark_partition_watermark)
-            - ignoring (partition) group_right tidemark_partition_watermark
-          ) > 2e6
+            tidemark_partition_lag_seconds
+            - ignoring (partition) group_left min without (partition) (tidemark_partition_lag_seconds)
+          ) > 2
         for: 30s
         labels:
           severity: warning
@@ -17,11 +17,7 @@ groups:
           description: No path brings its rows, so reads of the rows that it changes go home.
 
       - alert: TidemarkLogBacklog
-        expr: |
-          max by (site) (
-            tidemark_watermark_lag_seconds
-            - (max without (partition) (tidemark_partition_watermark) - tidemark_watermark) / 1e6
-          ) > 1
+        expr: max by (site) (min without (partition) (tidemark_partition_lag_seconds)) > 1
         for: 30s
         labels:
           severity: warning
@@ -188,6 +184,14 @@ groups:
         annotations:
           summary: The mirror differed from PostgreSQL, and sites may have given wrong answers.
           description: It is being repaired. The leader's log names the table.
+
+      - alert: TidemarkAuditDiffered
+        expr: max by (site) (tidemark_audits_total{outcome="different"}) > 0
+        labels:
+          severity: critical
+        annotations:
+          summary: A cache at {{ $labels.site }} gave an answer that PostgreSQL did not.
+          description: It passes that query through until it restarts. Its log names the query.
 
       - alert: TidemarkCopySlow
         expr: max(tidemark_postgres_tables{state="copying"}) > 0

@@ -8,11 +8,14 @@ tests:
   - name: one partition lags
     interval: 10s
     input_series:
-      - { series: 'tidemark_partition_watermark{site="ap", partition="0"}', values: 0+10000000x12 }
+      # In front of a quiet PostgreSQL, watermarks rise by a few bytes a second.
+      - { series: 'tidemark_partition_watermark{site="ap", partition="0"}', values: 0+20000x12 }
       - { series: 'tidemark_partition_watermark{site="ap", partition="7"}', values: 0+0x12 }
+      - { series: 'tidemark_partition_lag_seconds{site="ap", partition="0"}', values: 0.01+0x12 }
+      - { series: 'tidemark_partition_lag_seconds{site="ap", partition="7"}', values: 0+10x12 }
       - { series: 'tidemark_watermark{site="ap"}', values: 0+0x12 }
       - { series: 'tidemark_watermark_lag_seconds{site="ap"}', values: 0+10x12 }
-      - { series: 'tidemark_partition_watermark{site="eu", partition="7"}', values: 0+10000000x12 }
+      - { series: 'tidemark_partition_lag_seconds{site="eu", partition="7"}', values: 0.01+0x12 }
     promql_expr_test:
       - expr: count by (alertname, site, partition) (ALERTS)
         eval_time: 2m
@@ -25,6 +28,8 @@ tests:
       - { series: 'tidemark_partition_watermark{site="ap", partition="0"}', values: 0+9000000x12 }
       - { series: 'tidemark_watermark{site="ap"}', values: 0+9000000x12 }
       - { series: 'tidemark_watermark_lag_seconds{site="ap"}', values: 0+1x12 }
+      - { series: 'tidemark_partition_lag_seconds{site="ap", partition="0"}', values: 0+1x12 }
+      - { series: 'tidemark_partition_lag_seconds{site="eu", partition="0"}', values: 0.01+0x12 }
       - { series: 'tidemark_partition_watermark{site="eu", partition="0"}', values: 0+10000000x12 }
       - { series: 'tidemark_watermark{site="eu"}', values: 0+10000000x12 }
       - { series: 'tidemark_watermark_lag_seconds{site="eu"}', values: 0.01+0x12 }
@@ -33,6 +38,18 @@ tests:
         eval_time: 2m
         exp_samples:
           - { labels: '{alertname="TidemarkLogBacklog", site="ap"}', value: 1 }
+
+  - name: an audit finds a wrong answer
+    interval: 10s
+    input_series:
+      - { series: 'tidemark_audits_total{site="ap", outcome="different"}', values: 0+0x5 1+0x6 }
+      - { series: 'tidemark_audits_total{site="eu", outcome="different"}', values: 0+0x12 }
+      - { series: 'tidemark_audits_total{site="eu", outcome="same"}', values: 0+5x12 }
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS)
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="TidemarkAuditDiffered", site="ap"}', value: 1 }
 
   - name: a table outruns a link, and home tries its rows again
     interval: 10s

@@ -25,6 +25,12 @@ record FeedCounters(
           () -> feed.watermark(partition),
           "partition",
           Integer.toString(partition));
+      metrics.gauge(
+          "tidemark_partition_lag_seconds",
+          "How far one partition trails home, not counting the distance.",
+          () -> feed.watermark() == 0 ? 0 : feed.lagMicros(feed.watermark(partition)) / 1e6,
+          "partition",
+          Integer.toString(partition));
     }
     metrics.gauge(
         "tidemark_recovered_watermark",

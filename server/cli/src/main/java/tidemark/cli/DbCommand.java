@@ -69,7 +69,7 @@ final class DbCommand extends NodeCommand {
       names = "--pool-size",
       paramLabel = "N",
       description =
-          "The most connections to PostgreSQL for clients' statements. Default: half of its max_connections.")
+          "The most connections to PostgreSQL for clients' statements. Default: half of its max_connections, and 30%% more for those that are pinned or wait for locks.")
   private int poolSize;
 
   @Mixin private TableOptions tables = new TableOptions();

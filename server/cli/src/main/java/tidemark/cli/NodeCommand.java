@@ -29,7 +29,7 @@ import tidemark.node.Secrets;
       "",
       "A flag that is left out is taken from the environment (--sql-port is TIDEMARK_SQL_PORT), then"
           + " from the config file (sql-port = 5433). TIDEMARK_JAVA_OPTS adds JVM options. SIGTERM"
-          + " lets running statements finish before the node stops."
+          + " gives open transactions five seconds to finish before the node stops."
     })
 abstract class NodeCommand implements Callable<Integer> {
   private static final Pattern REPLICA = Pattern.compile("([^=]+)=(\\S+):(\\d{1,5})");
