@@ -115,7 +115,7 @@ every commit's position and rows from a replication slot of its own, `check_witn
 
 Each labelled read must equal PostgreSQL's rows at the [seal](../../docs/design.md#seals) after its label, and each confirmed write
 must have committed once, at or below its token. Isolation and passed-through reads are PostgreSQL's, and
-are not judged. A statement that goes there may deadlock, or wait 10 s longer for locks. One client at
+are not judged. A statement that goes there may deadlock, or wait for the locks of a lost node until 10 s after its loss. One client at
 each replica writes only rows of its own, so that some write must commit while a site is cut off.
 
 With `--migrate`, another client changes the busiest table every 2.5 s. It adds and drops columns and indexes,

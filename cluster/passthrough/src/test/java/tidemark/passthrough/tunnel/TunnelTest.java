@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.net.Peer;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.Weather;
 import tidemark.testkit.World;
@@ -157,6 +158,18 @@ class TunnelTest {
       assertTrue(far.hasEnded || hasHeard, "lost at " + lostNanos);
       assertFalse(far.hasEnded && lostNanos > 3_900 * MILLIS, "lost at " + lostNanos);
     }
+  }
+
+  @Test
+  @KnownBug(failsWith = "no error within 5 s")
+  void aStreamWhoseHomeIsLostAfterVouchingForItEndsWithinFiveSeconds() {
+    Rig rig = new Rig(1, Weather.CALM);
+    End far = rig.open(new byte[] {1});
+    far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
+    rig.world.runFor(4_900 * MILLIS);
+    rig.world.links().cutSite("eu");
+    rig.world.runFor(100 * MILLIS);
+    assertTrue(far.hasEnded, "no error within 5 s");
   }
 
   @Test

@@ -138,6 +138,11 @@ public sealed interface Event {
       return beganUs <= toUs && fromUs <= overUs;
     }
 
+    /** Whether a transaction may be left open in PostgreSQL, with nobody to end it. */
+    public boolean strandsLocks() {
+      return kind.matches("(cut|pause|kill|power)\\b.*");
+    }
+
     public boolean silences(String node) {
       return nodes.contains(node) && !kind.matches("(cut|slow|lag|stall|link)\\b.*");
     }

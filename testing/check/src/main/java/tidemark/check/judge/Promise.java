@@ -18,6 +18,7 @@ public enum Promise {
   STATE("a pinned session keeps its state, or is ended"),
   ERRORS("every error is a documented one"),
   IN_TIME("a statement is answered within 5 s"),
+  IN_TIME_OF_LOCKS("or, behind a lost node's locks, 10 s after its loss"),
   SERVICE("caches serve most reads, and all nodes recover");
 
   private final String wording;

@@ -2,6 +2,7 @@ package tidemark.check.judge;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tidemark.check.history.Event.Fault;
 import tidemark.check.history.Event.Node;
@@ -15,8 +16,10 @@ import tidemark.check.model.Statement;
 
 /** Checks that the cluster was of use, since refusing everything keeps all the other promises. */
 final class Service {
-  /** The promised 5 s, and a little for the client's own thread to be scheduled. */
-  private static final long ANSWER_LIMIT_US = 5_250_000;
+  /** For the client's own thread to be scheduled. */
+  private static final long SLACK_US = 250_000;
+
+  private static final long ANSWER_LIMIT_US = 5_000_000 + SLACK_US;
 
   /** In PostgreSQL, a transaction whose site has gone keeps its locks for up to this long. */
   private static final long LOCK_LIMIT_US = 10_000_000;
@@ -42,19 +45,39 @@ final class Service {
               fault ->
                   fault.silences(request.node())
                       && fault.overlaps(request.sentUs(), request.answeredUs()))) {
-        long waitUs =
-            request instanceof Write write
-                ? write.longestWaitUs()
-                : request.answeredUs() - request.sentUs();
-        findings.check(
-            Promise.IN_TIME,
-            waitUs <= ANSWER_LIMIT_US + (isPostgres && mayMeetLocks(request) ? LOCK_LIMIT_US : 0),
-            () -> "it waited %d ms: %s".formatted(waitUs / 1000, request));
+        judgeWait(request, isPostgres && mayMeetLocks(request) ? faults : List.of(), findings);
       }
     }
     judgeHomeWrites(history, faults, findings);
     judgeShares(history, findings);
     judgeEnding(history, findings);
+  }
+
+  /** The faults are those whose stranded locks the request could have met. */
+  private static void judgeWait(Request request, List<Fault> faults, Findings findings) {
+    long waitUs =
+        request instanceof Write write
+            ? write.longestWaitUs()
+            : request.answeredUs() - request.sentUs();
+    Supplier<String> evidence = () -> "it waited %d ms: %s".formatted(waitUs / 1000, request);
+    List<Fault> stranding =
+        faults.stream()
+            .filter(
+                fault ->
+                    fault.strandsLocks()
+                        && fault.beganUs() < request.answeredUs()
+                        && request.sentUs() < fault.beganUs() + LOCK_LIMIT_US)
+            .toList();
+    if (waitUs <= ANSWER_LIMIT_US || stranding.isEmpty()) {
+      findings.check(Promise.IN_TIME, waitUs <= ANSWER_LIMIT_US, evidence);
+    } else {
+      // The longest wait of a transaction ends no earlier than this.
+      long endUs = request.sentUs() + waitUs;
+      findings.check(
+          Promise.IN_TIME_OF_LOCKS,
+          stranding.stream().anyMatch(fault -> endUs <= fault.beganUs() + LOCK_LIMIT_US + SLACK_US),
+          evidence);
+    }
   }
 
   private static boolean isDocumented(Request request, String error) {

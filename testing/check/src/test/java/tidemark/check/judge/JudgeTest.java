@@ -10,12 +10,14 @@ import static tidemark.check.judge.Story.unanswered;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import tidemark.check.history.Event.Failure;
 import tidemark.check.history.Event.Fault;
 import tidemark.check.history.Event.Outcome;
 import tidemark.check.history.Event.Repeated;
 import tidemark.check.history.Event.Step;
 import tidemark.check.history.Event.Watermark;
 import tidemark.check.history.Event.Witnessed;
+import tidemark.check.history.Event.Write;
 import tidemark.check.model.Form;
 import tidemark.check.model.Statement;
 
@@ -254,6 +256,35 @@ class JudgeTest {
     assertBreaks(new Story().add(fault("pause-cache", 1000)).failedRead("72000", 6000));
     assertBreaks(
         new Story().add(fault("cut-site", 1000)).failedRead("72000", 6000), Promise.IN_TIME);
+  }
+
+  private static List<Promise> brokenByAWriteThatWaits(long millis, String faultKind) {
+    Story story = new Story().add(new Witnessed(9, List.of()));
+    long nowUs = story.nowUs();
+    story.add(new Fault(faultKind, List.of("ap-1"), nowUs, nowUs + 1000, nowUs + 1000));
+    Failure refusal = new Failure("72000", "");
+    story.add(
+        new Write(
+            Story.DB,
+            nowUs,
+            nowUs + millis * 1000,
+            99,
+            true,
+            List.of(),
+            millis * 1000,
+            Outcome.FAILED,
+            refusal,
+            0));
+    Findings findings = new Findings();
+    Service.judge(story.soFar(), findings);
+    return findings.broken().stream().filter(promise -> promise != Promise.SERVICE).toList();
+  }
+
+  @Test
+  void inFrontOfPostgresOnlyALostNodesLocksExcuseALateWrite() {
+    assertEquals(List.of(Promise.IN_TIME), brokenByAWriteThatWaits(6_000, "stall-log"));
+    assertEquals(List.of(), brokenByAWriteThatWaits(7_000, "cut-site"));
+    assertEquals(List.of(Promise.IN_TIME_OF_LOCKS), brokenByAWriteThatWaits(11_000, "cut-site"));
   }
 
   @Test
