@@ -69,7 +69,10 @@ public final class Json {
     return members;
   }
 
-  /** One member's value, or null. Of a repeated key, the last counts. */
+  /**
+   * One member's value, or null. Of a repeated key, the last counts. It takes any depth, since the
+   * keys of indexes are made with it.
+   */
   public static @Nullable String member(String json, String key) {
     String found = null;
     Json in = new Json(json);
@@ -77,7 +80,7 @@ public final class Json {
       do {
         boolean isWanted = unquote(in.value()).equals(key);
         in.take(':');
-        String value = in.value();
+        String value = in.valueOfAnyDepth();
         found = isWanted ? value : found;
       } while (in.take(','));
     }
@@ -153,6 +156,24 @@ public final class Json {
     peek();
     int start = position;
     skipValue(0);
+    return text.substring(start, position);
+  }
+
+  /** It only counts brackets, so the text must have been checked. */
+  private String valueOfAnyDepth() {
+    if (peek() != '{' && peek() != '[') {
+      return value();
+    }
+    int start = position;
+    int depth = 0;
+    do {
+      if (peek() == '"') {
+        skipString();
+      } else {
+        char c = next();
+        depth += c == '{' || c == '[' ? 1 : c == '}' || c == ']' ? -1 : 0;
+      }
+    } while (depth > 0);
     return text.substring(start, position);
   }
 

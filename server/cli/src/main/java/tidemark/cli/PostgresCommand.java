@@ -32,9 +32,8 @@ public final class PostgresCommand {
     @Parameters(
         paramLabel = "URL",
         arity = "0..1",
-        defaultValue = "${env:TIDEMARK_POSTGRES}",
         description = "The database. Default: TIDEMARK_POSTGRES.")
-    private @Nullable String text;
+    private @Nullable String text = System.getenv("TIDEMARK_POSTGRES");
 
     PostgresUrl url() {
       if (text == null) {
@@ -53,7 +52,7 @@ public final class PostgresCommand {
     PostgresUrl url = target.url();
     try (Link link = connect(url)) {
       System.out.printf("%s is PostgreSQL %s%n", url, link.setting("server_version"));
-      List<Lack> lacks = Requirements.all(link, url);
+      List<Lack> lacks = Requirements.all(link, url, tables.filter());
       if (Requirements.isReadable(link, url)) {
         ServerCatalog server = CatalogReader.read(link, tables.filter());
         List<TableVerdict> verdicts = TableVerdict.afterSetUp(server);
@@ -72,27 +71,42 @@ public final class PostgresCommand {
         "A running home makes the replication slot, and keeps the publication up to date."
       })
   void setup(@Mixin Target target, @Mixin TableOptions tables) throws SQLException {
-    setUp(target.url(), tables.filter());
+    PostgresUrl url = target.url();
+    try (Link link = connect(url)) {
+      requireAll(link, url, tables.filter());
+      String owner = Installation.setUpForHome(link, tables.filter(), System.out::println);
+      System.out.printf("%s is set up for Tidemark%n", url);
+      System.out.printf(
+          "Home must connect as %s, which owns the publication. To use another role, run `postgres check` as that one.%n",
+          owner);
+    }
   }
 
   @Command(description = "Remove all that Tidemark has made there. Stop the home nodes first.")
   void remove(@Mixin Target target) throws SQLException, InterruptedException {
     PostgresUrl url = target.url();
     try (Link link = connect(url)) {
-      if (Installation.remove(link, System.out::println)) {
+      boolean isClean = Installation.remove(link, System.out::println);
+      if (Installation.removeFromStandbys(url, System.out::println) && isClean) {
         System.out.printf("Nothing of Tidemark's is left in %s%n", url);
       }
     }
   }
 
+  /** For a URL with which home will run. */
   public static void setUp(PostgresUrl url, TableFilter filter) throws SQLException {
     try (Link link = connect(url)) {
-      List<Lack> lacks = Requirements.all(link, url);
-      if (!lacks.isEmpty()) {
-        throw new UserError("cannot run in front of %s yet.%n%s", url, describe(lacks));
-      }
+      requireAll(link, url, filter);
       Installation.setUp(link, filter, System.out::println);
       System.out.printf("%s is set up for Tidemark%n", url);
+    }
+  }
+
+  private static void requireAll(Link link, PostgresUrl url, TableFilter filter)
+      throws SQLException {
+    List<Lack> lacks = Requirements.all(link, url, filter);
+    if (!lacks.isEmpty()) {
+      throw new UserError("cannot run in front of %s yet.%n%s", url, describe(lacks));
     }
   }
 

@@ -22,9 +22,11 @@ import tidemark.origin.Backend;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.pool.PoolServer;
+import tidemark.postgres.admin.StandbySlot;
 import tidemark.postgres.catalog.Survey;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Positions;
+import tidemark.postgres.connect.TimelineFile;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.postgres.mirror.MirrorSettings;
 import tidemark.postgres.mirror.MirrorStatus;
@@ -64,7 +66,11 @@ public final class ReplicaRole {
   }
 
   Role open(Wiring wiring) throws IOException {
-    hostWatch = postgres == null ? null : new HostWatch(postgres.url());
+    TimelineFile timelines = postgres == null ? null : new TimelineFile(dataDir, postgres.url());
+    hostWatch =
+        postgres == null
+            ? null
+            : new HostWatch(postgres.url(), () -> new StandbySlot(System::nanoTime));
     mirror = postgres == null ? null : new Mirror(postgres, wiring.metrics());
     if (postgres != null) {
       Survey.readZonesAhead(postgres.url());
@@ -81,6 +87,9 @@ public final class ReplicaRole {
                       + ", and so has founded a second database. Stop it, move its data folder aside, and start it with the same --db list"));
     }
     wiring.scheduler().execute(() -> opened.database().follow(_ -> listing.noteRunning()));
+    if (timelines != null) {
+      timelines.keep();
+    }
     RosterFile roster = new RosterFile(dataDir, wiring.scheduler().newWorkers("roster", 1));
     Serving role = wiring.scheduler().call(() -> new Serving(wiring, opened, roster));
     serving = role;

@@ -15,7 +15,8 @@ import tidemark.sql.syntax.Literals;
 /**
  * Statements that take a table out of the publication just where a migration would trip over it.
  * They must run in the migration's own transaction, whose locks would keep the {@link Keeper} out,
- * and are undone with it. The words only say where to look: the catalog decides.
+ * and are undone with it. The words only say where to look: the catalog decides. They run under the
+ * client's search path, so every name in them has its schema, and every operator too.
  *
  * @param insertions in the order of the text
  * @param blocks for each {@code DO} that PostgreSQL will report, whether it is one of ours
@@ -50,9 +51,9 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
   /** Those that this transaction has altered, and whose updates PostgreSQL would now refuse. */
   private static final String UNIDENTIFIED =
       """
-      prrelid IN (SELECT relation FROM pg_catalog.pg_locks
-        WHERE pid = pg_catalog.pg_backend_pid() AND mode = 'AccessExclusiveLock')
-      AND
+      prrelid OPERATOR(pg_catalog.=) ANY (SELECT relation FROM pg_catalog.pg_locks
+        WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
+          AND mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock') AND
       """
           + ReplicaIdentity.IS_LACKING;
 
@@ -112,7 +113,10 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
             0,
             Place.APART,
             false,
-            "prrelid IN (SELECT indrelid FROM pg_catalog.pg_index WHERE indisreplident AND indexrelid = pg_catalog.to_regclass(%s))"
+            """
+            prrelid OPERATOR(pg_catalog.=) ANY (SELECT indrelid FROM pg_catalog.pg_index
+              WHERE indisreplident AND indexrelid OPERATOR(pg_catalog.=) pg_catalog.to_regclass(%s))
+            """
                 .formatted(index));
       }
       return;
@@ -148,19 +152,30 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
   private void judgeWritten(List<Token> statement, List<String> words, boolean isNested) {
     boolean altersTable = words.subList(0, 2).equals(List.of("alter", "table"));
     if (altersTable && (sets(words, "unlogged") || sets(words, "expression"))) {
-      String condition =
+      String tables =
           """
-      prrelid IN (SELECT pg_catalog.to_regclass(%1$s) UNION ALL
-        SELECT relid FROM pg_catalog.pg_partition_tree(pg_catalog.to_regclass(%1$s)))
-      """
+          OPERATOR(pg_catalog.=) ANY (SELECT pg_catalog.to_regclass(%1$s) UNION ALL
+            SELECT relid FROM pg_catalog.pg_partition_tree(pg_catalog.to_regclass(%1$s)))
+          """
               .formatted(Link.literal(nameAt(2, statement, words)));
-      add(statement.getFirst().start, Place.BEFORE, isNested, condition);
+      add(statement.getFirst().start, Place.BEFORE, isNested, locking(tables), "prrelid " + tables);
     }
     if (altersTable
         ? words.stream().anyMatch(MAY_TAKE_KEY::contains)
         : words.getFirst().equals("drop") && HOLDS_KEYS.contains(words.get(1))) {
       add(statement.getLast().end, Place.AFTER, isNested, UNIDENTIFIED);
     }
+  }
+
+  /** Takes the lock that the statement will, so that home cannot publish the table in between. */
+  private static String locking(String tables) {
+    return """
+        FOR t IN SELECT oid FROM pg_catalog.pg_class WHERE oid %s
+          AND relkind OPERATOR(pg_catalog.=) ANY ('{r,p}') AND pg_catalog.pg_has_role(relowner, 'USAGE')
+          ORDER BY relispartition
+        LOOP EXECUTE pg_catalog.format('LOCK TABLE ONLY %%s', t); END LOOP;
+        """
+        .formatted(tables);
   }
 
   private static boolean sets(List<String> words, String what) {
@@ -197,15 +212,20 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
     return isQualified ? first.source + "." + last.source : first.source;
   }
 
-  /** On one line, and with no dollar signs, so that it disturbs nothing around it. */
   private void add(int offset, Place place, boolean isNested, String condition) {
+    add(offset, place, isNested, "", condition);
+  }
+
+  /** On one line, and with no dollar signs, so that it disturbs nothing around it. */
+  private void add(int offset, Place place, boolean isNested, String prelude, String condition) {
     String body =
         """
-      DECLARE t pg_catalog.regclass; own boolean; BEGIN FOR t, own IN
+      DECLARE t pg_catalog.regclass; own boolean; BEGIN %5$s FOR t, own IN
         SELECT prrelid, pg_catalog.pg_has_role(pubowner, 'USAGE')
-        FROM pg_catalog.pg_publication_rel JOIN pg_catalog.pg_publication p ON p.oid = prpubid
-        JOIN pg_catalog.pg_class c ON c.oid = prrelid
-        WHERE pubname = '%1$s' AND (pg_catalog.pg_has_role(pubowner, 'USAGE') OR %3$s)
+        FROM pg_catalog.pg_publication_rel JOIN pg_catalog.pg_publication p ON p.oid OPERATOR(pg_catalog.=) prpubid
+        JOIN pg_catalog.pg_class c ON c.oid OPERATOR(pg_catalog.=) prrelid
+        WHERE pubname OPERATOR(pg_catalog.=) '%1$s'
+          AND (pg_catalog.pg_has_role(pubowner, 'USAGE') OR %3$s)
         AND pg_catalog.pg_has_role(relowner, 'USAGE') AND %2$s LOOP BEGIN
         IF own THEN EXECUTE pg_catalog.format('ALTER PUBLICATION %1$s DROP TABLE ONLY %%s', t);
         ELSE PERFORM %4$s(t); END IF;
@@ -215,7 +235,8 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
                 ServerCatalog.PUBLICATION,
                 condition,
                 UnpublishFunction.EXISTS,
-                UnpublishFunction.NAME)
+                UnpublishFunction.NAME,
+                prelude)
             .replace('\n', ' ');
     String sql = "DO " + Link.literal(body).replace("$", "\\044");
     insertions.add(new Insertion(offset, place, isNested, sql));

@@ -12,6 +12,7 @@ import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
 
 /** Prepares a database for Tidemark, and undoes that. Each reports what it does as it goes. */
 public final class Installation {
@@ -21,6 +22,17 @@ public final class Installation {
   /** A running home has taken the same step first, or a migration has changed its table. */
   private static final Set<String> OVERTAKEN =
       Set.of("42710", "42704", "23505", "42P01", Publisher.JUST_CHANGED);
+
+  private static final String POSSIBLE_HOMES =
+      """
+      SELECT rolname FROM pg_roles r
+      WHERE current_setting('is_superuser')::bool AND NOT EXISTS (SELECT FROM pg_publication WHERE pubname = ?)
+        AND rolcanlogin AND rolreplication AND NOT rolsuper
+        AND has_database_privilege(r.oid, current_database(), 'CREATE')
+        AND has_language_privilege(r.oid, 'plpgsql', 'USAGE')
+        AND EXISTS (SELECT FROM pg_class
+          WHERE oid >= 16384 AND relkind = 'r' AND pg_has_role(r.oid, relowner, 'USAGE'))
+      """;
 
   private Installation() {}
 
@@ -48,6 +60,31 @@ public final class Installation {
       }
     }
     VerifierFunction.make(link, report);
+  }
+
+  /**
+   * Likewise, for somebody who may not be home's role, and gives the role that owns the
+   * publication. A superuser makes a new one as the only other role that could be home's, if there
+   * is just one.
+   */
+  public static String setUpForHome(Link link, TableFilter filter, Consumer<String> report)
+      throws SQLException {
+    List<String> roles =
+        link.list(POSSIBLE_HOMES, row -> row.getString(1), ServerCatalog.PUBLICATION);
+    if (roles.size() == 1) {
+      link.execute("SET ROLE " + Link.quote(roles.getFirst()));
+      try {
+        setUp(link, filter, report);
+      } finally {
+        link.execute("RESET ROLE");
+      }
+    } else {
+      setUp(link, filter, report);
+    }
+    return link.one(
+        "SELECT pg_get_userbyid(pubowner) FROM pg_publication WHERE pubname = ?",
+        row -> row.getString(1),
+        ServerCatalog.PUBLICATION);
   }
 
   private static void attempt(Link link, Step step, Consumer<String> report) throws SQLException {
@@ -86,6 +123,24 @@ public final class Installation {
       report.accept("done: " + step.purpose());
     }
     return VerifierFunction.drop(link, report);
+  }
+
+  /** A primary that has become a standby keeps its slot. Gives whether none can be left. */
+  public static boolean removeFromStandbys(PostgresUrl url, Consumer<String> report) {
+    boolean isClean = true;
+    for (PostgresUrl.Host host : url.hosts()) {
+      try (Link link = Link.open(url.at(List.of(host)))) {
+        Slot slot = Slot.of(link);
+        if (slot.state() != null && !slot.isSynchronized()) {
+          slot.drop();
+          report.accept("done: drop the slot %s at %s".formatted(slot.name(), host));
+        }
+      } catch (SQLException e) {
+        report.accept("a slot may be left at %s: %s".formatted(host, Link.describe(e)));
+        isClean = false;
+      }
+    }
+    return isClean;
   }
 
   private static void insist(Link link, Step step) throws SQLException, InterruptedException {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
@@ -39,6 +40,10 @@ public final class Keeper implements AutoCloseable {
   /** The steps that failed when they were last tried, the one that has waited longest first. */
   private final Set<Step> failed = new LinkedHashSet<>();
 
+  /** Since when PostgreSQL has been refusing updates on our account; null if it is not. */
+  private @Nullable Long refusingNanos;
+
+  private boolean isSlotStuck;
   private volatile Set<Long> resting = Set.of();
   private volatile Slot.Usage usage = Slot.Usage.NONE;
 
@@ -96,6 +101,7 @@ public final class Keeper implements AutoCloseable {
         steps = List.of();
       }
       take(link, steps);
+      endRefusals(link);
       Fingerprint known = server.fingerprint();
       while (!nudges.tryAcquire(PERIOD_NANOS, TimeUnit.NANOSECONDS)
           && steps.isEmpty()
@@ -109,8 +115,36 @@ public final class Keeper implements AutoCloseable {
   private void watch(Slot slot) throws SQLException {
     Slot.Usage found = slot.usage();
     usage = found;
-    if (slot.dropIfOver(found)) {
-      LOG.warn("Dropped the slot, which held {} MB of WAL", found.retainedBytes() >> 20);
+    try {
+      if (slot.dropIfOver(found)) {
+        LOG.warn("Dropped the slot, which held {} MB of WAL", found.retainedBytes() >> 20);
+      }
+      isSlotStuck = false;
+    } catch (SQLException e) {
+      // The publication must be kept all the same.
+      if (!isSlotStuck) {
+        LOG.error(
+            "Cannot drop the slot {}, which holds {} MB of WAL: {}",
+            slot.name(),
+            found.retainedBytes() >> 20,
+            Link.describe(e));
+      }
+      isSlotStuck = true;
+    }
+  }
+
+  /**
+   * An index that is being built keeps its table from being unpublished, but not from being
+   * written.
+   */
+  private void endRefusals(Link link) throws SQLException {
+    long nowNanos = System.nanoTime();
+    if (failed.isEmpty() || !Publisher.isRefusingUpdates(link)) {
+      refusingNanos = null;
+    } else if (refusingNanos == null) {
+      refusingNanos = nowNanos;
+    } else if (nowNanos - refusingNanos >= PERIOD_NANOS / 2) {
+      take(link, Publisher.LAST_RESORT);
     }
   }
 

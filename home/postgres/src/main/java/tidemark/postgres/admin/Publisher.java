@@ -30,7 +30,18 @@ public final class Publisher {
   static final String JUST_CHANGED = "40001";
 
   private static final String OPTIONS =
-      "(publish = 'insert, update, delete, truncate', publish_via_partition_root = false)";
+      "publish = 'insert, update, delete, truncate', publish_via_partition_root = false";
+
+  /** The tables of the publication {@code p} that must not have their updates published. */
+  private static final String UNIDENTIFIED =
+      "SELECT FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid WHERE prpubid = p.oid AND "
+          + ReplicaIdentity.IS_LACKING;
+
+  /** It needs no table's lock, but no table can be followed until it has been undone. */
+  static final Step LAST_RESORT =
+      new Step(
+          "stop publishing updates, until a table that has lost its key can be unpublished",
+          "ALTER PUBLICATION %s SET (publish = 'insert, truncate')".formatted(PUBLICATION));
 
   /**
    * One transaction, and what it does in words.
@@ -90,21 +101,25 @@ public final class Publisher {
       steps.add(
           new Step(
               "create the publication " + PUBLICATION,
-              "CREATE PUBLICATION %s WITH %s".formatted(PUBLICATION, OPTIONS)));
-    } else if (!publication.isSound()) {
+              "CREATE PUBLICATION %s WITH (%s)".formatted(PUBLICATION, OPTIONS)));
+    } else if (!publication.isSound() && !holds(link, "EXISTS (" + UNIDENTIFIED + ")")) {
+      boolean hasMore = server.database().serverVersion() >= 18_0000;
       steps.add(
           new Step(
               "reset the publication's options",
-              "ALTER PUBLICATION %s SET %s".formatted(PUBLICATION, OPTIONS)));
+              "ALTER PUBLICATION %s SET (%s%s)"
+                  .formatted(
+                      PUBLICATION, OPTIONS, hasMore ? ", publish_generated_columns = none" : "")));
     }
     for (Map.Entry<Long, ReplicaIdentity> entry : outworn.entrySet()) {
       long oid = entry.getKey();
       Relation table = server.tables().get(oid);
       // Without its identity, a table that is still listed would refuse updates.
       if (table != null && server.published(oid) == null) {
-        steps.add(restoreIdentity(table, entry.getValue()));
+        steps.add(restoreIdentity(link, table, entry.getValue()));
       }
     }
+    steps.addAll(replaceList(link, server, outworn.keySet()));
     for (Leaf leaf : wanted.values()) {
       Relation table = leaf.table();
       String publish = alter(PUBLICATION, "ADD", table) + requireIdentity(table);
@@ -122,41 +137,95 @@ public final class Publisher {
     return steps;
   }
 
+  /** Whether the publication makes PostgreSQL refuse updates that no lock keeps waiting. */
+  static boolean isRefusingUpdates(Link link) throws SQLException {
+    return holds(
+        link,
+        """
+        (pubupdate OR pubdelete) AND EXISTS (%s AND NOT EXISTS (
+          SELECT FROM pg_locks WHERE relation = prrelid AND granted
+            AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+            AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')))
+        """
+            .formatted(UNIDENTIFIED));
+  }
+
+  private static boolean holds(Link link, String ofPublication) throws SQLException {
+    String query = "SELECT FROM pg_publication p WHERE pubname = ? AND " + ofPublication;
+    return !link.list(query, _ -> true, PUBLICATION).isEmpty();
+  }
+
+  /** Marks the tables that an earlier release listed, and then drops the list. */
+  private static List<Step> replaceList(Link link, ServerCatalog server, Set<Long> outworn)
+      throws SQLException {
+    ReplicaIdentity identity = ReplicaIdentity.WHOLE_ROW;
+    if (!identity.hasPublication(link)) {
+      return List.of();
+    }
+    Set<Long> listed = identity.listed(link);
+    if (listed.isEmpty()) {
+      return List.of(drop(identity.publication));
+    }
+    return server.tables().values().stream()
+        .filter(table -> listed.contains(table.oid()) && !outworn.contains(table.oid()))
+        .map(
+            table ->
+                new Step(
+                    "take %s out of %s".formatted(table.name(), identity.publication),
+                    alter(identity.publication, "DROP", table) + ReplicaIdentity.marking(table),
+                    table.oid(),
+                    false))
+        .toList();
+  }
+
+  private static Step drop(String publication) {
+    return new Step("drop the publication " + publication, "DROP PUBLICATION " + publication);
+  }
+
   /** The steps that undo all of those. */
   static List<Step> removal(Link link, ServerCatalog server) throws SQLException {
     List<Step> steps = new ArrayList<>(UnpublishFunction.dropping(link));
     if (server.publication() != null) {
-      steps.add(new Step("drop the publication " + PUBLICATION, "DROP PUBLICATION " + PUBLICATION));
+      steps.add(drop(PUBLICATION));
     }
     for (ReplicaIdentity identity : ReplicaIdentity.values()) {
       for (long oid : identity.tables(link)) {
-        steps.add(restoreIdentity(Objects.requireNonNull(server.tables().get(oid)), identity));
+        steps.add(
+            restoreIdentity(link, Objects.requireNonNull(server.tables().get(oid)), identity));
       }
-      String name = identity.publication;
-      if (!link.list("SELECT FROM pg_publication WHERE pubname = ?", _ -> true, name).isEmpty()) {
-        steps.add(new Step("drop the publication " + name, "DROP PUBLICATION " + name));
+      if (identity.hasPublication(link)) {
+        steps.add(drop(identity.publication));
       }
     }
     return steps;
   }
 
-  private static Step restoreIdentity(Relation table, ReplicaIdentity ours) {
+  private static Step restoreIdentity(Link link, Relation table, ReplicaIdentity ours)
+      throws SQLException {
     String restore =
         table.identity() == ours.code
             ? lock(table) + restoreUnlessReliedOn(table)
             : failIfItNowHas(table, ours);
     return new Step(
         "give %s its default replica identity".formatted(table.name()),
-        restore + alter(ours.publication, "DROP", table));
+        restore
+            + (ours.listed(link).contains(table.oid())
+                ? alter(ours.publication, "DROP", table)
+                : ReplicaIdentity.unmarking(table)));
   }
 
-  /** A publication of the user's own would refuse the updates of a table left with no identity. */
+  /**
+   * A publication of the user's own would refuse the updates of a table left with no identity, or
+   * with one that lacks the columns of its row filter. It may list a partition by an ancestor.
+   */
   private static String restoreUnlessReliedOn(Relation table) {
     String body =
         """
-        BEGIN IF EXISTS (SELECT FROM pg_index WHERE indrelid = %1$d AND indisprimary AND indimmediate)
-          OR NOT EXISTS (SELECT FROM pg_publication, pg_get_publication_tables(pubname::text)
-            WHERE (pubupdate OR pubdelete) AND relid = %1$d)
+        BEGIN IF NOT EXISTS (SELECT FROM pg_publication, pg_get_publication_tables(pubname::text) listed
+            WHERE (pubupdate OR pubdelete)
+              AND (listed.relid = %1$d OR listed.relid IN (SELECT pg_partition_ancestors(%1$d::oid)))
+              AND (qual IS NOT NULL OR NOT EXISTS (
+                SELECT FROM pg_index WHERE indrelid = %1$d AND indisprimary AND indimmediate)))
         THEN ALTER TABLE ONLY %2$s REPLICA IDENTITY DEFAULT; END IF; END
         """
             .formatted(table.oid(), table.name().quoted());
@@ -189,17 +258,10 @@ public final class Publisher {
   }
 
   private static String widenIdentity(Relation table) {
-    ReplicaIdentity identity = ReplicaIdentity.WHOLE_ROW;
-    return """
-    DO $$BEGIN IF NOT EXISTS (SELECT FROM pg_publication WHERE pubname = '%1$s') THEN
-      CREATE PUBLICATION %1$s WITH (publish = ''); END IF; END$$;
-    %2$s ALTER TABLE ONLY %3$s REPLICA IDENTITY FULL; %4$s
-    """
-        .formatted(
-            identity.publication,
-            lock(table) + require("%s = '%s'".formatted(identityOf(table), table.identity())),
-            table.name().quoted(),
-            alter(identity.publication, "ADD", table));
+    return lock(table)
+        + require("%s = '%s'".formatted(identityOf(table), table.identity()))
+        + "ALTER TABLE ONLY %s REPLICA IDENTITY FULL;".formatted(table.name().quoted())
+        + ReplicaIdentity.marking(table);
   }
 
   /** Were it to wait for this lock, every read and write would queue behind it. */

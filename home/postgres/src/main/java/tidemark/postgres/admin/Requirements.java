@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.Rights;
@@ -53,6 +54,12 @@ public final class Requirements {
       pg_terminate_backend(int4,int8) lower(text) upper(text)\
       """;
 
+  private static final String MAY_USE_PLPGSQL =
+      "EXISTS (SELECT FROM pg_language WHERE lanname = 'plpgsql' AND has_language_privilege(oid, 'USAGE'))";
+
+  private static final String OTHERS_PUBLICATIONS =
+      "SELECT pubname FROM pg_publication WHERE pubname IN (?, ?, ?) AND NOT pg_has_role(pubowner, 'USAGE')";
+
   /** Something that is missing, and how to provide it. */
   public record Lack(String what, String remedy) {
     @Override
@@ -85,13 +92,13 @@ public final class Requirements {
   }
 
   /** Those, and what would make it fail. */
-  public static List<Lack> all(Link link, PostgresUrl url) throws SQLException {
+  public static List<Lack> all(Link link, PostgresUrl url, TableFilter filter) throws SQLException {
     Requirements requirements = new Requirements(link);
     if (requirements.checkVersion()) {
       requirements.checkServer();
       requirements.checkReplication(url);
       if (requirements.checkAccess(url)) {
-        requirements.checkPublication(url);
+        requirements.checkPublication(url, filter);
       }
     }
     return requirements.lacks;
@@ -228,20 +235,32 @@ public final class Requirements {
     return denied.isEmpty();
   }
 
-  private void checkPublication(PostgresUrl url) throws SQLException {
-    ServerCatalog server = CatalogReader.read(link, TableFilter.ALL);
-    Publication publication = server.publication();
+  private void checkPublication(PostgresUrl url, TableFilter filter) throws SQLException {
+    ServerCatalog server = CatalogReader.read(link, filter);
     String role = Link.quote(url.user());
-    if (publication == null) {
+    need(
+        holds(MAY_USE_PLPGSQL),
+        "the role cannot use PL/pgSQL",
+        "CREATE EXTENSION IF NOT EXISTS plpgsql; GRANT USAGE ON LANGUAGE plpgsql TO %s;"
+            .formatted(role));
+    need(
+        !hasMoreToCreate(server) || holds("has_database_privilege(current_database(), 'CREATE')"),
+        "the role cannot create a publication or a schema",
+        "GRANT CREATE ON DATABASE %s TO %s;".formatted(Link.quote(url.database()), role));
+    for (String name :
+        link.list(
+            OTHERS_PUBLICATIONS,
+            row -> row.getString(1),
+            ServerCatalog.PUBLICATION,
+            ReplicaIdentity.INDEX.publication,
+            ReplicaIdentity.WHOLE_ROW.publication)) {
       need(
-          holds("has_database_privilege(current_database(), 'CREATE')"),
-          "the role cannot create a publication",
-          "GRANT CREATE ON DATABASE %s TO %s;".formatted(Link.quote(url.database()), role));
-    } else {
-      need(
-          server.rights(server.database().self()).actsAs(publication.owner()),
-          "the role does not own the publication",
-          "ALTER PUBLICATION %s OWNER TO %s;".formatted(ServerCatalog.PUBLICATION, role));
+          false,
+          "the role does not own the publication " + name,
+          "ALTER PUBLICATION %s OWNER TO %s;".formatted(name, role)
+              + (name.equals(ServerCatalog.PUBLICATION)
+                  ? UnpublishFunction.handingOver(link, role)
+                  : ""));
     }
     Rights own = server.rights(server.database().self());
     Collection<Relation> tables = server.tables().values();
@@ -254,6 +273,22 @@ public final class Requirements {
           "the role owns no table, so it can publish none",
           "GRANT %s TO %s;".formatted(nameOf(server, tables.iterator().next().owner()), role));
     }
+  }
+
+  /** The publication, or the function for the owners who do not own that. */
+  private static boolean hasMoreToCreate(ServerCatalog server) {
+    Publication publication = server.publication();
+    return publication == null
+        || (server.schemas().values().stream()
+                .noneMatch(schema -> schema.name().equals(UnpublishFunction.SCHEMA))
+            && TableVerdict.afterSetUp(server).stream()
+                .flatMap(
+                    verdict ->
+                        verdict instanceof Followable table
+                            ? table.leaves().stream()
+                            : Stream.empty())
+                .anyMatch(
+                    leaf -> !server.rights(leaf.table().owner()).actsAs(publication.owner())));
   }
 
   private static String nameOf(ServerCatalog server, long role) {

@@ -13,6 +13,8 @@ public final class Slot {
   static final int LIMIT_IN_WAL_SIZES = 8;
 
   private static final int END_MILLIS = 2_000;
+  private static final String END_OF_WAL =
+      "CASE WHEN pg_is_in_recovery() THEN pg_last_wal_replay_lsn() ELSE pg_current_wal_insert_lsn() END";
 
   /**
    * How it stands.
@@ -49,6 +51,11 @@ public final class Slot {
             row -> row.getString(1)));
   }
 
+  /** That of any database on the same server. */
+  public static Slot of(Link link, long database) {
+    return new Slot(link, "tidemark_" + database);
+  }
+
   public String name() {
     return name;
   }
@@ -68,17 +75,25 @@ public final class Slot {
     return found.isEmpty() ? null : found.getFirst();
   }
 
+  /** Whether PostgreSQL keeps it as the copy of a primary's, and lets nobody drop it. */
+  boolean isSynchronized() throws SQLException {
+    return link.one(
+        "SELECT EXISTS (SELECT FROM pg_replication_slots s WHERE slot_name = ? AND to_jsonb(s) @> '{\"synced\": true}')",
+        row -> row.getBoolean(1),
+        name);
+  }
+
   Usage usage() throws SQLException {
     return link.one(
         """
-        SELECT (pg_current_wal_insert_lsn() - min(confirmed_flush_lsn))::int8,
-          (pg_current_wal_insert_lsn() - min(restart_lsn))::int8,
+        SELECT (%2$s - min(confirmed_flush_lsn))::int8,
+          (%2$s - min(restart_lsn))::int8,
           CASE current_setting('max_slot_wal_keep_size')
-            WHEN '-1' THEN %d * pg_size_bytes(current_setting('max_wal_size'))
+            WHEN '-1' THEN %1$d * pg_size_bytes(current_setting('max_wal_size'))
             ELSE pg_size_bytes(current_setting('max_slot_wal_keep_size')) END
         FROM pg_replication_slots WHERE slot_name = ?
         """
-            .formatted(LIMIT_IN_WAL_SIZES),
+            .formatted(LIMIT_IN_WAL_SIZES, END_OF_WAL),
         row -> new Usage(row.getLong(1), row.getLong(2), row.getLong(3)),
         name);
   }

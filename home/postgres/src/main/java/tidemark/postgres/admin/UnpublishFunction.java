@@ -11,44 +11,75 @@ import tidemark.postgres.connect.Link;
  * Clearance}. It is made only once there is such an owner.
  */
 final class UnpublishFunction {
-  private static final String SCHEMA = "tidemark_migrations";
+  static final String SCHEMA = "tidemark_migrations";
 
   static final String NAME = SCHEMA + ".tidemark_unpublish";
 
   /** Of a row of {@code pg_publication}. Someone else's function of that name does not count. */
   static final String EXISTS =
-      "pubowner IN (SELECT nspowner FROM pg_catalog.pg_namespace WHERE nspname = '%s')"
+      "pubowner OPERATOR(pg_catalog.=) ANY (SELECT nspowner FROM pg_catalog.pg_namespace WHERE nspname OPERATOR(pg_catalog.=) '%s')"
           .formatted(SCHEMA);
+
+  /** Inside the function, only the setting {@code role} still shows as whom its caller acts. */
+  private static final String SOURCE =
+      """
+      BEGIN
+        IF NOT EXISTS (SELECT FROM pg_class WHERE oid = t AND pg_has_role(
+          coalesce(nullif(current_setting('role'), 'none')::name, session_user), relowner, 'USAGE'))
+        THEN RAISE insufficient_privilege USING MESSAGE = 'must be owner of table ' || t;
+        END IF;
+        EXECUTE format('ALTER PUBLICATION %s DROP TABLE ONLY %%s', t);
+      END
+      """
+          .formatted(ServerCatalog.PUBLICATION);
 
   private UnpublishFunction() {}
 
+  /** It also replaces the function of an earlier release. */
   static List<Step> making(Link link) throws SQLException {
     return link.list(
         """
-        SELECT pg_get_userbyid(pubowner) FROM pg_publication p
-        WHERE pubname = ? AND pg_has_role(pubowner, 'USAGE') AND to_regnamespace(?) IS NULL
-          AND EXISTS (SELECT FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid
-            WHERE prpubid = p.oid AND NOT pg_has_role(relowner, pubowner, 'USAGE'))""",
-        row -> new Step("let tables' owners call " + NAME, definition(row.getString(1))),
+        SELECT pg_get_userbyid(pubowner), n.oid IS NULL
+        FROM pg_publication p LEFT JOIN pg_namespace n ON nspname = ?
+        WHERE pubname = ? AND pg_has_role(pubowner, 'USAGE') AND CASE WHEN n.oid IS NULL
+          THEN EXISTS (SELECT FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid
+            WHERE prpubid = p.oid AND NOT pg_has_role(relowner, pubowner, 'USAGE'))
+          ELSE nspowner = pubowner
+            AND NOT EXISTS (SELECT FROM pg_proc WHERE pronamespace = n.oid AND prosrc = ?) END""",
+        row ->
+            new Step(
+                "let tables' owners call " + NAME, definition(row.getString(1), row.getBoolean(2))),
+        SCHEMA,
         ServerCatalog.PUBLICATION,
-        SCHEMA);
+        SOURCE);
   }
 
-  private static String definition(String owner) {
+  private static String definition(String owner, boolean needsSchema) {
     return """
         SET LOCAL ROLE %1$s;
-        CREATE SCHEMA %2$s;
-        CREATE FUNCTION %3$s(t regclass) RETURNS void
-          LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$ BEGIN
-            IF NOT EXISTS (SELECT FROM pg_class
-                WHERE oid = t AND pg_has_role(session_user, relowner, 'MEMBER')) THEN
-              RAISE insufficient_privilege USING MESSAGE = 'must be owner of table ' || t;
-            END IF;
-            EXECUTE format('ALTER PUBLICATION %4$s DROP TABLE ONLY %%s', t);
-          END $$;
+        %5$s
+        CREATE OR REPLACE FUNCTION %3$s(t regclass) RETURNS void
+        LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS %4$s;
         GRANT USAGE ON SCHEMA %2$s TO PUBLIC;
         GRANT EXECUTE ON FUNCTION %3$s TO PUBLIC"""
-        .formatted(Link.quote(owner), SCHEMA, NAME, ServerCatalog.PUBLICATION);
+        .formatted(
+            Link.quote(owner),
+            SCHEMA,
+            NAME,
+            Link.literal(SOURCE),
+            needsSchema ? "CREATE SCHEMA " + SCHEMA + ";" : "");
+  }
+
+  /** The statements that give it to another role, if it exists. */
+  static String handingOver(Link link, String role) throws SQLException {
+    return String.join(
+        "",
+        link.list(
+            "SELECT FROM pg_namespace n JOIN pg_proc ON pronamespace = n.oid WHERE nspname = ?",
+            _ ->
+                " ALTER SCHEMA %1$s OWNER TO %3$s; ALTER FUNCTION %2$s OWNER TO %3$s;"
+                    .formatted(SCHEMA, NAME, role),
+            SCHEMA));
   }
 
   static List<Step> dropping(Link link) throws SQLException {

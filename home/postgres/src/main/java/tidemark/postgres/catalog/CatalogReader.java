@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.DifferingZones;
+import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.ServerCatalog.Attribute;
 import tidemark.postgres.catalog.ServerCatalog.Btree;
 import tidemark.postgres.catalog.ServerCatalog.DataType;
@@ -39,6 +40,8 @@ import tidemark.postgres.connect.Link;
  * that. The tables that have not changed are given as the same objects.
  */
 public final class CatalogReader {
+  private static final int REST_PER_READING = 20;
+
   private static final String USER_RELATIONS =
       """
       FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
@@ -104,6 +107,8 @@ public final class CatalogReader {
   private final Section names = new Section();
   private final Section code = new Section();
   private boolean readsZones = true;
+  private boolean lacksTexts;
+  private long retryNanos;
   private Known known = new Known(Map.of(), Map.of(), Map.of());
 
   public CatalogReader(Link link, TableFilter filter) {
@@ -124,11 +129,27 @@ public final class CatalogReader {
   }
 
   public ServerCatalog read() throws SQLException {
+    long startNanos = System.nanoTime();
     ServerCatalog catalog = readInSnapshot();
     boolean hasTexts =
         !catalog.views().isEmpty()
             || catalog.tables().values().stream().anyMatch(table -> !table.policies().isEmpty());
-    return hasTexts ? catalog.with(StoredQueries.read(link, catalog.fingerprint())) : catalog;
+    StoredQueries texts =
+        hasTexts ? StoredQueries.read(link, catalog.fingerprint()) : StoredQueries.NONE;
+    long endNanos = System.nanoTime();
+    lacksTexts = !texts.isWhole();
+    retryNanos =
+        endNanos
+            + Math.clamp(
+                REST_PER_READING * (endNanos - startNanos),
+                Scheduler.SECONDS,
+                10 * Scheduler.SECONDS);
+    return catalog.with(texts);
+  }
+
+  /** Whether it is time to try again for what a lock has kept from the last reading. */
+  public boolean isRetryDue() {
+    return lacksTexts && System.nanoTime() - retryNanos >= 0;
   }
 
   private ServerCatalog readInSnapshot() throws SQLException {

@@ -1,10 +1,10 @@
 package tidemark.postgres.catalog;
 
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
@@ -12,11 +12,15 @@ import tidemark.postgres.connect.Link;
  * The text of views and of policies, by their ids. One that is missing is passed through.
  *
  * <p>PostgreSQL prints them from its latest catalog, whatever the snapshot, and locks their tables
- * to do so. So they are read after the rest, without waiting for a lock, and count only if the
+ * to do so. So they are read after the rest, but for those of locked tables, and count only if the
  * fingerprint has not moved.
+ *
+ * @param isWhole false if a later reading may give more
  */
-public record StoredQueries(Map<Long, String> views, Map<Long, String> policies) {
-  static final StoredQueries NONE = new StoredQueries(Map.of(), Map.of());
+public record StoredQueries(Map<Long, String> views, Map<Long, String> policies, boolean isWhole) {
+  public static final StoredQueries NONE = new StoredQueries(Map.of(), Map.of(), true);
+
+  private static final StoredQueries UNREAD = new StoredQueries(Map.of(), Map.of(), false);
 
   private static final List<String> SETTINGS =
       List.of(
@@ -30,33 +34,57 @@ public record StoredQueries(Map<Long, String> views, Map<Long, String> policies)
 
   private static final String TEXTS =
       """
-      SELECT true, oid, pg_get_viewdef(oid) FROM pg_class
-        WHERE relkind = 'v' AND oid = ANY (?::text::oid[])
-      UNION ALL SELECT false, oid, pg_get_expr(polqual, polrelid) FROM pg_policy
-        WHERE polrelid = ANY (?::text::oid[])
+      WITH locked AS (
+        SELECT relation FROM pg_locks WHERE locktype = 'relation' AND mode = 'AccessExclusiveLock'
+          AND database = (SELECT oid FROM pg_database WHERE datname = current_database())),
+      barred AS (
+        SELECT classid, objid FROM pg_depend
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (ARRAY(TABLE locked)))
+      SELECT true, ev_class,
+        CASE WHEN ('pg_rewrite'::regclass, oid) NOT IN (TABLE barred) THEN pg_get_viewdef(ev_class) END
+      FROM pg_rewrite WHERE rulename = '_RETURN' AND ev_class = ANY (?::text::oid[])
+      UNION ALL
+      SELECT false, oid,
+        CASE WHEN ('pg_policy'::regclass, oid) NOT IN (TABLE barred) THEN pg_get_expr(polqual, polrelid) END
+      FROM pg_policy WHERE polqual IS NOT NULL AND polrelid = ANY (?::text::oid[])
       """;
 
+  private record Text(boolean isOfView, long id, String sql) {}
+
   static StoredQueries read(Link link, Fingerprint fingerprint) throws SQLException {
-    StoredQueries texts = new StoredQueries(new HashMap<>(), new HashMap<>());
+
     Batch batch = new Batch();
     batch.execute("BEGIN READ ONLY");
     SETTINGS.forEach(setting -> batch.execute("SET LOCAL " + setting));
-    batch.each(TEXTS, texts::add, fingerprint.relations(), fingerprint.relations());
+    List<Text> texts =
+        batch.list(
+            TEXTS,
+            row ->
+                new Text(
+                    row.getBoolean(1),
+                    row.getLong(2),
+                    Objects.requireNonNullElse(row.getString(3), "")),
+            fingerprint.relations(),
+            fingerprint.relations());
     batch.execute("ROLLBACK");
     try {
       batch.run(link);
     } catch (SQLException _) {
-      // A table is locked, or has just been dropped. A lost connection fails the rollback too.
+      // A table has just been locked or dropped. A lost connection fails the rollback too.
       link.execute("ROLLBACK");
-      return NONE;
+      return UNREAD;
     }
-    return fingerprint.look(link).hash().equals(fingerprint.hash()) ? texts : NONE;
+    return fingerprint.look(link).hash().equals(fingerprint.hash())
+        ? new StoredQueries(
+            byId(texts, true),
+            byId(texts, false),
+            texts.stream().noneMatch(text -> text.sql.isEmpty()))
+        : UNREAD;
   }
 
-  private void add(ResultSet row) throws SQLException {
-    String text = row.getString(3);
-    if (text != null && !text.isEmpty()) {
-      (row.getBoolean(1) ? views : policies).put(row.getLong(2), text);
-    }
+  private static Map<Long, String> byId(List<Text> texts, boolean ofViews) {
+    return texts.stream()
+        .filter(text -> text.isOfView == ofViews && !text.sql.isEmpty())
+        .collect(Collectors.toMap(Text::id, Text::sql));
   }
 }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.postgres.connect.PostgresUrl.Host;
@@ -27,19 +28,30 @@ public final class HostWatch implements AutoCloseable {
         ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END
       """;
 
+  private static final Duration CHORE_PERIOD = Duration.ofSeconds(1);
+
+  /** Brief work on one standby, between two looks. */
+  public interface Chore {
+    void run(Link standby) throws SQLException;
+  }
+
   private final PostgresUrl url;
   private final ScheduledExecutorService threads;
   private final AtomicInteger unseen;
   private final CompletableFuture<Boolean> allSeen = new CompletableFuture<>();
 
-  /** Returns once it has asked every host, so that an old primary is not used even at first. */
   public HostWatch(PostgresUrl url) {
+    this(url, () -> _ -> {});
+  }
+
+  /** Returns once it has asked every host, so that an old primary is not used even at first. */
+  public HostWatch(PostgresUrl url, Supplier<Chore> chores) {
     this.url = url;
     List<Host> hosts = url.hosts().size() > 1 ? url.hosts() : List.of();
     unseen = new AtomicInteger(hosts.size());
     // One is left for timeouts.
     threads = url.machine().newThreads("postgres-watch", hosts.size() + 1);
-    hosts.forEach(host -> threads.execute(() -> watch(host)));
+    hosts.forEach(host -> threads.execute(() -> watch(host, chores.get())));
     try {
       url.machine().await(allSeen, hosts.isEmpty() ? Duration.ZERO : FIRST_LOOK);
     } catch (InterruptedException e) {
@@ -48,7 +60,8 @@ public final class HostWatch implements AutoCloseable {
     }
   }
 
-  private void watch(Host host) {
+  private void watch(Host host, Chore chore) {
+    long choreNanos = url.machine().nowNanos();
     boolean isFirst = true;
     Standby standby = new Standby(url.machine(), threads);
     url.succession().watchWith(standby);
@@ -65,6 +78,10 @@ public final class HostWatch implements AutoCloseable {
             }
             standby.endLook(timeline == 0);
             noteLook(isFirst);
+            if (timeline == 0 && url.machine().nowNanos() - choreNanos > CHORE_PERIOD.toNanos()) {
+              choreNanos = url.machine().nowNanos();
+              attempt(chore, link, host);
+            }
             standby.rest(timeline == 0 ? STANDBY_PERIOD : PERIOD);
             isWorthKeeping = timeline == 0 || url.succession().allows(host);
           }
@@ -78,6 +95,14 @@ public final class HostWatch implements AutoCloseable {
       }
     } catch (InterruptedException _) {
       standby.endLook(false);
+    }
+  }
+
+  private static void attempt(Chore chore, Link link, Host host) {
+    try {
+      chore.run(link);
+    } catch (SQLException e) {
+      LOG.debug("Cannot tidy {}", host, e);
     }
   }
 

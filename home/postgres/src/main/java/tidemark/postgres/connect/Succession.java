@@ -35,6 +35,21 @@ public final class Succession {
 
   private final List<Standby> standbys = new CopyOnWriteArrayList<>();
 
+  private volatile Runnable onChange = () -> {};
+
+  /** Takes up what an earlier process knew, before any host is used. */
+  synchronized void recall(Map<Host, Reign> earlier) {
+    reigns.putAll(earlier);
+  }
+
+  synchronized Map<Host, Reign> reigns() {
+    return Map.copyOf(reigns);
+  }
+
+  void onChange(Runnable listener) {
+    onChange = listener;
+  }
+
   void watchWith(Standby standby) {
     standbys.add(standby);
   }
@@ -83,5 +98,6 @@ public final class Succession {
       uses.values().removeIf(use -> !allows(use.host) && ended.add(use));
     }
     ended.forEach(use -> use.end.run());
+    onChange.run();
   }
 }

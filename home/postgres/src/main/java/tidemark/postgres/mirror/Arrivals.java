@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
@@ -172,6 +171,7 @@ final class Arrivals {
     Footing footing = form.kept().footing();
     List<Decoder> decoders = form.decoders();
     Parts parts = form.parts();
+    Labels labels = new Labels(footing);
     Map<Long, Known> placed = new ConcurrentHashMap<>();
     return change -> {
       ColumnLayout layout = change.layout();
@@ -188,6 +188,9 @@ final class Arrivals {
       }
       Change.Images images = change.decode(known.columns.slots(), decoders);
       if (images.after() != null) {
+        if (!labels.cover(images.after())) {
+          throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its labels are changing");
+        }
         parts.mark(images.after(), layout.table());
       }
       return images;
@@ -205,8 +208,10 @@ final class Arrivals {
     private final boolean isKeyless;
     private final IdentityHashMap<ColumnLayout, Placing> placings = new IdentityHashMap<>();
 
-    /** For each slot whose enum has new labels, those that it had before. */
-    private final Map<Integer, Set<String>> oldLabels = new HashMap<>();
+    private final Labels labels;
+
+    /** Null unless the table has been altered. */
+    private final @Nullable Labels oldLabels;
 
     /** The snapshot is that of the later footing, which must still hold after the last change. */
     Decoding(Succession succession, Snapshot catalogSnapshot, TableForm form) {
@@ -217,20 +222,10 @@ final class Arrivals {
       parts = form.parts();
       isKeyless = form.stored().source().isKeyless();
       isAltered = succession.isAlteration();
+      labels = new Labels(succession.after());
+      oldLabels = isAltered ? labels.before(succession.before()) : null;
       if (isAltered) {
-        noteNewLabels();
         entries.stream().filter(this::followsCatalog).forEach(this::placeAsNow);
-      }
-    }
-
-    private void noteNewLabels() {
-      List<Footing.Slot> before = succession.before().slots();
-      List<Footing.Slot> after = succession.after().slots();
-      for (int i = 0; i < after.size(); i++) {
-        List<Footing.Label> old = i < before.size() ? before.get(i).labels() : List.of();
-        if (after.get(i).isCarried() && !after.get(i).labels().equals(old)) {
-          oldLabels.put(i, old.stream().map(Footing.Label::name).collect(Collectors.toSet()));
-        }
       }
     }
 
@@ -278,7 +273,10 @@ final class Arrivals {
       @Nullable Object[] after = images.after();
       boolean isExact = placing.columns.isExact();
       if (after != null) {
-        isExact &= oldLabels.isEmpty() || followsCatalog(entry) || hasOnlyOldLabels(after);
+        // A label may have been renamed since it was written, even before any reading had it.
+        isExact &=
+            labels.cover(after)
+                && (oldLabels == null || followsCatalog(entry) || oldLabels.cover(after));
         placing.absent.forEach(slot -> after[slot] = table.columns().get(slot).missingValue());
         parts.mark(after, entry.change.layout().table());
       }
@@ -288,17 +286,6 @@ final class Arrivals {
               : new Whole(
                   new RowKey(table.key(table.primaryKey(), after)), MirroredTable.encode(after));
       return new Decoded(entry.xid, images, isExact, entry.isListed, entry.change.bytes(), whole);
-    }
-
-    /** A new label may have been renamed since it was written. */
-    private boolean hasOnlyOldLabels(@Nullable Object[] row) {
-      return oldLabels.entrySet().stream()
-          .allMatch(
-              each -> {
-                Object value = row[each.getKey()];
-                return value == null
-                    || (value instanceof String label && each.getValue().contains(label));
-              });
     }
 
     /** Null if the partition has gone, or is yet to be read. */

@@ -12,7 +12,6 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,11 +32,15 @@ import tidemark.store.intake.Intake;
  * to the back of the queue after it, so a small table never waits for a large one.
  */
 final class Copier implements AutoCloseable {
-  static final int WORKERS = 4;
+  /** So many steps of one table run at a time, and so many long steps in all. */
+  static final int LANES = 4;
+
+  /** Each may hold a connection. One is always left for the small tables. */
+  private static final int THREADS = LANES + 1;
 
   private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
   private static final long LOCKED_PAUSE_NANOS = 500 * Scheduler.MILLIS;
-  private static final long LAGGING_NANOS = 100 * Scheduler.MILLIS;
+  private static final long CROWDED_PAUSE_NANOS = 100 * Scheduler.MILLIS;
   private static final Duration STALL_PAUSE = Duration.ofMillis(100);
   private static final int IDLE_SECONDS = 2;
 
@@ -47,7 +50,6 @@ final class Copier implements AutoCloseable {
   }
 
   final PostgresUrl url;
-  final int haulerCount;
 
   /** For the steps whose few rows wait for their seal without a worker. */
   final Semaphore parked = new Semaphore(256);
@@ -57,11 +59,7 @@ final class Copier implements AutoCloseable {
   private final LongAdder copiedRows;
   private final ScheduledExecutorService workers;
 
-  /** For the steps of large tables in a hurry, which would hold up the small ones for seconds. */
-  private final ScheduledExecutorService haulers;
-
   private final AtomicInteger hauling = new AtomicInteger();
-  private final AtomicLong firstSteps = new AtomicLong();
 
   // Guarded by this.
   private final ArrayDeque<Link> idle = new ArrayDeque<>();
@@ -72,13 +70,12 @@ final class Copier implements AutoCloseable {
 
   Copier(PostgresUrl url, Intake intake, Demands demands, LongAdder copiedRows) {
     this.url = url;
-    haulerCount = Math.clamp(url.machine().cores(), WORKERS, 8);
+
     this.intake = intake;
     this.demands = demands;
     this.copiedRows = copiedRows;
-    workers = url.machine().newThreads("postgres-copier", WORKERS);
+    workers = url.machine().newThreads("postgres-copier", THREADS);
 
-    haulers = url.machine().newThreads("postgres-hauler", haulerCount);
     var _ =
         workers.scheduleWithFixedDelay(this::tidy, IDLE_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS);
   }
@@ -148,22 +145,15 @@ final class Copier implements AutoCloseable {
     later(delayNanos, () -> run(reading, step));
   }
 
-  /** Likewise, on any thread. Thousands of small tables spend their time on round trips. */
-  void scheduleFirst(Reading reading, Step step) {
-    boolean isForWorker = firstSteps.getAndIncrement() % (WORKERS + haulerCount) < WORKERS;
-    (isForWorker ? workers : haulers).execute(() -> run(reading, step));
-  }
-
   /** Likewise, for one of many steps that each take a good part of a second. */
   void scheduleLong(Reading reading, Step step) {
-    haulers.execute(() -> haul(reading, step));
+    workers.execute(() -> haul(reading, step));
   }
 
-  /** The stream comes first, so few run while it lags. */
   private void haul(Reading reading, Step step) {
     try {
-      if (hauling.incrementAndGet() > WORKERS && demands.lagNanos() > LAGGING_NANOS) {
-        later(LAGGING_NANOS, () -> scheduleLong(reading, step));
+      if (hauling.incrementAndGet() > LANES) {
+        later(CROWDED_PAUSE_NANOS, () -> scheduleLong(reading, step));
       } else {
         run(reading, step);
       }
@@ -245,7 +235,6 @@ final class Copier implements AutoCloseable {
     isClosed = true;
     copies.forEach(Reading::abandon);
     workers.shutdownNow();
-    haulers.shutdownNow();
 
     idle.forEach(Link::close);
     busy.forEach(Link::close);

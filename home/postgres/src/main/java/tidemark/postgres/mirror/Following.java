@@ -72,6 +72,9 @@ final class Following implements Upstream.Follower {
    */
   private boolean isNewest;
 
+  /** The id of the database whose slot was last ours, or 0. */
+  private long followedDatabase;
+
   private int fruitlessStreams;
   private long wrongRows;
   private long wrongUntilNanos;
@@ -157,9 +160,13 @@ final class Following implements Upstream.Follower {
 
   private void run() {
     try {
-      if (intake.catalog().tables().isEmpty()
+      followedDatabase = Kept.databaseOf(intake.sources());
+      if (Kept.decode(intake.sources()).isEmpty()
           || ResumePoint.decode(intake.position()).anchor() == null) {
         vouchForNothing();
+      } else {
+        // The pool needs the catalog, which a replica shows from its first batch, be that no seal.
+        intake.confirm(_ -> {});
       }
       while (!isStopped) {
         try (Link link = Link.open(settings.url())) {
@@ -192,7 +199,9 @@ final class Following implements Upstream.Follower {
     }
     ServerCatalog server = feed.readCatalog(link);
     Slot slot = Slot.of(link);
+    dropFormerSlot(link, slot);
     Slot.State state = takeOver(slot);
+    followedDatabase = server.database().oid();
     ResumePoint place = ResumePoint.decode(intake.position());
     Anchor anchor = place.anchor();
     if (anchor != null && !place.isWithinReach(state, serverPosition(link))) {
@@ -281,6 +290,24 @@ final class Following implements Upstream.Follower {
     return state;
   }
 
+  /**
+   * Another database may have taken the name, while the former one lives on with our slot. One that
+   * has moved beyond our last seal, or is in use, has become somebody else's.
+   */
+  private void dropFormerSlot(Link link, Slot current) throws SQLException {
+    Slot former = Slot.of(link, followedDatabase);
+    Slot.State state =
+        followedDatabase == 0 || former.name().equals(current.name()) ? null : former.state();
+    Anchor anchor = ResumePoint.decode(intake.position()).anchor();
+    if (state != null
+        && (state.holder() == 0 || state.holderName().equals(streamName))
+        && (anchor == null || state.confirmedPosition() <= anchor.position())) {
+      takeOver(former);
+      former.drop();
+      LOG.info("Dropped the slot {}, of the database that had this name before", former.name());
+    }
+  }
+
   private static long serverPosition(Link link) throws SQLException {
     return link.one("SELECT (pg_current_wal_insert_lsn() - '0/0')::int8", row -> row.getLong(1));
   }
@@ -290,6 +317,7 @@ final class Following implements Upstream.Follower {
     if (ResumePoint.decode(intake.position()).anchor() != null
         && !link.one("SELECT pg_is_in_recovery()", row -> row.getBoolean(1))) {
       Slot slot = Slot.of(link);
+      dropFormerSlot(link, slot);
       takeOver(slot);
       slot.drop();
       vouchForNothing();
@@ -312,7 +340,7 @@ final class Following implements Upstream.Follower {
             : ResumePoint.decode(intake.position()).walOffset();
     Origin origin = new Origin(settings.url().database(), walOffset, Definitions.NONE);
     Catalog old = intake.catalog();
-    byte[] sources = old.tables().isEmpty() ? Kept.encode(List.of()) : intake.sources();
+    byte[] sources = old.tables().isEmpty() ? Kept.encode(0, List.of()) : intake.sources();
     intake.startOver(
         new Seal.Schema(Catalog.mirroring(origin, old.nextId(), old.tables()), sources),
         new ResumePoint(walOffset, null).encode(),

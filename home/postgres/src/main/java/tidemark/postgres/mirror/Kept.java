@@ -11,11 +11,13 @@ record Kept(int primaryIndexId, Footing footing, Parts parts) {
   /** Earlier forms began with the number of tables, so they read this as none. */
   private static final int LEAD = 0;
 
-  static byte[] encode(List<Kept> tables) {
+  /** The database is the one whose slot is being followed, or 0. */
+  static byte[] encode(long database, List<Kept> tables) {
     return new ByteWriter()
         .varLong(LEAD)
         .varLong(ColumnTypes.VERSION)
         .list(tables, Kept::writeTo)
+        .varLong(database)
         .toBytes();
   }
 
@@ -27,8 +29,27 @@ record Kept(int primaryIndexId, Footing footing, Parts parts) {
   /** None if another release stored them in another way. */
   static List<Kept> decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return in.varLong() == LEAD && in.remaining() > 0 && in.varLong() == ColumnTypes.VERSION
-        ? in.list(from -> new Kept(from.varInt(), Footing.readFrom(from), Parts.readFrom(from)))
-        : List.of();
+    return isOfThisForm(in) ? in.list(Kept::readFrom) : List.of();
+  }
+
+  /** It is 0 if that is not known. */
+  static long databaseOf(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    if (!isOfThisForm(in)) {
+      return 0;
+    }
+    in.list(Kept::readFrom);
+    return in.remaining() == 0 ? 0 : in.varLong();
+  }
+
+  private static boolean isOfThisForm(ByteReader in) {
+    return in.remaining() > 0
+        && in.varLong() == LEAD
+        && in.remaining() > 0
+        && in.varLong() == ColumnTypes.VERSION;
+  }
+
+  private static Kept readFrom(ByteReader in) {
+    return new Kept(in.varInt(), Footing.readFrom(in), Parts.readFrom(in));
   }
 }

@@ -223,7 +223,8 @@ final class MirroredTable {
       giveUp(e.getMessage(), onDoubt);
     }
     if (!suspects.isEmpty()) {
-      onDoubt.accept(Doubt.suspected(suspects, "rows were written while its columns changed"));
+      onDoubt.accept(
+          Doubt.suspected(suspects, "rows were written while its columns or labels changed"));
     }
   }
 

@@ -119,7 +119,9 @@ final class ServerSource implements Feed.Stream {
 
   @Override
   public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
-    return tripwires.look(known);
+    Fingerprint.Sighting sighting = tripwires.look(known);
+    // The end of a lock does not move the fingerprint.
+    return catalog.isRetryDue() ? new Fingerprint.Sighting(sighting.snapshot(), "") : sighting;
   }
 
   /**
@@ -143,6 +145,9 @@ final class ServerSource implements Feed.Stream {
     keeper.nudge();
     long beganNanos = System.nanoTime();
     ServerCatalog server = catalog.read();
+    if (server.publication() != null && server.publication().isBroad()) {
+      throw new SQLException("the publication has been widened");
+    }
     tripwires.onRead(server.fingerprint(), beganNanos);
     return server;
   }

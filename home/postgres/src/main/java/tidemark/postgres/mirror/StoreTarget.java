@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import tidemark.log.Touch;
@@ -11,6 +12,7 @@ import tidemark.postgres.seal.Target;
 import tidemark.postgres.stream.StreamedCommit;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.Seal;
+import tidemark.store.intake.UnstorableRows;
 
 /** Takes the seals of one connection into the store. */
 record StoreTarget(Feed.Stream source, Tables tables, Intake intake, Mirror.Counters counters)
@@ -44,20 +46,28 @@ record StoreTarget(Feed.Stream source, Tables tables, Intake intake, Mirror.Coun
   public void seal(long ts, int commits, ResumePoint place, LongConsumer onDurable)
       throws InterruptedException {
     Tables.Batch batch = tables.gather(place.walOffset());
-    intake.seal(
-        new Seal(
-            ts,
-            commits,
-            source.takeMicros(),
-            batch.deltas(),
-            batch.schema(),
-            batch.keptIndexes(),
-            Stream.concat(
-                    source.takeStirs().stream().map(StoreTarget::touchOf), batch.touched().stream())
-                .distinct()
-                .toList(),
-            place.encode()),
-        onDurable);
+    long micros = source.takeMicros();
+    List<Integer> stirred = source.takeStirs().stream().map(StoreTarget::touchOf).toList();
+    while (true) {
+      List<Integer> touched =
+          Stream.concat(stirred.stream(), batch.touched().stream()).distinct().toList();
+      try {
+        intake.seal(
+            new Seal(
+                ts,
+                commits,
+                micros,
+                batch.deltas(),
+                batch.schema(),
+                batch.keptIndexes(),
+                touched,
+                place.encode()),
+            onDurable);
+        break;
+      } catch (UnstorableRows failure) {
+        batch = tables.without(failure, batch, place.walOffset());
+      }
+    }
     tables.onSealed();
     counters.seals().increment();
   }

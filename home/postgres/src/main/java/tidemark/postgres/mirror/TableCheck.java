@@ -370,7 +370,7 @@ final class TableCheck {
 
   /** Takes steps until there are none, several at a time if it is urgent. */
   private void runAll(Supplier<Copier.@Nullable Step> steps, Runnable next) {
-    int lanes = isUrgent ? copier.haulerCount : 1;
+    int lanes = isUrgent ? Copier.LANES : 1;
     synchronized (this) {
       busyLanes = lanes;
     }

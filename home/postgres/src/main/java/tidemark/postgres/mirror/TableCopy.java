@@ -52,7 +52,7 @@ final class TableCopy {
   }
 
   void start() {
-    copier.scheduleFirst(merge, this::awaitWriters);
+    copier.schedule(merge, 0, this::awaitWriters);
   }
 
   private void awaitWriters(Link link) throws SQLException {
@@ -61,7 +61,7 @@ final class TableCopy {
       copier.schedule(merge, EarlierWriters.POLL_NANOS, this::awaitWriters);
       return;
     }
-    copier.afterSeal(merge, /* isUrgent= */ true, () -> copier.scheduleFirst(merge, this::begin));
+    copier.afterSeal(merge, /* isUrgent= */ true, () -> copier.schedule(merge, 0, this::begin));
   }
 
   private void begin(Link link) throws SQLException, InterruptedException {
@@ -83,7 +83,7 @@ final class TableCopy {
       ranges = all.size();
     }
     onRead(0, 0);
-    for (int i = 0; i < Copier.WORKERS; i++) {
+    for (int i = 0; i < Copier.LANES; i++) {
       readNext();
     }
   }

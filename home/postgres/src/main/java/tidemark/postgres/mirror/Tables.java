@@ -25,6 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.Judgements;
 import tidemark.postgres.catalog.ServerCatalog;
@@ -42,6 +43,7 @@ import tidemark.sql.catalog.Index;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.Seal;
+import tidemark.store.intake.UnstorableRows;
 
 /**
  * The tables that are served or being copied, and what the next seal does to them. It belongs to
@@ -264,6 +266,22 @@ final class Tables {
     isRearranged |= survey.poll(server);
     settleChanges();
     settleCopies();
+    return assemble(walOffset, List.of());
+  }
+
+  /** Lets go of the table that a batch has failed for, and gives the batch of the others. */
+  Batch without(UnstorableRows failure, Batch failed, long walOffset) {
+    MirroredTable table =
+        changed.stream()
+            .filter(each -> each.table().primaryKey().id() == failure.primaryIndexId())
+            .findAny()
+            .orElseThrow(() -> failure);
+    LOG.warn("Cannot store the changes of {}", table.name(), failure);
+    setBack(table, new SqlException(SqlState.INTERNAL_ERROR, String.valueOf(failure.getMessage())));
+    return assemble(walOffset, failed.touched);
+  }
+
+  private Batch assemble(long walOffset, List<Integer> touchedEarlier) {
     List<Delta> deltas = changed.stream().map(MirroredTable::delta).toList();
     if (!isRearranged) {
       return new Batch(deltas, null, null, List.of());
@@ -274,7 +292,8 @@ final class Tables {
     Catalog before = intake.catalog();
     List<Integer> touched =
         redefinitions.take(before, schema == null ? before : schema.catalog(), all);
-    return new Batch(deltas, schema, kept, touched);
+    return new Batch(
+        deltas, schema, kept, Stream.concat(touchedEarlier.stream(), touched.stream()).toList());
   }
 
   /** Most seals concern few tables, and must not cost more where there are thousands. */
@@ -437,7 +456,8 @@ final class Tables {
                 walOffset,
                 nextId),
             current);
-    byte[] kept = Kept.encode(copied.stream().map(MirroredTable::kept).toList());
+    byte[] kept =
+        Kept.encode(server.database().oid(), copied.stream().map(MirroredTable::kept).toList());
     return Arrays.equals(kept, intake.sources()) && catalog.hasSameContents(current)
         ? null
         : new Seal.Schema(catalog, kept);

@@ -80,6 +80,10 @@ public final class Sealer {
     StreamedCommit first = null;
     while (anchor != null && first == null) {
       first = source.poll();
+      if (first == null) {
+        // On a server that was restored, and is idle, only a heartbeat brings a commit.
+        source.nextBeat(demands);
+      }
     }
     return first == null || first.anchor().equals(anchor);
   }

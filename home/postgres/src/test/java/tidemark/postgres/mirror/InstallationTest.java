@@ -31,7 +31,7 @@ class InstallationTest extends MirrorTest {
         "SELECT (SELECT count(*) FROM pg_publication), (SELECT count(*) FROM pg_replication_slots),"
             + " relreplident FROM pg_class WHERE relname = 'joined'";
     Link link = closing(Link.open(url()));
-    assertEquals(List.of(), Requirements.all(link, url()));
+    assertEquals(List.of(), Requirements.all(link, url(), TableFilter.ALL));
     assertEquals("0,0,d", app.select(traces));
     Installation.setUp(link, TableFilter.ALL, _ -> {});
     boolean isLeftAlone = leavesIdentitiesAlone();
@@ -41,7 +41,7 @@ class InstallationTest extends MirrorTest {
     assertEquals(List.of(), again);
     startHome();
     assertMirrored(isLeftAlone ? "SELECT * FROM t" : "SELECT * FROM t, joined");
-    assertEquals(isLeftAlone ? "1,1,d" : "2,1,f", app.select(traces));
+    assertEquals(isLeftAlone ? "1,1,d" : "1,1,f", app.select(traces));
     home.close();
     Installation.remove(link, _ -> {});
     assertEquals("0,0,d", app.select(traces));
@@ -101,13 +101,13 @@ class InstallationTest extends MirrorTest {
     Link link = closing(Link.open(url()));
     // Until the catalog can be read, the rest cannot be judged.
     for (int expected : new int[] {3, 2}) {
-      List<Lack> lacks = Requirements.all(link, url());
+      List<Lack> lacks = Requirements.all(link, url(), TableFilter.ALL);
       assertEquals(expected, lacks.size(), lacks.toString());
       for (Lack lack : lacks) {
         connect("tidemark").run(lack.remedy().split("; ", -1));
       }
     }
-    assertEquals(List.of(), Requirements.all(link, url()));
+    assertEquals(List.of(), Requirements.all(link, url(), TableFilter.ALL));
     startHome();
     assertMirrored("SELECT * FROM t");
   }
@@ -131,7 +131,7 @@ class InstallationTest extends MirrorTest {
     Link link = closing(Link.open(url()));
     for (Map.Entry<String, String> service : remedies.entrySet()) {
       administer("CREATE ROLE " + service.getKey());
-      String lacks = Requirements.all(link, url()).toString();
+      String lacks = Requirements.all(link, url(), TableFilter.ALL).toString();
       assertTrue(lacks.matches(".*" + service.getValue() + ".*"), lacks);
       assertFalse(lacks.contains("ALTER SYSTEM"), lacks);
       administer("DROP ROLE " + service.getKey());
@@ -146,7 +146,7 @@ class InstallationTest extends MirrorTest {
     configure("max_wal_size", "32MB");
     serveSmallTable();
     Link link = closing(Link.open(url()));
-    assertEquals(List.of(), Requirements.all(link, url()));
+    assertEquals(List.of(), Requirements.all(link, url(), TableFilter.ALL));
     String note =
         Requirements.restrictions(link, CatalogReader.read(link, TableFilter.ALL), List.of())
             .getLast();

@@ -56,6 +56,28 @@ class WrongRowsTest extends MirrorTest {
   }
 
   @Test
+  void norIsOneThatWasAddedAndRenamedBetweenTwoReadingsOfTheCatalog() throws Exception {
+    serveJobs();
+    app.run("CREATE TABLE trail (id int PRIMARY KEY, states state[])");
+    assertMirrored("SELECT id FROM trail");
+    home.stop("db-1");
+    app.run("ALTER TYPE state ADD VALUE 'stalled'");
+    Client worker = connect("app");
+    worker.run(
+        "BEGIN",
+        "UPDATE job SET state = 'stalled' WHERE id = 1",
+        "INSERT INTO trail VALUES (1, '{new,NULL,stalled}')");
+    app.run("ALTER TYPE state RENAME VALUE 'stalled' TO 'stuck'");
+    home.start("db-1");
+    home.prove();
+    worker.run("COMMIT");
+    assertMirrored(JOBS);
+    home.awaitServed("SELECT id FROM trail");
+    assertEquals(List.of("public.job:0", "public.trail:0"), home.verify());
+    assertEquals(0, home.count("postgres_wrong_rows"));
+  }
+
+  @Test
   void anIndexGoesWithAnyOfItsColumns() throws Exception {
     serveSmallTable();
     app.run("ALTER TABLE t ADD archived bool DEFAULT false", "CREATE INDEX ON t (n, archived)");
@@ -160,7 +182,7 @@ class WrongRowsTest extends MirrorTest {
   @Test
   void tablesThatWereStoredInTheSecondFormAreCopiedAgain() {
     Footing footing = new Footing(16_400, List.of(0), List.of(), List.of());
-    byte[] stored = Kept.encode(List.of(new Kept(1, footing, Parts.NONE)));
+    byte[] stored = Kept.encode(0, List.of(new Kept(1, footing, Parts.NONE)));
     assertEquals(1, Kept.decode(stored).size());
     byte[] older =
         new ByteWriter().varLong(0).varLong(2).raw(stored, 2, stored.length - 2).toBytes();

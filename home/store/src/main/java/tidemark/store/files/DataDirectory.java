@@ -29,6 +29,7 @@ import tidemark.store.rocks.OwnerOnly;
  * MIRROR                          there if the tables are a mirror of PostgreSQL's
  * PASS                            left by the last orderly stop
  * ROSTER                          the nodes that have reported, for the status page; may be absent
+ * TIMELINES                       the timeline at which each of PostgreSQL's hosts was last a primary
  * restored/                       a seed, which takes the place of all data at the next start
  * state/                          RocksDB
  * raft/GROUP/current/             the Raft log

@@ -319,7 +319,10 @@ public final class Intake {
     send(unsealed(List.of(), NONE), List.of(), onApplied);
   }
 
-  /** Moves the head on. It blocks while too much is on its way, but not until this is durable. */
+  /**
+   * Moves the head on, or throws {@link UnstorableRows}. It blocks while too much is on its way,
+   * but not until this is durable.
+   */
   public void seal(Seal seal, LongConsumer onApplied) throws InterruptedException {
     seal(seal, null, onApplied);
   }
@@ -364,7 +367,12 @@ public final class Intake {
         if (isLogged && delta.startsEmpty()) {
           delta.table().indexes().forEach(index -> emptyIndexes.add(index.id()));
         }
-        writes.add(delta, head, isLogged);
+        try {
+          writes.add(delta, head, isLogged);
+        } catch (RuntimeException e) {
+          checkOpen();
+          throw new UnstorableRows(id, e);
+        }
       }
     }
     List<Long> runIds = new ArrayList<>();

@@ -87,7 +87,7 @@ final class Catalogs {
         new Fingerprint("", fingerprint(server)),
         contents.namesVersion() + " " + tables.keySet(),
         server.snapshot(),
-        new StoredQueries(Map.of(), Map.of()));
+        StoredQueries.NONE);
   }
 
   private static Definitions.Routine source(Routine routine) {

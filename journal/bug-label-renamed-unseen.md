@@ -1,0 +1,15 @@
+# An enum label that was added, written and renamed unseen stayed misspelt
+
+**Found by** a tester of the core, from a lead of a tester of the mirror.
+
+**How it showed.** While home lagged, a label was added, written by a transaction that stayed open, and renamed. After the commit the sites served the first spelling, and home raised no doubt.
+
+**Cause.** The stream gives a label as it was called when its row was written. Home noticed a renaming only of a label that an earlier reading of the catalog had.
+
+**Fix.** Every streamed row is held against the labels that its columns have now, inside arrays and domains too, and on the way to a draft. A row with another is looked up in PostgreSQL before its table is served again.
+
+**What is left.** If the first spelling has been given to yet another label within the same gap between two readings, the row passes, until the self-check reaches it. PostgreSQL's catalog does not show that a label was ever renamed.
+
+**Cost.** One look-up in a set for each streamed enum value.
+
+**Test.** `WrongRowsTest.norIsOneThatWasAddedAndRenamedBetweenTwoReadingsOfTheCatalog`, which failed before.
