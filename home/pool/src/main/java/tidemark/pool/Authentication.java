@@ -41,6 +41,9 @@ final class Authentication {
   private boolean wasAsked;
   private boolean wasInClear;
 
+  /** Set once the server has taken the password, or done without. */
+  boolean hasPassed;
+
   /** Set until the server has proved that it knows the password too. */
   private @Nullable ScramClient scram;
 
@@ -75,6 +78,14 @@ final class Authentication {
   /** If so, PostgreSQL may have had another service check it, as with LDAP. */
   boolean sentPasswordInClear() {
     return wasInClear;
+  }
+
+  /**
+   * Whether this failure is another service's refusal of the password. PostgreSQL's own is 28P01,
+   * and its {@code pg_hba.conf} refuses before it asks for one.
+   */
+  boolean hasExpired(SqlException failure) {
+    return wasInClear && !hasPassed && failure.is("28000");
   }
 
   /** The answer to an authentication request, if it needs one. Takes milliseconds. */

@@ -76,12 +76,10 @@ final class Dialler {
     new Attempt(login, more, firstHost, url.hosts().size() - 1, _ -> {}, reply).start();
   }
 
-  /** Also says when the password has passed, after which PostgreSQL may still lack room. */
+  /** Also gives the exchange of passwords as it begins, which tells how far a failure got. */
   void dial(
-      PostgresLogin login,
-      Consumer<Authentication> onAuthenticated,
-      Reply<ServerConnection> reply) {
-    new Attempt(login, Map.of(), firstHost, url.hosts().size() - 1, onAuthenticated, reply).start();
+      PostgresLogin login, Consumer<Authentication> onExchange, Reply<ServerConnection> reply) {
+    new Attempt(login, Map.of(), firstHost, url.hosts().size() - 1, onExchange, reply).start();
   }
 
   boolean hasStandbys() {
@@ -174,11 +172,10 @@ final class Dialler {
     private final int hostIndex;
     private final PostgresUrl.Host host;
     private final int hostsLeft;
-    private final Consumer<Authentication> onAuthenticated;
+    private final Consumer<Authentication> onExchange;
     private final Reply<ServerConnection> reply;
     private @Nullable ServerConnection connection;
     private @Nullable Authentication authentication;
-    private boolean isAuthenticated;
     private boolean isOver;
 
     Attempt(
@@ -186,9 +183,9 @@ final class Dialler {
         Map<String, String> more,
         int hostIndex,
         int hostsLeft,
-        Consumer<Authentication> onAuthenticated,
+        Consumer<Authentication> onExchange,
         Reply<ServerConnection> reply) {
-      this.onAuthenticated = onAuthenticated;
+      this.onExchange = onExchange;
       this.login = login;
       this.more = more;
       this.hostIndex = hostIndex;
@@ -284,6 +281,7 @@ final class Dialler {
     private void startUp(ServerConnection opened, @Nullable X509Certificate certificate) {
       String binding = url.parameters().getOrDefault("channel_binding", "prefer");
       authentication = new Authentication(login, certificate, binding);
+      onExchange.accept(authentication);
       Map<String, String> parameters = new LinkedHashMap<>(login.parameters());
       parameters.putAll(more);
       parameters.put("user", login.user());
@@ -341,15 +339,14 @@ final class Dialler {
                 "PostgreSQL asks no password of \"%s\" from Tidemark's address: see its pg_hba.conf"
                     .formatted(login.user())));
       } else {
-        isAuthenticated = true;
-        onAuthenticated.accept(passed);
+        passed.hasPassed = true;
       }
     }
 
     private void onReady(ServerConnection opened) {
       if ("on".equals(opened.reported.get("in_hot_standby"))) {
         tryNextHost(unreachable("it is a standby"));
-      } else if (!isAuthenticated) {
+      } else if (!Objects.requireNonNull(authentication).hasPassed) {
         tryNextHost(unreachable("it skipped the authentication"));
       } else if (!isOver) {
         isOver = true;
@@ -372,12 +369,7 @@ final class Dialler {
         fail(cause);
       } else if (giveUp()) {
         new Attempt(
-                login,
-                more,
-                (hostIndex + 1) % url.hosts().size(),
-                hostsLeft - 1,
-                onAuthenticated,
-                reply)
+                login, more, (hostIndex + 1) % url.hosts().size(), hostsLeft - 1, onExchange, reply)
             .start();
       }
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
@@ -26,6 +27,10 @@ final class LoginChecks {
   private static final long FORGET_NANOS = 7_200 * Scheduler.SECONDS;
   private static final int MAX_RUNNING = 4;
   private static final int MAX_WAITING = 10_000;
+  private static final int MAX_WAITING_PASSWORD_CHARS = 32 << 20;
+
+  /** By when the backend of a connection that the pool has given up has left. */
+  private static final long ROOM_NANOS = 100 * Scheduler.MILLIS;
 
   /**
    * @param server differs after a failover
@@ -38,7 +43,8 @@ final class LoginChecks {
       boolean neededPassword,
       long mark,
       Note.Watch watch,
-      String verifier) {}
+      String verifier,
+      long role) {}
 
   private final Pool pool;
   private final RoleWatch roles;
@@ -46,6 +52,7 @@ final class LoginChecks {
   private final Map<PostgresLogin, List<Consumer<Note>>> askers = new HashMap<>();
   private final ArrayDeque<PostgresLogin> waiting = new ArrayDeque<>();
   private int running;
+  private long passwordChars;
 
   LoginChecks(Pool pool, RoleWatch roles) {
     this.pool = pool;
@@ -72,11 +79,13 @@ final class LoginChecks {
       answer.accept(admitted(known));
     } else if (askers.containsKey(login)) {
       askers.get(login).add(answer);
-    } else if (waiting.size() >= MAX_WAITING) {
+    } else if (waiting.size() >= MAX_WAITING
+        || (known == null && passwordChars > MAX_WAITING_PASSWORD_CHARS)) {
       answer.accept(
           Note.Refused.of(new SqlException(SqlState.OVERLOADED, "too many logins are waiting")));
     } else {
       askers.put(login, new ArrayList<>(List.of(answer)));
+      passwordChars += login.password().length();
       // A flood of wrong passwords must not hold up those that are in use.
       if (known != null) {
         waiting.addFirst(login);
@@ -89,7 +98,13 @@ final class LoginChecks {
 
   private Note admitted(Passed check) {
     return new Note.Admitted(
-        check.profile, ageOf(check), check.neededPassword, check.mark, check.watch, check.verifier);
+        check.profile,
+        ageOf(check),
+        check.neededPassword,
+        check.mark,
+        check.watch,
+        check.verifier,
+        check.role);
   }
 
   private long ageOf(Passed check) {
@@ -107,26 +122,23 @@ final class LoginChecks {
     private final PostgresLogin login;
     private final long startedNanos = pool.scheduler.nowNanos();
     private final long mark = roles.mark();
-    private Note.Watch watch;
-    private String verifier = "";
-    private boolean isAuthenticated;
-    private boolean neededPassword;
+    private final boolean knowsRoles = roles.isCurrent();
+    private final RoleReader.Standing standing;
+    private final boolean isWatched;
+    private @Nullable Authentication exchange;
+    private boolean hasMadeRoom;
     private boolean isOver;
 
     Check(PostgresLogin login) {
       this.login = login;
-      watch = roles.watches(login.user()) ? Note.Watch.BY_NEWS : Note.Watch.BY_TRYING;
+      standing = roles.standingOf(login.user());
+      // The watch does not see who may connect to another database.
+      isWatched = roles.watches(login.user()) && pool.isMirrored(login);
     }
 
     void start() {
-      pool.dialler.dial(login, this::onAuthenticated, this);
-    }
-
-    private void onAuthenticated(Authentication exchange) {
-      isAuthenticated = true;
-      neededPassword = exchange.wasAskedForPassword();
-      verifier = exchange.usedScram() ? roles.verifierOf(login.user()) : "";
-      watch = exchange.sentPasswordInClear() ? Note.Watch.ROLE_ONLY : watch;
+      exchange = null;
+      pool.dialler.dial(login, begun -> exchange = begun, this);
     }
 
     @Override
@@ -146,9 +158,7 @@ final class LoginChecks {
           Reply.of(
               profile -> {
                 connection.leave(() -> {});
-                admit(
-                    new Passed(
-                        profile, server, startedNanos, neededPassword, mark, watch, verifier));
+                admit(profile, server);
               },
               error -> {
                 connection.leave(() -> {});
@@ -156,58 +166,96 @@ final class LoginChecks {
               }));
     }
 
-    private void admit(Passed now) {
+    private void admit(Profile profile, String server) {
+      Authentication how = Objects.requireNonNull(exchange);
+      Note.Watch watch =
+          how.sentPasswordInClear()
+              ? (isWatched ? Note.Watch.ROLE_ONLY : Note.Watch.UNTIL_EXPIRY)
+              : (isWatched ? Note.Watch.BY_NEWS : Note.Watch.BY_TRYING);
+      String verifier = how.usedScram() ? roles.verifierOf(login.user()) : "";
+      Passed now =
+          new Passed(
+              profile,
+              server,
+              startedNanos,
+              how.wasAskedForPassword(),
+              mark,
+              watch,
+              verifier,
+              standing.id());
       // Each token is a login of its own, and only the newest is needed for long.
       Passed before =
           passed.remove(Objects.requireNonNullElse(pool.external.newestFor(login), login));
       passed.put(login, now);
-      pool.external.onAccepted(login, now.watch == Note.Watch.ROLE_ONLY);
-      if (before != null
-          && !(before.profile.equals(now.profile) && before.server.equals(now.server))) {
+      pool.external.onAccepted(login, watch.mayExpire());
+      if (before != null && !(before.profile.equals(profile) && before.server.equals(server))) {
         pool.retire(login);
       }
-      pool.learn(now.profile);
+      pool.learn(profile);
       finish(admitted(now));
     }
 
     @Override
     public void fail(SqlException error) {
+      if (error.is(Pool.TOO_MANY_CONNECTIONS)) {
+        onFull(error);
+      } else if (Note.PasswordWanted.is(error)) {
+        finish(
+            new Note.PasswordWanted(
+                Authentication.wantsScram(error) ? roles.verifierOf(login.user()) : ""));
+      } else if (Note.Refused.of(error).endsLogin()) {
+        onRefused(error);
+      } else {
+        finish(Note.Refused.of(error));
+      }
+    }
+
+    private void onFull(SqlException error) {
       Passed before = passed.get(login);
-      if (error.state().equals(Pool.TOO_MANY_CONNECTIONS)) {
+      if (!hasMadeRoom) {
         pool.spareOne();
-        // Our own connections may be what fills the role's limit. But PostgreSQL checks the right
-        // to connect after the limit, so this proves nothing of a role that has changed.
-        if (isAuthenticated && before != null && roles.spares(login.user(), before.mark)) {
-          admit(
-              new Passed(
-                  before.profile,
-                  before.server,
-                  startedNanos,
-                  neededPassword,
-                  mark,
-                  watch,
-                  verifier));
-          return;
-        }
-        if (isAuthenticated) {
-          pool.retire(login);
-        }
       }
-      if (Note.Refused.of(error).endsLogin()) {
-        passed.remove(login);
-        pool.external.onRefused(login);
-        // Connections that many tokens share outlast any one of those.
-        if (isAuthenticated || !pool.external.has(login)) {
-          pool.retire(login);
-        }
-        if (!isAuthenticated && error.state().equals("28000") && roles.mayLogIn(login.user())) {
-          finish(new Note.Expired(Note.Refused.of(error), mark));
-          return;
-        }
+      if (!hasPassed() && !hasMadeRoom) {
+        hasMadeRoom = true;
+        pool.scheduler.schedule(ROOM_NANOS, this::start);
+      } else if (!hasPassed()) {
+        finish(Note.Refused.of(error));
+      } else if (before != null && roles.spares(login.user(), before.mark)) {
+        // Our own connections may be what fills the role's limit.
+        admit(before.profile, before.server);
+      } else {
+        // PostgreSQL checks the right to connect after the limit, so only the catalog can tell.
+        pool.retire(login);
+        finish(
+            pool.isMirrored(login) && hasRight() ? noNewSessions(error) : Note.Refused.of(error));
       }
-      String wanted = Authentication.wantsScram(error) ? roles.verifierOf(login.user()) : "";
-      finish(
-          Note.PasswordWanted.is(error) ? new Note.PasswordWanted(wanted) : Note.Refused.of(error));
+    }
+
+    private void onRefused(SqlException error) {
+      boolean hasExpired = exchange != null && exchange.hasExpired(error);
+      passed.remove(login);
+      pool.external.onRefused(login);
+      // Connections that many tokens share outlast any one of those.
+      if (hasPassed() || !pool.external.has(login)) {
+        pool.retire(login);
+      }
+      if (hasExpired && !knowsRoles) {
+        finish(Note.Refused.of(new SqlException("57P03", error.getMessage())));
+      } else {
+        finish(hasExpired && hasRight() ? noNewSessions(error) : Note.Refused.of(error));
+      }
+    }
+
+    private boolean hasPassed() {
+      return exchange != null && exchange.hasPassed;
+    }
+
+    private boolean hasRight() {
+      return standing.mayLogIn() && (standing.mayConnect() || !pool.isMirrored(login));
+    }
+
+    private Note noNewSessions(SqlException error) {
+      return new Note.NoNewSessions(Note.Refused.of(error), mark, standing.id());
     }
 
     @Override
@@ -222,6 +270,7 @@ final class LoginChecks {
       if (!isOver) {
         isOver = true;
         running--;
+        passwordChars -= login.password().length();
         Objects.requireNonNull(askers.remove(login)).forEach(asker -> asker.accept(answer));
         startNext();
       }

@@ -39,10 +39,19 @@ final class RoleReader {
 
   /**
    * The backend looks up its own role whenever it checks a right. Before PostgreSQL 16 it also
-   * looks up those whose rights that role inherits.
+   * looks up those whose rights that role inherits. {@code has_database_privilege} would look up
+   * every role, so the right to connect is worked out from the grants.
    */
   private static final String ROLES =
       """
+      WITH RECURSIVE let_in(oid) AS (
+        SELECT CASE grantee WHEN (SELECT oid FROM pg_roles WHERE rolname = 'pg_database_owner')
+            THEN datdba ELSE grantee END
+          FROM pg_database, aclexplode(coalesce(datacl, acldefault('d', datdba)))
+          WHERE datname = current_database() AND privilege_type = 'CONNECT'
+        UNION SELECT member FROM let_in JOIN pg_auth_members m ON roleid = let_in.oid
+          JOIN pg_roles r ON r.oid = member
+          WHERE coalesce((to_jsonb(m) ->> 'inherit_option')::boolean, rolinherit))
       SELECT rolname,
         concat_ws(' ', r.oid, rolcanlogin, rolconnlimit, rolsuper, rolinherit, rolbypassrls,
           r.oid = (SELECT datdba FROM pg_database WHERE datname = current_database()),
@@ -52,7 +61,10 @@ final class RoleReader {
           pg_stat_get_xact_numscans('pg_authid_oid_index'::regclass)],
         rolname = current_user OR (current_setting('server_version_num')::int < 160000
           AND NOT current_setting('is_superuser')::boolean AND pg_has_role(r.oid, 'USAGE')),
-        r.oid, coalesce(m.groups, '{}'), rolcanlogin AND rolconnlimit <> 0
+        r.oid, coalesce(m.groups, '{}'), rolcanlogin AND (rolsuper OR rolconnlimit <> 0),
+        (rolsuper OR 0::oid IN (TABLE let_in) OR r.oid IN (TABLE let_in))
+          AND (SELECT datallowconn AND (rolsuper OR datconnlimit <> 0) FROM pg_database
+            WHERE datname = current_database())
       FROM pg_roles r
       LEFT JOIN (SELECT setrole, sum(xmin::text::bigint) AS stamp FROM pg_db_role_setting
         GROUP BY 1) s ON setrole = r.oid
@@ -71,7 +83,6 @@ final class RoleReader {
    *     and their members. Unlike those that changed, they never come of a dropped cache.
    * @param stamps for the reader that follows this one
    * @param watched the roles of which no change can escape the next look
-   * @param mayLogIn the roles that have the right to
    * @param verifiers by role; none unless home's role may read them
    */
   record Look(
@@ -80,8 +91,17 @@ final class RoleReader {
       Set<String> altered,
       Map<String, String> stamps,
       Set<String> watched,
-      Set<String> mayLogIn,
+      Map<String, Standing> standings,
       Map<String, String> verifiers) {}
+
+  /**
+   * What the catalog says of a role's logins.
+   *
+   * @param mayConnect to the mirrored database
+   */
+  record Standing(long id, boolean mayLogIn, boolean mayConnect) {
+    static final Standing UNKNOWN = new Standing(0, false, false);
+  }
 
   /**
    * @param functionOwner of the {@link VerifierFunction}, whom each call looks up; 0 if there is
@@ -101,7 +121,7 @@ final class RoleReader {
       boolean isOurs,
       long oid,
       List<Long> groups,
-      boolean mayLogIn) {
+      Standing standing) {
     static Role read(ResultSet row) throws SQLException {
       Long[] scans = (Long[]) row.getArray(3).getArray();
       boolean isOurs = row.getBoolean(4);
@@ -112,7 +132,7 @@ final class RoleReader {
           isOurs,
           row.getLong(5),
           List.of((Long[]) row.getArray(6).getArray()),
-          row.getBoolean(7));
+          new Standing(row.getLong(5), row.getBoolean(7), row.getBoolean(8)));
     }
   }
 
@@ -168,7 +188,7 @@ final class RoleReader {
         altered,
         found,
         server.showsEverything ? Set.copyOf(proved) : Set.of(),
-        roles.stream().filter(Role::mayLogIn).map(Role::name).collect(Collectors.toSet()),
+        roles.stream().collect(Collectors.toMap(Role::name, Role::standing)),
         verifiers.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
   }
 

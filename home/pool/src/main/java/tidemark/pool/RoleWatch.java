@@ -34,7 +34,7 @@ final class RoleWatch implements AutoCloseable {
   private final Map<String, Long> changed = new HashMap<>();
   private final List<Runnable> awaitingLook = new ArrayList<>();
   private Set<String> watched = Set.of();
-  private Set<String> mayLogIn = Set.of();
+  private Map<String, RoleReader.Standing> standings = Map.of();
   private Map<String, String> verifiers = Map.of();
   private volatile Map<String, String> stamps = Map.of();
   private long mark;
@@ -74,8 +74,13 @@ final class RoleWatch implements AutoCloseable {
     return watched.contains(role);
   }
 
-  boolean mayLogIn(String role) {
-    return mayLogIn.contains(role);
+  /** Whether the newest look has succeeded. */
+  boolean isCurrent() {
+    return !standings.isEmpty();
+  }
+
+  RoleReader.Standing standingOf(String role) {
+    return standings.getOrDefault(role, RoleReader.Standing.UNKNOWN);
   }
 
   /** Empty if it is not known. */
@@ -165,6 +170,7 @@ final class RoleWatch implements AutoCloseable {
     // However many log in, looking takes only a part of one of PostgreSQL's cores.
     long restNanos = Math.min(4 * (scheduler.nowNanos() - startNanos), LOOK_NANOS / 4);
     scheduler.schedule(restNanos, this::endRest);
+    standings = look == null ? Map.of() : look.standings();
     if (look != null) {
       mark++;
       lookedNanos = startNanos;
@@ -173,7 +179,6 @@ final class RoleWatch implements AutoCloseable {
         onAltered.accept(look.altered());
       }
       watched = look.watched();
-      mayLogIn = look.mayLogIn();
       verifiers = look.verifiers();
       look.changed().forEach(role -> changed.put(role, mark));
       if (look.allChanged() || changed.size() > MAX_CHANGED) {

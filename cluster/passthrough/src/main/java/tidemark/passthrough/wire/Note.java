@@ -27,6 +27,7 @@ public sealed interface Note {
    * @param neededPassword false if it took the login on trust, whatever password that has
    * @param mark where {@link RoleNews} stood by then
    * @param verifier as in {@link PasswordWanted}
+   * @param role the role's id, or 0 if it is not known
    */
   record Admitted(
       Profile profile,
@@ -34,7 +35,8 @@ public sealed interface Note {
       boolean neededPassword,
       long mark,
       Watch watch,
-      String verifier)
+      String verifier,
+      long role)
       implements Note {}
 
   /** How a site can tell that a login is still good. */
@@ -46,11 +48,28 @@ public sealed interface Note {
      * Another service checks the password, which may expire. Open sessions go on, as they would in
      * PostgreSQL, for as long as the role may log in.
      */
-    ROLE_ONLY
+    ROLE_ONLY,
+    /**
+     * The password may be another service's or PostgreSQL's own, and the news would miss a change
+     * to that. So it is tried until it proves to be the former.
+     */
+    UNTIL_EXPIRY;
+
+    /** Whether PostgreSQL took the password in clear, and so may have had it checked elsewhere. */
+    public boolean mayExpire() {
+      return this == ROLE_ONLY || this == UNTIL_EXPIRY;
+    }
+
+    public boolean needsTries() {
+      return this == BY_TRYING || this == UNTIL_EXPIRY;
+    }
   }
 
-  /** It does not, but the role may log in, and it was not PostgreSQL's own password that failed. */
-  record Expired(Refused refusal, long mark) implements Note {}
+  /**
+   * It does not, but the role has the right to connect. Either another service has refused the
+   * password, or the password has passed and there is no room.
+   */
+  record NoNewSessions(Refused refusal, long mark, long role) implements Note {}
 
   /** Asks, as a stream's only message, which roles have changed since a mark. */
   record AskRoles(long since) implements Note {}
@@ -253,8 +272,10 @@ public sealed interface Note {
         admitted.profile.writeTo(out.int8('a'));
         out.varLong(admitted.ageNanos).bool(admitted.neededPassword);
         out.int64(admitted.mark).int8(admitted.watch.ordinal()).string(admitted.verifier);
+        out.varLong(admitted.role);
       }
-      case Expired expired -> out.int8('X').bytes(expired.refusal.error).int64(expired.mark);
+      case NoNewSessions barred ->
+          out.int8('X').bytes(barred.refusal.error).int64(barred.mark).varLong(barred.role);
       case AskRoles ask -> out.int8('N').int64(ask.since);
       case Roles roles -> roles.news.writeTo(out.int8('R'));
       case PasswordWanted wanted -> out.int8('w').string(wanted.verifier);
@@ -313,8 +334,9 @@ public sealed interface Note {
               in.bool(),
               in.int64(),
               in.oneOf(Watch.values()),
-              in.string());
-      case 'X' -> new Expired(new Refused(in.bytes(), 0), in.int64());
+              in.string(),
+              in.varLong());
+      case 'X' -> new NoNewSessions(new Refused(in.bytes(), 0), in.int64(), in.varLong());
       case 'N' -> new AskRoles(in.int64());
       case 'R' -> new Roles(RoleNews.readFrom(in));
       case 'w' -> new PasswordWanted(in.string());

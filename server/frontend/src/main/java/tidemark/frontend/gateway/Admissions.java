@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
@@ -27,9 +28,16 @@ import tidemark.passthrough.wire.Splitter;
  * first crosses to home. Home's news of roles keeps them good, and has one tried again when its
  * role changes. A password that another service checks admits for a few seconds only. Those for
  * which the news cannot vouch are tried again every few seconds.
+ *
+ * <p>A login that nothing has confirmed for ten seconds has <b>lapsed</b>. Its sessions stay open,
+ * but get no rows and no connection until it is confirmed again. They end if PostgreSQL refuses it,
+ * or if it is in doubt and PostgreSQL keeps failing its tries.
  */
 final class Admissions {
   private static final long GOOD_NANOS = 9 * Scheduler.SECONDS;
+  private static final long LAPSE_NANOS = 10 * Scheduler.SECONDS;
+  private static final long DOUBT_NANOS = 5 * Scheduler.SECONDS;
+  private static final long URGENT_NANOS = 500 * Scheduler.MILLIS;
   private static final long RECHECK_NANOS = 4 * Scheduler.SECONDS;
   private static final long LATE_NEWS_NANOS = 6 * Scheduler.SECONDS;
   private static final long TICK_NANOS = 400 * Scheduler.MILLIS;
@@ -85,7 +93,7 @@ final class Admissions {
     logins.putLast(login, known);
     known.usedNanos = scheduler.nowNanos();
     known.waiters.add(new Waiter(onEnd, reply));
-    if (known.profile != null && !known.isInDoubt && known.ageNanos() < GOOD_NANOS) {
+    if (known.admitsUnasked()) {
       known.admitWaiters();
     } else {
       known.check();
@@ -98,6 +106,7 @@ final class Admissions {
     known.profile = profile;
     known.usedNanos = scheduler.nowNanos();
     known.acceptedNanos = known.usedNanos + UNUSED_NANOS;
+    known.confirmedNanos = known.acceptedNanos;
     logins.put(login, known);
   }
 
@@ -117,7 +126,7 @@ final class Admissions {
     for (Known known : List.copyOf(logins.reversed().values())) {
       if (!known.sessions.isEmpty() || !known.waiters.isEmpty()) {
         known.usedNanos = nowNanos;
-      } else if (known.mayHaveExpired()
+      } else if (known.isOnlyForItsSessions()
           || ++unused > MAX_UNUSED
           || nowNanos - known.usedNanos > UNUSED_NANOS) {
         logins.remove(known.login);
@@ -169,7 +178,22 @@ final class Admissions {
     private long usedNanos;
 
     /** As of when the role is known to be unchanged. */
-    private long confirmedNanos;
+    private volatile long confirmedNanos;
+
+    /** Whether home has last said that it cannot reach PostgreSQL, and knows of no change. */
+    private volatile boolean isOutOfReach;
+
+    /** Whether a session has found it lapsed since the last try. */
+    private volatile boolean isAwaited;
+
+    /** Since when PostgreSQL has failed its tries while it was in doubt; 0 if it has not. */
+    private long failingSinceNanos;
+
+    /** When the last try began that PostgreSQL took. */
+    private long passedNanos;
+
+    private long role;
+    private boolean takesNewSessions = true;
 
     /** When home last answered a check. */
     private long triedNanos;
@@ -189,22 +213,50 @@ final class Admissions {
       scheduler.execute(() -> sessions.remove(session));
     }
 
+    /** Any thread may ask. */
+    boolean hasLapsed(long nowNanos) {
+      boolean hasLapsed = nowNanos - confirmedNanos > LAPSE_NANOS;
+      if (hasLapsed) {
+        isAwaited = true;
+      }
+      return hasLapsed;
+    }
+
+    /** If home cannot reach PostgreSQL, the pool's own error says so best. */
+    boolean mayBorrow() {
+      return refusal == null && (!hasLapsed(scheduler.nowNanos()) || isOutOfReach);
+    }
+
     private long ageNanos() {
       return scheduler.nowNanos() - acceptedNanos;
     }
 
+    private boolean admitsUnasked() {
+      Profile known = profile;
+      return known != null
+          && known.isMirrored()
+          && takesNewSessions
+          && !isInDoubt
+          && ageNanos() < GOOD_NANOS;
+    }
+
     private boolean isDue() {
       long nowNanos = scheduler.nowNanos();
-      if (watch == Note.Watch.BY_TRYING
-          || isInDoubt
-          || nowNanos - confirmedNanos > LATE_NEWS_NANOS) {
+      if (isAwaited || (isInDoubt && !sessions.isEmpty() && failingSinceNanos != 0)) {
+        return nowNanos - triedNanos > URGENT_NANOS;
+      }
+      if (watch.needsTries() || isInDoubt || nowNanos - confirmedNanos > LATE_NEWS_NANOS) {
         return nowNanos - triedNanos > RECHECK_NANOS;
       }
       return watch == Note.Watch.BY_NEWS && nowNanos - triedNanos > VOUCH_NANOS;
     }
 
-    private boolean mayHaveExpired() {
-      return watch == Note.Watch.ROLE_ONLY && ageNanos() >= GOOD_NANOS;
+    /** A try in the background could keep a database other than the mirrored from being dropped. */
+    private boolean isOnlyForItsSessions() {
+      Profile known = profile;
+      return (known != null && !known.isMirrored())
+          || (watch == Note.Watch.UNTIL_EXPIRY && isDue())
+          || (watch.mayExpire() && (!takesNewSessions || ageNanos() >= GOOD_NANOS));
     }
 
     private void hear(RoleNews news, long since, long askedNanos) {
@@ -213,11 +265,12 @@ final class Admissions {
       }
       if (news.spares(login.user(), since)) {
         mark = news.mark();
-        if (watch != Note.Watch.BY_TRYING) {
+        if (!watch.needsTries()) {
           confirm(askedNanos - news.ageNanos());
         }
       } else if (news.mark() != since) {
         isInDoubt = true;
+        isOutOfReach = false;
         passwordsSeen.remove(roleOf(login));
         if (!sessions.isEmpty()) {
           check();
@@ -227,10 +280,11 @@ final class Admissions {
 
     private void confirm(long asOfNanos) {
       confirmedNanos = Math.max(confirmedNanos, asOfNanos);
+      isAwaited = false;
       if (watch != Note.Watch.ROLE_ONLY) {
         acceptedNanos = confirmedNanos;
       }
-      if (neededPassword) {
+      if (neededPassword && Objects.requireNonNull(profile).isMirrored()) {
         Asked asked = new Asked(confirmedNanos + GOOD_NANOS, triedNanos, verifier);
         passwordsSeen.merge(roleOf(login), asked, Asked::and);
       }
@@ -246,6 +300,8 @@ final class Admissions {
 
     private void onChecked(Note answer, long askedNanos) {
       isBeingChecked = false;
+      isAwaited = false;
+      isOutOfReach = false;
       triedNanos = scheduler.nowNanos();
       switch (answer) {
         case Note.Admitted admitted -> accept(admitted, askedNanos);
@@ -254,22 +310,61 @@ final class Admissions {
           passwordsSeen.merge(roleOf(login), asked, Asked::and);
           refuse(Note.PasswordWanted.error(), true);
         }
-        case Note.Expired expired -> {
-          mark = expired.mark();
-          isInDoubt = false;
-          acceptedNanos = triedNanos - GOOD_NANOS;
-          confirmedNanos = askedNanos;
-          refuse(expired.refusal().reason(), watch != Note.Watch.ROLE_ONLY);
-        }
-        case Note.Refused refused -> {
-          isInDoubt |= !refused.reason().state().startsWith("57");
-          refuse(refused.reason(), refused.endsLogin());
-        }
+        case Note.NoNewSessions barred -> keepOpenSessions(barred, askedNanos);
+        case Note.Refused refused -> onRefused(refused);
         default ->
             refuse(
                 new SqlException("57P03", "the login cannot be checked: home does not answer"),
                 false);
       }
+    }
+
+    private void keepOpenSessions(Note.NoNewSessions answer, long askedNanos) {
+      boolean hasExpired = answer.refusal().endsLogin();
+      boolean isOver = (hasExpired && !watch.mayExpire()) || isOfAnotherRole(answer.role());
+      watch = hasExpired ? Note.Watch.ROLE_ONLY : watch;
+      mark = answer.mark();
+      takesNewSessions = false;
+      endDoubt();
+      confirmedNanos = askedNanos;
+      refuse(answer.refusal().reason(), isOver);
+    }
+
+    private void onRefused(Note.Refused refused) {
+      String state = refused.reason().state();
+      boolean wasTried = !state.startsWith("57") && !state.equals(SqlState.OVERLOADED);
+      // A full server says nothing of the login, either way.
+      isInDoubt |= wasTried && !state.equals("53300");
+      isOutOfReach = state.startsWith("57") && !isInDoubt;
+      if (!isInDoubt || !wasTried) {
+        failingSinceNanos = 0;
+      } else if (failingSinceNanos == 0) {
+        failingSinceNanos = triedNanos | 1;
+      }
+      boolean isHopeless = failingSinceNanos != 0 && triedNanos - failingSinceNanos >= DOUBT_NANOS;
+      refuse(refused.reason(), refused.endsLogin() || isHopeless);
+    }
+
+    private void endDoubt() {
+      isInDoubt = false;
+      failingSinceNanos = 0;
+    }
+
+    /** Whether its role has been dropped or renamed, and another has taken the name. */
+    private boolean isOfAnotherRole(long found) {
+      return role != 0 && found != 0 && role != found;
+    }
+
+    /** PostgreSQL itself holds only one password for a role, so two at once are a service's. */
+    private boolean hasRivalBefore(long nanos) {
+      return passedNanos != 0
+          && logins.values().stream()
+              .anyMatch(
+                  other ->
+                      other.passedNanos > passedNanos
+                          && other.passedNanos < nanos
+                          && roleOf(other.login).equals(roleOf(login))
+                          && !other.login.password().equals(login.password()));
     }
 
     private void admitWaiters() {
@@ -283,23 +378,30 @@ final class Admissions {
     }
 
     private void accept(Note.Admitted answer, long askedNanos) {
+      if (isOfAnotherRole(answer.role())) {
+        List<Waiter> newcomers = List.copyOf(waiters);
+        waiters.clear();
+        refuse(new SqlException("28000", "another role has taken its role's name"), true);
+        newcomers.forEach(waiter -> logIn(login, waiter.onEnd, waiter.reply));
+        return;
+      }
+      long asOfNanos = askedNanos - answer.ageNanos();
+      boolean isOfService = answer.watch() == Note.Watch.UNTIL_EXPIRY && hasRivalBefore(asOfNanos);
+      watch = isOfService ? Note.Watch.ROLE_ONLY : answer.watch();
+      passedNanos = asOfNanos;
+      role = answer.role() == 0 ? role : answer.role();
       mark = answer.mark();
-      watch = answer.watch();
       neededPassword = answer.neededPassword();
       verifier = answer.verifier();
-      isInDoubt = false;
+      takesNewSessions = true;
+      endDoubt();
       if (!answer.profile().equals(profile)) {
         profile = answer.profile();
       }
+      passwordsSeen.remove(roleOf(login));
+      acceptedNanos = asOfNanos;
+      confirm(asOfNanos);
       admitWaiters();
-      if (!answer.profile().isMirrored()) {
-        // A check in the background would keep that database from being dropped.
-        logins.remove(login, this);
-      } else {
-        passwordsSeen.remove(roleOf(login));
-        acceptedNanos = askedNanos - answer.ageNanos();
-        confirm(acceptedNanos);
-      }
     }
 
     private void refuse(SqlException reason, boolean endsLogin) {

@@ -89,10 +89,10 @@ public final class Gateway {
       Pipe.Listener listener) {
     SqlException refusal = refusalOf(session, need);
     if (refusal == null) {
-      return open(loop, patienceNanos, listener);
+      return start(new Pipe(this, loop, session::mayBorrow, listener), patienceNanos);
     }
     session.comeBack();
-    Pipe pipe = new Pipe(this, loop, listener);
+    Pipe pipe = new Pipe(this, loop, () -> false, listener);
     pipe.refuse(refusal);
     return pipe;
   }
@@ -120,7 +120,10 @@ public final class Gateway {
    * @param patienceNanos how long to wait for a replica, if none is answering
    */
   public Pipe open(Executor loop, long patienceNanos, Pipe.Listener listener) {
-    Pipe pipe = new Pipe(this, loop, listener);
+    return start(new Pipe(this, loop, () -> true, listener), patienceNanos);
+  }
+
+  private Pipe start(Pipe pipe, long patienceNanos) {
     scheduler.execute(() -> pipe.start(patienceNanos));
     return pipe;
   }

@@ -50,6 +50,16 @@ public final class LoginShare {
     return known.refusal;
   }
 
+  /** Whether it is too long since PostgreSQL was known to take the login. It is then tried. */
+  public boolean hasLapsed(long nowNanos) {
+    return known.hasLapsed(nowNanos);
+  }
+
+  /** On the gateway's thread. */
+  boolean mayBorrow() {
+    return known.mayBorrow();
+  }
+
   /** The site has answered the session itself, at about this time. */
   public void onAnswered(long nanos) {
     answeredNanos = nanos;

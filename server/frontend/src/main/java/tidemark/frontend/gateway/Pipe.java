@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -32,6 +33,7 @@ public final class Pipe {
 
   private final Gateway gateway;
   private final Executor loop;
+  private final BooleanSupplier mayOpen;
   private final Listener listener;
 
   // On the session's thread.
@@ -48,7 +50,8 @@ public final class Pipe {
   private @Nullable Stream stream;
   private long deadlineNanos;
 
-  Pipe(Gateway gateway, Executor loop, Listener listener) {
+  Pipe(Gateway gateway, Executor loop, BooleanSupplier mayOpen, Listener listener) {
+    this.mayOpen = mayOpen;
     this.gateway = gateway;
     this.loop = loop;
     this.listener = listener;
@@ -144,7 +147,7 @@ public final class Pipe {
   }
 
   void tryToOpen() {
-    Stream opened = gateway.tunnel.open(new HandingOver());
+    Stream opened = mayOpen.getAsBoolean() ? gateway.tunnel.open(new HandingOver()) : null;
     if (opened != null) {
       gateway.unopened.remove(this);
       stream = opened;

@@ -56,6 +56,10 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   private static final Logger LOG = LoggerFactory.getLogger(Handshake.class);
 
   private static final int MAX_MESSAGE_BYTES = 10_000;
+
+  /** As in PostgreSQL, which allows for long tokens. */
+  private static final int MAX_PASSWORD_BYTES = 65_535;
+
   private static final int MAX_EARLY_BYTES = 64 << 10;
   private static final long TIME_LIMIT_MILLIS = 10_000;
   private static final long MODE_LOOK_MILLIS = 50;
@@ -158,7 +162,8 @@ final class Handshake extends ByteToMessageDecoder implements Client {
       throw Fields.violation("expected a password or a SASL response");
     }
     int length = in.getInt(in.readerIndex() + header - Integer.BYTES);
-    if (length < Integer.BYTES || length > MAX_MESSAGE_BYTES) {
+    int limit = startup != null && scram == null ? MAX_PASSWORD_BYTES : MAX_MESSAGE_BYTES;
+    if (length < Integer.BYTES || length > limit) {
       throw Fields.violation("invalid length of start-up message: this port speaks PostgreSQL");
     }
     if (in.readableBytes() - header < length - Integer.BYTES) {
@@ -313,6 +318,9 @@ final class Handshake extends ByteToMessageDecoder implements Client {
       } else {
         offer(ScramExchange.ofRole(verifier, certificate()));
       }
+    } else if (scram != null && refusal.is("28P01")) {
+      // The verifier was a moment old, and the same password may have been given a new salt.
+      askInClear();
     } else {
       LOG.info("No login on {}: {}", this, refusal.state());
       refuse(refusal);

@@ -49,6 +49,10 @@ public final class Router extends RoutedSession {
   private static final long WARMING_WAIT_NANOS = 3 * Scheduler.SECONDS;
 
   private static final long LOOK_NANOS = 50 * Scheduler.MILLIS;
+
+  /** How long a statement that is under way may outlast its login, so that its outcome is known. */
+  private static final long PARTING_NANOS = Scheduler.SECONDS;
+
   private static final int MAX_GROUPS_AHEAD = 64;
 
   private final IdleTimeouts timeouts = new IdleTimeouts(this);
@@ -68,6 +72,9 @@ public final class Router extends RoutedSession {
 
   /** What the group at the front had waited before its session began. */
   private long earlierNanos;
+
+  /** When it found that its login has ended; 0 if it has not. */
+  private long partingSinceNanos;
 
   private boolean willLook;
   private boolean awaitsOthers;
@@ -165,7 +172,26 @@ public final class Router extends RoutedSession {
 
   @Override
   protected boolean advance(Output out) {
-    return passage.receive(out) || route();
+    SqlException refusal = admission.whyEnded();
+    return refusal == null ? passage.receive(out) || route() : part(refusal, out);
+  }
+
+  /** Starts nothing more, and rolls back whatever PostgreSQL holds for the session. */
+  private boolean part(SqlException refusal, Output out) {
+    if (partingSinceNanos == 0) {
+      partingSinceNanos = routing.nowNanos() | 1;
+      var _ = routing.loop.schedule(wake, PARTING_NANOS + LOOK_NANOS, TimeUnit.NANOSECONDS);
+    }
+    if ((passage.isBusy() || passage.isInMessage())
+        && routing.nowNanos() - partingSinceNanos < PARTING_NANOS) {
+      return passage.receive(out);
+    }
+    String reason = "PostgreSQL no longer takes this session's login: " + refusal.getMessage();
+    end(
+        passage.isInMessage()
+            ? null
+            : FramedMessage.error("FATAL", explain(new SqlException("28000", reason))));
+    return false;
   }
 
   private boolean route() {
@@ -214,15 +240,10 @@ public final class Router extends RoutedSession {
 
   private boolean hasToEnd(List<WaitingMessage> requests, int groupLength) {
     SqlException violation = inbox.violation();
-    SqlException refusal = admission.whyEnded();
     if (groupLength > 0 && requests.get(groupLength - 1).type == 'X') {
       end(null);
     } else if (groupLength == 0 && violation != null) {
       end(FramedMessage.error("FATAL", violation));
-    } else if (refusal != null && !passage.isOpen()) {
-      // One that has a connection keeps it, as it would without Tidemark.
-      String reason = "PostgreSQL no longer takes this session's login: " + refusal.getMessage();
-      end(FramedMessage.error("FATAL", new SqlException("28000", reason)));
     }
     return isOver();
   }
@@ -298,6 +319,7 @@ public final class Router extends RoutedSession {
   private @Nullable LocalRun recall(LocalRun failed, List<WaitingMessage> group) {
     boolean wantsDescription = Descriptions.isAskedBy(group) && !state.skipsToSync;
     if (failed.reads.hasFallenBack
+        || admission.hasLapsed(routing.nowNanos())
         || failed.current == null
         || (failed.current.kind() != Kind.READ && !wantsDescription)) {
       return null;

@@ -48,7 +48,7 @@ class GatewayTest {
     public void onBytes(byte[] bytes) {
       Profile profile = new Profile(true, Map.of(), Map.of(), Map.of(), Map.of());
       stream.write(
-          new Note.Admitted(profile, 0, false, 0, Note.Watch.BY_TRYING, "").message().bytes());
+          new Note.Admitted(profile, 0, false, 0, Note.Watch.BY_TRYING, "", 0).message().bytes());
     }
 
     @Override

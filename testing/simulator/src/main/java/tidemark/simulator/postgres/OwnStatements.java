@@ -106,7 +106,7 @@ final class OwnStatements {
       return one(server.run(), true, false);
     } else if (sql.contains("FROM pg_roles")) {
       return one(
-          Postgres.USER, "", new Long[] {0L, 0L, 0L}, true, Catalogs.ROLE, new Long[0], true);
+          Postgres.USER, "", new Long[] {0L, 0L, 0L}, true, Catalogs.ROLE, new Long[0], true, true);
     }
     return null;
   }

@@ -197,7 +197,8 @@ public final class LocalReads {
     }
     fetch.isEarly &= isAhead;
     hasProvedCatalog = true;
-    if (!(outcomeOf(fetch) instanceof ReadResult result)) {
+    if (!(outcomeOf(fetch) instanceof ReadResult result)
+        || (verdict.query.readsTables() && awaitsLogin())) {
       return null;
     }
     if (result.rest() != null) {
@@ -278,6 +279,16 @@ public final class LocalReads {
     }
     usesCatalog = false;
     hasProvedCatalog = false;
+  }
+
+  /** Has the run wait if the session's login has lapsed, since it may have been revoked. */
+  boolean awaitsLogin() {
+    boolean hasLapsed = client.admission.hasLapsed(routing.nowNanos());
+    if (hasLapsed) {
+      hasFallenBack |= impatience != null;
+      awaitOthers();
+    }
+    return hasLapsed;
   }
 
   /** Has the run wait, as for another session's trip, and be tried again in a moment. */

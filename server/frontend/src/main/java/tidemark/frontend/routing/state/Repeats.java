@@ -155,12 +155,14 @@ public final class Repeats {
   @SuppressWarnings("ReferenceEquality") // It is replaced only when it differs.
   public int answer(byte[] bytes, int length, Output out) {
     Catalog catalog = loop.backend.catalogAt(0);
+    long nowNanos = loop.nowNanos();
     if (catalog == null
         || (admission != null
-            && (admission.profile() != profile || admission.whyEnded() != null))) {
+            && (admission.profile() != profile
+                || admission.whyEnded() != null
+                || admission.hasLapsed(nowNanos)))) {
       return 0;
     }
-    long nowNanos = loop.nowNanos();
     Fields in = new Fields(bytes, 0, length);
     List<Repeat> group = new ArrayList<>(1);
     int taken = 0;
