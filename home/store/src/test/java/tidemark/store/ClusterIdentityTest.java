@@ -411,12 +411,10 @@ class ClusterIdentityTest {
       edits.commit();
       storage.flush();
     }
-    String leader = cluster.leader();
-    cluster.start(odd);
-    awaitAdmitted(odd);
-    // Each new leader says what it builds on.
-    cluster.stop(leader);
-    cluster.start(leader);
+    // With a log that is behind, it cannot be the next to lead.
+    cluster.run("UPDATE t SET v = 'second'");
+    cluster.stopAll();
+    cluster.startAll();
     DiskCluster.eventually(() -> Files.exists(directory.root().resolve("DIVERGED")) ? 1 : null);
     cluster.stop(odd);
     cluster.start(odd);

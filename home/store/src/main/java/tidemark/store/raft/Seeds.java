@@ -92,7 +92,10 @@ public final class Seeds {
             throw new IllegalStateException("this replica has no data");
           }
           sureTs[0] = committedTs;
-          doubtTokensAbove(storage, committedTs);
+          // A mirror gets every commit back from PostgreSQL.
+          if (read(storage, Meta::upstreamPosition).length == 0) {
+            doubtTokensAbove(storage, committedTs);
+          }
           Backups.beginNewHistory(storage, aboveTs);
         };
     whileLocked(directory, () -> sow(directory, /* hasOnlyCopy= */ false, newHistory));
