@@ -1,5 +1,6 @@
 package tidemark.log;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,13 +18,20 @@ import tidemark.sql.Scanned;
  * complete up to that timestamp, and its chains may already show later changes.
  */
 public final class LogPoint {
+  /** Which indexes there have been since a timestamp. */
+  record Indexes(long sinceTs, Predicate<Integer> exists) {
+    static final Indexes ALL = new Indexes(0, _ -> true);
+  }
+
   final RecentChanges log;
+  private final Indexes indexes;
   private final long closedTs;
   private final long lastChangeTs;
   private final long lastBulkTs;
   private final Clock clock;
 
-  LogPoint(RecentChanges log, long closedTs, long lastChangeTs, long lastBulkTs, Clock clock) {
+  LogPoint(RecentChanges log, long closedTs, long lastChangeTs, long lastBulkTs, Clock clock, Indexes indexes) {
+    this.indexes = indexes;
     this.clock = clock;
     this.log = log;
     this.closedTs = closedTs;
@@ -88,6 +96,16 @@ public final class LogPoint {
   /** Whether the log is known in full from a timestamp on. */
   boolean isKnownSince(long ts) {
     return ts >= log.startTs();
+  }
+
+  /**
+   * Whether the log has told of every change to some ranges since a timestamp. An index that has
+   * gone gets no more changes, which must not pass for its rows being the same.
+   */
+  boolean hasFollowed(ReadRanges ranges, long ts) {
+    return isKnownSince(ts)
+        && (ts >= indexes.sinceTs
+            || ranges.toList().stream().allMatch(one -> indexes.exists.test(one.range().indexId())));
   }
 
   /** False if a schema change after this point may have taken an index's changes with it. */

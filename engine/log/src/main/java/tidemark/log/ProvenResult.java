@@ -131,8 +131,11 @@ public final class ProvenResult {
 
   private long provenEnd(LogCheck check, long afterTs, long neededTs) {
     LogPoint log = check.point;
+    if (!log.hasFollowed(ranges, afterTs)) {
+      return afterTs;
+    }
     if (!log.mayHaveChanged(onlyGroup, afterTs)) {
-      return log.isKnownSince(afterTs) ? log.closedTs() : afterTs;
+      return log.closedTs();
     }
     int[] suspects = log.suspects(ranges, afterTs);
     return check.unchangedThrough(

@@ -61,6 +61,7 @@ public final class RecentChanges {
   /** When an index last went, and its changes with it. */
   private volatile long removalTs;
 
+  private LogPoint.Indexes existing = LogPoint.Indexes.ALL;
   private long closedTs;
   private long lastChangeTs;
   private long lastBulkTs;
@@ -77,7 +78,7 @@ public final class RecentChanges {
 
   /** The log as far as it has been added. Only the appending thread may ask. */
   public LogPoint now() {
-    return new LogPoint(this, closedTs, lastChangeTs, lastBulkTs, clock);
+    return new LogPoint(this, closedTs, lastChangeTs, lastBulkTs, clock, existing);
   }
 
   /**
@@ -154,6 +155,7 @@ public final class RecentChanges {
 
   /** Lets go of what is kept for indexes that the last schema change removed. */
   public void retainIndexes(Predicate<Integer> exists) {
+    existing = new LogPoint.Indexes(closedTs, exists);
     List<Integer> gone = indexes.keySet().stream().filter(id -> !Touch.stands(id, exists)).toList();
     if (!gone.isEmpty()) {
       removalTs = closedTs;

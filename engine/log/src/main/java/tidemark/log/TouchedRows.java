@@ -28,7 +28,7 @@ final class TouchedRows {
       long afterTs,
       int maxRows,
       int maxSteps) {
-    if (!check.point.isKnownSince(afterTs)) {
+    if (!check.point.hasFollowed(ranges, afterTs)) {
       return null;
     }
     Set<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);

@@ -60,6 +60,11 @@ public final class TableScan implements RowProducer {
     return number;
   }
 
+  /** Each relation of a statement has its own. */
+  public int cursorSlot() {
+    return cursorSlot;
+  }
+
   public Access access() {
     return access;
   }

@@ -102,6 +102,13 @@ public final class Compilation {
     vetting = new Vetting(this);
   }
 
+  /** Once a query has been planned, the other ways to plan it that race against this one. */
+  List<Decisions.Deviation> rivals() {
+    return decisions.deviation == null && estimator.knowsAnyTable() && chances == 0
+        ? decisions.likeliest(Race.MAX_RIVALS)
+        : List.of();
+  }
+
   /** Plans the same query with one decision made otherwise. It does not keep this in memory. */
   Supplier<QueryPlan> replanning(Decisions.Deviation deviation) {
     Catalog sameCatalog = catalog;

@@ -36,6 +36,9 @@ public non-sealed interface Query extends Plan {
 
   ScanFilters filters(Call call);
 
+  /** Whether it has a scan of that number, on that index. Its filters fit no other range. */
+  boolean mayHaveRead(Scanned scanned);
+
   /** The range that the call reads first, or null if it reads none or that is costly to tell. */
   @Nullable KeyRange firstRange(Call call);
 

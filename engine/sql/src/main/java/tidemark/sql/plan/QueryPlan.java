@@ -1,5 +1,6 @@
 package tidemark.sql.plan;
 
+import tidemark.sql.ColumnSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -34,6 +35,7 @@ final class QueryPlan implements Query {
   private final Selection selection;
   private final boolean usesSession;
   private final Program program;
+  private final int[] indexIdsByScan;
   private final int expressions;
   private final Statement.Kind kind;
   private final boolean isVolatile;
@@ -53,27 +55,20 @@ final class QueryPlan implements Query {
     SelectPlanner planner = new SelectPlanner(compilation, new Scope(null), select);
     selection = planner.plan(List.of());
     program = compilation.finish();
+    indexIdsByScan = compilation.scans().stream().mapToInt(scan -> scan.access().index().id()).toArray();
     expressions = compilation.expressionCount();
     isVolatile = compilation.isVolatile;
     dependsOnTimeOrChance = compilation.dependsOnTimeOrChance;
     usesTimeZone = compilation.usesTimeZone;
     usesSession = compilation.usesSession;
-    compilation.writesIntervals |=
-        selection.columns().stream().anyMatch(column -> column.type().scalar() == SqlType.INTERVAL);
+    compilation.writesIntervals |= selection.columns().stream().anyMatch(QueryPlan::showsIntervals);
     writesIntervals = compilation.writesIntervals;
     ranker = isVolatile ? null : planner.ranker(program);
     leadingScan =
         compilation.scans().stream().filter(QueryPlan::isBoundByCall).findFirst().orElse(null);
     List<Supplier<QueryPlan>> rivals =
-        compilation.decisions.likeliest(Race.MAX_RIVALS).stream()
-            .map(compilation::replanning)
-            .toList();
-    boolean races =
-        !rivals.isEmpty()
-            && compilation.decisions.deviation == null
-            && compilation.estimator.knowsAnyTable()
-            && compilation.chances == 0;
-    race = races ? new Race(this, program.scans().size(), rivals) : null;
+        compilation.rivals().stream().map(compilation::replanning).toList();
+    race = rivals.isEmpty() ? null : new Race(this, program.scans().size(), rivals);
     if (race != null && ranker != null) {
       ranker.giveUpAfter(race::rowsUnopposed);
     }
@@ -142,6 +137,16 @@ final class QueryPlan implements Query {
   }
 
   @Override
+  public boolean mayHaveRead(Scanned scanned) {
+    int indexId = scanned.range().indexId();
+    return race == null ? reads(scanned.scan(), indexId) : race.reads(scanned.scan(), indexId);
+  }
+
+  boolean reads(int scan, int indexId) {
+    return scan < indexIdsByScan.length && indexIdsByScan[scan] == indexId;
+  }
+
+  @Override
   public @Nullable KeyRange firstRange(Call call) {
     try {
       return leadingScan == null
@@ -193,6 +198,12 @@ final class QueryPlan implements Query {
     ResultWriter result = new ResultWriter(selection.columns().size(), run.source);
     selection.forEach(run, result);
     return result.finish();
+  }
+
+  private static boolean showsIntervals(ResultColumn column) {
+    ColumnSource source = column.source();
+    return column.type().scalar() == SqlType.INTERVAL
+        || (source != null && source.type().printedAs() == SqlType.INTERVAL);
   }
 
   private static boolean isBoundByCall(TableScan scan) {

@@ -161,6 +161,22 @@ final class Race {
     }
   }
 
+  private int planOf(int scan) {
+    return scan < firstScans ? 0 : 1 + (scan - firstScans) % MAX_RIVALS;
+  }
+
+  private int ownNumber(int scan) {
+    return scan < firstScans ? scan : (scan - firstScans) / MAX_RIVALS;
+  }
+
+  boolean reads(int scan, int indexId) {
+    try {
+      return planOf(scan) < size() && plan(planOf(scan)).reads(ownNumber(scan), indexId);
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
   ScanFilters filters(Function<QueryPlan, ScanFilters> ofPlan) {
     @Nullable ScanFilters[] made = new ScanFilters[size()];
     return new ScanFilters() {
@@ -175,14 +191,10 @@ final class Race {
       }
 
       private ScanFilters of(int scan) {
-        int number = scan < firstScans ? 0 : 1 + (scan - firstScans) % MAX_RIVALS;
+        int number = planOf(scan);
         ScanFilters filters = made[number] != null ? made[number] : ofPlan.apply(plan(number));
         made[number] = filters;
         return filters;
-      }
-
-      private int ownNumber(int scan) {
-        return scan < firstScans ? scan : (scan - firstScans) / MAX_RIVALS;
       }
     };
   }

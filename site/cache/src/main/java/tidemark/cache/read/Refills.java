@@ -197,7 +197,7 @@ final class Refills {
       boolean sameHistory = held.isIn(answer.history());
       if (!sameHistory) {
         held.dropEverything();
-      } else if (keeps && query.equals(held.log.frontier().query(call))) {
+      } else if (keeps) {
         ProvenResult result = held.log.frontier().adopt(query, call, fill, source);
         if (result != null) {
           held.results.put(key, result);
