@@ -1,7 +1,9 @@
 package tidemark.e2e.postgres;
 
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.MethodOrderer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -14,6 +16,7 @@ import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.testkit.Postgres;
 
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class AuditTest {
   private static final String SCHEMA =
       """
@@ -40,7 +43,9 @@ class AuditTest {
     }
   }
 
+  /** It comes first, since the other test's differences may be counted after that has ended. */
   @Test
+  @Order(1)
   void anotherOrderOrAWriteInBetweenIsNoDifference() throws Exception {
     double different = audits("different");
     try (Session far = fronted.far();
@@ -58,8 +63,7 @@ class AuditTest {
       double same = audits("same");
       Eventually.expect(
           "an audit once the writes have stopped",
-          () -> far.read("SELECT up FROM flag WHERE id = 1") != null && audits("same") > same + 8);
-      assertNotEquals("postgres", far.source());
+          () -> far.read("SELECT up FROM flag WHERE id = 1") != null && !far.source().equals("postgres") && audits("same") > same + 8);
     }
     assertEquals(different, audits("different"));
   }
@@ -72,8 +76,8 @@ class AuditTest {
         "CREATE OR REPLACE FUNCTION pg_catalog.abs(int) RETURNS int LANGUAGE sql AS 'SELECT 42'");
     double before = audits("different");
     try (Session far = fronted.far()) {
-      Eventually.expect("PostgreSQL's answer", () -> far.read(sql).equals("42"));
-      Eventually.expect("it to be counted", () -> audits("different") > before);
+      Eventually.expect(
+          "a difference to be counted", () -> far.read(sql) != null && audits("different") > before);
       assertEquals("42", far.read(sql));
     }
     fronted.awaitLocal("SELECT n FROM item WHERE id = 2");

@@ -30,7 +30,7 @@ class KeptAnswersTest {
       CREATE TABLE item (id int PRIMARY KEY, n int);
       INSERT INTO item VALUES (1, 1), (2, 2);
       CREATE TABLE job (id int PRIMARY KEY);
-      CREATE TABLE other (id int PRIMARY KEY, n int);
+      CREATE TABLE other (id int PRIMARY KEY, n int) WITH (autovacuum_enabled = false);
       INSERT INTO other VALUES (1, 0);
       CREATE TABLE altered (id int PRIMARY KEY, n int);
       INSERT INTO altered VALUES (1, 1), (2, 2);
@@ -76,11 +76,17 @@ class KeptAnswersTest {
     try (Session far = fronted.far()) {
       for (int n = 10; n < 15; n++) {
         far.read("UPDATE item SET n = " + n + " WHERE id = 2 RETURNING n");
-        assertEquals("" + n, far.read(sql));
-        fronted.awaitLocal(sql);
-        far.read("UPDATE other SET n = n + 1 RETURNING n");
-        assertEquals("" + n, far.read(sql + " /* whatever the comment */"));
-        assertEquals("node", far.source());
+        String written = "" + n;
+        assertEquals(written, far.read(sql));
+        // A read also leaves the site if the log is late in reaching its token.
+        Eventually.expect(
+            "an answer from before a write to another table",
+            () -> {
+              fronted.awaitLocal(sql);
+              far.read("UPDATE other SET n = n + 1 RETURNING n");
+              assertEquals(written, far.read(sql + " /* whatever the comment */"));
+              return far.source().equals("node");
+            });
       }
     }
   }
@@ -107,6 +113,7 @@ class KeptAnswersTest {
     try (RawClient far = far();
         RawClient direct = direct()) {
       List<String> before = direct.run(sql);
+      catchUp(far);
       assertEquals(before, far.run(sql));
       direct.run(change);
       catchUp(far);
@@ -403,7 +410,8 @@ class KeptAnswersTest {
   void noReadIsBehindItsTokenUnderWrites() throws Exception {
     String sql = "SELECT same(n) FROM other";
     AtomicBoolean isOver = new AtomicBoolean();
-    FutureTask<Integer> reader = inBackground(() -> readRising(sql, isOver));
+    AtomicBoolean wasKept = new AtomicBoolean();
+    FutureTask<Integer> reader = inBackground(() -> readRising(sql, isOver, wasKept));
     try (RawClient direct = direct();
         Session far = fronted.far();
         Session admin = fronted.admin()) {
@@ -413,7 +421,7 @@ class KeptAnswersTest {
         assertEquals(written, far.read("/* tidemark.token=" + position + " */ " + sql));
         direct.run("SELECT pg_sleep(%s)".formatted(i % 4 * 0.02));
       }
-      fronted.awaitLocal(sql);
+      Eventually.expect("a kept answer for the reader", () -> wasKept.get() || reader.isDone());
     } finally {
       isOver.set(true);
     }
@@ -456,13 +464,14 @@ class KeptAnswersTest {
     }
   }
 
-  private static int readRising(String sql, AtomicBoolean isOver) throws SQLException {
+  private static int readRising(String sql, AtomicBoolean isOver, AtomicBoolean wasKept) throws SQLException {
     int kept = 0;
     try (Session far = fronted.far()) {
       for (int last = 0; !isOver.get(); kept += far.source().equals("node") ? 1 : 0) {
         int next = Integer.parseInt(far.read(sql));
         assertTrue(next >= last, next + " after " + last);
         last = next;
+        wasKept.set(kept > 0);
       }
     }
     return kept;

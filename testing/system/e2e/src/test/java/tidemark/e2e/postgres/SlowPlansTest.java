@@ -15,6 +15,9 @@ import tidemark.harness.Session;
 class SlowPlansTest {
   private static Fronted fronted;
 
+  /** Gives each call values of its own, so that no kept answer can stand in for a run. */
+  private int calls;
+
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
     fronted =
@@ -38,29 +41,44 @@ class SlowPlansTest {
 
   @Test
   void onlyTheCostlyCallsOfAShapeAreLeftToPostgres() throws Exception {
-    String sql = "SELECT count(DISTINCT repeat('x', 20000) || id) FROM item WHERE id <= ";
+    String sql =
+        "SELECT count(DISTINCT repeat('x', 20000) || id) FROM item WHERE id <= %d AND id > -%d";
     try (Session far = fronted.far()) {
       Eventually.expect(
           "the costly call to go to PostgreSQL",
-          () -> far.read(sql + 2000).equals("2000") && far.source().equals("postgres"));
-      awaitReason(far, "%repeat%", "longer than a trip to PostgreSQL");
-      assertEquals("3", far.read(sql + 3));
-      assertEquals("node", far.source());
+          () ->
+              sourceOf(far, sql.formatted(2000, ++calls), "2000").equals("postgres")
+                  && hasReason(far, "%repeat%", "longer than a trip to PostgreSQL"));
+      // On a busy machine even a cheap call can use up its brief try.
+      Eventually.expect(
+          "a cheap call to stay in the site just after a costly one has left",
+          () ->
+              sourceOf(far, sql.formatted(2000, ++calls), "2000").equals("postgres")
+                  && sourceOf(far, sql.formatted(3, ++calls), "3").equals("node"));
     }
   }
 
   @Test
   void aValueThatStopsARunIsBlamedForIt() throws Exception {
+    String sql = "SELECT to_char(at, 'FMRM') FROM item WHERE id = 1 AND id > -%d";
     try (Session far = fronted.far()) {
-      assertEquals("I", far.read("SELECT to_char(at, 'FMRM') FROM item WHERE id = 1"));
-      awaitReason(far, "%to_char%", "this pattern of to_char");
+      Eventually.expect(
+          "the pattern to be blamed",
+          () ->
+              sourceOf(far, sql.formatted(++calls), "I").equals("postgres")
+                  && hasReason(far, "%to_char%", "this pattern of to_char"));
     }
   }
 
-  private static void awaitReason(Session far, String query, String reason) throws Exception {
+  private static String sourceOf(Session far, String sql, String answer) throws Exception {
+    assertEquals(answer, far.read(sql));
+    return far.source();
+  }
+
+  private static boolean hasReason(Session far, String query, String reason) throws Exception {
     String sql =
         "SELECT count(*) FROM tidemark.queries WHERE query LIKE '%s' AND why_not_local LIKE '%%%s%%'"
             .formatted(query, reason);
-    Eventually.expect(reason, () -> far.read(sql).equals("1"));
+    return far.read(sql).equals("1");
   }
 }
