@@ -107,7 +107,13 @@ public record Jsonb(String text) {
     switch (Json.typeOf(json)) {
       case "object" -> {
         Map<String, String> sorted = new TreeMap<>(KEY_ORDER);
-        Json.members(json).forEach(member -> sorted.put(member.key(), member.value()));
+        for (Json.Member member : Json.members(json)) {
+          String replaced = sorted.put(member.key(), member.value());
+          if (replaced != null) {
+            // PostgreSQL reads that value too, and may fail on it.
+            write(replaced, withoutZeros, new StringBuilder());
+          }
+        }
         out.append('{');
         for (Map.Entry<String, String> member : sorted.entrySet()) {
           write(

@@ -33,9 +33,7 @@ public final class Like {
    * Compiles a pattern whose escape is one character (a backslash by default) or empty for none.
    */
   public static Like compile(String pattern, String escape) {
-    if (escape.codePointCount(0, escape.length()) > 1) {
-      throw new SqlException("22025", "escape string must be empty or one character");
-    }
+    requireOneCharacter(escape);
     int[] points = pattern.codePoints().toArray();
     int size = 0;
     int position = 0;
@@ -53,6 +51,30 @@ public final class Like {
       }
     }
     return new Like(Arrays.copyOf(points, size));
+  }
+
+  /** The same pattern, for a backslash as its escape character. */
+  public static String withBackslashes(String pattern, String escape) {
+    requireOneCharacter(escape);
+    StringBuilder out = new StringBuilder();
+    boolean isEscaped = false;
+    for (int next : pattern.codePoints().toArray()) {
+      boolean escapes = !isEscaped && !escape.isEmpty() && next == escape.codePointAt(0);
+      if (escapes || (next == '\\' && !isEscaped)) {
+        out.append('\\');
+      }
+      if (!escapes) {
+        out.appendCodePoint(next);
+      }
+      isEscaped = escapes;
+    }
+    return out.toString();
+  }
+
+  private static void requireOneCharacter(String escape) {
+    if (escape.codePointCount(0, escape.length()) > 1) {
+      throw new SqlException("22025", "escape string must be empty or one character");
+    }
   }
 
   /** The text that every match starts with. */
@@ -83,7 +105,7 @@ public final class Like {
       }
       int next = text.codePointAt(position);
       if (step < pattern.length && pattern[step] == DANGLING_ESCAPE) {
-        throw new SqlException("22025", "LIKE pattern must not end with escape character");
+        throw endsInEscape();
       }
       if (step < pattern.length && pattern[step] == ANY_RUN) {
         stepAfterRun = ++step;
@@ -106,6 +128,17 @@ public final class Like {
     while (step < pattern.length && pattern[step] == ANY_RUN) {
       step++;
     }
+    // PostgreSQL looks past a % and the wildcards after it, even if they take up all the text.
+    if (stepAfterRun >= 0
+        && step < pattern.length
+        && pattern[step] == DANGLING_ESCAPE
+        && Arrays.stream(pattern, stepAfterRun, step).allMatch(each -> each < 0)) {
+      throw endsInEscape();
+    }
     return step == pattern.length;
+  }
+
+  private static SqlException endsInEscape() {
+    return new SqlException("22025", "LIKE pattern must not end with escape character");
   }
 }

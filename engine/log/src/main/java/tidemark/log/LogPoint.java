@@ -1,11 +1,11 @@
 package tidemark.log;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +30,13 @@ public final class LogPoint {
   private final long lastBulkTs;
   private final Clock clock;
 
-  LogPoint(RecentChanges log, long closedTs, long lastChangeTs, long lastBulkTs, Clock clock, Indexes indexes) {
+  LogPoint(
+      RecentChanges log,
+      long closedTs,
+      long lastChangeTs,
+      long lastBulkTs,
+      Clock clock,
+      Indexes indexes) {
     this.indexes = indexes;
     this.clock = clock;
     this.log = log;
@@ -105,7 +111,8 @@ public final class LogPoint {
   boolean hasFollowed(ReadRanges ranges, long ts) {
     return isKnownSince(ts)
         && (ts >= indexes.sinceTs
-            || ranges.toList().stream().allMatch(one -> indexes.exists.test(one.range().indexId())));
+            || ranges.toList().stream()
+                .allMatch(one -> indexes.exists.test(one.range().indexId())));
   }
 
   /** False if a schema change after this point may have taken an index's changes with it. */

@@ -54,7 +54,9 @@ public final class Frontier {
     return plans.all.has(result.call().shape(), result.query());
   }
 
-  /** A fill as a result to keep, or null if it was made under another catalog or by another plan. */
+  /**
+   * A fill as a result to keep, or null if it was made under another catalog or by another plan.
+   */
   public @Nullable ProvenResult adopt(Query query, Call call, Fill fill, Source source) {
     int steps = source == Source.HOME ? STEPS_TO_SAVE_A_TRIP_HOME : STEPS_TO_SAVE_A_HOP;
     return fill.catalogVersion() == catalog().version()

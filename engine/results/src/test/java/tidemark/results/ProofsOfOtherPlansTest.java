@@ -42,7 +42,8 @@ class ProofsOfOtherPlansTest {
     assertNotNull(frontier.adopt(query, call, fill, Source.HOME));
     assertNull(frontier.adopt((Query) tables.plan(call.shape()), call, fill, Source.HOME));
     KeyRange byId = KeyRange.all(tables.catalog().requireTable("sale").primaryKey().id());
-    for (Scanned other : List.of(new Scanned(1, scanned.getFirst().range()), new Scanned(0, byId))) {
+    for (Scanned other :
+        List.of(new Scanned(1, scanned.getFirst().range()), new Scanned(0, byId))) {
       assertNull(
           frontier.adopt(query, call, new Fill(rows, List.of(other), version, 1, 1), Source.HOME));
     }

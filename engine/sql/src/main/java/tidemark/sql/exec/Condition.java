@@ -119,7 +119,9 @@ public interface Condition extends Expr {
   record Match(Expr text, Expr pattern) implements Condition {
     @Override
     public @Nullable Object eval(Run run) {
-      return text.eval(run) instanceof String value && pattern.eval(run) instanceof Like like
+      Object matched = text.eval(run);
+      // A wrong escape character fails even beside a null.
+      return pattern.eval(run) instanceof Like like && matched instanceof String value
           ? run.made(this, like.matches(value, run::spend))
           : null;
     }

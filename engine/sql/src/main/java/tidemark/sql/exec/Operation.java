@@ -39,6 +39,7 @@ public final class Operation {
     DAYS_BETWEEN,
     CONCATENATE,
     ROUND,
+    ESCAPE_LIKE,
     COMPILE_LIKE;
 
     public Expr of(SqlType type, Expr left, Expr right) {
@@ -112,6 +113,7 @@ public final class Operation {
         case DAYS_BETWEEN -> Arithmetic.daysBetween(a, b);
         case CONCATENATE -> concatenate((String) a, (String) b);
         case ROUND -> Arithmetic.round((BigDecimal) a, ((Long) b).intValue());
+        case ESCAPE_LIKE -> Like.withBackslashes((String) a, (String) b);
         case COMPILE_LIKE -> Like.compile((String) a, (String) b);
       };
     }

@@ -118,15 +118,14 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         boolean mustBeFound = mentions.relations.contains(name);
         boolean isWatched = WatchedCatalog.hasRelation(name);
         readsCatalog |= isWatched;
-        if (mustBeFound
-            && !isWatched
-            && (name.name().startsWith("pg_") || name.qualifier().equals("information_schema"))) {
-          throw Refusal.because("sites do not hear of changes to PostgreSQL's " + name.name());
+        if (mustBeFound && !isWatched && isPostgresOwn(name)) {
+          throw unwatched(name);
         }
         if (!read(name, path) && mustBeFound && !isWatched) {
           throw Refusal.because("the site knows of no " + name.name());
         }
       }
+      requireWatched(mentions);
       mentions.possibleCalls.forEach(this::call);
       for (String name : mentions.calls) {
         boolean isWatched = WatchedCatalog.hasFunction(name);
@@ -136,14 +135,9 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         }
       }
       for (Name field : mentions.fields) {
-        String name = field.name();
-        if (!call(name)
-            && !columns.contains(name)
-            && !name.matches(GIVEN_COLUMNS)
-            && !(readsCatalog && WatchedCatalog.mayHaveColumn(name))
-            && !SteadyFunctions.NAMES.contains(name)
-            && !definitions.schemas().containsKey(field.qualifier())) {
-          throw Refusal.because("sites cannot tell whether " + name + " is a column or a call");
+        if (!call(field.name()) && !callsNothingUnsteady(field, mentions)) {
+          throw Refusal.because(
+              "sites cannot tell whether " + field.name() + " is a column or a call");
         }
       }
       requireUnhidden(mentions, path);
@@ -154,6 +148,48 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
       steadiness.addText(mentions, form);
       depth--;
       return mentions;
+    }
+
+    private static boolean isPostgresOwn(Name name) {
+      return name.name().startsWith("pg_") || name.qualifier().equals("information_schema");
+    }
+
+    /** An alias that is a keyword can make a relation's name seem to stand outside {@code FROM}. */
+    private void requireWatched(Mentions mentions) {
+      for (Name name : mentions.names) {
+        if (isPostgresOwn(name)
+            && !name.name().equals("pg_catalog")
+            && !WatchedCatalog.hasRelation(name)
+            && !columns.contains(name.name())
+            && !definitions.plainTypes().containsValue(name.name())) {
+          throw unwatched(name);
+        }
+        // Home sees no grant on a composite type.
+        if (name.name().equals("pg_type") && mentions.mayName("typacl")) {
+          throw unwatched(new Name("", "typacl"));
+        }
+      }
+    }
+
+    private static SqlException unwatched(Name name) {
+      return Refusal.because("sites do not hear of changes to PostgreSQL's " + name.name());
+    }
+
+    /** For a field whose name is that of no routine of the users'. */
+    private boolean callsNothingUnsteady(Name field, Mentions mentions) {
+      String name = field.name();
+      if (definitions.schemas().containsKey(field.qualifier())
+          && !mentions.isInFrom(field.qualifier())) {
+        return true;
+      }
+      if (SteadyFunctions.mayBeOtherOfOneArgument(name)) {
+        return columns.contains(name) && !mentions.mayBeOfValue(field);
+      }
+      return columns.contains(name)
+          || mentions.mayDefine(field)
+          || name.matches(GIVEN_COLUMNS)
+          || (readsCatalog && WatchedCatalog.mayHaveColumn(name))
+          || SteadyFunctions.NAMES.contains(name);
     }
 
     /** Takes in every relation that a name may stand for, and gives whether there is any. */
@@ -226,7 +262,10 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
       }
     }
 
-    /** Takes in the users' routines of a name, and gives whether there is any. */
+    /**
+     * Takes in the users' routines of a name, and gives whether there is any. They are opaque if
+     * they share it with a built-in function that is not steady.
+     */
     boolean call(String name) {
       Routine routine = definitions.routines().get(name);
       if (routine != null && seenRoutines.add(name)) {

@@ -1,6 +1,5 @@
 package tidemark.sql.plan;
 
-import tidemark.core.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions.Mirrored;
@@ -21,8 +21,8 @@ import tidemark.sql.exec.TableScan;
 /**
  * Plans of the previous catalog whose tables have since gained or lost columns or indexes. One that
  * would be planned alike, with all its rivals, goes on as the very same object, and so keeps its
- * results. Other nodes plan it afresh, and must mean the same scan by each number. That is found out
- * when it is next wanted, by planning it under both catalogs. Any thread may use it.
+ * results. Other nodes plan it afresh, and must mean the same scan by each number. That is found
+ * out when it is next wanted, by planning it under both catalogs. Any thread may use it.
  */
 final class Heirs {
   private final Catalog earlier;
@@ -80,7 +80,8 @@ final class Heirs {
           .filter(column -> (mask & Table.bit(column)) != 0)
           .forEach(columns::add);
       uses.add(
-          List.of(relations.indexOf(scan.cursorSlot()), index.id(), dependency.conditions().length));
+          List.of(
+              relations.indexOf(scan.cursorSlot()), index.id(), dependency.conditions().length));
       for (int column : columns) {
         uses.add(List.of(column, table.columns().get(column)));
         if (column < mirrored.columns().size()) {

@@ -30,11 +30,14 @@ record LikeBinder(Compilation compilation, Scope scope, Binder binder) {
               ? compilation.collating.lower(typed, List.of(text, pattern), scope)
               : typed;
         };
-    Expr compiled =
-        Binary.COMPILE_LIKE.of(
-            SqlType.TEXT,
-            prepare.apply(compilation.coercion.implicit(pattern, SqlType.TEXT)),
-            prepare.apply(compilation.coercion.implicit(escape, SqlType.TEXT)));
+    Expr written = compilation.coercion.implicit(pattern, SqlType.TEXT);
+    Expr escapeText = compilation.coercion.implicit(escape, SqlType.TEXT);
+    // The escape character applies in the case in which it is written.
+    if (node.ignoreCase() && node.escape() != null) {
+      written = Binary.ESCAPE_LIKE.of(SqlType.TEXT, written, escapeText);
+      escapeText = new Expr.Constant("\\", SqlType.TEXT);
+    }
+    Expr compiled = Binary.COMPILE_LIKE.of(SqlType.TEXT, prepare.apply(written), escapeText);
     return new Condition.Match(prepare.apply(text), compilation.hoist(compiled));
   }
 

@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
@@ -58,6 +57,7 @@ final class NameLookup {
   private final List<Mirrored> unguarded = new ArrayList<>();
   private final List<String> settings = new ArrayList<>();
   private final Map<String, Mirrored> tables = new HashMap<>();
+  private final List<String> nestedTexts = new ArrayList<>();
   private boolean usesRole;
 
   /** The owner of the view that is being bound, or empty for the viewer. */
@@ -83,6 +83,11 @@ final class NameLookup {
 
   List<String> settings() {
     return settings;
+  }
+
+  /** The SQL of the views and policies that it has put in. */
+  List<String> nestedTexts() {
+    return nestedTexts;
   }
 
   List<Integer> tableIds() {
@@ -138,12 +143,12 @@ final class NameLookup {
           throw Errors.of("42P01", "%s.%s is not in the sites, as %s", schema, name, reason);
       case View view -> {
         requireGrant(view.readers(), name);
-        yield described(nested(view.runsAs(), () -> derive.apply(view.sql())), view);
+        yield described(nested(view.runsAs(), view.sql(), derive), view);
       }
       case Mirrored table -> {
         requireGrant(table.readers(), name);
         String guard = guard(table, name);
-        yield guard == null ? table(table, alias) : nested(reader, () -> derive.apply(guard));
+        yield guard == null ? table(table, alias) : nested(reader, guard, derive);
       }
     };
   }
@@ -263,13 +268,14 @@ final class NameLookup {
         .formatted(UNGUARDED, unguarded.size() - 1, Names.quote(name), any, all);
   }
 
-  private Relation nested(String role, Supplier<Relation> bind) {
+  private Relation nested(String role, String sql, Function<String, Relation> derive) {
     if (++depth > MAX_NESTED_VIEWS) {
       throw Refusal.because("its views or policies are nested too deeply");
     }
     String outer = reader;
     reader = role;
-    Relation relation = bind.get();
+    nestedTexts.add(sql);
+    Relation relation = derive.apply(sql);
     reader = outer;
     depth--;
     return relation;

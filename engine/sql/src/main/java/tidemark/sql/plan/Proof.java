@@ -1,6 +1,7 @@
 package tidemark.sql.plan;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -68,6 +69,7 @@ final class Proof {
     if (!(Plans.compile(asked, compilation) instanceof Query query) || query.locksRows()) {
       throw Refusal.because("it writes or locks rows");
     }
+    requireBuiltInRoutinesWithin(compilation.lookup.nestedTexts());
     if (compilation.usesSession) {
       throw Refusal.because("it asks about the session");
     }
@@ -125,7 +127,24 @@ final class Proof {
     }
     Set<String> used = new HashSet<>(IMPLIED_OPERATORS);
     used.addAll(Lexemes.of(sql).routineNames());
-    for (String name : Stream.concat(Stream.of(BUILT_IN), path.stream()).toList()) {
+    requireNoOwn(used, Stream.concat(Stream.of(BUILT_IN), path.stream()).toList());
+  }
+
+  /**
+   * A view or a policy is written with the schema of each routine that is not built in, but for the
+   * operators that keywords stand for. Those may be of any schema.
+   */
+  private void requireBuiltInRoutinesWithin(List<String> texts) {
+    for (String sql : Set.copyOf(texts)) {
+      requireNoOwn(Lexemes.of(sql).routineNames(), List.of(BUILT_IN));
+    }
+    if (!texts.isEmpty()) {
+      requireNoOwn(IMPLIED_OPERATORS, definitions.schemas().keySet());
+    }
+  }
+
+  private void requireNoOwn(Set<String> used, Collection<String> schemas) {
+    for (String name : schemas) {
       Schema schema = definitions.schemas().get(name);
       for (String routine : used) {
         if (schema != null && schema.routines().contains(routine)) {

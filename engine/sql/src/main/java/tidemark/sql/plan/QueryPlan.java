@@ -1,6 +1,5 @@
 package tidemark.sql.plan;
 
-import tidemark.sql.ColumnSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,6 +9,7 @@ import tidemark.core.KeyRange;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.sql.Call;
+import tidemark.sql.ColumnSource;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
 import tidemark.sql.RowSource;
@@ -55,7 +55,8 @@ final class QueryPlan implements Query {
     SelectPlanner planner = new SelectPlanner(compilation, new Scope(null), select);
     selection = planner.plan(List.of());
     program = compilation.finish();
-    indexIdsByScan = compilation.scans().stream().mapToInt(scan -> scan.access().index().id()).toArray();
+    indexIdsByScan =
+        compilation.scans().stream().mapToInt(scan -> scan.access().index().id()).toArray();
     expressions = compilation.expressionCount();
     isVolatile = compilation.isVolatile;
     dependsOnTimeOrChance = compilation.dependsOnTimeOrChance;

@@ -25,6 +25,12 @@ final class Steadiness {
   private static final Set<Integer> TIMES = Set.of(1083, 1183);
   private static final Set<Integer> ZONED_TIMES = Set.of(1266, 1270);
 
+  /** {@code regclass} and its kin, and their arrays. Their text is the name of another object. */
+  private static final Set<Integer> OBJECT_NAMES =
+      Set.of(
+          24, 1008, 2202, 2203, 2204, 2205, 2206, 2207, 2208, 2209, 2210, 2211, 4089, 4090, 4096,
+          4097, 4191, 4192);
+
   /** The words that begin a plain type in SQL, and are not its name in the catalog. */
   private static final String SPELLINGS =
       "int|integer|smallint|bigint|real|double|float|dec|decimal|boolean|character|record";
@@ -42,6 +48,7 @@ final class Steadiness {
   static boolean isSteady(int oid, Definitions definitions) {
     return !TIMES.contains(oid)
         && !ZONED_TIMES.contains(oid)
+        && !OBJECT_NAMES.contains(oid)
         && (Integer.compareUnsigned(oid, FIRST_USER_OID) < 0
             || definitions.plainTypes().containsKey(Integer.toUnsignedLong(oid)));
   }
@@ -57,6 +64,7 @@ final class Steadiness {
         requireNoText(cast.operand(), form == Form.STATEMENT && !text.renames);
       } else if ((cast.isCertain() || isUsersType(cast.type()))
           && !cast.type().matches(SPELLINGS)
+          && !Mentions.OBJECT_TYPES.contains(cast.type())
           && !definitions.plainTypes().containsValue(cast.type())) {
         throw Refusal.because(
             "it makes a value of type " + cast.type() + ", which sites do not follow");

@@ -1,6 +1,7 @@
 package tidemark.sql.plan;
 
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The built-in functions whose value, in every form, follows from their arguments, the session's
@@ -86,5 +87,18 @@ public final class SteadyFunctions {
           String.join("", AGGREGATES, NUMBERS, TEXT, TIMES, ARRAYS_AND_RANGES, JSON, SEARCH, OTHERS)
               .split("\\s+"));
 
+  private static final Pattern OTHERS_OF_ONE_ARGUMENT =
+      Pattern.compile(
+          "(pg|binary_upgrade|brin|enum|fmgr|gin|lo|ts|txid|xml)_.*|.*_(out|send|validator|strict)"
+              + "|(bpchar|name|text|varchar)send|reg.*out|to_reg.*|acl(explode|itemout)|amvalidate"
+              + "|(mxid_)?age|array_shuffle|current_setting|(curr|next)val|money|numeric"
+              + "|obj_description|oidvectortypes|random_normal|regclass|row_security_active|setseed"
+              + "|time|timestamp|timetz|uuidv7|xml");
+
   private SteadyFunctions() {}
+
+  /** Whether {@code x.name} may call a built-in function that is not steady. */
+  public static boolean mayBeOtherOfOneArgument(String name) {
+    return OTHERS_OF_ONE_ARGUMENT.matcher(name).matches();
+  }
 }

@@ -36,6 +36,9 @@ import tidemark.sql.syntax.Node;
  * needs.
  */
 final class Vetting {
+  /** The id of {@code C}. */
+  private static final long COLLATION_OF_NAMES = 950;
+
   private final Compilation compilation;
   private final boolean isMirror;
   private final Set<Expr> vetted = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -272,7 +275,9 @@ final class Vetting {
   private void note(Expr value, Scope scope) {
     SqlType scalar = value.type().isArray() ? value.type().element() : value.type();
     types.add(scalar);
-    hasOwnCollations |= scalar == SqlType.NAME;
+    if (scalar == SqlType.NAME) {
+      noteOwnCollation(COLLATION_OF_NAMES);
+    }
     if (value instanceof Scalar.Cast cast && isTextual(cast.operand().type())) {
       noteLiteral(cast.operand() instanceof Expr.Constant(String text, _) ? text : "", scalar);
     }
@@ -290,13 +295,18 @@ final class Vetting {
       }
       if (source.collation() != 0 && source.collation() != Definitions.DEFAULT_COLLATION) {
         hasOwnCollations = true;
-        // PostgreSQL fails wherever two of them meet, in any of many ways.
-        if (scalar != SqlType.OPAQUE
-            && ownCollations.add(source.collation())
-            && ownCollations.size() > 1) {
-          throw Refusal.because("it reads columns of two collations, besides the database's");
+        if (scalar != SqlType.OPAQUE) {
+          noteOwnCollation(source.collation());
         }
       }
+    }
+  }
+
+  /** PostgreSQL fails wherever two of them meet, in any of many ways. */
+  private void noteOwnCollation(long collation) {
+    hasOwnCollations = true;
+    if (ownCollations.add(collation) && ownCollations.size() > 1) {
+      throw Refusal.because("it reads columns of two collations, besides the database's");
     }
   }
 

@@ -12,6 +12,8 @@ import tidemark.core.SqlException;
  * Lexeme#END} on either side.
  */
 public record Lexemes(List<Lexeme> all) {
+  /** PostgreSQL turns {@code SIMILAR TO} into these. */
+  static final Set<String> OPERATORS_OF_SIMILAR = Set.of("~", "!~");
 
   /** Throws if any part of the text is malformed. */
   public static Lexemes of(String sql) {
@@ -41,7 +43,7 @@ public record Lexemes(List<Lexeme> all) {
 
   /** Its operators, and every name that stands before a parenthesis. */
   public Set<String> routineNames() {
-    Set<String> names = new HashSet<>();
+    Set<String> names = new HashSet<>(has("similar") ? OPERATORS_OF_SIMILAR : Set.of());
     for (int i = 0; i < size(); i++) {
       if (at(i).kind() == Lexer.Kind.SYMBOL) {
         names.add(at(at(i).is("(") && at(i - 1).isName() ? i - 1 : i).text());

@@ -36,7 +36,9 @@ public final class Mentions {
       words(
           "ctid xmin xmax cmin cmax tableoid tablesample system_user regcollation"
               + " regoper regoperator regproc regprocedure regrole");
-  private static final Set<String> OBJECT_TYPES = words("regclass regnamespace regtype");
+
+  /** A text that names one of these counts as reading the catalog. */
+  public static final Set<String> OBJECT_TYPES = words("regclass regnamespace regtype");
 
   /** In PL/pgSQL these run what no word names, or reach beyond the call. */
   private static final Set<String> NOT_IN_PROGRAMS =
@@ -44,7 +46,7 @@ public final class Mentions {
 
   private static final Set<String> AFTER_FROM =
       words(
-          "select values where group having window order limit offset fetch for union intersect except into loop");
+          "select values where group having window order limit offset fetch for union intersect except into");
   private static final Set<String> HAVE_OWN_FROM = words("extract substring trim overlay");
 
   /** Before a parenthesis, these call nothing. */
@@ -78,6 +80,10 @@ public final class Mentions {
     boolean isInWith;
     boolean isInJoinCondition;
     boolean expectsRelation;
+    boolean isRecursive;
+
+    /** The queries of its {@code WITH}, each with the token from which it hides a relation. */
+    final Map<String, Integer> withQueries = new HashMap<>();
   }
 
   /** Every name that is no call, of which any may be a relation's. */
@@ -91,7 +97,7 @@ public final class Mentions {
   /** Operators, and other words before a parenthesis, for which users may have routines. */
   public final Set<String> possibleCalls = new HashSet<>();
 
-  /** Names after a dot that the text does not define. PostgreSQL lets {@code x.f} call f. */
+  /** Names after a dot. PostgreSQL lets {@code x.f} call f. */
   public final Set<Name> fields = new HashSet<>();
 
   public final Set<String> settings = new HashSet<>();
@@ -117,7 +123,6 @@ public final class Mentions {
   private final Form form;
   private final List<Lexeme> tokens = new ArrayList<>();
   private final ArrayDeque<Level> levels = new ArrayDeque<>(List.of(new Level()));
-  private final Set<String> withQueries = new HashSet<>();
   private final Map<Integer, Integer> partners = new HashMap<>();
   private final Set<String> namesInFrom = new HashSet<>();
   private final Set<String> namesOfValues = new HashSet<>();
@@ -146,8 +151,6 @@ public final class Mentions {
       conversions.take(i);
     }
     hasStar |= !Collections.disjoint(namesInFrom, namesOfValues);
-    relations.removeIf(each -> each.qualifier.isEmpty() && withQueries.contains(each.name));
-    fields.removeIf(each -> !each.qualifier.isEmpty() && names.contains(new Name("", each.name)));
   }
 
   /** After a dot or {@code AS}, no word is a keyword. */
@@ -162,9 +165,31 @@ public final class Mentions {
         : next;
   }
 
+  /** Whether a field may be a column that the text itself makes. */
+  public boolean mayDefine(Name field) {
+    return !field.qualifier.isEmpty() && names.contains(new Name("", field.name));
+  }
+
+  /** Whether what stands before a field's dot may be a single value, rather than a row. */
+  public boolean mayBeOfValue(Name field) {
+    return field.qualifier.isEmpty()
+        || callsInFrom
+        || (form != Form.STATEMENT && !isInFrom(field.qualifier));
+  }
+
+  /** Whether a name may be that of something in {@code FROM}, or its alias. */
+  public boolean isInFrom(String name) {
+    return namesInFrom.contains(name);
+  }
+
   /** Whether it names a column, or may take whole rows. */
+  public boolean mayName(String column) {
+    return hasStar || allNames.contains(column);
+  }
+
+  /** The same, or whether it may give the column another name. */
   public boolean mayRead(String column) {
-    return hasStar || renames || allNames.contains(column);
+    return renames || mayName(column);
   }
 
   /** Whether it may make a value of a type that it names without a schema. */
@@ -246,6 +271,7 @@ public final class Mentions {
       }
       case ";" -> {
         level.isInFrom = false;
+        level.withQueries.clear();
         if (i + 1 < tokens.size()) {
           requireQuery(i + 1);
         }
@@ -285,9 +311,11 @@ public final class Mentions {
     Level level = levels.getLast();
     boolean isDotted = at(i - 1).is(".");
     Name name = new Name(isDotted && at(i - 2).isName() ? at(i - 2).text() : "", token.text());
-    if (startsWithQuery(i)) {
+    int body = bodyOfWithQuery(i);
+    if (body >= 0) {
       level.isInWith = true;
-      withQueries.add(token.text());
+      level.isRecursive = at(i - 1).is("recursive") || (level.isRecursive && at(i - 1).is(","));
+      level.withQueries.put(token.text(), level.isRecursive ? i : partnerOf(body));
       renames = true;
       return;
     }
@@ -299,6 +327,9 @@ public final class Mentions {
             && !at(i + (at(i + 1).text().equals("pg_catalog") ? 3 : 1))
                 .text()
                 .matches("C|POSIX|default");
+    if (token.is("similar")) {
+      possibleCalls.addAll(Lexemes.OPERATORS_OF_SIMILAR);
+    }
     hasStar |= token.is("table") || token.is("natural");
     if (!isClause && !at(i + 1).is(".") && !token.is("as")) {
       (level.isInFrom && !level.isInJoinCondition ? namesInFrom : namesOfValues).add(token.text());
@@ -310,7 +341,9 @@ public final class Mentions {
     }
     names.add(name);
     if (level.expectsRelation && !isClause && !at(i + 1).is(".")) {
-      relations.add(name);
+      if (isDotted || !isWithQuery(token.text(), i)) {
+        relations.add(name);
+      }
       level.expectsRelation = false;
     } else if (isDotted) {
       fields.add(name);
@@ -320,7 +353,11 @@ public final class Mentions {
   /** Follows the clauses. Gives whether the word belongs to them. */
   private boolean movesOn(int i, Level level) {
     String word = at(i).keyword();
-    if (AFTER_FROM.contains(word) || (word.equals("with") && level.expectsRelation)) {
+    boolean startsLoop = form == Form.PROGRAM && word.equals("loop");
+    if (startsLoop) {
+      level.withQueries.clear();
+    }
+    if (startsLoop || AFTER_FROM.contains(word) || (word.equals("with") && level.expectsRelation)) {
       level.isInFrom = false;
       level.isInWith = false;
       level.expectsRelation = false;
@@ -342,12 +379,17 @@ public final class Mentions {
     return true;
   }
 
-  private boolean startsWithQuery(int i) {
+  private boolean isWithQuery(String name, int i) {
+    return levels.stream().anyMatch(level -> level.withQueries.getOrDefault(name, i) < i);
+  }
+
+  /** Where the bracket of the query is that {@code WITH} names here, or -1 if it names none. */
+  private int bodyOfWithQuery(int i) {
     Lexeme previous = at(i - 1);
     if (!(previous.is("with")
         || previous.is("recursive")
         || (previous.is(",") && levels.getLast().isInWith))) {
-      return false;
+      return -1;
     }
     int next = i + 1;
     if (at(next).is("(")) {
@@ -356,7 +398,10 @@ public final class Mentions {
       } while (at(next).is(","));
       next++;
     }
-    return at(next).is("as") && at(next + 1).keyword().matches("\\(|not|materialized");
+    int body = next + 1;
+    body += at(body).is("not") ? 1 : 0;
+    body += at(body).is("materialized") ? 1 : 0;
+    return at(next).is("as") && at(body).is("(") ? body : -1;
   }
 
   private void takeCall(int i, Level level) {

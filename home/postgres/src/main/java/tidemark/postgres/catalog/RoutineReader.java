@@ -10,6 +10,7 @@ import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.postgres.connect.Batch;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Routine;
+import tidemark.sql.plan.SteadyFunctions;
 
 /**
  * Reads what sites need to tell what the users' functions, operators and casts depend on.
@@ -26,8 +27,9 @@ final class RoutineReader {
   /**
    * What belongs to the extensions that come with PostgreSQL and whose marks hold, and the types
    * that are not plain, with all that contain them. Text becomes a {@code dated} one by the clock,
-   * and even a literal may become a {@code zoned} one so. An {@code alien} one has unknown code.
-   * The rows of a table count only if something depends on their type.
+   * and even a literal may become a {@code zoned} one so. An {@code alien} one has unknown code,
+   * and the text of a {@code named} one is the name of some other object. The rows of a table count
+   * only if something depends on their type.
    */
   private static final String TYPES =
       """
@@ -46,9 +48,11 @@ final class RoutineReader {
               WHERE refclassid = 'pg_type'::regclass AND deptype = 'n'))),
       marked (type, mark) AS (
         SELECT oid, CASE WHEN oid >= 16384 THEN 'alien'
-          WHEN typname IN ('time', 'timetz') THEN 'zoned' ELSE 'dated' END
+          WHEN typname IN ('time', 'timetz') THEN 'zoned'
+          WHEN typname ~ '^reg' THEN 'named' ELSE 'dated' END
         FROM pg_type WHERE CASE WHEN oid < 16384
           THEN typname IN ('date', 'timestamp', 'timestamptz', 'time', 'timetz')
+            OR typname ~ '^reg(?!config|dictionary)'
           ELSE typtype = 'b' AND typinput <> 'array_in'::regproc
             AND oid NOT IN (SELECT oid FROM known WHERE class = 'pg_type'::regclass) END
         UNION SELECT whole, mark FROM marked JOIN parts ON part = type)
@@ -68,7 +72,8 @@ final class RoutineReader {
    * check may read the clock without naming a function, {@code now} stands in. A routine that only
    * a value of an alien type can call up is left out, as no answer with such a value is kept.
    * {@code unaccent} is stable only for its dictionary's sake. PostgreSQL itself makes a range
-   * type's constructors, one of which is a cast.
+   * type's constructors, one of which is a cast. The last column says whether a built-in function
+   * has the name too, and so may be the one that is called.
    */
   private static final String QUERY =
       TYPES
@@ -123,38 +128,56 @@ final class RoutineReader {
         FROM judged)
       SELECT name, bool_or(kind = 'opaque'),
         coalesce(array_agg(prosrc ORDER BY oid) FILTER (WHERE kind = 'sql'), '{}'),
-        coalesce(array_agg(prosrc ORDER BY oid) FILTER (WHERE kind = 'plpgsql'), '{}')
+        coalesce(array_agg(prosrc ORDER BY oid) FILTER (WHERE kind = 'plpgsql'), '{}'),
+        name IN (SELECT proname::text FROM pg_proc WHERE oid < 16384)
       FROM bounded GROUP BY name
       """
               .formatted(Definitions.CASTS, MAX_SOURCE_CHARS, MAX_CHARS);
 
+  /**
+   * The types of which no site ever has a value to compute on. It has those of domains and enums,
+   * of their arrays, and of the rows of tables, which it can turn into JSON.
+   */
+  private static final String FOREIGN_TYPES =
+      """
+      WITH foreign_type AS (
+        SELECT t.oid FROM pg_type t LEFT JOIN pg_type e ON e.oid = t.typelem AND t.typlen = -1
+        WHERE t.oid >= 16384 AND coalesce(e.typtype, t.typtype) NOT IN ('c', 'd', 'e')),
+      row_type AS (
+        SELECT unnest(ARRAY[oid, typarray]) FROM pg_type WHERE oid >= 16384 AND typtype = 'c'),
+      no_operand AS (TABLE foreign_type UNION TABLE row_type)
+      """;
+
   /** A conversion of an enum through text is what PostgreSQL does anyway. */
   private static final String HAS_CASTS =
-      """
+      FOREIGN_TYPES
+          + """
         SELECT EXISTS (
           SELECT FROM pg_cast c
-          JOIN pg_type s ON s.oid = castsource AND (s.oid < 16384 OR s.typtype = 'e')
-          JOIN pg_type t ON t.oid = casttarget AND (t.oid < 16384 OR t.typtype = 'e')
+          JOIN pg_type s ON s.oid = castsource AND s.oid NOT IN (TABLE no_operand)
+          JOIN pg_type t ON t.oid = casttarget AND t.oid NOT IN (TABLE no_operand)
           WHERE c.oid >= 16384 AND NOT (castmethod = 'i' AND 'e' IN (s.typtype, t.typtype)))
         """;
 
   /**
-   * Extensions have many of the built-in names, for types of their own. Those do not count. A
-   * built-in function that not everyone may call does. If it can be called without being named,
-   * {@code =} stands in for it, which every statement is taken to use.
+   * Extensions have many of the built-in names, for types of their own. Those do not count, but for
+   * an operator whose other side fits better than the built-in one does, since it would be chosen
+   * beside a literal. A built-in function that not everyone may call does. If it can be called
+   * without being named, {@code =} stands in for it, which every statement is taken to use.
    */
   private static final String CANDIDATES =
-      """
-        WITH foreign_type AS (
-          SELECT oid FROM pg_type WHERE oid >= 16384 AND typtype NOT IN ('d', 'e')),
-        restricted AS (
+      FOREIGN_TYPES
+          + """
+        , restricted AS (
           SELECT oid, pronamespace, proname FROM pg_proc WHERE oid < 16384 AND proacl IS NOT NULL
             AND NOT EXISTS (SELECT FROM aclexplode(nullif(proacl, '{}')) WHERE grantee = 0))
         SELECT nspname, name FROM pg_namespace n JOIN (
           SELECT pronamespace, proname FROM pg_proc WHERE oid >= 16384
             AND coalesce(proargtypes[0], 0) NOT IN (TABLE foreign_type)
           UNION SELECT oprnamespace, oprname FROM pg_operator WHERE oid >= 16384
-            AND oprleft NOT IN (TABLE foreign_type) AND oprright NOT IN (TABLE foreign_type)
+            AND (oprleft NOT IN (TABLE no_operand) AND oprright NOT IN (TABLE no_operand)
+              OR EXISTS (SELECT FROM unnest(ARRAY[oprleft, oprright]) side
+                WHERE side = 'varchar'::regtype OR side >= 16384 AND side NOT IN (TABLE no_operand)))
           UNION SELECT pronamespace, proname FROM restricted
           UNION SELECT pronamespace, '=' FROM restricted
             WHERE oid IN (SELECT oprcode::oid FROM pg_operator UNION ALL SELECT castfunc FROM pg_cast)
@@ -210,6 +233,8 @@ final class RoutineReader {
                 Map.entry(
                     row.getString(1),
                     row.getBoolean(2)
+                            || (row.getBoolean(5)
+                                && !SteadyFunctions.NAMES.contains(row.getString(1)))
                         ? Routine.OPAQUE
                         : new Routine(false, texts(row, 3), texts(row, 4))));
     plainTypes =

@@ -1,8 +1,5 @@
 package tidemark.e2e.postgres;
 
-import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.Order;
-import org.junit.jupiter.api.MethodOrderer;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
@@ -10,7 +7,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
@@ -63,7 +63,10 @@ class AuditTest {
       double same = audits("same");
       Eventually.expect(
           "an audit once the writes have stopped",
-          () -> far.read("SELECT up FROM flag WHERE id = 1") != null && !far.source().equals("postgres") && audits("same") > same + 8);
+          () ->
+              far.read("SELECT up FROM flag WHERE id = 1") != null
+                  && !far.source().equals("postgres")
+                  && audits("same") > same + 8);
     }
     assertEquals(different, audits("different"));
   }
@@ -77,7 +80,8 @@ class AuditTest {
     double before = audits("different");
     try (Session far = fronted.far()) {
       Eventually.expect(
-          "a difference to be counted", () -> far.read(sql) != null && audits("different") > before);
+          "a difference to be counted",
+          () -> far.read(sql) != null && audits("different") > before);
       assertEquals("42", far.read(sql));
     }
     fronted.awaitLocal("SELECT n FROM item WHERE id = 2");

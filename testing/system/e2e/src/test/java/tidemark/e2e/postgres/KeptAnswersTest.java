@@ -464,7 +464,8 @@ class KeptAnswersTest {
     }
   }
 
-  private static int readRising(String sql, AtomicBoolean isOver, AtomicBoolean wasKept) throws SQLException {
+  private static int readRising(String sql, AtomicBoolean isOver, AtomicBoolean wasKept)
+      throws SQLException {
     int kept = 0;
     try (Session far = fronted.far()) {
       for (int last = 0; !isOver.get(); kept += far.source().equals("node") ? 1 : 0) {

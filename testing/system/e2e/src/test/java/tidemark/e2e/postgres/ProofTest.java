@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -67,11 +68,21 @@ class ProofTest {
   @ParameterizedTest
   @MethodSource("databases")
   void aSiteSaysWhatPostgresSays(Path programs, String locale, @TempDir Path dir) throws Exception {
+    play("script.txt", programs, locale, dir);
+  }
+
+  /** It has a database of its own, since the main script leaves little that a site may run. */
+  @Test
+  void aSiteSaysSoInRareCasesToo(@TempDir Path dir) throws Exception {
+    play("corners.txt", Postgres.versions().getLast(), "LOCALE 'C'", dir);
+  }
+
+  private void play(String script, Path programs, String locale, Path dir) throws Exception {
     try (Fronted started = Fronted.start(dir, programs, locale, 2, 8, resource("schema.sql"))) {
       fronted = started;
       fronted.trustEveryone();
       connect(List.of("app"));
-      for (String line : resource("script.txt").lines().toList()) {
+      for (String line : resource(script).lines().toList()) {
         lineNumber++;
         if (line.isEmpty()) {
           continue;

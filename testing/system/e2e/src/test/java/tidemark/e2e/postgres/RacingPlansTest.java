@@ -87,7 +87,8 @@ class RacingPlansTest {
         Session far = fronted.far()) {
       compareAll(direct, far);
       for (int step = 0; step < STEPS; step++) {
-        String migration = step < FIRST_MIGRATIONS.size() ? FIRST_MIGRATIONS.get(step) : migration();
+        String migration =
+            step < FIRST_MIGRATIONS.size() ? FIRST_MIGRATIONS.get(step) : migration();
         // A migration would wait for a transaction that has written its table.
         run(open, "BEGIN");
         run(open, migration.contains("offer") ? writeOfItems() : writeOfOffers());
@@ -117,7 +118,8 @@ class RacingPlansTest {
           "ALTER TABLE %1$s ADD IF NOT EXISTS extra int DEFAULT 1; CREATE INDEX ON %1$s (%2$s, extra)"
               .formatted(table, leading);
       case 9 -> "ALTER TABLE %s DROP IF EXISTS extra".formatted(table);
-      case 10 -> "ALTER TABLE %s ALTER price TYPE %s".formatted(table, pick(List.of("int", "bigint")));
+      case 10 ->
+          "ALTER TABLE %s ALTER price TYPE %s".formatted(table, pick(List.of("int", "bigint")));
       default -> "ALTER TYPE state ADD VALUE 'label%d'".formatted(labels++);
     };
   }
@@ -126,10 +128,13 @@ class RacingPlansTest {
     int id = watchedId();
     return switch (random.nextInt(5)) {
       case 0 -> "UPDATE item SET day = day + %d WHERE id = %d".formatted(random.nextInt(-9, 9), id);
-      case 1 -> "UPDATE item SET brand = %d, state = 'sold' WHERE id = %d".formatted(pick(List.of(777, 7)), id);
+      case 1 ->
+          "UPDATE item SET brand = %d, state = 'sold' WHERE id = %d"
+              .formatted(pick(List.of(777, 7)), id);
       case 2 -> "UPDATE item SET shop = %d WHERE id = %d".formatted(pick(List.of(1, 3)), id);
       case 3 -> "UPDATE item SET price = price + 1 WHERE id % 4 = 0";
-      default -> "UPDATE item SET price = price + 1 WHERE id IN (2, 100, 200, 19998, %d)".formatted(id);
+      default ->
+          "UPDATE item SET price = price + 1 WHERE id IN (2, 100, 200, 19998, %d)".formatted(id);
     };
   }
 
@@ -137,7 +142,9 @@ class RacingPlansTest {
     int id = watchedId();
     return switch (random.nextInt(4)) {
       case 0 -> "DELETE FROM offer WHERE id = " + (id + 20000);
-      case 1 -> "INSERT INTO offer VALUES (%d, %d, 0, 101) ON CONFLICT DO NOTHING".formatted(id + 20000, id);
+      case 1 ->
+          "INSERT INTO offer VALUES (%d, %d, 0, 101) ON CONFLICT DO NOTHING"
+              .formatted(id + 20000, id);
       default -> "UPDATE offer SET price = price + 1 WHERE id IN (100, %d)".formatted(id);
     };
   }
@@ -157,7 +164,9 @@ class RacingPlansTest {
             "an answer to " + sql + " without PostgreSQL",
             () -> {
               assertEquals(
-                  expected, far.read(sql), () -> "seed %d: %s after %s".formatted(seed, sql, history));
+                  expected,
+                  far.read(sql),
+                  () -> "seed %d: %s after %s".formatted(seed, sql, history));
               return !far.source().equals("postgres");
             });
       }

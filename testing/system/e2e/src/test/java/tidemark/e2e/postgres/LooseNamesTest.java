@@ -1,0 +1,169 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.sql.plan.SteadyFunctions;
+
+/** No answer is kept in which a name may stand for more than a site has followed. */
+class LooseNamesTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE customer (id int PRIMARY KEY, age int, nextval int);
+      CREATE TABLE sale (id serial PRIMARY KEY, customer int);
+      INSERT INTO customer VALUES (1, 30);
+      CREATE SEQUENCE ticket;
+      CREATE FUNCTION sales(customer) RETURNS bigint LANGUAGE sql STABLE
+        AS 'SELECT count(*) FROM sale WHERE customer = $1.id';
+      CREATE FUNCTION random(low float8, high float8) RETURNS float8 LANGUAGE sql
+        AS 'SELECT low + (high - low) * random()';
+      CREATE FUNCTION now(text) RETURNS text LANGUAGE sql AS 'SELECT $1';
+      CREATE FUNCTION setval(text, text) RETURNS text LANGUAGE sql AS 'SELECT $1';
+      CREATE FUNCTION pg_try_advisory_xact_lock(text) RETURNS bool LANGUAGE sql AS 'SELECT true';
+      CREATE FUNCTION reverse(int) RETURNS int LANGUAGE sql AS 'SELECT -$1';
+      CREATE TABLE one (id int PRIMARY KEY);
+      CREATE TABLE two (id int PRIMARY KEY);
+      CREATE TABLE three (id int PRIMARY KEY);
+      CREATE TABLE four (id int PRIMARY KEY);
+      CREATE DOMAIN relation AS regclass;
+      CREATE TABLE registry (id int PRIMARY KEY, plain regclass, many relation[], bare oid);
+      INSERT INTO registry VALUES (1, 'one', '{two}', 'three'::regclass);
+      CREATE FUNCTION named(oid) RETURNS regclass LANGUAGE sql AS 'SELECT $1';
+      CREATE TYPE pair AS (a int, b int);
+      CREATE TYPE side AS ENUM ('left');
+      """;
+
+  private static Fronted fronted;
+  private static int marks;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted = Fronted.start(dir, 2, 8, SCHEMA);
+    fronted.trustEveryone();
+    fronted.awaitLocal("SELECT count(*) FROM customer, sale, registry, one, two, three, four");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    if (fronted != null) {
+      fronted.close();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT random()",
+        "SELECT random(1.0::float8, 2)",
+        "SELECT now()",
+        "SELECT setval('ticket', 5)",
+        "SELECT pg_try_advisory_xact_lock(1)",
+        "SELECT s.nextval AS nextval FROM unnest(ARRAY['ticket']) s",
+        "SELECT s.nextval FROM customer, unnest(ARRAY['ticket']) s",
+        "SELECT public.nextval FROM unnest(ARRAY['ticket']) public",
+        "SELECT ('ticket'::text).nextval FROM customer",
+        "WITH pg_locks AS (SELECT 1 FROM pg_locks) SELECT count(*) > 0 FROM pg_locks",
+        "SELECT (WITH pg_locks AS (SELECT 1) TABLE pg_locks), count(*) > 0 FROM pg_locks",
+        "WITH a AS (TABLE pg_locks), pg_locks AS (SELECT 1) SELECT count(*) > 0 FROM a",
+        "SELECT count(*) > 0 FROM (SELECT 1) loop, pg_description",
+        "SELECT count(*) > 0 FROM (SELECT 1) values, pg_description",
+        "SELECT count(*) > 0 FROM (SELECT 1) values, information_schema.routines"
+      })
+  void postgresRunsItEachTime(String sql) throws Exception {
+    try (RawClient far = far()) {
+      offerToKeep(far, sql);
+      List<String> reply = far.run(sql);
+      assertEquals(List.of(), reply.stream().filter(line -> line.startsWith("E ")).toList());
+      assertEquals("postgres", far.parameters.get("tidemark.source"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          c.sales AS sales FROM customer c | INSERT INTO sale (customer) VALUES (1)
+          c.id, c.sales FROM customer c ORDER BY sales | INSERT INTO sale (customer) VALUES (1)
+          plain FROM registry | ALTER TABLE one RENAME TO first
+          many FROM registry | ALTER TABLE two RENAME TO second
+          named(bare) FROM registry | ALTER TABLE three RENAME TO third
+          count(*), 'four'::relation FROM registry | ALTER TABLE four RENAME TO fourth
+          typacl FROM pg_type WHERE typname = 'pair' | GRANT USAGE ON TYPE pair TO tidemark
+          typacl FROM pg_type WHERE typname = 'side' | GRANT USAGE ON TYPE side TO tidemark
+          attacl FROM pg_attribute WHERE attname = 'bare' | GRANT SELECT (bare) ON registry TO tidemark
+          """)
+  void noAnswerOutlivesAChange(String query, String change) throws Exception {
+    String sql = "SELECT " + query;
+    try (RawClient far = far();
+        RawClient direct = new RawClient(fronted.server().port(), "app")) {
+      List<String> before = direct.run(sql);
+      offerToKeep(far, sql);
+      direct.run(change);
+      catchUp(far);
+      assertNotEquals(before, direct.run(sql));
+      assertEquals(direct.run(sql), far.run(sql));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT reverse(id), c.age, c.sales AS sales FROM customer c",
+        "SELECT x.total FROM (SELECT reverse(id) AS total FROM customer) x",
+        "WITH a AS (TABLE sale), b AS NOT MATERIALIZED (TABLE a) SELECT reverse(1), (SELECT count(*) FROM b)",
+        "WITH customer AS (TABLE customer) SELECT reverse(id) FROM customer",
+        "WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT reverse(n) FROM r) TABLE r",
+        "SELECT reverse(id), 'customer'::pg_catalog.regclass FROM public.customer"
+      })
+  void whatCanBeFollowedIsStillKept(String sql) throws Exception {
+    fronted.awaitLocal(sql);
+  }
+
+  @Test
+  void everyBuiltInFunctionThatAFieldCanCallIsKnown() throws Exception {
+    String names =
+        fronted.direct(
+            """
+            SELECT string_agg(DISTINCT proname, ' ') FROM pg_proc
+            WHERE oid < 16384 AND provolatile <> 'i' AND pronargs > 0 AND pronargs - pronargdefaults < 2
+              AND proargtypes[0] NOT IN ('internal'::regtype, 'cstring'::regtype)
+            """);
+    assertEquals(
+        List.of(),
+        Stream.of(names.split(" "))
+            .filter(name -> !SteadyFunctions.NAMES.contains(name))
+            .filter(name -> !SteadyFunctions.mayBeOtherOfOneArgument(name))
+            .toList());
+  }
+
+  /** Runs a query, and then waits until a later one's answer has been kept and can be used. */
+  private static void offerToKeep(RawClient far, String sql) throws Exception {
+    for (int round = 0; round < 2; round++) {
+      catchUp(far);
+      far.run(sql);
+      fronted.awaitLocal("SELECT reverse(id + " + marks++ + ") FROM customer");
+    }
+  }
+
+  private static void catchUp(RawClient far) throws Exception {
+    far.run("SET tidemark.token = '" + fronted.direct("SELECT pg_current_wal_insert_lsn()") + "'");
+    far.run("SELECT count(*) FROM customer");
+  }
+
+  private static RawClient far() throws Exception {
+    return new RawClient(fronted.port(Fronted.FAR), "app");
+  }
+}
