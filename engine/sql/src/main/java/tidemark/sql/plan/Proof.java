@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import tidemark.core.DifferingZones;
 import tidemark.core.SqlType;
@@ -136,11 +137,24 @@ final class Proof {
    */
   private void requireBuiltInRoutinesWithin(List<String> texts) {
     for (String sql : Set.copyOf(texts)) {
-      requireNoOwn(Lexemes.of(sql).routineNames(), List.of(BUILT_IN));
+      Lexemes words = Lexemes.of(sql);
+      requireNoOwn(words.routineNames(), List.of(BUILT_IN));
+      if (IntStream.range(0, words.size()).anyMatch(i -> hidesOperator(words, i))) {
+        requireNoOwn(IMPLIED_OPERATORS, definitions.schemas().keySet());
+      }
     }
-    if (!texts.isEmpty()) {
-      requireNoOwn(IMPLIED_OPERATORS, definitions.schemas().keySet());
-    }
+  }
+
+  /** Of a comparison of rows, PostgreSQL writes only the first column's operator. */
+  private static boolean hidesOperator(Lexemes words, int i) {
+    return switch (words.at(i).keyword()) {
+      case "using", "natural", "nullif", "row" -> true;
+      case "distinct" -> words.at(i + 1).is("from");
+      case "case" -> !words.at(i + 1).is("when");
+      case "in" -> words.at(i - 1).is(")");
+      case "any", "all" -> words.at(i - 2).is(")");
+      default -> false;
+    };
   }
 
   private void requireNoOwn(Set<String> used, Collection<String> schemas) {

@@ -60,12 +60,12 @@ class SlowPlansTest {
 
   @Test
   void aValueThatStopsARunIsBlamedForIt() throws Exception {
-    String sql = "SELECT to_char(at, 'FMRM') FROM item WHERE id = 1 AND id > -%d";
+    String sql = "SELECT to_char(at, 'FMRM') FROM item WHERE id = 1 AND id > -";
     try (Session far = fronted.far()) {
       Eventually.expect(
           "the pattern to be blamed",
           () ->
-              sourceOf(far, sql.formatted(++calls), "I").equals("postgres")
+              sourceOf(far, sql + ++calls, "I").equals("postgres")
                   && hasReason(far, "%to_char%", "this pattern of to_char"));
     }
   }
