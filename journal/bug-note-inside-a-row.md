@@ -2,8 +2,7 @@
 
 A tester of the mirror found it. The last bytes of the client's unfinished value were home's own word that the connection was lost.
 
-**Cause.** Home passes a row of over 32 KB on in pieces, and put its note straight after one. The site took it for more of the row. An objection could have landed there too, and
-would have damaged the value.
+**Cause.** Home passes a row of over 32 KB on in pieces, and put its note straight after one. The site took it for more of the row. A tester of the clients showed that an objection landed there too, with no fault, and garbled the value.
 
 **Fix.** Each piece travels in a note of its own, so any other note can follow it. The site then closes the client's connection, as PostgreSQL does.
 

@@ -94,5 +94,4 @@ Of 650 more on each, one showed that a `DECLARE` which failed cost a moved curso
 the programs before it, and so would not shrink. Probably their idle connections filled the pool, and the role had not yet been seen to call `lastval()`, so nothing was reserved for it.
 That is the documented difference. Replacing another login's idle connection first would make it rarer, but was not built.
 
-A later reading found two more differences, which are not mended. A `Parse` that PostgreSQL skips after an error still drops the unnamed statement in the site, and a pipelined `Query` can leave that statement alive.
-And a statement that was never described can run after its result's type has changed, where PostgreSQL gives `0A000`.
+A later reading found [three more differences](bug-statement-lifetimes.md).

@@ -208,8 +208,10 @@ final class Convoy implements ServerConnection.Listener {
   }
 
   private boolean vouches(Lookout.Look look) {
-    token = Math.max(token, pool.tokenOf(SessionSql.position(look.position())));
-    return look.server().equals(connection.residue().server)
+    long seen = pool.tokens.of(look.server(), SessionSql.position(look.position()));
+    token = Math.max(token, seen);
+    return seen != 0
+        && look.server().equals(connection.residue().server)
         && look.blindSpots() == blindSpots
         && seats.stream()
             .allMatch(seat -> look.graph().agreesOn(convoys.read(seat.read).code(), graph));

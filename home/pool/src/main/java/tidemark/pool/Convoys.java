@@ -85,7 +85,7 @@ final class Convoys {
     return pool.external.areAlike(one.opening().login(), other.opening().login())
         && one.state().defaults.equals(other.state().defaults)
         && one.state().settings.equals(other.state().settings)
-        && !pool.doubts(one.opening().token());
+        && !pool.tokens.doubts(one.opening().token());
   }
 
   private boolean mayRide(Convoy.Rider rider, CatalogGraph graph) {

@@ -42,12 +42,17 @@ final class Interim {
     pool.watchOf(connection)
         .look(
             look -> {
+              long token =
+                  look == null
+                      ? 0
+                      : pool.tokens.of(look.server(), SessionSql.position(look.position()));
               if (look == null
+                  || token == 0
                   || !look.server().equals(connection.residue().server)
                   || !look.graph().agreesOn(transcript.code, transcript.graphBefore)) {
                 then.accept(null);
               } else {
-                long token = pool.tokenOf(SessionSql.position(look.position()));
+
                 then.accept(new Note.SoFar(token, written));
               }
             });

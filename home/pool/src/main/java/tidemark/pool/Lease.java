@@ -245,7 +245,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   private void restore(ServerConnection lent) {
     lent.statements.sweep(!lent.isLastOf(opening().session()), lent::closeUnseen);
     String restore = lent.residue().passTo(opening().session(), state());
-    boolean doubtsToken = pool.doubts(opening().token());
+    boolean doubtsToken = pool.tokens.doubts(opening().token());
     if (restore.isEmpty() && !doubtsToken) {
       start(lent);
     } else {
@@ -261,8 +261,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     if (error != null) {
       refuseToRestore(error);
     } else if (doubtsToken
-        && opening().token()
-            > pool.tokenOf(SessionSql.position(outcome.rows().getLast().getFirst()))) {
+        && isAhead(lent, SessionSql.position(outcome.rows().getLast().getFirst()))) {
       connection = null;
       pool.giveBack(lent, false);
       refuse(
@@ -274,6 +273,12 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     }
   }
 
+  /** On a new server, a token of the old one's may be ahead until the mirror has sealed there. */
+  private boolean isAhead(ServerConnection lent, long position) {
+    long newest = pool.tokens.of(lent.residue().server, position);
+    return newest != 0 && opening().token() > newest;
+  }
+
   private void refuseToRestore(SqlException error) {
     refuse(
         new SqlException(
@@ -281,7 +286,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   }
 
   private void start(ServerConnection lent) {
-    if (convoys.tryToStart(this, lent)) {
+    if (pool.tokens.knows(lent.residue().server) && convoys.tryToStart(this, lent)) {
       connection = null;
       isWaiting = true;
     } else {

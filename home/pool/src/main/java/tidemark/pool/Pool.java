@@ -74,6 +74,7 @@ final class Pool {
   final PoolThread scheduler;
   final Dialler dialler;
   final Timeline timeline;
+  final Tokens tokens;
   final Watches watches;
   final ExternalLogins external = new ExternalLogins();
   final Profiles profiles = new Profiles(this);
@@ -108,7 +109,6 @@ final class Pool {
   /** How many connections that are pinned, or wait for locks, do not count against the size. */
   private int roomForPinned;
 
-  private long highestToken;
   private long nextDialNanos;
   private long nextComplaintNanos;
   private boolean isPacingSeals;
@@ -129,6 +129,7 @@ final class Pool {
     this.scheduler = scheduler;
     this.dialler = dialler;
     this.timeline = timeline;
+    tokens = new Tokens(scheduler, timeline);
     this.readLimit = readLimit;
     database = url.database();
     this.fixedSize = fixedSize;
@@ -172,16 +173,6 @@ final class Pool {
 
   void noteThatSequencesAreRead(PostgresLogin login) {
     readersOfSequences.add(login.user());
-  }
-
-  long tokenOf(long position) {
-    highestToken = Math.max(timeline.tokenOf(position), timeline.closedTs() + 1);
-    return highestToken;
-  }
-
-  /** Whether PostgreSQL has to be asked if it has got as far as a token. */
-  boolean doubts(long token) {
-    return token > Math.max(highestToken, timeline.closedTs() + 1);
   }
 
   /** Spares the session's next read the wait for a seal. */

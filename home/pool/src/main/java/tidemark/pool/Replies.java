@@ -31,6 +31,7 @@ final class Replies {
   /** Messages of which the first awaits its token. */
   private static final class Part {
     final ByteWriter bytes = new ByteWriter();
+    final String server;
     final LongFunction<Note> noteOf;
     @Nullable Note token;
     boolean awaitsStandbys;
@@ -41,7 +42,8 @@ final class Replies {
     /** Whether home's own connections have failed to give it a token. */
     boolean isStranded;
 
-    Part(LongFunction<Note> noteOf) {
+    Part(String server, LongFunction<Note> noteOf) {
+      this.server = server;
       this.noteOf = noteOf;
     }
   }
@@ -148,7 +150,7 @@ final class Replies {
   }
 
   private Part hold(LongFunction<Note> noteOf) {
-    held.add(new Part(noteOf));
+    held.add(new Part(Objects.requireNonNull(source).residue().server, noteOf));
     return held.getLast();
   }
 
@@ -223,9 +225,15 @@ final class Replies {
   }
 
   private void release(Part part, long position) {
+    part.isStranded = false;
     if (part.token == null) {
-      part.token = part.noteOf.apply(pool.tokenOf(position));
-      flush();
+      pool.tokens.await(
+          part.server,
+          position,
+          token -> {
+            part.token = part.token == null ? part.noteOf.apply(token) : part.token;
+            flush();
+          });
     }
   }
 

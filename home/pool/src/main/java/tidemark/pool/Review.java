@@ -122,11 +122,17 @@ final class Review {
         new Doings(
             written,
             look != null && written != null && isProved && !reach.has(Effect.WRITES_INDIRECTLY)
-                ? Meanings.of(written, transcript.graphBefore, look, pool.timeline::tokenOf)
+                ? Meanings.of(written, transcript.graphBefore, look, this::timestampOf)
                 : List.of(),
             isProved
                 && !mayShowHiddenSetting
                 && !(routinesMayDiffer && reach.has(Effect.RUNS_ROUTINES)));
+  }
+
+  /** No catalog has the timestamp of a position that cannot be placed. */
+  private long timestampOf(long position) {
+    long ts = pool.timeline.tokenOf(residue.server, position);
+    return ts == 0 ? Long.MAX_VALUE : ts;
   }
 
   private void askForPosition() {
@@ -134,7 +140,14 @@ final class Review {
   }
 
   private void onPosition(@Nullable String position) {
-    token = Math.max(pool.tokenOf(SessionSql.position(position)), leastToken);
+    pool.tokens.await(residue.server, SessionSql.position(position), this::onToken);
+  }
+
+  private void onToken(long issued) {
+    if (!connection.isOpen()) {
+      return;
+    }
+    token = Math.max(issued, leastToken);
     if (reach.has(Effect.HOLDS) || (reach.has(Effect.RELEASES) && state.holdsAnything())) {
       connection.ask(SessionSql.HOLDINGS, reply, rows -> onHoldings(rows.getFirst()));
     } else {

@@ -17,8 +17,19 @@ public interface Timeline {
   /** False from a start until the store has said how positions become timestamps. */
   boolean canMakeTokens();
 
-  /** The token that covers every commit before a position of PostgreSQL's log. */
-  long tokenOf(long position);
+  /**
+   * The token that covers every commit before a position of a server's log, or 0 unless the last
+   * seal that this replica has stored was of that server.
+   *
+   * @param serverStart when it started, in seconds since 1970 with six decimals
+   */
+  long tokenOf(String serverStart, long position);
+
+  /**
+   * Gives a token that covers every write so far, if this replica leads a mirror that serves
+   * nothing just now. Otherwise it fails. The reply comes on any thread.
+   */
+  void proveEmpty(Reply<Long> reply);
 
   /** How far a server's log has come by now. Replies come in order, on any thread. */
   void readPosition(InetSocketAddress server, Reply<Long> reply);

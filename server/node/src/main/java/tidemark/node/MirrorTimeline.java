@@ -3,13 +3,14 @@ package tidemark.node;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.log.Frame;
 import tidemark.origin.CommitLog;
 import tidemark.origin.Database;
@@ -117,8 +118,28 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   }
 
   @Override
-  public long tokenOf(long position) {
-    return Objects.requireNonNull(origin).token(position);
+  public long tokenOf(String serverStart, long position) {
+    Origin known = origin;
+    return known != null && known.definitions().serverStart().equals(serverStart)
+        ? known.token(position)
+        : 0;
+  }
+
+  @Override
+  public void proveEmpty(Reply<Long> reply) {
+    scheduler.execute(
+        () ->
+            database.prove(
+                Reply.of(
+                    ts -> {
+                      Origin stored = database.catalog().origin();
+                      if (stored != null && stored.definitions().schemas().isEmpty()) {
+                        reply.succeed(ts);
+                      } else {
+                        reply.fail(new SqlException(SqlState.READ_REFUSED, "it serves tables"));
+                      }
+                    },
+                    reply::fail)));
   }
 
   @Override

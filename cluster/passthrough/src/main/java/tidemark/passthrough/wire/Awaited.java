@@ -22,6 +22,7 @@ public final class Awaited<T> {
 
   private final ArrayDeque<Request<T>> requests = new ArrayDeque<>();
   private final Consumer<Request<T>> onFailed;
+  private final Consumer<Request<T>> onSkipped;
   private boolean skips;
 
   /**
@@ -30,7 +31,13 @@ public final class Awaited<T> {
    * @param onFailed told of each part of an extended query that fails or is skipped
    */
   public Awaited(Consumer<Request<T>> onFailed) {
+    this(onFailed, onFailed);
+  }
+
+  /** With those that are skipped told apart. */
+  public Awaited(Consumer<Request<T>> onFailed, Consumer<Request<T>> onSkipped) {
     this.onFailed = onFailed;
+    this.onSkipped = onSkipped;
   }
 
   public static boolean endsGroup(char type) {
@@ -41,7 +48,7 @@ public final class Awaited<T> {
     Request<T> request = new Request<>(type, remark);
     skips &= type != 'S';
     if (skips) {
-      onFailed.accept(request);
+      onSkipped.accept(request);
     } else {
       requests.add(request);
     }
@@ -80,8 +87,9 @@ public final class Awaited<T> {
       return null;
     }
     if (type == 'E' && !request.endsGroup()) {
+      onFailed.accept(requests.remove());
       while (!requests.isEmpty() && requests.peek().type != 'S') {
-        onFailed.accept(requests.remove());
+        onSkipped.accept(requests.remove());
       }
       skips = requests.isEmpty();
     } else if (lastReplies(request.type).indexOf(type) >= 0) {

@@ -102,6 +102,10 @@ public final class Splitter {
     }
     if (length > (type == 'Q' ? WHOLE_QUERY_BYTES : PIECE_BYTES)
         && streamedTypes.indexOf(type) >= 0) {
+      if (queuedBytes < PIECE_BYTES) {
+        // The first piece has to hold the names with which a Bind begins.
+        return null;
+      }
       restBytes = length;
       return nextPiece(true);
     }

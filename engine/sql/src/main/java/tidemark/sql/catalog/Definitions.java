@@ -30,13 +30,25 @@ public record Definitions(
     Map<Long, String> plainTypes,
     DifferingZones zones,
     String serverStart) {
-  public static final Definitions NONE =
-      new Definitions(
-          0, Map.of(), Map.of(), Map.of(), false, Map.of(), Map.of(), DifferingZones.NONE, "");
+  public static final Definitions NONE = noneOn("");
   public static final long DEFAULT_COLLATION = 100;
 
   /** The name among the routines of all casts and domains' checks that users have made. */
   public static final String CASTS = "::";
+
+  /** They name nothing but their server. */
+  public static Definitions noneOn(String serverStart) {
+    return new Definitions(
+        0,
+        Map.of(),
+        Map.of(),
+        Map.of(),
+        false,
+        Map.of(),
+        Map.of(),
+        DifferingZones.NONE,
+        serverStart);
+  }
 
   Definitions with(Map<String, Role> otherRoles, Map<String, Schema> otherSchemas) {
     return new Definitions(

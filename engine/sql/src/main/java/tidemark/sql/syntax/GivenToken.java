@@ -1,6 +1,5 @@
 package tidemark.sql.syntax;
 
-import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +52,7 @@ public final class GivenToken {
     return digits > 0 && digits == text.length();
   }
 
-  private static boolean isPosition(long given) {
+  public static boolean isPosition(long given) {
     return given >>> 61 == POSITION >>> 61;
   }
 
@@ -67,14 +66,13 @@ public final class GivenToken {
     return isPosition(given) && (given & NAMES_SERVER) != 0;
   }
 
-  /** Whether it cannot be placed on the server that the catalog describes. */
-  public static boolean isOfUnknownServer(
-      long given, String text, Supplier<@Nullable Origin> origins) {
-    if (!namesServer(given)) {
+  /** Whether it is a position that does not name the server which the catalog describes. */
+  public static boolean isOfUnknownServer(long given, String text, @Nullable Origin origin) {
+    if (!isPosition(given)) {
       return false;
     }
-    Origin origin = origins.get();
     return origin == null
+        || !namesServer(given)
         || !text.contains(
             Origin.formatPosition(positionOf(given)) + "@" + origin.definitions().serverStart())
         || origin.definitions().serverStart().isEmpty();
@@ -84,17 +82,17 @@ public final class GivenToken {
     return given & (NAMES_SERVER - 1);
   }
 
-  /** Its timestamp in front of PostgreSQL. A node has no origin until it has joined the log. */
-  public static long resolve(long given, Supplier<@Nullable Origin> origins) {
+  /**
+   * Its timestamp in front of PostgreSQL, or 1 if it names another server or the node has yet to
+   * join the log. For a bare position that is only a guess.
+   */
+  public static long resolve(long given, String text, @Nullable Origin origin) {
     if (!isPosition(given)) {
       return given;
     }
-    Origin origin = origins.get();
-    if (origin == null) {
-      throw new SqlException(
-          SqlState.READ_REFUSED, "a position is no token until the node has joined the log");
-    }
-    return origin.token(positionOf(given));
+    return origin == null || (namesServer(given) && isOfUnknownServer(given, text, origin))
+        ? 1
+        : origin.token(positionOf(given));
   }
 
   /** Its timestamp in the built-in database, which has no WAL. */

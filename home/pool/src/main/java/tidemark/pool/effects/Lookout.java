@@ -18,9 +18,11 @@ import tidemark.postgres.connect.PostgresUrl;
  * Tripwires}, and hashed only when that has tripped.
  */
 public final class Lookout implements AutoCloseable {
-  /** Tells one run of a server from any other, whatever the session's settings. */
+  /**
+   * Tells one run of a server from any other, whatever the session's settings, as the mirror does.
+   */
   public static final String SERVER =
-      "pg_catalog.encode(pg_catalog.timestamptz_send(pg_catalog.pg_postmaster_start_time()), 'hex')";
+      "extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text";
 
   /** The literal gets a new value when a change to an operator has PostgreSQL parse it again. */
   private static final String LOOK =

@@ -247,6 +247,9 @@ final class Following implements Upstream.Follower {
       setEmpty(false);
       Sealer sealer =
           new Sealer(stream, new StoreTarget(stream, current, intake, counters), demands);
+      if (!sealedServer().isEmpty() && !sealedServer().equals(server.database().serverStart())) {
+        sealer.onNewServer();
+      }
       fruitlessStreams++;
       if (sealer.rejoin()) {
         isNewest = true;
@@ -331,6 +334,12 @@ final class Following implements Upstream.Follower {
     vouchForNothing();
   }
 
+  /** The one whose positions the offset is for; empty before the first seal. */
+  private String sealedServer() {
+    Origin origin = intake.catalog().origin();
+    return origin == null ? "" : origin.definitions().serverStart();
+  }
+
   /** The rows stay, but no name leads to them. */
   private void vouchForNothing() throws InterruptedException {
     tables = null;
@@ -338,7 +347,8 @@ final class Following implements Upstream.Follower {
         intake.position().length == 0
             ? ResumePoint.firstOffset(machine.now())
             : ResumePoint.decode(intake.position()).walOffset();
-    Origin origin = new Origin(settings.url().database(), walOffset, Definitions.NONE);
+    Origin origin =
+        new Origin(settings.url().database(), walOffset, Definitions.noneOn(sealedServer()));
     Catalog old = intake.catalog();
     byte[] sources = old.tables().isEmpty() ? Kept.encode(0, List.of()) : intake.sources();
     intake.startOver(

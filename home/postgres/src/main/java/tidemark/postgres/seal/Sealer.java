@@ -35,7 +35,7 @@ public final class Sealer {
 
   private static final long MAX_ATTEMPTS_NANOS = 300 * Scheduler.MILLIS;
 
-  /** When the server has gone back in time, timestamps also pass tokens that no seal covered. */
+  /** On a new server, timestamps also pass the old one's tokens that no seal covered. */
   private static final long LEAP = 1L << 32;
 
   private final SealSource source;
@@ -46,6 +46,7 @@ public final class Sealer {
   private final List<Integer> unseen = new ArrayList<>();
 
   private long walOffset;
+  private boolean isOnNewServer;
   private int commits;
 
   /** The end of the last commit that the stream has delivered. */
@@ -86,6 +87,11 @@ public final class Sealer {
       }
     }
     return first == null || first.anchor().equals(anchor);
+  }
+
+  /** The last seal was of another server, whose WAL may have gone further than this one's. */
+  public void onNewServer() {
+    isOnNewServer = true;
   }
 
   /** Seals until the connection fails. */
@@ -187,8 +193,9 @@ public final class Sealer {
   }
 
   private void close(StreamedCommit heartbeat, Beat beat) throws InterruptedException {
-    if (heartbeat.endPosition() + walOffset <= target.closedTs()) {
-      walOffset = target.closedTs() + LEAP - heartbeat.endPosition();
+    if (isOnNewServer || heartbeat.endPosition() + walOffset <= target.closedTs()) {
+      walOffset = Math.max(walOffset, target.closedTs() + LEAP - heartbeat.endPosition());
+      isOnNewServer = false;
     }
     Anchor anchor = heartbeat.anchor();
     target.seal(

@@ -53,10 +53,10 @@ public final class SharedToken {
   /** The site's other nodes. */
   interface Neighbours {
     /**
-     * Gives false if there are none. Otherwise another thread runs {@code onSent} once it has
-     * written to their sockets, or found that it cannot. That waits for none of them.
+     * Gives false if there are none. Otherwise another thread runs {@code onHeard} once they have
+     * noted it, or have had their time to.
      */
-    boolean tell(Committed write, Runnable onSent);
+    boolean tell(Committed write, Runnable onHeard);
   }
 
   private final AtomicReferenceArray<@Nullable Slot> slots =
@@ -68,9 +68,9 @@ public final class SharedToken {
   }
 
   /** Notes a write that was made through this node, and {@linkplain Neighbours#tell tells}. */
-  public boolean share(Committed write, long nowNanos, Runnable onSent) {
+  public boolean share(Committed write, long nowNanos, Runnable onHeard) {
     note(write, nowNanos);
-    return neighbours.tell(write, onSent);
+    return neighbours.tell(write, onHeard);
   }
 
   void note(Committed write, long nowNanos) {

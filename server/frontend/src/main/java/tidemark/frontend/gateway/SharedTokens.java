@@ -1,5 +1,7 @@
 package tidemark.frontend.gateway;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -17,16 +19,30 @@ import tidemark.sql.catalog.Catalog;
 
 /**
  * Each role's {@link SharedToken}. The nodes of a site tell each other of their writes, so that an
- * application behind a load balancer reads its own too. Nothing waits for those messages to arrive,
- * so a read can be quicker than one. They come and go on one thread, and any may ask for a token.
+ * application behind a load balancer reads its own too. A write's reply waits for them to answer,
+ * but only briefly, and not for one that was late the last time. The messages come and go on one
+ * thread, and any may ask for a token.
  */
 public final class SharedTokens {
+  /** The longest that a write waits for the nodes of its own site. */
+  public static final long PATIENCE_NANOS = 10 * Scheduler.MILLIS;
+
+  private record Notice(Set<Peer> awaited, Runnable onHeard) {}
+
   private final Scheduler scheduler;
   private final Network network;
   private final Supplier<List<Peer>> neighbours;
   private final Supplier<@Nullable Catalog> catalog;
   private final Map<Role, SharedToken> tokens = new ConcurrentHashMap<>();
   private volatile @Nullable SharedToken echo;
+
+  /** By number, those that were sent within the patience. */
+  private final Map<Long, Notice> notices = new HashMap<>();
+
+  /** Those whose last answer was late. */
+  private final Set<Peer> tardy = new HashSet<>();
+
+  private long lastNumber;
 
   /** Any thread may call the suppliers. */
   public SharedTokens(
@@ -43,7 +59,7 @@ public final class SharedTokens {
 
   SharedToken of(Role role) {
     return tokens.computeIfAbsent(
-        role, _ -> new SharedToken((write, onSent) -> tell(role, write, onSent)));
+        role, _ -> new SharedToken((write, onHeard) -> tell(role, write, onHeard)));
   }
 
   /** Has a rehearsal's token note the writes of all roles at other nodes, or null for no more. */
@@ -60,30 +76,69 @@ public final class SharedTokens {
             token -> !roles.contains(token.getKey()) && token.getValue().forAny(nowNanos) == 0);
   }
 
-  private boolean tell(Role role, Committed write, Runnable onSent) {
+  private boolean tell(Role role, Committed write, Runnable onHeard) {
     List<Peer> peers = neighbours.get();
-    if (peers.isEmpty()) {
-      return false;
+    if (!peers.isEmpty()) {
+      scheduler.execute(() -> send(role, write, peers, onHeard));
     }
-    ByteWriter out = new ByteWriter().string(role.user()).string(role.database());
-    write.writeTo(out);
-    byte[] message = out.toBytes();
-    scheduler.execute(
-        () -> {
-          peers.forEach(to -> network.send(to, Network.Service.WRITES, Network.Lane.LIVE, message));
-          // The network writes in tasks of its own, which are queued by now.
-          scheduler.execute(onSent);
-        });
-    return true;
+    return !peers.isEmpty();
   }
 
+  private void send(Role role, Committed write, List<Peer> peers, Runnable onHeard) {
+    long number = ++lastNumber;
+    ByteWriter out = new ByteWriter().varLong(number).string(role.user()).string(role.database());
+    write.writeTo(out);
+    byte[] message = out.toBytes();
+    peers.forEach(to -> network.send(to, Network.Service.WRITES, Network.Lane.LIVE, message));
+    if (!tardy.isEmpty()) {
+      tardy.retainAll(peers);
+    }
+    Notice notice = new Notice(new HashSet<>(peers), onHeard);
+    notice.awaited.removeAll(tardy);
+    notices.put(number, notice);
+    if (notice.awaited.isEmpty()) {
+      // The network writes in tasks of its own, which are queued by now.
+      scheduler.execute(onHeard);
+    }
+    scheduler.schedule(
+        PATIENCE_NANOS,
+        () -> {
+          notices.remove(number);
+          if (!notice.awaited.isEmpty()) {
+            tardy.addAll(notice.awaited);
+            onHeard.run();
+          }
+        });
+  }
+
+  /** An answer has only the number of its notice. */
   private void onMessage(Peer from, byte[] message) {
+    if (!from.site().equals(network.self().site())) {
+      return;
+    }
     ByteReader in = new ByteReader(message);
-    SharedToken token = tokens.get(new Role(in.string(), in.string()));
-    List<SharedToken> told = Stream.of(token, echo).filter(Objects::nonNull).toList();
-    if (!told.isEmpty() && from.site().equals(network.self().site())) {
-      Committed write = Committed.readFrom(in, catalog.get());
-      told.forEach(each -> each.note(write, scheduler.nowNanos()));
+    long number = in.varLong();
+    if (in.remaining() == 0) {
+      onAnswer(from, number);
+      return;
+    }
+    // The role's first session here may be just about to log in.
+    SharedToken token = of(new Role(in.string(), in.string()));
+    Committed write = Committed.readFrom(in, catalog.get());
+    Stream.of(token, echo)
+        .filter(Objects::nonNull)
+        .forEach(each -> each.note(write, scheduler.nowNanos()));
+    byte[] answer = new ByteWriter().varLong(number).toBytes();
+    network.send(from, Network.Service.WRITES, Network.Lane.LIVE, answer);
+  }
+
+  private void onAnswer(Peer from, long number) {
+    Notice notice = notices.get(number);
+    if (notice != null) {
+      tardy.remove(from);
+      if (notice.awaited.remove(from) && notice.awaited.isEmpty()) {
+        notice.onHeard.run();
+      }
     }
   }
 }

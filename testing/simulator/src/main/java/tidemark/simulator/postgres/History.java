@@ -25,7 +25,6 @@ public final class History {
   private final Map<Integer, List<Edit>> edits = new HashMap<>();
   private final Set<Integer> refused = new HashSet<>();
   private int lastWrite = 100;
-  private boolean hasLostWal;
 
   /** A number that no other write has. */
   public int newWrite() {
@@ -51,11 +50,6 @@ public final class History {
       index--;
     }
     return index;
-  }
-
-  /** If so, a token may lie beyond the end of the WAL, though all its writes are there. */
-  public boolean hasLostWal() {
-    return hasLostWal;
   }
 
   /** What a write did in its own transaction. */
@@ -98,10 +92,6 @@ public final class History {
       Promise.ERROR_MEANS_NOT_COMMITTED.require(
           !refused.contains(write), () -> "write " + write + " commits after its error");
     }
-  }
-
-  void onLostWal() {
-    hasLostWal = true;
   }
 
   void onGoneBack(Contents contents, long nanos) {

@@ -188,9 +188,7 @@ public final class Postgres {
     Server next =
         new Server(
             this, Role.PRIMARY, old.timeline + (promotes ? 1 : 0), old.wal.subList(0, count));
-    if (count < old.wal.size() || old.role == Role.DEPOSED) {
-      history.onLostWal();
-    }
+
     if (count < old.visibleCount) {
       history.onGoneBack(next.visible().contents, world.nowNanos());
     }

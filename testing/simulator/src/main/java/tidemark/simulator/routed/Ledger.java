@@ -46,7 +46,6 @@ final class Ledger {
   /** That of its last commit. */
   int committedMoment;
 
-  private boolean wasHandedToken;
   private long stalenessNanos = 2 * Scheduler.SECONDS;
 
   // More than one if the client could not be told what became of a statement.
@@ -112,7 +111,6 @@ final class Ledger {
       case Write write -> writes.add(write.number());
       case SetTenant set -> sets.add(set);
       case HandToken token -> {
-        wasHandedToken = true;
         tokenMoment = Math.max(tokenMoment, token.moment());
       }
       case Lock lock -> {
@@ -153,14 +151,13 @@ final class Ledger {
         case Write write -> writes.add(write.number());
         case SetTenant set -> sets.add(set);
         case Lock lock -> locks.add(lock.number());
-        case HandToken _ -> wasHandedToken = true;
+
         default -> {}
       }
     }
     String state = error == null ? "08007" : error.state();
     Promise.ERROR_HAS_CAUSE.require(
-        ERRORS.contains(state) || (state.equals("22023") && wasHandedToken && history.hasLostWal()),
-        () -> unanswered + " fails with " + state + ": " + error);
+        ERRORS.contains(state), () -> unanswered + " fails with " + state + ": " + error);
     snapshot = null;
     if (!state.equals("08007")) {
       rollBack();

@@ -227,7 +227,11 @@ public final class LocalRun extends Run<WaitingMessage> {
   @Override
   protected RoutedStatement parse(WaitingMessage request) {
     RoutedStatement statement = create(request);
-    planner.plan(statement);
+    Planned planned = planner.plan(statement);
+    if (!statement.name.isEmpty()) {
+      // PostgreSQL holds a statement to these columns, whether or not its client asks for them.
+      var _ = tell(statement, planned, Formats.TEXT);
+    }
     return statement;
   }
 

@@ -169,6 +169,10 @@ public final class Recall {
 
   public void describe(Answer answer, RoutedStatement statement) {
     send(answer);
+    remember(answer, statement);
+  }
+
+  private void remember(Answer answer, RoutedStatement statement) {
     run.onCommit.add(() -> messagesOf(answer).forEach(statement::remember));
   }
 
@@ -220,7 +224,13 @@ public final class Recall {
         return;
       }
       state.hasQueried = true;
-      describe(answer, run.prepare(part.getFirst()));
+      RoutedStatement statement = run.prepare(part.getFirst());
+      if (part.size() == 1) {
+        run.steps.add(Step.signal('1'));
+        remember(answer, statement);
+      } else {
+        describe(answer, statement);
+      }
     }
     if (sight != null && sight.closedTs() < sight.floorTs()) {
       run.reads.awaitLog(sight.floorTs(), group.getFirst());

@@ -124,6 +124,9 @@ public final class SessionStatements implements SessionFunctions {
 
   /** Sets a parameter, or with a null value resets it. */
   void set(String name, @Nullable String value, boolean isLocal) {
+    if (name.equals(State.TOKEN) && value != null && routing.isUnplaced(value)) {
+      throw Reasons.because("its token is a position that does not name the site's server");
+    }
     if (Phrase.isOwn(name)) {
       try {
         state.setOwn(name, value, isLocal, initial, text -> routing.parseToken(text, state));

@@ -28,7 +28,11 @@ public final class Descriptions {
   private static final ByteBuffer NO_VALUES = ByteBuffer.allocate(0);
 
   private record Asked(
-      KeptAnswers.Question question, boolean isKept, LogSight sight, ByteWriter replies) {}
+      KeptAnswers.Question question,
+      boolean isKept,
+      boolean hasColumns,
+      LogSight sight,
+      ByteWriter replies) {}
 
   private final Routing routing;
 
@@ -81,7 +85,8 @@ public final class Descriptions {
         settings.bearingOnAnswers(),
         text.sql,
         text.declaredTypes,
-        0,
+        // The answer to a named statement's Parse is kept with its columns.
+        part.size() == 1 && Outbound.keepsResultType(part.getFirst()) ? 1 : 0,
         NO_VALUES);
   }
 
@@ -103,7 +108,9 @@ public final class Descriptions {
       LogSight sight = routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos());
       if (sight != null) {
         for (List<WaitingMessage> part : partsOf(group)) {
-          asked.add(new Asked(question(part, known), isKept(part), sight, new ByteWriter()));
+          boolean hasColumns = part.size() > 1 || Outbound.keepsResultType(part.getFirst());
+          asked.add(
+              new Asked(question(part, known), isKept(part), hasColumns, sight, new ByteWriter()));
         }
       }
     }
@@ -119,7 +126,7 @@ public final class Descriptions {
     if (current == null) {
       return;
     }
-    String lastReplies = current.question.part() == KeptAnswers.Part.PARSE_ALONE ? "1" : "Tn";
+    String lastReplies = current.hasColumns ? "Tn" : "1";
     boolean isWhole = lastReplies.indexOf(reply.type()) >= 0;
     current.replies.raw(reply.bytes());
     if (isWhole && asked.remove().isKept) {

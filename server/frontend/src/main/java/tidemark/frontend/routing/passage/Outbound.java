@@ -38,7 +38,7 @@ final class Outbound {
    *
    * @param text what it runs, if it runs anything
    * @param described the statement that it describes, if that has to be remembered. If it is ours,
-   *     the one whose {@link LiteralSettings} it shows.
+   *     the one whose {@link LiteralSettings} or columns it shows.
    * @param subject the SQL or the portal that a RowDescription for it would be of
    * @param leavesOpen whether a transaction is open after it, if all goes well
    * @param changes what it does to prepared statements
@@ -88,6 +88,9 @@ final class Outbound {
   /** The last Parse of an unnamed statement among those at hand. The others are gone at once. */
   private @Nullable WaitingMessage lastUnnamed;
 
+  /** The statements of which the messages at hand ask for a description. */
+  private final Set<String> described = new HashSet<>(0);
+
   /** Whether PostgreSQL would still refuse any statement of ours, as the transaction has failed. */
   private boolean hasFailed;
 
@@ -120,7 +123,7 @@ final class Outbound {
     this.routing = routing;
     this.namespace = namespace;
     this.awaited = awaited;
-    ownSettings = new OwnSettings(routing::tokenOffset);
+    ownSettings = new OwnSettings(routing::origin);
   }
 
   /** PostgreSQL has answered all that was sent. */
@@ -131,8 +134,12 @@ final class Outbound {
 
   /** Takes the requests that are about to be sent. */
   void foresee(List<WaitingMessage> requests) {
+    described.clear();
     for (WaitingMessage request : requests) {
       lastUnnamed = request.type == 'P' && request.statement.isEmpty() ? request : lastUnnamed;
+      if (request.type == 'D' && !request.isOfPortal) {
+        described.add(request.statement);
+      }
     }
   }
 
@@ -243,8 +250,8 @@ final class Outbound {
   private void query(WaitingMessage request, Departure why, State state) {
     Veto veto = vetoOf(request.text(), state);
     Text text = veto == null ? request.text() : new Text(veto.sql(), null);
-    namespace.settle(namespace.propose("", null), true);
-    List<RoutedNamespace.Change> changes = prepareFor(text);
+    List<RoutedNamespace.Change> changes = new ArrayList<>(List.of(namespace.propose("", null)));
+    changes.addAll(prepareFor(text));
     foresee(text);
     String sql = ownSettings.withUpdates(text.forPostgres(), text.traits(), state);
     bytes.raw(
@@ -271,6 +278,9 @@ final class Outbound {
     statement.wasSent = true;
     note(new Note.Prepare(statement.id, statement.parse().bytes(), Use.ASKED, 0));
     awaited.add('P', new Sent(null, null, "", expectsTransaction, changes, null, false));
+    if (keepsResultType(request) && !described.contains(statement.name)) {
+      sendUnseen(List.of(FramedMessage.about('D', 'S', statement.name)), statement);
+    }
     boolean mayBeParsedAgain = !statement.name.isEmpty() || request.equals(lastUnnamed);
     lastUnnamed = request.equals(lastUnnamed) ? null : lastUnnamed;
     if (areSettingsInDoubt && mayBeParsedAgain && statement.text.hasOpenLiterals()) {
@@ -278,6 +288,13 @@ final class Outbound {
     } else {
       statement.literals = reporter.literals();
     }
+  }
+
+  /**
+   * Whether the site has to learn the columns that a Parse fixes, though its client may not ask.
+   */
+  static boolean keepsResultType(WaitingMessage parse) {
+    return !parse.statement.isEmpty() && parse.text().traits().isData;
   }
 
   private void bind(WaitingMessage request) {
@@ -427,9 +444,14 @@ final class Outbound {
 
   /** Whether a group has to wait for the answers to earlier ones. */
   boolean isInDoubt(List<WaitingMessage> group) {
+    boolean hasUnnamed = false;
     for (WaitingMessage request : group) {
       Text text = textOf(request);
-      boolean namesStatement = "PBD".indexOf(request.type) >= 0 && !request.isOfPortal;
+      hasUnnamed |= request.type == 'P' && request.statement.isEmpty();
+      boolean namesStatement =
+          "PBD".indexOf(request.type) >= 0
+              && !request.isOfPortal
+              && !(hasUnnamed && request.statement.isEmpty());
       if ((namesStatement && namespace.isInDoubt(request.statement, request.type != 'P'))
           || (text != null && (!text.traits().deallocated.isEmpty() || text.traits().showsOurs))) {
         return true;

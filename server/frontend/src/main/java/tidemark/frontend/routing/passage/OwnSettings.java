@@ -2,11 +2,12 @@ package tidemark.frontend.routing.passage;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.sql.catalog.Origin;
 
 /**
  * Keeps Tidemark's settings current in PostgreSQL, which takes any name with a dot and so can
@@ -17,8 +18,7 @@ final class OwnSettings {
   /** Names an update's statement, portal and column. */
   static final String UPDATE = "tidemark settings";
 
-  /** What is added to a WAL position to make it a token. */
-  private final LongSupplier offset;
+  private final Supplier<@Nullable Origin> origins;
 
   // Of the group that is being sent.
   private boolean wereSet;
@@ -37,8 +37,8 @@ final class OwnSettings {
   /** Whether a statement that was sent has set the staleness bound, which PostgreSQL then keeps. */
   boolean hasStaleness;
 
-  OwnSettings(LongSupplier offset) {
-    this.offset = offset;
+  OwnSettings(Supplier<@Nullable Origin> origins) {
+    this.origins = origins;
   }
 
   /**
@@ -128,14 +128,15 @@ final class OwnSettings {
   private String update(State state) {
     String token =
         hasRun || hasCommitted || wasHandedAny
-            ? ("GREATEST(%d, (pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(),"
-                    + " '0/0') OPERATOR(pg_catalog.+) %d))::pg_catalog.text")
-                .formatted(state.token, offset.getAsLong())
+            ? "GREATEST(%d, %s)::pg_catalog.text".formatted(state.token, endOfLog())
             : "'" + state.token + "'";
     String snapshot = "'" + (hasRead ? "" : state.own(State.SNAPSHOT)) + "'";
     List<String> calls = new ArrayList<>();
     calls.add(setting(State.TOKEN, token));
-    calls.add(setting(State.SNAPSHOT, isLabelOfCommit ? token : snapshot));
+    calls.add(
+        setting(
+            State.SNAPSHOT,
+            isLabelOfCommit ? "pg_catalog.current_setting('" + State.TOKEN + "')" : snapshot));
     calls.add(setting(State.SOURCE, "'" + (hasRead ? State.POSTGRES : state.source) + "'"));
     if (!wasHandedAny && !hasStaleness) {
       State.Staleness staleness =
@@ -146,6 +147,22 @@ final class OwnSettings {
     }
     return "SELECT 1 AS \"%s\" WHERE pg_catalog.concat(%s) IS NULL"
         .formatted(UPDATE, String.join(", ", calls));
+  }
+
+  /**
+   * The token for the end of the WAL. If the site's offset is another server's, there is none, so
+   * it waits until the bound on staleness covers all that came before.
+   */
+  private String endOfLog() {
+    Origin origin = origins.get();
+    return """
+        CASE WHEN extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text \
+        OPERATOR(pg_catalog.=) '%s' THEN pg_catalog.pg_wal_lsn_diff(\
+        pg_catalog.pg_current_wal_insert_lsn(), '0/0') OPERATOR(pg_catalog.+) %d \
+        ELSE pg_catalog.length(pg_catalog.pg_sleep(2.1)::pg_catalog.text) END"""
+        .formatted(
+            origin == null ? "" : origin.definitions().serverStart(),
+            origin == null ? 0 : origin.token(0));
   }
 
   private static String setting(String name, String expression) {

@@ -37,7 +37,7 @@ public final class Passage implements Pipe.Listener {
 
   private final RoutedSession client;
   private final Awaited<Outbound.Sent> awaited =
-      new Awaited<>(failed -> settleChanges(failed, false));
+      new Awaited<>(failed -> settleChanges(failed, false), this::withdrawChanges);
   private final Outbound outbound;
   private final Recorder recorder;
   private final Reckoning reckoning;
@@ -93,6 +93,10 @@ public final class Passage implements Pipe.Listener {
 
   private void settleChanges(Awaited.Request<Outbound.Sent> request, boolean succeeded) {
     request.remark().changes().forEach(change -> client.namespace.settle(change, succeeded));
+  }
+
+  private void withdrawChanges(Awaited.Request<Outbound.Sent> skipped) {
+    skipped.remark().changes().forEach(client.namespace::withdraw);
   }
 
   public boolean isOpen() {
@@ -313,7 +317,7 @@ public final class Passage implements Pipe.Listener {
   /** Passes on the next reply, if one has come. */
   public boolean receive(Output out) {
     Pipe current = pipe;
-    if (current == null || reckoning.hasUnsentNotices()) {
+    if (current == null || reckoning.awaitsNeighbours()) {
       return false;
     }
     if (catchUp != null
@@ -359,6 +363,17 @@ public final class Passage implements Pipe.Listener {
     Outbound.Sent sent = request == null ? null : request.remark();
     if (sent != null && sent.isOurs() && sent.described() != null && reply.type() == 'D') {
       sent.described().literals = LiteralSettings.shownIn(reply);
+      return;
+    }
+    if (request != null
+        && sent != null
+        && sent.isOurs()
+        && request.type() == 'D'
+        && "tTn".indexOf(reply.type()) >= 0) {
+      if (reply.type() != 't') {
+        Objects.requireNonNull(sent.described()).remember(reply);
+        descriptions.onReply(reply);
+      }
       return;
     }
     if (sent != null && isUnseen(sent, reply)) {

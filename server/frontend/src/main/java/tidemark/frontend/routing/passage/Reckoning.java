@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import tidemark.core.Scheduler;
 import tidemark.frontend.gateway.Committed;
 import tidemark.frontend.gateway.SharedToken;
+import tidemark.frontend.gateway.SharedTokens;
 import tidemark.frontend.routing.state.PostgresSettings;
 import tidemark.frontend.routing.state.RoutedSession;
 import tidemark.frontend.routing.state.Routing;
@@ -26,9 +26,6 @@ import tidemark.passthrough.wire.Note;
  * that makes of its token, its labels and its settings.
  */
 final class Reckoning {
-  /** Writing to all the nodes of a large site takes longer than a reply should wait. */
-  private static final long MAX_NOTICE_NANOS = Scheduler.MILLIS;
-
   private static final int MAX_QUERIES = 64;
 
   /** The most that a transaction has done. It only ever moves down this list. */
@@ -171,13 +168,16 @@ final class Reckoning {
       SharedToken shared = client.admission.sharedToken();
       if (shared.share(write, routing.nowNanos(), () -> routing.loop.execute(release))) {
         lastNotice = number;
-        var _ = routing.loop.schedule(release, MAX_NOTICE_NANOS, TimeUnit.NANOSECONDS);
+        var _ = routing.loop.schedule(release, SharedTokens.PATIENCE_NANOS, TimeUnit.NANOSECONDS);
       }
     }
   }
 
-  /** A write's reply leaves behind its notices, so that they start ahead of the client's read. */
-  boolean hasUnsentNotices() {
+  /**
+   * A write's reply leaves once the site's other nodes have heard of it, since its client may read
+   * there.
+   */
+  boolean awaitsNeighbours() {
     return releasedNotice < lastNotice;
   }
 

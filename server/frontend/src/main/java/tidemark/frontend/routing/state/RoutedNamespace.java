@@ -87,16 +87,22 @@ public final class RoutedNamespace {
 
   /** Does nothing if the change has been settled already. */
   public void settle(Change change, boolean succeeded) {
-    ArrayDeque<Change> changes = unanswered.get(change.name);
-    if (changes != null && changes.remove(change)) {
-      if (changes.isEmpty()) {
-        unanswered.remove(change.name);
-      }
-      // The unnamed statement goes even if its successor fails.
-      if (succeeded || change.name.isEmpty()) {
-        replace(change.name, succeeded ? change.statement : null);
-      }
+    // The unnamed statement goes even if its successor fails.
+    if (withdraw(change) && (succeeded || change.name.isEmpty())) {
+      replace(change.name, succeeded ? change.statement : null);
     }
+  }
+
+  /** For one that PostgreSQL has skipped. Gives false if it has been settled already. */
+  public boolean withdraw(Change change) {
+    ArrayDeque<Change> changes = unanswered.get(change.name);
+    if (changes == null || !changes.remove(change)) {
+      return false;
+    }
+    if (changes.isEmpty()) {
+      unanswered.remove(change.name);
+    }
+    return true;
   }
 
   public void endGroup() {
@@ -105,13 +111,16 @@ public final class RoutedNamespace {
 
   /**
    * Whether what a message does to a name depends on how an earlier group ends. Home itself sees to
-   * the one common case, the use of a statement whose Parse has failed.
+   * the one common case, the use of a named statement whose Parse has failed.
    */
   public boolean isInDoubt(String name, boolean isOnlyUsed) {
-    ArrayDeque<Change> changes = name.isEmpty() ? null : unanswered.get(name);
-    return changes != null
-        && changes.stream()
-            .anyMatch(change -> change.group < group && !(isOnlyUsed && change.statement != null));
+    ArrayDeque<Change> changes = unanswered.get(name);
+    if (changes == null || (name.isEmpty() && !isOnlyUsed)) {
+      return false;
+    }
+    boolean isLeftToHome = isOnlyUsed && !name.isEmpty();
+    return changes.stream()
+        .anyMatch(change -> change.group < group && !(isLeftToHome && change.statement != null));
   }
 
   public boolean hasClosedMany() {

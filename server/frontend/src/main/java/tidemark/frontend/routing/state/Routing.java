@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
+import tidemark.core.SqlException;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.queries.Tallies;
 import tidemark.origin.Backend;
@@ -96,24 +97,27 @@ public final class Routing extends LoopShare {
     return resolve(GivenToken.parse(text), text, session);
   }
 
-  /** What is added to a WAL position to make it a token, as far as the node knows. */
-  public long tokenOffset() {
-    Origin origin = origin();
-    return origin == null ? 0 : origin.token(0);
+  /** Whether it is a position of which only home can make a token that holds elsewhere too. */
+  public boolean isUnplaced(String token) {
+    try {
+      return GivenToken.isOfUnknownServer(GivenToken.parse(token), token, origin());
+    } catch (SqlException malformed) {
+      return false;
+    }
   }
 
   /**
-   * A position on a server that the site does not know of tells it nothing. But the write was
-   * confirmed before now, so any later proof covers it.
+   * A position may be of another server than the one that the site knows, unless it names that one.
+   * But its write was confirmed before now, so any later proof covers it.
    *
    * @param text in which the token was given
    */
   public long resolve(long givenToken, String text, State session) {
-    if (GivenToken.isOfUnknownServer(givenToken, text, this::origin)) {
+    Origin origin = GivenToken.isPosition(givenToken) ? origin() : null;
+    if (GivenToken.isOfUnknownServer(givenToken, text, origin)) {
       session.demandProofFromNow();
-      return 1;
     }
-    return GivenToken.resolve(givenToken, this::origin);
+    return GivenToken.resolve(givenToken, text, origin);
   }
 
   /** Of the newest catalog; null if the log has not reached this timestamp. */

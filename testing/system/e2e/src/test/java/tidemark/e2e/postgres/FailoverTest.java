@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.DevCluster;
@@ -55,14 +56,15 @@ class FailoverTest {
     }
   }
 
-  /** A position on another server may be as low as it likes. */
+  /** A position on another server may be as low as it likes, and a bare one may be on another. */
   private static void readWithTokensThatNameTheirServer(Session direct, int port)
       throws SQLException {
     int atOnce = 0;
     for (int n = 10; n < 50; n++) {
       try (Session far = connect(port)) {
         direct.read("UPDATE t SET n = %d RETURNING n".formatted(n));
-        String token = n % 4 < 2 ? "0/1@1767225600.000000" : direct.read(TOKEN);
+        String token =
+            n % 4 < 2 ? (n % 8 < 4 ? "0/1@1767225600.000000" : "0/1") : direct.read(TOKEN);
         if (n % 2 == 0) {
           far.jdbc().createStatement().execute("SET tidemark.token = '" + token + "'");
         }
@@ -73,11 +75,13 @@ class FailoverTest {
     }
     assertTrue(atOnce > 0);
     try (Session far = connect(port)) {
-      String token = direct.read(TOKEN);
-      far.read("SELECT tidemark.use_token('%s')".formatted(token));
-      String placed = far.read("SHOW tidemark.token");
-      far.read("SELECT tidemark.use_token('%s')".formatted(token.replaceFirst("@.*", "")));
-      assertEquals(far.read("SHOW tidemark.token"), placed, "it must know its own server");
+      for (String token : List.of("0/1@1767225600.000000", "0/1")) {
+        far.read("SELECT tidemark.use_token('%s')".formatted(direct.read(TOKEN)));
+        long placed = far.token();
+        assertTrue(placed > 1, "it must know its own server");
+        far.read("SELECT tidemark.use_token('%s')".formatted(token));
+        assertTrue(far.token() >= placed, "the token that it gives back for " + token);
+      }
     }
   }
 

@@ -179,6 +179,53 @@ class OutcomesTest {
   }
 
   @Test
+  void aSkippedParseLeavesTheUnnamedStatement() throws Exception {
+    FramedMessage sync = FramedMessage.SYNC;
+    client.exchange(parse("", "SELECT random() < 2"), sync);
+    client.send(
+        bind("", "none"),
+        parse("", "SELECT random() > 2"),
+        sync,
+        bind("", ""),
+        execute("", 0),
+        sync);
+    assertEquals(List.of("26000"), answers(client));
+    assertEquals(List.of("t"), answers(client));
+  }
+
+  @Test
+  void aQueryEndsAnUnnamedStatementWhoseParseIsUnanswered() throws Exception {
+    client.exchange(
+        parse("", "INSERT INTO receipt DEFAULT VALUES"),
+        bind("", ""),
+        execute("", 0),
+        FramedMessage.SYNC,
+        query("DELETE FROM receipt"));
+    client.send(bind("", ""), execute("", 0), FramedMessage.SYNC);
+    assertEquals(List.of("26000"), answers(client));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " AND random() < 2"})
+  void aStatementKeepsItsResultTypeThoughItWasNeverDescribed(String condition) throws Exception {
+    fronted.direct("ALTER TABLE other ALTER n TYPE int");
+    last(client, "SELECT random()");
+    // The second Parse gets the answer that was kept from the first.
+    for (String name : List.of("first", "second")) {
+      client.exchange(parse(name, OTHER + condition), FramedMessage.SYNC);
+    }
+    fronted.direct("ALTER TABLE other ALTER n TYPE bigint");
+    try (RawClient crowd = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      last(client, "SELECT random()");
+      last(crowd, "BEGIN; DEALLOCATE ALL");
+      for (String name : List.of("first", "second")) {
+        client.send(bind("", name), execute("", 0), FramedMessage.SYNC);
+        assertEquals(List.of("0A000"), answers(client), name);
+      }
+    }
+  }
+
+  @Test
   void aProcedureMayCommitAfterAParseAndAFlush() throws Exception {
     client.send(parse("read", READ), FramedMessage.FLUSH);
     client.until("1");

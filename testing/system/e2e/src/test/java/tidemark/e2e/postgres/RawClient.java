@@ -8,6 +8,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -20,6 +21,7 @@ import tidemark.passthrough.wire.FramedMessage;
 final class RawClient implements AutoCloseable {
   private final Socket socket;
   private final DataInputStream in;
+  private byte[] cancelKey = {};
 
   /** What the ParameterStatus messages have said. */
   final Map<String, String> parameters = new TreeMap<>();
@@ -50,6 +52,10 @@ final class RawClient implements AutoCloseable {
     for (FramedMessage reply = read(); reply.type() != 'Z'; reply = read()) {
       if (reply.type() == 'E') {
         throw new IOException(reply.field('C') + " " + reply.field('M'));
+      }
+      if (reply.type() == 'K') {
+        cancelKey =
+            Arrays.copyOfRange(reply.bytes(), FramedMessage.HEADER_BYTES, reply.bytes().length);
       }
       if (reply.type() == 'R' && reply.body().getInt() != 0) {
         send(FramedMessage.of('p', out -> FramedMessage.put(out, "secret")));
@@ -109,6 +115,14 @@ final class RawClient implements AutoCloseable {
       all.raw(message.bytes());
     }
     send(all.toBytes());
+  }
+
+  void cancel() throws IOException {
+    byte[] request =
+        FramedMessage.of('?', out -> out.bigEndian(80877102, 4).raw(cancelKey)).bytes();
+    try (Socket other = new Socket(socket.getInetAddress(), socket.getPort())) {
+      other.getOutputStream().write(request, 1, request.length - 1);
+    }
   }
 
   void send(byte[] bytes) throws IOException {
