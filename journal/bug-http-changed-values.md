@@ -7,18 +7,18 @@
 
 **Cause.** Every JSON array was spelt as an SQL array, whatever type was to read it, and objects skipped the check for half a character. Every value of a result was taken for UTF-8 text.
 
-**Fix.** A request with an array first asks for the types of its parameters. An array is spelt as SQL's only for a built-in array type, and is its JSON text for any other, which
+**Fix.** A request with an array first asks for the types of its parameters. An array is spelt as SQL's only for an array type, and is its JSON text for any other, which
 that type takes as sent or refuses. The statement is then prepared with those very types, so a migration between the two steps cannot change what a spelling means. Binary columns are
-shown in hexadecimal, and a text that sets `client_encoding` is refused before it runs.
+shown in hexadecimal, and a result that is not UTF-8 is an error.
 
 Options that we did not take:
 
 - Refuse only `[]`. That leaves `text` columns wrong, and breaks `= ANY($1)` with no ids.
 - Spell the empty array so that only an array's input takes it. PostgreSQL has no such spelling.
-- Ask `pg_type` whether a user's type is an array. It is a third trip, for arrays of enums alone. They now get `22P02`, and can be sent as a string.
+- Spell arrays only for the types that Tidemark knows, and so save asking `pg_type` about the others. We did that first, and a second tester found that `= ANY($1)` had stopped working on enums, `char(n)` and `inet`.
+- Refuse a text that sets `client_encoding` by its words. We did that first too. It refused a string with "; set names" in it, and missed a `SET` behind a comment.
 
-**Cost.** A request with an array has one more step, which is a round trip if the site cannot describe the statement. The encoding is judged by the request's words, so a
-function that sets it for the session is not caught.
+**Cost.** A request with an array has one more step, which is a round trip if the site cannot describe the statement, and another for a type that Tidemark does not know. Text in another encoding that happens to be valid UTF-8 is not caught.
 
 **Tests.** `HttpValuesTest.anArrayIsStoredAsItsColumnHasThem`, `aValueThatWouldChangeIsRefused`, `theValuesOfABinaryCursorAreNotReadAsText` and
-`anotherEncodingIsRefused`. Each failed before the fix.
+`textInAnotherEncodingIsAnError`. Each failed before the fix.

@@ -16,6 +16,8 @@ Options that we did not take:
 | A few cookies, chosen by a hash or by time | It makes the loss rarer, and does not end it. |
 | Keep the token in a server's session | Sessions are written last-wins as well, often in this very database. |
 
-**Cost.** A browser holds one cookie, of about 100 bytes, for each response that overlapped and saw another token, until its next response or for 10 s.
+**Cost.** A browser holds one cookie, of about 100 bytes, for each response that overlapped and saw another token, until its next response or for 10 s. A second tester sent 150 writes at once, and the deletion of
+100 cookies passed Tomcat's limit on a response's headers, so a saved write answered 500. A response now deletes at most 16, and the rest expire. A burst of about 80 overlapping writes can still make a browser's own headers too long for a
+proxy for those 10 s, which refuses the request before it has done anything.
 
 **Tests.** `SpringRecipeTest.aSlowerRequestTakesNoTokenAway`, and its like in `django_test.py` and `rails_test.rb`. The first two were seen to fail before the fix; the Rails script failed earlier, on another fault.

@@ -12,6 +12,7 @@ import { notice, page } from './page.js';
 
 const MAX_FORM_BYTES = 4096;
 const MAX_ATTEMPTS = 5;
+const MAX_DELETED_COOKIES = 16;
 const BACK_TO_PAGE = { status: 303, headers: { Location: '/' } };
 const UNKNOWN_OUTCOME =
   'Your booking may have gone through, but we could not confirm it. ' +
@@ -173,7 +174,7 @@ function cookiesOf({ id, token }, given) {
   return [
     `visitor=${id}`,
     ...(given.includes(name) ? [] : [`${name}=${token}; Max-Age=10`]),
-    ...given.filter((old) => old !== name).map((old) => `${old}=; Max-Age=0`),
+    ...given.filter((old) => old !== name).slice(0, MAX_DELETED_COOKIES).map((old) => `${old}=; Max-Age=0`),
   ].map((cookie) => `${cookie}; Path=/; HttpOnly; SameSite=Lax`);
 }
 

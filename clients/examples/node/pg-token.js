@@ -27,7 +27,7 @@ export async function withToken(pool, user, work) {
   const given = user.token;
   /** @param {{parameterName: string, parameterValue: string}} status */
   const onStatus = ({ parameterName, parameterValue: seen }) => {
-    if (parameterName !== 'tidemark.token') return;
+    if (parameterName !== 'tidemark.token' || seen === '0') return;
     // A position is covered by whatever a connection has seen since it was given that position.
     const covers = /^\d*$/.test(user.token) ? BigInt(seen) > BigInt(user.token) : user.token === given;
     if (covers) user.token = seen;

@@ -1,7 +1,8 @@
 // Carries a user's token through a postgres.js pool.
+import { randomInt } from 'node:crypto';
 
-/** A position on a server that no cache knows, which asks for all that has been saved until now. */
-const EVERYTHING = '0/0@0.000000';
+/** A position on a server that no cache knows asks for all that has been saved until now. */
+const UNKNOWN_SERVER = '0/0@0.';
 
 /**
  * Runs `work` on a connection that has the user's token, and raises that token to what it saw.
@@ -30,10 +31,10 @@ export async function withToken(pool, user, work) {
   const onexecute = (connection) => (connection.onclose = () => (isClosed = true));
   try {
     await sql.unsafe('SHOW tidemark.token', [], /** @type {object} */ ({ onexecute }));
-    const given = user.token;
+    const given = user.token ?? '';
     const before = await sql`SELECT tidemark.use_token(${given}) AS token`.then(sighting, (error) => {
       // The built-in database knows no positions.
-      isStrong = given === EVERYTHING && error.code === '22023';
+      isStrong = given.startsWith(UNKNOWN_SERVER) && error.code === '22023';
       if (!isStrong) throw error;
       return sql`SELECT tidemark.use_token('') AS token,
         set_config('tidemark.max_staleness', '0', false)`.then(sighting);
@@ -47,7 +48,8 @@ export async function withToken(pool, user, work) {
         ? null
         : await sql`SELECT current_setting('tidemark.token') AS token`.then(sighting, () => null);
       if (after?.login !== before.login) {
-        user.token = EVERYTHING;
+        // Unlike one that was given earlier, which a call beside this one may be about to replace.
+        user.token = UNKNOWN_SERVER + randomInt(100_000, 1_000_000);
       } else if (after.token !== before.token && covers(after.token, user.token, given)) {
         user.token = after.token;
       }
@@ -74,5 +76,5 @@ function sighting(rows) {
  * @param {string} given
  */
 function covers(seen, token, given) {
-  return /^\d*$/.test(token) ? BigInt(seen) > BigInt(token) : token === given;
+  return /^\d*$/.test(token) ? BigInt(seen) > BigInt(token) : token === given && seen !== '0';
 }

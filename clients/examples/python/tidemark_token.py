@@ -32,7 +32,7 @@ def connection_for(pool: ConnectionPool, user: User) -> Iterator[Connection[Tupl
         def note_token() -> None:
             # A broken connection still knows its token.
             seen = None if closed else connection.pgconn.parameter_status(b"tidemark.token")
-            if seen is None or seen == before:
+            if seen is None or seen in (before, b"0"):
                 return
             if str(user.token).isdecimal():
                 user.token = max(int(user.token), int(seen))

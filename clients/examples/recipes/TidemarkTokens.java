@@ -1,13 +1,16 @@
 package recipes;
 
 import com.zaxxer.hikari.HikariDataSource;
+import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
-import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -20,6 +23,7 @@ import org.springframework.http.HttpHeaders;
 import org.springframework.http.ResponseCookie;
 import org.springframework.stereotype.Component;
 import org.springframework.web.filter.OncePerRequestFilter;
+import org.springframework.web.util.ContentCachingResponseWrapper;
 import tidemark.client.TokenDataSource;
 import tidemark.client.UserToken;
 
@@ -32,6 +36,9 @@ public class TidemarkTokens extends OncePerRequestFilter {
 
   /** After 2 s every read reflects a write anyway, and a token that is forgotten can do no harm. */
   private static final int LIFETIME_SECONDS = 10;
+
+  /** A response's headers have a limit, and the other cookies soon expire. */
+  private static final int MAX_DELETED = 16;
 
   @Bean
   static BeanPostProcessor wrapThePool() {
@@ -62,12 +69,18 @@ public class TidemarkTokens extends OncePerRequestFilter {
               replaceCookies(given, value, response);
             }
           };
-      // A response takes no cookie once it has begun to leave, so this cannot wait for its end.
+      // A response that is not held takes no cookie by the time that the chain returns.
       token.onRise(save);
+      // A forward puts its own request inside this one, which then tells of it.
+      HttpServletRequest seen = new HttpServletRequestWrapper(request);
+      HeldResponse held = new HeldResponse(seen, response);
+      boolean hasSucceeded = false;
       try {
-        chain.doFilter(request, new LateRedirects(response, save));
+        chain.doFilter(seen, held);
+        hasSucceeded = true;
       } finally {
         save.run();
+        held.release(hasSucceeded);
       }
     }
   }
@@ -80,6 +93,7 @@ public class TidemarkTokens extends OncePerRequestFilter {
     response.setHeader(HttpHeaders.SET_COOKIE, header(name, token, LIFETIME_SECONDS));
     given.stream()
         .filter(old -> !old.getName().equals(name))
+        .limit(MAX_DELETED)
         .forEach(old -> others.add(header(old.getName(), "", 0)));
     others.forEach(header -> response.addHeader(HttpHeaders.SET_COOKIE, header));
   }
@@ -94,33 +108,79 @@ public class TidemarkTokens extends OncePerRequestFilter {
         .toString();
   }
 
-  /** A transactional method may send its redirect before its transaction has committed. */
-  private static final class LateRedirects extends HttpServletResponseWrapper {
-    private final Runnable save;
-    private boolean isRedirected;
+  private interface Ending {
+    void send() throws IOException;
+  }
 
-    LateRedirects(HttpServletResponse response, Runnable save) {
-      super(response);
-      this.save = save;
+  /** Waits for the request's end, since a transaction may commit after its method has answered. */
+  private static final class HeldResponse extends ContentCachingResponseWrapper {
+    private final HttpServletRequest request;
+    private final HttpServletResponse real;
+    private Ending ending;
+
+    HeldResponse(HttpServletRequest request, HttpServletResponse real) {
+      super(real);
+      this.request = request;
+      this.real = real;
+    }
+
+    /** The container itself ends a forwarded or an asynchronous response, so those cannot wait. */
+    private boolean isHeld() {
+      return request.getDispatcherType() == DispatcherType.REQUEST && !request.isAsyncStarted();
     }
 
     @Override
-    public void sendRedirect(String location) {
-      resetBuffer();
-      setStatus(SC_FOUND);
-      setHeader(HttpHeaders.LOCATION, location);
-      isRedirected = true;
+    public ServletOutputStream getOutputStream() throws IOException {
+      return isHeld() ? super.getOutputStream() : real.getOutputStream();
+    }
+
+    @Override
+    public PrintWriter getWriter() throws IOException {
+      return isHeld() ? super.getWriter() : real.getWriter();
+    }
+
+    @Override
+    public void flushBuffer() throws IOException {
+      if (!isHeld()) {
+        real.flushBuffer();
+      }
+    }
+
+    @Override
+    public void sendRedirect(String location) throws IOException {
+      endWith(SC_FOUND, () -> real.sendRedirect(location));
+    }
+
+    @Override
+    public void sendError(int status) throws IOException {
+      endWith(status, () -> real.sendError(status));
+    }
+
+    @Override
+    public void sendError(int status, String message) throws IOException {
+      endWith(status, () -> real.sendError(status, message));
+    }
+
+    private void endWith(int status, Ending given) throws IOException {
+      if (!isHeld()) {
+        given.send();
+      } else if (ending == null) {
+        setStatus(status);
+        ending = given;
+      }
     }
 
     @Override
     public boolean isCommitted() {
-      return isRedirected || super.isCommitted();
+      return ending != null || super.isCommitted();
     }
 
-    @Override
-    public void reset() {
-      super.reset();
-      save.run();
+    void release(boolean hasSucceeded) throws IOException {
+      if (ending != null) {
+        ending.send();
+      } else if (hasSucceeded) {
+        copyBodyToResponse();
+      }
     }
   }
 }

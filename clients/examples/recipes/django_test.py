@@ -8,7 +8,7 @@ from http.cookies import SimpleCookie
 import django
 from django.conf import settings
 from django.db import connection
-from django.http import HttpRequest, HttpResponse
+from django.http import HttpRequest, HttpResponse, StreamingHttpResponse
 from django.test import Client
 from django.urls import path
 
@@ -17,6 +17,10 @@ def read(request: HttpRequest) -> HttpResponse:
     with connection.cursor() as cursor:
         cursor.execute("SELECT name FROM item WHERE id = 1")
         return HttpResponse(cursor.fetchone()[0])
+
+
+def stream(request: HttpRequest) -> StreamingHttpResponse:
+    return StreamingHttpResponse(read(request).content for _ in range(1))
 
 
 def write(request: HttpRequest, ending: str) -> HttpResponse:
@@ -82,6 +86,12 @@ class RecipeTest(unittest.TestCase):
             self.receive(late)
             self.assertEqual(name, self.read_far_away())
 
+    def test_a_streamed_body_is_read_with_the_token(self) -> None:
+        for name in (f"stream {n}" for n in range(3)):
+            self.read_far_away()
+            self.receive(self.send("PGPORT", "/write/plain", name))
+            self.assertEqual(name, self.send("FAR_PORT", "/stream").getvalue().decode())
+
     def test_old_cookies_go(self) -> None:
         for name in (f"many {n}" for n in range(5)):
             self.receive(self.send("PGPORT", "/write/plain", name))
@@ -92,7 +102,7 @@ class RecipeTest(unittest.TestCase):
         self.assertEqual(200, self.send("FAR_PORT", "/read").status_code)
 
 
-urlpatterns = [path("read", read), path("write/<str:ending>", write)]
+urlpatterns = [path("read", read), path("stream", stream), path("write/<str:ending>", write)]
 settings.configure(
     ALLOWED_HOSTS=["*"],
     DATABASES={

@@ -12,6 +12,9 @@ PREFIX = "tidemark_token"
 # After 2 s every read reflects a write anyway, and a token that is forgotten can do no harm.
 LIFETIME_SECONDS = 10
 
+# A response's headers have a limit, and the other cookies soon expire.
+MAX_DELETED = 16
+
 View = Callable[[HttpRequest], HttpResponse]
 
 
@@ -34,7 +37,7 @@ def token_middleware(get_response: View) -> View:
                 httponly=True,
                 samesite="Lax",
             )
-            for name in given:
+            for name in list(given)[:MAX_DELETED]:
                 response.delete_cookie(name, samesite="Lax")
         return response
 
@@ -49,12 +52,12 @@ class Carrier:
         self.database = connections[DEFAULT_DB_ALIAS]
 
     def __enter__(self) -> "Carrier":
-        if self.database.connection is not None:
-            try:
-                self.hand_over()
-            except Error:
-                # A persistent connection was lost while it was idle, so the view opens another.
-                self.database.close()
+        try:
+            # A streamed body is read after the view has returned, on this connection.
+            self.hand_over()
+        except Error:
+            # It may have been lost while it was idle. If the view needs one, it opens another.
+            self.database.close()
         self.database.connect, self.database.close = self.connect, self.close
         return self
 

@@ -23,6 +23,8 @@ Shop.initialize!
 require_relative 'tidemark_token'
 Shop.routes.draw do
   post '/read', to: 'items#read'
+  post '/stream', to: 'items#stream'
+  post '/live', to: 'live#read'
   post '/write/:ending', to: 'items#write'
 end
 
@@ -42,7 +44,15 @@ class ItemsController < ActionController::Base
   end
 
   #: () -> void
+  def stream
+    headers['Last-Modified'] = Time.now.httpdate
+    self.response_body = Enumerator.new { |body| body << Item.find(1).name }
+  end
+
+  #: () -> void
   def write
+    return write_past_active_record if params[:ending] == 'raw'
+
     Item.where(id: 1).update_all(name: params[:name])
     case params[:ending]
     when 'rescued' then raise Declined
@@ -53,6 +63,19 @@ class ItemsController < ActionController::Base
     cookies[:own] = 'kept'
     redirect_to '/read'
   end
+
+  #: () -> void
+  def write_past_active_record
+    Item.connection.raw_connection.exec_params('UPDATE item SET name = $1 WHERE id = 1', [params[:name]])
+    redirect_to '/read'
+  end
+end
+
+class LiveController < ItemsController
+  include ActionController::Live
+
+  #: () -> void
+  def read = ActiveRecord::Base.connected_to(role: :far) { super }
 end
 
 sites = { writing: ENV.fetch('PGPORT'), far: ENV.fetch('FAR_PORT') }
@@ -81,19 +104,21 @@ class Visitor
   def receive(response)
     Array(response.headers['Set-Cookie']).flat_map(&:lines).each do |line|
       name, value = line[/[^;\n]*/].split('=', 2)
+      raise "a cookie that other pages do not get: #{line}" unless line.match?(%r{; path=/(;|$)})
+
       line.include?('max-age=0') ? cookies.delete(name) : cookies[name] = value
     end
     response
   end
 
-  #: (String) -> void
-  def expect_far_away(name)
-    seen = receive(ask(:far, '/read')).body
-    raise "saw #{seen} after #{name}" unless seen == name
+  #: (String, ?String) -> void
+  def expect_far_away(name, path = '/read')
+    seen = receive(ask(:far, path)).body
+    raise "#{path} gave #{seen} after #{name}" unless seen == name
   end
 end
 
-endings = { 'plain' => 302, 'rescued' => 302, 'closed' => 302, 'broken' => 302 }
+endings = { 'plain' => 302, 'rescued' => 302, 'closed' => 302, 'broken' => 302, 'raw' => 302 }
 endings['failure'] = 500 unless AS_CONCERN
 endings.each do |ending, status|
   visitor = Visitor.new
@@ -115,5 +140,12 @@ end
   visitor.receive(late)
   visitor.cookies['tidemark_token_forged'] = '999999999999999999'
   visitor.expect_far_away("late #{n}")
+end
+
+%w[/stream /live].product([1, 2, 3]).each do |path, n|
+  visitor = Visitor.new
+  visitor.ask(:far, path)
+  visitor.receive(visitor.ask(:writing, '/write/plain', name: "#{path} #{n}"))
+  visitor.expect_far_away("#{path} #{n}", path)
 end
 puts 'passed'

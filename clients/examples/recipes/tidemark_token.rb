@@ -13,6 +13,9 @@ module TidemarkToken
   # After 2 s every read reflects a write anyway, and a token that is forgotten can do no harm.
   LIFETIME = 10.seconds
 
+  # A response's headers have a limit, and the other cookies soon expire.
+  MAX_DELETED = 16
+
   included { use Middleware }
 
   # Reads the cookies before a request, and replaces them after it.
@@ -43,7 +46,9 @@ module TidemarkToken
       Rack::Utils.set_cookie_header!(
         headers, name, { value: value, path: '/', max_age: LIFETIME.to_i, httponly: true, same_site: :lax }
       )
-      (given - [name]).each { |old| Rack::Utils.set_cookie_header!(headers, old, { value: '', path: '/', max_age: 0 }) }
+      (given - [name]).first(MAX_DELETED).each do |old|
+        Rack::Utils.set_cookie_header!(headers, old, { value: '', path: '/', max_age: 0 })
+      end
     end
 
     #: () -> ActiveSupport::MessageVerifier
@@ -54,8 +59,9 @@ module TidemarkToken
   class Carrier
     attr_reader :token #: Integer
 
+    # ActionController::Live copies this kind of variable to its own thread.
     #: () -> Carrier?
-    def self.current = Thread.current.thread_variable_get(:tidemark_token)
+    def self.current = Thread.current[:tidemark_token]
 
     #: (Integer) -> void
     def initialize(token)
@@ -65,10 +71,23 @@ module TidemarkToken
 
     #: [T] () { () -> T } -> T
     def carry
-      Thread.current.thread_variable_set(:tidemark_token, self)
+      Thread.current[:tidemark_token] = self
+      connect
       yield
     ensure
-      Thread.current.thread_variable_set(:tidemark_token, nil)
+      Thread.current[:tidemark_token] = nil
+      # A statement may have gone round Active Record, as COPY does.
+      @own_driver&.then { |driver| note_token(driver) unless driver.finished? }
+    end
+
+    # A streamed body is read after the action has returned, on the thread's connection.
+    #: () -> void
+    def connect
+      adapter = ActiveRecord::Base.connection
+      adapter.execute('SHOW tidemark.token')
+      Statements.with_driver({ connection: adapter }) { |driver| hand_over(@own_driver = driver) }
+    rescue ActiveRecord::ActiveRecordError, PG::Error
+      # If the request needs the database, its own statement will report this.
     end
 
     #: (PG::Connection) -> void

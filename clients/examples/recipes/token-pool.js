@@ -44,7 +44,7 @@ export class TokenPool extends pg.Pool {
     });
   }
 
-  /** Covers all that any of its connections has written or read. */
+  /** Covers all that any of its connections has written or read, but no position that it was given. */
   get token() {
     return String(this.#token);
   }

@@ -58,14 +58,21 @@ public final class Redaction {
           case STRING, NUMBER, PARAMETER -> shown.append('?');
           case WORD, QUOTED_NAME -> shown.append(isInSetValue ? "?" : lexer.source());
           // The lexer gives a string with Unicode escapes as a symbol.
-          default -> shown.append(lexer.source().endsWith("'") ? "?" : lexer.source());
+          default -> {
+            String symbol = lexer.source();
+            boolean isValue = symbol.endsWith("'") || (isInSetValue && symbol.endsWith("\""));
+            shown.append(isValue ? "?" : symbol);
+          }
         }
         // A setting takes a bare word as its value too.
         mayHoldSet = isFirst ? VERBS_WITH_SET.stream().anyMatch(lexer::isWord) : mayHoldSet;
         isInSet = mayHoldSet && (lexer.isWord("set") || (isInSet && !isFirst));
         isFirst = lexer.isSymbol(';');
         isInSetValue =
-            !isFirst && (isInSetValue || (isInSet && (lexer.isWord("to") || lexer.isSymbol('='))));
+            !isFirst
+                && (isInSetValue
+                    || (isInSet
+                        && (lexer.isWord("to") || lexer.isWord("zone") || lexer.isSymbol('='))));
         lastEnd = lexer.end();
       }
     } catch (SqlException _) {

@@ -26,6 +26,13 @@ class RedactionTest {
   }
 
   @Test
+  void soDoesAZoneOrAWordWithEscapes() {
+    assertEquals(
+        "SET TIME ZONE ?; SET a.b = ?",
+        Redaction.shapeOf("SET TIME ZONE cet; SET a.b = U&\"ann\""));
+  }
+
+  @Test
   void listsOfAnyLengthHaveOneShape() {
     assertEquals(
         "INSERT INTO t VALUES (?, ...), ...",

@@ -1,18 +1,16 @@
 package tidemark.frontend.http;
 
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.core.TextFormat;
 import tidemark.frontend.clients.Turn;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.routing.state.ClientSession;
@@ -33,11 +31,6 @@ final class HttpQuery {
 
   /** Stands for the type of a column of a binary cursor. */
   private static final int BINARY = 0;
-
-  private static final Pattern SETS_ENCODING =
-      Pattern.compile(
-          "(?i)(?:^|;)\\s*+set\\s++(?:local\\s++|session\\s++)?(?:names|\"?client_encoding)\\b"
-              + "|set_config\\s*+\\(\\s*+'client_encoding'");
 
   /** What one statement gave. */
   private static final class Result {
@@ -69,10 +62,7 @@ final class HttpQuery {
   private @Nullable SqlException error;
   private long receivedBytes;
 
-  /** Whether it has asked for the types of the parameters, and has yet to send their values. */
-  private boolean isDescribing;
-
-  private List<Integer> parameterTypes = List.of();
+  private final QueryRounds rounds;
 
   /**
    * A request.
@@ -98,43 +88,11 @@ final class HttpQuery {
       if (traits.leavesOpen(false)) {
         throw leftOpen();
       }
-      if (SETS_ENCODING.matcher(sql).find()) {
-        throw new SqlException(
-            SqlState.FEATURE_NOT_SUPPORTED, "JSON is UTF-8, so client_encoding cannot be set");
-      }
       if (request.params().size() > Limits.PARAMETERS) {
         throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "there are too many \"params\"");
       }
       List<QueryParameter> parameters = request.params().stream().map(QueryParameter::of).toList();
       return new Asked(request.settings(), sql, parameters, traits);
-    }
-
-    private byte[] description() {
-      return new ByteWriter()
-          .raw(FramedMessage.parse("", sql, List.of()).bytes())
-          .raw(FramedMessage.about('D', 'S', "").bytes())
-          .raw(FramedMessage.SYNC.bytes())
-          .toBytes();
-    }
-
-    /**
-     * @param types those of the parameters; empty if no value depends on them
-     */
-    private byte[] execution(List<Integer> types) {
-      if (parameters.isEmpty()) {
-        return FramedMessage.query(sql).bytes();
-      }
-      List<@Nullable String> values = new ArrayList<>();
-      for (int i = 0; i < parameters.size(); i++) {
-        values.add(parameters.get(i).forType(i < types.size() ? types.get(i) : 0));
-      }
-      return new ByteWriter()
-          .raw(FramedMessage.parse("", sql, types).bytes())
-          .raw(FramedMessage.bind("", "", values).bytes())
-          .raw(FramedMessage.DESCRIBE.bytes())
-          .raw(FramedMessage.EXECUTE.bytes())
-          .raw(FramedMessage.SYNC.bytes())
-          .toBytes();
     }
   }
 
@@ -146,8 +104,8 @@ final class HttpQuery {
     session.reporter.skipGreeting(session.state.settings.profile);
     session.ready(out);
     out.clear();
-    isDescribing = asked.parameters.stream().anyMatch(QueryParameter::dependsOnType);
-    session.offer(isDescribing ? asked.description() : asked.execution(List.of()));
+    rounds = new QueryRounds(asked.sql, asked.parameters);
+    session.offer(rounds.next());
   }
 
   private static SqlException leftOpen() {
@@ -169,10 +127,8 @@ final class HttpQuery {
       }
       goesOn = session.step(out);
       isReady = (!goesOn || out.size() >= Step.CHUNK_BYTES) && takeReplies();
-      if (isReady && isDescribing && error == null) {
-        isDescribing = false;
-        current = new Result();
-        session.offer(asked.execution(parameterTypes));
+      if (isReady && !rounds.isInLast() && error == null) {
+        session.offer(rounds.next());
         isReady = false;
         goesOn = true;
       }
@@ -209,9 +165,11 @@ final class HttpQuery {
     replies.add(out.since(0));
     out.clear();
     for (FramedMessage reply; (reply = replies.next()) != null; ) {
+      if (rounds.takes(reply)) {
+        continue;
+      }
       ByteBuffer body = reply.body();
       switch (reply.type()) {
-        case 't' -> parameterTypes = typesIn(body);
         case 'T' -> describe(body);
         case 'D' -> {
           current.rows.raw(reply.bytes(), FramedMessage.HEADER_BYTES, body.remaining());
@@ -235,10 +193,6 @@ final class HttpQuery {
       error = value.isEmpty() ? error : error.with(field, value);
     }
     return error;
-  }
-
-  private static List<Integer> typesIn(ByteBuffer description) {
-    return Stream.generate(description::getInt).limit(description.getChar()).toList();
   }
 
   private void describe(ByteBuffer body) {
@@ -295,11 +249,19 @@ final class HttpQuery {
     json.writeEndArray();
   }
 
-  private static void writeValue(byte[] bytes, int type, JsonGenerator json) {
-    String value =
-        type == BINARY
-            ? "\\x" + HexFormat.of().formatHex(bytes)
-            : new String(bytes, StandardCharsets.UTF_8);
+  /** The request may have set {@code client_encoding}, and it may have committed too. */
+  private String textOf(byte[] bytes) {
+    try {
+      return TextFormat.utf8(bytes, 0, bytes.length);
+    } catch (SqlException malformed) {
+      throw new SqlException(
+          asked.traits.looksHarmless() ? malformed.state() : SqlState.OUTCOME_UNKNOWN,
+          "the result is not UTF-8: leave client_encoding as it is");
+    }
+  }
+
+  private void writeValue(byte[] bytes, int type, JsonGenerator json) {
+    String value = type == BINARY ? "\\x" + HexFormat.of().formatHex(bytes) : textOf(bytes);
     if (type == BOOLEAN) {
       json.writeBoolean(value.equals("t"));
     } else if (NUMBERS.contains(type) && Character.isDigit(value.charAt(value.length() - 1))) {

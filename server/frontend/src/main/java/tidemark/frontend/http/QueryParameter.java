@@ -2,7 +2,6 @@ package tidemark.frontend.http;
 
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.SqlType;
 import tidemark.passthrough.wire.FramedMessage;
 import tools.jackson.databind.JsonNode;
 
@@ -21,15 +20,6 @@ record QueryParameter(@Nullable String asSent, @Nullable String asArray) {
 
   boolean dependsOnType() {
     return asArray != null;
-  }
-
-  /**
-   * Any other type would take {@code {}} for a value of its own. In an array of JSON, a string
-   * would lose its quotes.
-   */
-  @Nullable String forType(int oid) {
-    SqlType type = dependsOnType() ? SqlType.ofOid(oid) : null;
-    return type != null && type.isArray() && !type.element().isJson() ? asArray : asSent;
   }
 
   private static String elementOf(JsonNode value) {

@@ -29,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.springframework.http.HttpStatus;
+import org.springframework.http.ResponseEntity;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.stereotype.Controller;
 import org.springframework.web.bind.annotation.PathVariable;
@@ -77,11 +78,25 @@ class SpringRecipeTest {
       };
     }
 
-    /** As when a transaction commits after its method has sent the redirect. */
-    @RequestMapping("/write/after-redirect")
-    public void redirectAndWrite(HttpServletResponse response) throws IOException {
-      response.sendRedirect("/read");
+    /** As when a transaction commits after its method has answered. */
+    @RequestMapping("/write/after-{answer}")
+    public void answerAndWrite(@PathVariable("answer") String answer, HttpServletResponse response)
+        throws IOException {
+      switch (answer) {
+        case "redirect" -> response.sendRedirect("/read");
+        case "error" -> response.sendError(402);
+        default -> {
+          response.getWriter().print("a page");
+          response.flushBuffer();
+        }
+      }
       write();
+    }
+
+    @RequestMapping("/guarded")
+    public ResponseEntity<String> redirectAndGoOn(HttpServletResponse response) throws IOException {
+      response.sendRedirect("/read");
+      return ResponseEntity.ok("members only");
     }
 
     @RequestMapping("/page")
@@ -148,7 +163,15 @@ class SpringRecipeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"plain, 200", "redirect, 302", "refuse, 402", "fail, 500", "after-redirect, 302"})
+  @CsvSource({
+    "plain, 200",
+    "redirect, 302",
+    "refuse, 402",
+    "fail, 500",
+    "after-redirect, 302",
+    "after-error, 402",
+    "after-body, 200"
+  })
   void everyWayOutOfARequestSavesTheToken(String ending, int status) throws Exception {
     send("/read");
     HttpResponse<String> response = receive(send("/write/" + ending));
@@ -169,6 +192,22 @@ class SpringRecipeTest {
       assertReadsItsWrite();
       assertTrue(cookies.size() <= 2, cookies.toString());
     }
+  }
+
+  @Test
+  void aRedirectEndsTheResponse() throws Exception {
+    HttpResponse<String> response = send("/guarded");
+    assertEquals("302 ", response.statusCode() + " " + response.body());
+  }
+
+  @Test
+  void theCookiesOfABurstOfRequestsFailNoResponse() throws Exception {
+    for (int token = 1; token <= 150; token++) {
+      cookies.put("tidemark_token_" + token, Integer.toString(token));
+    }
+    assertEquals(200, receive(send("/write/plain")).statusCode());
+    assertTrue(cookies.size() < 150);
+    assertReadsItsWrite();
   }
 
   @Test

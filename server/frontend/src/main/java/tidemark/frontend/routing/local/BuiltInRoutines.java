@@ -16,7 +16,18 @@ import tidemark.sql.syntax.Lexemes;
 final class BuiltInRoutines {
   /** Only its argument tells whether a call of these functions is Tidemark's. */
   private static final Set<String> OF_SESSION =
-      Set.of("current_setting", "set_config", "use_token", "select", "(", ")", ",", ".", "::");
+      Set.of(
+          "current_setting",
+          "set_config",
+          "use_token",
+          "select",
+          "cast",
+          "coalesce",
+          "(",
+          ")",
+          ",",
+          ".",
+          "::");
 
   private BuiltInRoutines() {}
 

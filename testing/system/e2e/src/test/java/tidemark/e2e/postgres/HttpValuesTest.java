@@ -34,9 +34,9 @@ class HttpValuesTest {
             20,
             4,
             """
-            CREATE DOMAIN document AS jsonb;
+            CREATE DOMAIN document AS jsonb; CREATE TYPE mood AS ENUM ('good');
             CREATE TABLE doc (id serial PRIMARY KEY, body jsonb, own document, note text,
-              tags text[], bodies jsonb[])
+              tags text[], bodies jsonb[], codes char(2)[], moods mood[])
             """);
   }
 
@@ -93,6 +93,9 @@ class HttpValuesTest {
           body | [1, ["a"], null]       | [1, ["a"], null]
           own  | []                     | []
           note | ["a"]                  | ["a"]
+          codes | ["PT"]                | {PT}
+          moods | ["good"]              | {good}
+          bodies | [{}]                 | {"{}"}
           tags | []                     | {}
           tags | ["a b", null, "NULL"]  | {"a b",NULL,"NULL"}
           """)
@@ -111,7 +114,6 @@ class HttpValuesTest {
           """
           body   | {"a": "cut \\ud83d"}
           body   | [{"a": "cut \\ud83d"}]
-          bodies | ["1"]
           """)
   void aValueThatWouldChangeIsRefused(String column, String value) throws Exception {
     assertAnswer("400 {\"code\":\"22", insertion(column, value));
@@ -139,10 +141,11 @@ class HttpValuesTest {
   @ValueSource(
       strings = {
         "SET client_encoding = 'LATIN1'",
-        "SET LOCAL NAMES 'LATIN1'",
+        "/* first */ SET LOCAL NAMES 'LATIN1'",
         "SELECT set_config('Client_Encoding', 'LATIN1', true)"
       })
-  void anotherEncodingIsRefused(String change) throws Exception {
-    assertAnswer("400 {\"code\":\"0A000\"", "{\"sql\": \"%s; SELECT chr(233)\"}".formatted(change));
+  void textInAnotherEncodingIsAnError(String change) throws Exception {
+    assertAnswer("200 ", "{\"sql\": \"SELECT $$; %s$$\"}".formatted(change));
+    assertAnswer("400 {\"code\":\"22021\"", "{\"sql\": \"%s; SELECT chr(233)\"}".formatted(change));
   }
 }
