@@ -7,12 +7,13 @@ import * as postgresToken from './postgres-token.js';
 
 const READ = 'SELECT name FROM item WHERE id = 1';
 const port = Number(process.env.FAR_PORT);
-const [near, far, farSql] = [new pg.Pool(), new pg.Pool({ port }), postgres({ port })];
+const [near, far, nearSql, farSql] = [new pg.Pool(), new pg.Pool({ port }), postgres(), postgres({ port })];
 
-/** @type {((user: {token: string}, sql: string) => Promise<any[]>)[]} */
+/** @type {((user: {token: string}, sql: string, isNear?: boolean) => Promise<any[]>)[]} */
 const helpers = [
-  (user, sql) => pgToken.withToken(far, user, async (db) => (await db.query(sql)).rows),
-  (user, sql) => postgresToken.withToken(farSql, user, async (db) => [...(await db.unsafe(sql))]),
+  (user, sql, isNear) => pgToken.withToken(isNear ? near : far, user, async (db) => (await db.query(sql)).rows),
+  (user, sql, isNear) =>
+    postgresToken.withToken(isNear ? nearSql : farSql, user, async (db) => [...(await db.unsafe(sql))]),
 ];
 for (const [n, ask] of helpers.entries()) {
   for (const server of ["''", "'@' || extract(epoch FROM pg_postmaster_start_time())", "'@1.000000'"]) {
@@ -20,12 +21,12 @@ for (const [n, ask] of helpers.entries()) {
     await near.query('UPDATE item SET name = $1 WHERE id = 1', [name]);
     const given = await near.query(`SELECT pg_current_wal_insert_lsn() || ${server} AS token`);
     const user = { token: given.rows[0].token };
-    await ask(user, 'SHOW tidemark.source');
-    assert.equal(user.token, given.rows[0].token);
+    // A call that reads nothing, at another site, must leave a token that covers the write.
+    await ask(user, 'SHOW tidemark.source', true);
     assert.deepEqual(await ask(user, READ), [{ name }]);
   }
   await ask({ token: '0/0' }, READ);
   await assert.rejects(ask({ token: 'junk' }, READ), { code: '22023' });
 }
-await Promise.all([near.end(), far.end(), farSql.end()]);
+await Promise.all([near.end(), far.end(), nearSql.end(), farSql.end()]);
 console.log('passed');

@@ -7,14 +7,18 @@ from psycopg_pool import ConnectionPool
 
 from tidemark_token import User, connection_for
 
-with psycopg.connect(autocommit=True) as near, ConnectionPool(f"port={os.environ['FAR_PORT']}") as far:
+with (
+    psycopg.connect(autocommit=True) as near,
+    ConnectionPool() as nearby,
+    ConnectionPool(f"port={os.environ['FAR_PORT']}") as far,
+):
     for server in ("''", "'@' || extract(epoch FROM pg_postmaster_start_time())"):
         near.execute("UPDATE item SET name = %s WHERE id = 1", [server])
         [(position,)] = near.execute(f"SELECT pg_current_wal_insert_lsn() || {server}")
         user = User(position)
-        with connection_for(far, user):
+        # A call that reads nothing, at another site, must leave a token that covers the write.
+        with connection_for(nearby, user):
             pass
-        assert user.token == position, user
         with connection_for(far, user) as db:
             assert db.execute("SELECT name FROM item WHERE id = 1").fetchall() == [(server,)]
     with connection_for(far, user := User("1")) as db:

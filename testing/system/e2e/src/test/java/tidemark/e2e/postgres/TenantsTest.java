@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
 
 /** However a session chooses its tenant, the site shows it the rows that PostgreSQL would. */
 class TenantsTest {
@@ -243,6 +244,33 @@ class TenantsTest {
       assertFalse(givesRows(client, read));
     } finally {
       fronted.direct("DROP TABLE theirs; DROP ROLE IF EXISTS acme, former, globex");
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the second tenant's row")
+  void aLocalRoleKeepsItsRightsWhenItsTransactionLeavesTheSite() throws Exception {
+    fronted.direct(
+        """
+        CREATE ROLE one ROLE guest; CREATE ROLE two ROLE guest;
+        CREATE TABLE of_two (id int PRIMARY KEY); INSERT INTO of_two VALUES (1);
+        GRANT SELECT ON of_two TO two; ALTER TABLE of_two OWNER TO app;
+        """);
+    fronted.awaitLocal("SELECT id FROM of_two");
+    try (RawClient client = far("app.tenantId", "a")) {
+      Eventually.expect(
+          "the site to follow the change of role",
+          () ->
+              !ask(client, "ROLLBACK", "BEGIN", "SET LOCAL ROLE one", READ).isEmpty()
+                  && isLocal(client)
+                  && fronted
+                      .direct(
+                          "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction' AND usename = 'guest'")
+                      .equals("0"));
+      fronted.direct("ALTER ROLE one RENAME TO other; ALTER ROLE two RENAME TO one");
+      assertFalse(givesRows(client, "SELECT id, random() FROM of_two"), "the second tenant's row");
+    } finally {
+      fronted.direct("DROP TABLE of_two; DROP ROLE IF EXISTS one, two, other");
     }
   }
 
