@@ -36,7 +36,7 @@ good at the same time, which PostgreSQL's own cannot be.
 
 - After an outage of home of over 10 s, a site's first statements wait for one try of their login.
 - A login that the watch cannot see, such as one of home's own role, needs a free connection on the server every few seconds. The pool gives up an idle one
-  for it. If others take that too for 10 s, its statements fail with `72000` or `53000` until there is room.
+  for it. If others take that too for 10 s, its statements fail with `53000` until there is room.
 - A reload of a server that stays quite full for 5 s ends sessions, since `pg_hba.conf` may have changed.
 - Changing a password rolls back the role's open transactions. `CONNECTION LIMIT 0` now ends its sessions too.
 

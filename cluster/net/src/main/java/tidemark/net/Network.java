@@ -28,7 +28,9 @@ public interface Network {
     /** Figures of statements, between the nodes of a site. */
     QUERIES,
     /** Writes that have just been confirmed, between the nodes of a site. */
-    WRITES
+    WRITES,
+    /** Cancel requests that have reached another node of the site than their connection's. */
+    CANCELS
   }
 
   /** How a message crosses between sites. Inside a site all lanes are alike. */

@@ -72,14 +72,18 @@ final class Dialler {
   }
 
   /** With start-up parameters besides the login's own. */
-  void dialWith(PostgresLogin login, Map<String, String> more, Reply<ServerConnection> reply) {
-    new Attempt(login, more, firstHost, url.hosts().size() - 1, _ -> {}, reply).start();
+  void dialWith(
+      PostgresLogin login,
+      Map<String, String> more,
+      Consumer<Authentication> onExchange,
+      Reply<ServerConnection> reply) {
+    new Attempt(login, more, firstHost, url.hosts().size() - 1, onExchange, reply).start();
   }
 
   /** Also gives the exchange of passwords as it begins, which tells how far a failure got. */
   void dial(
       PostgresLogin login, Consumer<Authentication> onExchange, Reply<ServerConnection> reply) {
-    new Attempt(login, Map.of(), firstHost, url.hosts().size() - 1, onExchange, reply).start();
+    dialWith(login, Map.of(), onExchange, reply);
   }
 
   boolean hasStandbys() {

@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.Reply;
-import tidemark.core.Scheduler;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
@@ -23,8 +22,6 @@ import tidemark.postgres.connect.Link;
  * may follow without the session noticing. That wait is a round trip inside the home site.
  */
 final class Exchange implements ServerConnection.Listener, Preparations.Line {
-  private static final long CANCEL_RETRY_NANOS = 20 * Scheduler.MILLIS;
-
   /** That there is no row is as much of a finding as a row. */
   private static final Set<String> FINDS_NONE = Set.of("SELECT 0", "FETCH 0", "COPY 0");
 
@@ -64,6 +61,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private final Owner owner;
   private final Preparations preparations;
   private final Clearances clearances;
+  private final Cancel cancel;
   private final Awaited<Sent> awaited = new Awaited<>(_ -> {});
 
   /** Whether nothing more is sent until all has been answered. */
@@ -72,6 +70,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Queries and cancel requests of our own that are under way. */
   private int errands;
 
+  private boolean isRequestingCancel;
   private boolean settlesAfterErrands;
   private boolean isAskedSoFar;
   private boolean hasObjected;
@@ -99,7 +98,6 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether a Sync of ours is ending what a Query should have. */
   private boolean endsQuery;
 
-  private long groups;
   private long groupStartNanos;
   private long closedTsAtStart;
   private long blindSpotsAtStart;
@@ -129,6 +127,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     preparations = new Preparations(pool, connection, state, this);
     clearances = new Clearances(connection.reported, this);
     groupStartNanos = pool.scheduler.nowNanos();
+    cancel = new Cancel(pool.scheduler, this::requestCancel);
     connection.handOver(this);
   }
 
@@ -173,6 +172,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     if (!message.isFirst()) {
       if (!dropsPieces) {
+        cancel.onSending();
         transcript().add(message);
         connection.send(message);
       }
@@ -185,6 +185,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     if (drains || errands > 0 || clearsFirst(message)) {
       return false;
+    }
+    cancel.onSending();
+    if (cancel.stops(message)) {
+      stumbleBefore(message);
     }
     if (nextLockTimeout != null
         && (message.type() != Note.TYPE || Note.read(message) instanceof Note.Prepare)) {
@@ -400,30 +404,50 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         });
   }
 
-  /** Cancels the group that is running, or the one that is about to. */
-  void cancel() {
-    long group = groups;
-    if (!awaited.isEmpty()) {
-      // Nothing else is sent meanwhile, so that a slow request cannot hit the next statement.
-      errands++;
-      pool.dialler.cancel(
-          connection,
-          () -> {
-            errands--;
-            if (errands == 0 && settlesAfterErrands) {
-              settlesAfterErrands = false;
-              settle();
-            }
-            owner.proceed();
-          });
-    } else if (errands > 0 && !groupHasEnded) {
-      pool.scheduler.schedule(
-          CANCEL_RETRY_NANOS,
-          () -> {
-            if (groups == group && connection.channel.isActive()) {
-              cancel();
-            }
-          });
+  /**
+   * Cancels the group that is running, or the one that is about to.
+   *
+   * @param hasMore whether something of the session's has come and has yet to be taken
+   */
+  void cancel(boolean hasMore) {
+    if (!awaited.isEmpty() || (hasMore && !groupHasEnded && !awaited.skips())) {
+      cancel.begin();
+    }
+  }
+
+  /** It has taken all that has come. A cancel must not outlast that, to hit what comes later. */
+  void onCaughtUp() {
+    if (awaited.isEmpty()) {
+      cancel.end();
+    }
+  }
+
+  private void requestCancel() {
+    if (awaited.isEmpty() || isRequestingCancel || !connection.isOpen()) {
+      return;
+    }
+    // Nothing else is sent meanwhile, so that a slow request cannot hit the next statement.
+    errands++;
+    isRequestingCancel = true;
+    pool.dialler.cancel(
+        connection,
+        () -> {
+          errands--;
+          isRequestingCancel = false;
+          if (errands == 0 && settlesAfterErrands) {
+            settlesAfterErrands = false;
+            settle();
+          }
+          owner.proceed();
+        });
+  }
+
+  private void stumbleBefore(FramedMessage message) {
+    cancel.end();
+    if (message.type() == 'E') {
+      send(Cancel.STUMBLE, Sent.CLIENTS);
+    } else {
+      sendUnseen(Cancel.STUMBLE, _ -> {});
     }
   }
 
@@ -500,6 +524,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       case 'E' -> {
         takesCopyData = false;
         failedUnasked = sent.onAnswer != null;
+        cancel.end();
+        if (Cancel.isStumble(message)) {
+          owner.tell(FramedMessage.error("ERROR", Cancel.error("user request")));
+          return;
+        }
         boolean metLock =
             isHurried
                 && message.field('C').equals(Link.LOCKED)
@@ -599,7 +628,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     owner.tell(ready);
     preparations.endGroup();
     clearances.endGroup();
-    groups++;
+    cancel.end();
     groupStartNanos = pool.scheduler.nowNanos();
     isAskedSoFar = false;
     ranOurs = false;

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
 import tidemark.passthrough.wire.PostgresLogin;
 
 /**
@@ -16,9 +17,31 @@ final class ExternalLogins {
   private static final int MAX_LOGINS = 10_000;
   private static final int MAX_TOKENS = 8;
 
+  /** By when the sites have had their logins tried by a home that is new to them. */
+  private static final long GATHERING_NANOS = 5 * Scheduler.SECONDS;
+
   /** By the login without a password, those that have not been refused yet. The newest is last. */
   private final Cache<PostgresLogin, SequencedSet<PostgresLogin>> tokens =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_LOGINS).build();
+
+  /** By the login without a password, since when none of its tokens has been known. */
+  private final Cache<PostgresLogin, Long> gathering =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_LOGINS).build();
+
+  /** A session's own token has expired. A home that has only just started may know no other yet. */
+  void onExpired(PostgresLogin login, long nowNanos) {
+    if (!has(login)) {
+      tokens.put(bare(login), new LinkedHashSet<>());
+      gathering.put(bare(login), nowNanos);
+    }
+    onRefused(login);
+  }
+
+  /** Whether a good token may be about to come, though it has none. */
+  boolean expectsToken(PostgresLogin login, long nowNanos) {
+    Long sinceNanos = gathering.getIfPresent(bare(login));
+    return sinceNanos != null && nowNanos - sinceNanos < GATHERING_NANOS;
+  }
 
   void onAccepted(PostgresLogin login, boolean wasInClear) {
     if (wasInClear) {

@@ -95,6 +95,9 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     }
     FramedMessage message = peek();
     if (message == null) {
+      if (exchange != null && !hasMore()) {
+        exchange.onCaughtUp();
+      }
       return false;
     }
     if (open == null) {
@@ -119,6 +122,10 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
       return false;
     }
     return true;
+  }
+
+  private boolean hasMore() {
+    return !taken.isEmpty() || !input.isBetweenMessages();
   }
 
   private @Nullable FramedMessage peek() {
@@ -377,9 +384,9 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   @Override
   public void onInterrupt() {
     if (exchange != null) {
-      exchange.cancel();
-    } else if (isWaiting || connection != null) {
-      refuse(new SqlException("57014", "canceling statement due to user request"));
+      exchange.cancel(hasMore());
+    } else if (isWaiting || connection != null || (!isOver && hasMore())) {
+      refuse(Cancel.error("user request"));
     }
   }
 

@@ -1,5 +1,6 @@
 package tidemark.pool;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -284,9 +285,24 @@ final class Pool {
     PostgresLogin login = borrower.opening().login();
     return lockWaits.holdsBack(borrower.topic())
         || (!isMirrored(login) && haveOthersTheirShare())
-        || (external.newestFor(login) == null
-            && countAlike(login) > 0
-            && freeFor(borrower) == null);
+        || (external.newestFor(login) == null && mayYetGetOne(login) && freeFor(borrower) == null);
+  }
+
+  /** For a login whose tokens have all expired. Others may keep theirs for good. */
+  private boolean mayYetGetOne(PostgresLogin login) {
+    long nowNanos = scheduler.nowNanos();
+    Stream<PostgresLogin> soonFree =
+        Stream.concat(
+            dialling.keySet().stream().map(each -> each.opening().login()),
+            connections().stream()
+                .filter(
+                    each ->
+                        idle.contains(each)
+                            ? each.reservedNanos > nowNanos
+                            : !pinned.contains(each))
+                .map(each -> each.login));
+    return external.expectsToken(login, nowNanos)
+        || soonFree.anyMatch(each -> external.areAlike(each, login));
   }
 
   /** Other databases leave half of the pool to the mirrored one. */
@@ -506,6 +522,10 @@ final class Pool {
     return hasRoom() && dialling.size() < MAX_DIALLING && mayDial();
   }
 
+  private boolean canDialFor(PostgresLogin login) {
+    return canDial() && external.newestFor(login) != null;
+  }
+
   private boolean mayDial() {
     return scheduler.nowNanos() >= nextDialNanos;
   }
@@ -524,7 +544,7 @@ final class Pool {
         int fit = each.residue == null ? 0 : each.residue.fitFor(borrower.state());
         // Its session would lose lastval(), which nothing can restore.
         boolean isMissed = each.residue != null && each.residue.hasSequences();
-        fit = fit < 0 || (isMissed && canDial()) ? -1 : isMissed ? 0 : fit + 1;
+        fit = fit < 0 || (isMissed && canDialFor(opening.login())) ? -1 : isMissed ? 0 : fit + 1;
         if (fit > bestFit && each.reservedNanos <= scheduler.nowNanos()) {
           best = each;
           bestFit = fit;
@@ -587,12 +607,19 @@ final class Pool {
   private void connect(Borrower borrower) {
     PostgresLogin own = borrower.opening().login();
     PostgresLogin login = Objects.requireNonNullElse(external.newestFor(own), own);
+    List<Authentication> exchanges = new ArrayList<>(1);
     dialler.dialWith(
         login,
         borrower.state().startsWith,
+        exchanges::add,
         Reply.of(
             connection -> onReady(connection, borrower),
-            error -> onDialFailed(borrower, login, error)));
+            error -> {
+              if (!exchanges.isEmpty() && exchanges.getLast().hasExpired(error)) {
+                external.onExpired(login, scheduler.nowNanos());
+              }
+              onDialFailed(borrower, login, error);
+            }));
   }
 
   private void onReady(ServerConnection connection, Borrower borrower) {

@@ -30,6 +30,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
@@ -51,6 +52,8 @@ import tidemark.frontend.routing.state.Audits;
 import tidemark.frontend.routing.state.KeptAnswers;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
+import tidemark.net.Network;
+import tidemark.net.Peer;
 import tidemark.origin.Backend;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Origin;
@@ -173,6 +176,13 @@ public final class Frontend {
                     new SplittableRandom(new SecureRandom().nextLong()))));
     Drill.maybeStart();
     sqlPorts.forEach((each, port) -> port.routeWith(Objects.requireNonNull(routings.get(each))));
+  }
+
+  /**
+   * Has a cancel request act at any node of the site. Call it on that thread, before it listens.
+   */
+  public void shareCancels(Scheduler scheduler, Network network, Supplier<List<Peer>> neighbours) {
+    Objects.requireNonNull(sqlPorts.get(loop.next())).shareCancels(scheduler, network, neighbours);
   }
 
   private static int maxConnections() {

@@ -116,6 +116,11 @@ public final class Node {
     SharedTokens sharedTokens =
         gateway.call(
             () -> new SharedTokens(gateway, beside, neighbours, () -> role.backend().catalogAt(0)));
+    gateway.call(
+        () -> {
+          frontend.shareCancels(gateway, beside, neighbours);
+          return true;
+        });
     if (settings.memoryBytes() >= LEAST_REHEARSING_BYTES) {
       role.practiseOn(new PracticeStage(frontend, sharedTokens));
     }

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
 import tidemark.net.Network.Lane;
 import tidemark.passthrough.tunnel.LongTransfers.Sent;
@@ -21,6 +22,11 @@ public final class Stream {
 
   private static final int SEGMENT_BYTES = 60 << 10;
   private static final int REPORT_BYTES = 256 << 10;
+
+  /** Pacing gives a segment a whole turn, so a long stream has only so many short ones out. */
+  private static final int SHORT_BYTES = 16 << 10;
+
+  private static final int MOST_SHORT = 64;
   private static final int TICKS_BEFORE_RESENDING = 7;
   private static final int FIRST_RESENT = 4;
   private static final int MOST_RESENT = 64;
@@ -39,7 +45,7 @@ public final class Stream {
     /** The other end has consumed so many bytes in all. Told only after a good many. */
     void onConsumed(long totalBytes);
 
-    /** Comes after all the bytes that had left when it was sent, consumed or not. */
+    /** Comes after all the bytes that had left when it was sent, and the first that had not. */
     default void onInterrupt() {}
 
     /** The other end can wait no longer for what has yet to start. It may be told again. */
@@ -71,6 +77,8 @@ public final class Stream {
   private final Map<Long, byte[]> early = new HashMap<>();
   private long lastSent;
   private long sentBytes;
+  private long unsentBytes;
+  private int shortOnTheirWay;
   private long unacknowledgedBytes;
   private long consumedThere;
   private long consumedThereAsTold;
@@ -104,12 +112,17 @@ public final class Stream {
   public void write(byte[] bytes) {
     for (int start = 0; start < bytes.length && !over; start += SEGMENT_BYTES) {
       int end = Math.min(bytes.length, start + SEGMENT_BYTES);
+      unsentBytes += end - start;
       unsent.add(end - start == bytes.length ? bytes : Arrays.copyOfRange(bytes, start, end));
     }
     sendWhatFits();
   }
 
   public void interrupt() {
+    if (!over && !unsent.isEmpty()) {
+      // Otherwise the other end might find nothing to interrupt.
+      sendNew(takeSegment(), false);
+    }
     if (!over) {
       sendNew(NOTHING, false);
     }
@@ -180,6 +193,7 @@ public final class Stream {
     while (!unacknowledged.isEmpty() && unacknowledged.peek().number() <= segment.received()) {
       Sent arrived = unacknowledged.remove();
       unacknowledgedBytes -= arrived.bytes().length;
+      shortOnTheirWay -= isShortAndPaced(arrived) ? 1 : 0;
       transfers.onArrived(arrived);
       idleTicks = 0;
     }
@@ -237,7 +251,7 @@ public final class Stream {
 
   private void sendWhatFits() {
     while (canSend() && !isLong) {
-      sendNew(unsent.remove(), false);
+      sendNew(takeSegment(), false);
       isLong = unacknowledgedBytes > REPORT_BYTES;
     }
     if (canSend()) {
@@ -248,19 +262,46 @@ public final class Stream {
   /** Says whether it wants another turn. */
   boolean sendInTurn() {
     if (canSend()) {
-      sendNew(unsent.remove(), true);
+      sendNew(takeSegment(), true);
     }
     return canSend();
   }
 
   private boolean canSend() {
-    return !over && !unsent.isEmpty() && sentBytes - consumedThere < WINDOW_BYTES;
+    return !over
+        && !unsent.isEmpty()
+        && sentBytes - consumedThere < WINDOW_BYTES
+        && (unsentBytes >= SHORT_BYTES || shortOnTheirWay < MOST_SHORT);
+  }
+
+  private static boolean isShortAndPaced(Sent segment) {
+    return segment.isLong() && segment.bytes().length < SHORT_BYTES;
+  }
+
+  /** Joins as many of the writes that wait as fit. */
+  private byte[] takeSegment() {
+    byte[] segment = unsent.remove();
+    if (fitsAfter(segment.length)) {
+      ByteWriter joined = new ByteWriter().raw(segment);
+      while (fitsAfter(joined.size())) {
+        joined.raw(unsent.remove());
+      }
+      segment = joined.toBytes();
+    }
+    unsentBytes -= segment.length;
+    return segment;
+  }
+
+  private boolean fitsAfter(int bytes) {
+    return !unsent.isEmpty() && bytes + unsent.peek().length <= SEGMENT_BYTES;
   }
 
   private void sendNew(byte[] bytes, boolean isInTurn) {
     sentBytes += bytes.length;
     unacknowledgedBytes += bytes.length;
-    unacknowledged.add(transfers.onSent(++lastSent, bytes, isInTurn));
+    Sent sent = transfers.onSent(++lastSent, bytes, isInTurn);
+    unacknowledged.add(sent);
+    shortOnTheirWay += isShortAndPaced(sent) ? 1 : 0;
     send(lastSent, bytes, isInTurn);
   }
 

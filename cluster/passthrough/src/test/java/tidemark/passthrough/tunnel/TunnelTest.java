@@ -35,6 +35,7 @@ class TunnelTest {
     boolean isWaiting;
     boolean hasEnded;
     int interrupts;
+    int segments;
     boolean isOverdue;
 
     Stream stream() {
@@ -44,6 +45,7 @@ class TunnelTest {
     @Override
     public void onBytes(byte[] bytes) {
       received.writeBytes(bytes);
+      segments++;
       if (!isStuck) {
         stream().consumed(received.size());
       }
@@ -122,6 +124,24 @@ class TunnelTest {
   }
 
   private static final Weather STORM = new Weather(0.05, 0.05, 0.2, 300 * MILLIS);
+
+  @Test
+  void aBurstOfShortWritesCrossesInFewSegments() {
+    Rig rig = new Rig(1, Weather.CALM);
+    End sender = rig.open(new byte[] {1});
+    ByteArrayOutputStream sent = new ByteArrayOutputStream();
+    sent.write(1);
+    for (int i = 0; i < 40_000; i++) {
+      byte[] notice = "%080d".formatted(i).getBytes(StandardCharsets.US_ASCII);
+      sent.writeBytes(notice);
+      sender.stream().write(notice);
+    }
+    rig.await(
+        () -> !rig.accepted.isEmpty() && rig.accepted.getFirst().received.size() == sent.size());
+    End receiver = rig.accepted.getFirst();
+    assertArrayEquals(sent.toByteArray(), receiver.received.toByteArray());
+    assertTrue(receiver.segments < 4_000, receiver.segments + " segments");
+  }
 
   @Test
   void anOverdueStreamEndsEarlyOnlyIfItsReplicaIsSilent() {

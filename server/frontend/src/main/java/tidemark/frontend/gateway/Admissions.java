@@ -9,19 +9,16 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 import tidemark.passthrough.wire.RoleNews;
-import tidemark.passthrough.wire.Splitter;
 
 /**
  * The logins that PostgreSQL is known to have accepted in the last few seconds, so that only the
@@ -41,10 +38,6 @@ final class Admissions {
   private static final long RECHECK_NANOS = 4 * Scheduler.SECONDS;
   private static final long LATE_NEWS_NANOS = 6 * Scheduler.SECONDS;
   private static final long TICK_NANOS = 400 * Scheduler.MILLIS;
-  private static final long PATIENCE_NANOS = 4 * Scheduler.SECONDS;
-
-  /** Less than a handshake may take, so that the client hears why. */
-  private static final long CHECK_NANOS = 8 * Scheduler.SECONDS;
 
   private static final long UNUSED_NANOS = 600 * Scheduler.SECONDS;
 
@@ -55,8 +48,6 @@ final class Admissions {
 
   /** Further unused logins are forgotten rather than tried again. */
   private static final int MAX_UNUSED_TRIED = 64;
-
-  private static final int MAX_ANSWER_BYTES = 16 << 20;
 
   private record Asked(long untilNanos, long triedNanos, String verifier) {
     Asked and(Asked other) {
@@ -155,6 +146,7 @@ final class Admissions {
     long askedNanos = scheduler.nowNanos();
     long[] marks = asked.stream().mapToLong(it -> it.mark).toArray();
     new Question(
+            gateway,
             answer -> {
               newsAwaited--;
               for (int i = 0; i < marks.length && answer instanceof Note.Roles roles; i++) {
@@ -245,7 +237,12 @@ final class Admissions {
       if (isAwaited || (isInDoubt && !sessions.isEmpty() && failingSinceNanos != 0)) {
         return nowNanos - triedNanos > URGENT_NANOS;
       }
-      if (watch.needsTries() || isInDoubt || nowNanos - confirmedNanos > LATE_NEWS_NANOS) {
+      long unconfirmedNanos = nowNanos - confirmedNanos;
+      if (watch.needsTries() && unconfirmedNanos < LAPSE_NANOS) {
+        // Counted from the last try's start, so that slow ones do not let it lapse.
+        return unconfirmedNanos > RECHECK_NANOS && nowNanos - triedNanos > 2 * URGENT_NANOS;
+      }
+      if (isInDoubt || unconfirmedNanos > LATE_NEWS_NANOS) {
         return nowNanos - triedNanos > RECHECK_NANOS;
       }
       return watch == Note.Watch.BY_NEWS && nowNanos - triedNanos > VOUCH_NANOS;
@@ -294,7 +291,7 @@ final class Admissions {
       if (!isBeingChecked) {
         isBeingChecked = true;
         long askedNanos = scheduler.nowNanos();
-        new Question(answer -> onChecked(answer, askedNanos)).ask(new Note.Check(login));
+        new Question(gateway, answer -> onChecked(answer, askedNanos)).ask(new Note.Check(login));
       }
     }
 
@@ -411,58 +408,6 @@ final class Admissions {
         logins.remove(login, this);
         refusal = reason;
         sessions.forEach(session -> session.onEnd.run());
-      }
-    }
-  }
-
-  /** A stream with one message each way. If it fails, the answer is {@link Note.Lost}. */
-  private final class Question implements Pipe.Listener {
-    private final Consumer<Note> then;
-    private final Splitter answer = new Splitter("", MAX_ANSWER_BYTES);
-    private @Nullable Pipe pipe;
-
-    Question(Consumer<Note> then) {
-      this.then = then;
-    }
-
-    void ask(Note question) {
-      pipe = gateway.open(scheduler, PATIENCE_NANOS, this);
-      pipe.write(question.message().bytes());
-      if (question instanceof Note.Check) {
-        scheduler.schedule(
-            CHECK_NANOS,
-            () ->
-                finish(
-                    Note.Refused.of(
-                        new SqlException(
-                            "57P03", "the login cannot be checked: PostgreSQL does not answer"))));
-      }
-    }
-
-    @Override
-    public void onBytes(byte[] bytes) {
-      answer.add(bytes);
-      try {
-        FramedMessage message = answer.next();
-        if (message != null) {
-          finish(Note.read(message));
-        }
-      } catch (SqlException malformed) {
-        onEnd(true);
-      }
-    }
-
-    @Override
-    public void onEnd(boolean wasOpen) {
-      finish(new Note.Lost());
-    }
-
-    private void finish(Note note) {
-      Pipe open = pipe;
-      pipe = null;
-      if (open != null) {
-        open.close();
-        then.accept(note);
       }
     }
   }

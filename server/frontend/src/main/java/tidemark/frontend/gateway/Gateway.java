@@ -89,10 +89,10 @@ public final class Gateway {
       Pipe.Listener listener) {
     SqlException refusal = refusalOf(session, need);
     if (refusal == null) {
-      return start(new Pipe(this, loop, session::mayBorrow, listener), patienceNanos);
+      return start(new Pipe(this, loop, session, listener), patienceNanos);
     }
     session.comeBack();
-    Pipe pipe = new Pipe(this, loop, () -> false, listener);
+    Pipe pipe = new Pipe(this, loop, session, listener);
     pipe.refuse(refusal);
     return pipe;
   }
@@ -120,7 +120,7 @@ public final class Gateway {
    * @param patienceNanos how long to wait for a replica, if none is answering
    */
   public Pipe open(Executor loop, long patienceNanos, Pipe.Listener listener) {
-    return start(new Pipe(this, loop, () -> true, listener), patienceNanos);
+    return start(new Pipe(this, loop, null, listener), patienceNanos);
   }
 
   private Pipe start(Pipe pipe, long patienceNanos) {

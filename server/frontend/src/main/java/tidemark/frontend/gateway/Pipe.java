@@ -4,10 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.passthrough.tunnel.Stream;
 import tidemark.passthrough.wire.Note;
 
@@ -33,7 +33,10 @@ public final class Pipe {
 
   private final Gateway gateway;
   private final Executor loop;
-  private final BooleanSupplier mayOpen;
+
+  /** Null for a question of the node's own. */
+  private final @Nullable LoginShare session;
+
   private final Listener listener;
 
   // On the session's thread.
@@ -50,8 +53,8 @@ public final class Pipe {
   private @Nullable Stream stream;
   private long deadlineNanos;
 
-  Pipe(Gateway gateway, Executor loop, BooleanSupplier mayOpen, Listener listener) {
-    this.mayOpen = mayOpen;
+  Pipe(Gateway gateway, Executor loop, @Nullable LoginShare session, Listener listener) {
+    this.session = session;
     this.gateway = gateway;
     this.loop = loop;
     this.listener = listener;
@@ -136,6 +139,10 @@ public final class Pipe {
   /** Instead of starting, and on the session's thread. */
   void refuse(SqlException reason) {
     isRefused = true;
+    tellRefusal(reason);
+  }
+
+  private void tellRefusal(SqlException reason) {
     tell(() -> listener.onBytes(Note.Refused.of(reason).message().bytes()));
   }
 
@@ -147,7 +154,9 @@ public final class Pipe {
   }
 
   void tryToOpen() {
-    Stream opened = mayOpen.getAsBoolean() ? gateway.tunnel.open(new HandingOver()) : null;
+    boolean mayOpen = session == null || session.mayBorrow();
+    boolean isLate = gateway.scheduler.nowNanos() >= deadlineNanos - Stream.NOTICE_NANOS;
+    Stream opened = mayOpen ? gateway.tunnel.open(new HandingOver()) : null;
     if (opened != null) {
       gateway.unopened.remove(this);
       stream = opened;
@@ -155,7 +164,14 @@ public final class Pipe {
       early.forEach(opened::write);
       early.clear();
       setDue(deadlineNanos - gateway.scheduler.nowNanos());
-    } else if (gateway.scheduler.nowNanos() >= deadlineNanos - Stream.NOTICE_NANOS) {
+    } else if (session != null
+        && (session.whyEnded() != null || (isLate && !mayOpen && gateway.tunnel.isReachable()))) {
+      gateway.unopened.remove(this);
+      tellRefusal(
+          new SqlException(
+              SqlState.OVERLOADED,
+              "the statement was not run: PostgreSQL has not confirmed this session's login"));
+    } else if (isLate) {
       giveUp();
     }
   }

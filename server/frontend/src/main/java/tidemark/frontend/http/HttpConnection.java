@@ -230,6 +230,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
           request.head(),
           identity -> read(request, port.sessions, asked -> startQuery(identity, asked)));
     } else if (database != null) {
+      if (port.security != null) {
+        port.security.users().admit(null, channel, Objects.requireNonNull(account)::evict);
+      }
       startRoutedQuery(routing, database, request);
     } else if (looksLeft == 0) {
       throw new SqlException(

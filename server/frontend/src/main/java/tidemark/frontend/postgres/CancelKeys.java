@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** The keys with which a node's SQL connections can be cancelled, from any of its event loops. */
 final class CancelKeys {
@@ -15,15 +16,36 @@ final class CancelKeys {
    */
   private static final int FIRST_PROCESS_ID = 1 << 30;
 
+  /** The ten bits above these hint at the node. */
+  private static final int SERIAL_BITS = 20;
+
+  private static final int SERIALS = 1 << SERIAL_BITS;
+
   private final SecureRandom random = new SecureRandom();
   private final Map<Integer, Cancellable> byProcessId = new ConcurrentHashMap<>();
-  private int lastProcessId = Integer.MAX_VALUE;
+  private int firstProcessId = FIRST_PROCESS_ID;
+  private int lastSerial = -1;
+  private volatile @Nullable CancelRelay relay;
+
+  /** Call it before the first connection. */
+  synchronized void shareThrough(CancelRelay given, String node) {
+    relay = given;
+    firstProcessId = firstProcessIdOf(node);
+  }
+
+  private static int firstProcessIdOf(String node) {
+    return FIRST_PROCESS_ID + Math.floorMod(node.hashCode(), 1 << 10) * SERIALS;
+  }
+
+  static boolean mayBeOf(String node, int processId) {
+    return (processId & -SERIALS) == firstProcessIdOf(node);
+  }
 
   synchronized int newProcessId() {
     do {
-      lastProcessId = lastProcessId == Integer.MAX_VALUE ? FIRST_PROCESS_ID : lastProcessId + 1;
-    } while (byProcessId.containsKey(lastProcessId));
-    return lastProcessId;
+      lastSerial = (lastSerial + 1) % SERIALS;
+    } while (byProcessId.containsKey(firstProcessId + lastSerial));
+    return firstProcessId + lastSerial;
   }
 
   /** Lets the connection be cancelled until its channel closes, with the key that this gives. */
@@ -39,10 +61,22 @@ final class CancelKeys {
    * its next statement without fear for it.
    */
   void cancel(int processId, int secretKey, Runnable then) {
+    if (cancelOwn(processId, secretKey, then)) {
+      return;
+    }
+    CancelRelay others = relay;
+    if (others == null) {
+      then.run();
+    } else {
+      others.passOn(processId, secretKey, then);
+    }
+  }
+
+  /** Gives false, and runs nothing, if this node has no such connection. */
+  boolean cancelOwn(int processId, int secretKey, Runnable then) {
     Cancellable target = byProcessId.get(processId);
     if (target == null || target.secretKey != secretKey) {
-      then.run();
-      return;
+      return false;
     }
     target
         .channel
@@ -52,5 +86,6 @@ final class CancelKeys {
               target.cancel.run();
               then.run();
             });
+    return true;
   }
 }

@@ -272,6 +272,9 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   private void logInToPostgres(String password) {
     StartupOptions options = Objects.requireNonNull(startup);
     requireNotDraining();
+    if (port.security != null) {
+      port.security.users().admit(null, channel, Objects.requireNonNull(account)::evict);
+    }
     awaitsHome = true;
     Connection connection = new Connection(port, channel, Objects.requireNonNull(account));
     Logins.open(

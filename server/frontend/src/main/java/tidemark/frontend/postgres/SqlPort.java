@@ -2,9 +2,12 @@ package tidemark.frontend.postgres;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.gateway.Gateway;
@@ -13,6 +16,8 @@ import tidemark.frontend.routing.builtin.Sessions;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.wire.Output;
+import tidemark.net.Network;
+import tidemark.net.Peer;
 
 /** The PostgreSQL protocol, version 3, on each channel that it is given. All share one thread. */
 public final class SqlPort extends ChannelInitializer<Channel> {
@@ -49,6 +54,12 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   /** Lets it serve in front of PostgreSQL. Call it before the first connection. */
   public void routeWith(Routing given) {
     routing = given;
+  }
+
+  /** Call it on the scheduler's thread, before the first connection of this or one beside it. */
+  public void shareCancels(Scheduler scheduler, Network network, Supplier<List<Peer>> neighbours) {
+    cancelKeys.shareThrough(
+        new CancelRelay(scheduler, network, neighbours, cancelKeys), network.self().name());
   }
 
   /** Has a connection asked first whenever its socket is ready. Call it before the first one. */

@@ -147,7 +147,8 @@ public final class Router extends RoutedSession {
   @Override
   public void cancel() {
     passage.cancel();
-    if (waitingSinceNanos != 0) {
+    // A long statement may still be arriving.
+    if (waitingSinceNanos != 0 || (!isBusy() && !inbox.hasNoBytes())) {
       isCancelled = true;
       wake.run();
     }
@@ -422,6 +423,9 @@ public final class Router extends RoutedSession {
         new Departure(cause, culprit, state.settings.readsAsWeDo, turnNanos(), routing.nowNanos());
     passage.send(
         group, why, isFallback, overdue > 0 ? 0 : PATIENCE_NANOS - earlierNanos - waitedNanos());
+    if (isCancelled) {
+      passage.cancel();
+    }
     if (isFallback && waitedNanos() > SITE_WAIT_NANOS) {
       overdue = inbox.requests().size();
     }

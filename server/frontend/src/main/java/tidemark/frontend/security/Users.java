@@ -25,7 +25,10 @@ public final class Users {
   private static final Logger LOG = LoggerFactory.getLogger(Users.class);
   private static final SecureRandom RANDOM = new SecureRandom();
 
-  private record Admitted(Login login, Consumer<SqlException> evict) {}
+  /**
+   * @param login null for one of PostgreSQL's roles
+   */
+  private record Admitted(@Nullable Login login, Consumer<SqlException> evict) {}
 
   private final Path file;
   private final byte[] decoyKey = randomBytes(Verifier.KEY_BYTES);
@@ -81,8 +84,10 @@ public final class Users {
   /**
    * Has a connection evicted, on its event loop, when this login ends. Throws if it has ended
    * already. Call it on that loop; a later call for the same channel takes its place.
+   *
+   * @param login null for one of PostgreSQL's roles, which lasts while the file can be read
    */
-  public void admit(Login login, Channel channel, Consumer<SqlException> evict) {
+  public void admit(@Nullable Login login, Channel channel, Consumer<SqlException> evict) {
     // Listed before it is checked, so that no change falls between the two.
     if (connections.put(channel, new Admitted(login, evict)) == null) {
       channel.closeFuture().addListener(_ -> connections.remove(channel));
@@ -101,10 +106,13 @@ public final class Users {
     }
   }
 
-  private @Nullable SqlException whyEnded(Login login) {
+  private @Nullable SqlException whyEnded(@Nullable Login login) {
     UsersFile users = current;
     if (users == null) {
       return unreadable();
+    }
+    if (login == null) {
+      return null;
     }
     User now = users.get(login.name);
     return now != null && now.format().equals(login.user.format())

@@ -134,6 +134,21 @@ class ManagedServiceTest {
     }
   }
 
+  @Test
+  void anUnreadableUsersFileShutsOutPostgresRolesToo() throws Exception {
+    Path file = dir.resolve("secrets/nodes/db-1/users");
+    String users = Files.readString(file);
+    try (Session session = logIn("app", "lasting")) {
+      Files.writeString(file, "junk");
+      Eventually.expect("the session to be closed", () -> !session.jdbc().isValid(30));
+      assertEquals(
+          "57P03", assertThrows(SQLException.class, () -> logIn("app", "lasting")).getSQLState());
+    } finally {
+      Files.writeString(file, users);
+      awaitMirrored();
+    }
+  }
+
   private static boolean admits(String role, String token) {
     try (Session _ = home.connect("shop", role, token, "")) {
       return true;

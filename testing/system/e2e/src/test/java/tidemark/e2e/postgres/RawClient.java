@@ -118,10 +118,17 @@ final class RawClient implements AutoCloseable {
   }
 
   void cancel() throws IOException {
+    cancelAt(socket.getPort());
+  }
+
+  /** Returns once the server has closed the request's connection, as libpq does. */
+  void cancelAt(int port) throws IOException {
     byte[] request =
         FramedMessage.of('?', out -> out.bigEndian(80877102, 4).raw(cancelKey)).bytes();
-    try (Socket other = new Socket(socket.getInetAddress(), socket.getPort())) {
+    try (Socket other = new Socket(socket.getInetAddress(), port)) {
       other.getOutputStream().write(request, 1, request.length - 1);
+      other.setSoTimeout(60_000);
+      other.getInputStream().readAllBytes();
     }
   }
 

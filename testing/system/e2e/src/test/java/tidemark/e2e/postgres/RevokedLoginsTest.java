@@ -159,7 +159,7 @@ class RevokedLoginsTest {
         try {
           assertNotEquals("1000", session.read(READ));
         } catch (SQLException refusal) {
-          assertTrue(refusal.getSQLState().matches("28000|72000|08..."), refusal::toString);
+          assertTrue(refusal.getSQLState().matches("28000|72000|53000|08..."), refusal::toString);
         }
       }
     }
@@ -234,6 +234,44 @@ class RevokedLoginsTest {
       session.read("SELECT pg_try_advisory_lock(8)");
       fronted.direct("REVOKE CONNECT ON DATABASE other FROM public");
       awaitEnd(session);
+    }
+  }
+
+  @Test
+  void aSessionWhoseTokenHasExpiredTakesAConnectionThatUsedASequence() throws Exception {
+    try (Session first = newRole("t_serial", "guests, by_token");
+        Session second = logIn("t_serial", "t_serial")) {
+      first.write("INSERT INTO item (n) VALUES (1)");
+      directory.validTokens.remove("t_serial");
+      assertEquals("2", second.read("INSERT INTO item (n) VALUES (2) RETURNING n"));
+    }
+  }
+
+  @Test
+  void oneThatCanNeverHaveTheLastConnectionIsToldToLogInAgain() throws Exception {
+    try (Session first = newRole("t_pinned", "guests, by_token");
+        Session second = logIn("t_pinned", "t_pinned")) {
+      first.read("SELECT pg_try_advisory_lock(9)");
+      directory.validTokens.remove("t_pinned");
+      SQLException refusal = assertThrows(SQLException.class, () -> second.read(WRITE));
+      assertEquals("28000", refusal.getSQLState());
+    }
+  }
+
+  @Test
+  void aBusySessionWhoseTokenHasExpiredOutlivesHomeByAnothersToken() throws Exception {
+    directory.validTokens.add("newer");
+    try (Session old = newRole("t_restart", "guests, by_token");
+        Session _ = logIn("t_restart", "newer")) {
+      directory.validTokens.remove("t_restart");
+      fronted.cluster().fault("kill", "db-1");
+      fronted.cluster().fault("start", "db-1");
+      Eventually.expect(
+          "an answer or the session's end",
+          () -> old.jdbc().isClosed() || old.read("SELECT random()") != null);
+      assertTrue(old.jdbc().isValid(30));
+    } finally {
+      fronted.awaitLocal(READ);
     }
   }
 
