@@ -15,8 +15,10 @@ The mirror's own check shows only that the store fits the slot, which it does wh
 with all that it has. [Epochs](epochs.md) has the design. The wire protocol and the cache's disk have new versions, so
 a disk that may have mixed two logs is emptied.
 
-One more hole of the same kind was found by reading, and closed. Rows that had been fetched, and were waiting for the
-log, could be written to the disk after the cache had joined another history.
+Two more holes of the same kind were found by reading, and closed. Rows that had been fetched, and were waiting for the
+log, could be written to the disk after the cache had joined another history. And a `REPEATABLE READ` transaction that
+was open meanwhile could have gone on at the same timestamp of the other log. It now gets `40001`, which
+`TransactionTest.aSnapshotDoesNotOutliveItsHistory` shows.
 
 **Cost.** A frame, a reply from home and a message between caches name up to three epochs, of about 24 bytes each. A
 proof names up to 16. Every cache's disk is emptied once at the upgrade.

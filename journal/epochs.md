@@ -40,8 +40,16 @@ a foreign id, and the code for restores deals with it as before.
 Every message names the last three epochs, and a proof sixteen. Without that, the first frames and answers of a new
 leader would be foreign until a proof had arrived, and each failover would cost a round trip or a cache's memory.
 
-## What is left
+## A snapshot of memory
 
-A snapshot of a running machine's *memory* resumes within its tenure, so both logs have the same epoch. Nothing in the
-process can tell. After such a resume, restart home before it can reach the caches, or else restart those with
-empty disks.
+A machine that is resumed from a snapshot of its memory is still in its tenure, so at first both logs have one epoch. It is
+given away in one of two ways, and either ends the tenure.
+
+- If its timestamps have gone back, a relay's probe names a position beyond the one that the leader has just proved. That
+  cannot happen otherwise. This is the case of a mirror, and of a built-in database whose clock is still the snapshot's.
+- If the built-in database's clock is put right first, its timestamps would leap past the caches. So a leader whose wall
+  clock has gained 5 s on its elapsed-time clock appends nothing more in that tenure. A clock that is merely set forward
+  so far costs the transactions that are open.
+
+Both were tested only against models of home and of the clock. What remains is a resumed home that overtakes a cache
+before any relay has probed it: by writing that much WAL, or because the hypervisor has moved both clocks on alike.

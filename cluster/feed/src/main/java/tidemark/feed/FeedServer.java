@@ -176,6 +176,12 @@ public final class FeedServer {
     History history = Objects.requireNonNull(database.history());
     Epochs epochs = history.epochs();
     boolean isOnThisLog = epochs.has(probe.epoch(), probe.positionTs());
+    if (probe.epoch().equals(epochs.current()) && probe.positionTs() > closedTs) {
+      LOG.warn(
+          "{} has more of the log than this leader, which has gone back in time", relay.name());
+      database.endEpoch();
+      return;
+    }
     if (leases.renew(relay, probe.followers())) {
       LOG.info("Streaming the log to {}", relay.name());
       live.open(relay.site());

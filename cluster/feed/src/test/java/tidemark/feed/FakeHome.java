@@ -109,6 +109,16 @@ final class FakeHome {
     openEpoch();
   }
 
+  /** Goes on from an earlier snapshot of its memory, in the epoch that it was in then. */
+  void resumeEarlier(long micros) {
+    long snapshotTs = frames.floorKey(closedTs - micros);
+    clockShiftMicros -= closedTs - snapshotTs;
+    closedTs = snapshotTs;
+    frames.tailMap(snapshotTs, false).clear();
+    records.get(epoch()).tailMap(snapshotTs, false).clear();
+    confirmed.values().removeIf(ts -> ts > snapshotTs);
+  }
+
   private void openEpoch() {
     TreeMap<Long, RowChange> earlier = new TreeMap<>(records.get(epoch()).headMap(closedTs, true));
     history = history.inEpoch(new UUID(random.nextLong(), 2), closedTs);
@@ -210,6 +220,11 @@ final class FakeHome {
     @Override
     public void follow(LogListener listener) {
       listeners.add(listener);
+    }
+
+    @Override
+    public void endEpoch() {
+      openEpoch();
     }
 
     @Override

@@ -245,6 +245,19 @@ class LogDeliveryTest {
   }
 
   @Test
+  void aHomeThatIsResumedFromASnapshotOfItsMemoryLearnsItFromACache() {
+    Scene scene = Scene.of(3);
+    scene.world.runFor(10 * SECONDS);
+    scene.world.links().cutSite(SITE);
+    scene.world.runFor(SECONDS);
+    scene.home.resumeEarlier(10_000_000);
+    scene.world.links().heal();
+    scene.world.runFor(4 * SECONDS);
+    scene.assertSettled();
+    scene.running().forEach(cache -> assertEquals(2, cache.joins.size()));
+  }
+
+  @Test
   void aSiteThatHadNoneOfTheLostLogGoesOn() {
     Scene scene = Scene.of(3);
     scene.world.links().cutSite(SITE);

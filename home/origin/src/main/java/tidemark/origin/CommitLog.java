@@ -44,6 +44,11 @@ public interface CommitLog {
   }
 
   /**
+   * Has the leader start another epoch soon, since a cache has seen more of this one than it has.
+   */
+  default void endEpoch() {}
+
+  /**
    * The log from a timestamp below {@link #closedTs}: at least one batch, and about {@code
    * maxBytes} at most. Fails with 72000 if that part is no longer kept.
    */

@@ -24,6 +24,10 @@ public record ReadResult(
     this(rows, label, catalogVersion, source, history, null);
   }
 
+  public ReadResult in(UUID otherHistory) {
+    return new ReadResult(rows, label, catalogVersion, source, otherHistory, rest);
+  }
+
   public ReadResult followedBy(@Nullable RowStream more) {
     return new ReadResult(rows, label, catalogVersion, source, history, more);
   }

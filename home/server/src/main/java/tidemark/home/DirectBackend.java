@@ -109,7 +109,12 @@ final class DirectBackend implements Backend, HomeRoute {
   }
 
   @Override
-  public void read(Read read, long waitedNanos, Reply<ReadResult> reply) {
+  public void read(Read read, long waitedNanos, Reply<ReadResult> asker) {
+    // Answers come with epochs. But the log cannot go back while this replica and its sessions
+    // last.
+    Reply<ReadResult> reply =
+        Reply.of(
+            result -> asker.succeed(result.in(Floor.NO_HISTORY)), asker::fail, asker::isWanted);
     if (read.isPinnedBelow(read.token())) {
       reply.fail(Read.pinnedTooEarly());
       return;

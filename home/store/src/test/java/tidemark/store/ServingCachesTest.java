@@ -2,12 +2,14 @@ package tidemark.store;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -54,6 +56,21 @@ class ServingCachesTest {
     assertTrue(provedTs >= askedTs && provedTs <= db.database().closedTs());
     assertEquals(
         Database.UNAVAILABLE, db.<Long>await(db.members.getLast().replica::prove).error.state());
+  }
+
+  @Test
+  void anEpochEndsBeforeItsTimestampsLeapWithTheClockAndWhenItIsAskedTo() {
+    UUID first = db.database().history().epochs().current();
+    long laterTs = db.wallMicros() + 1_000_000;
+    db.clockErrorMicros = 3_600_000_000L;
+    db.settle();
+    assertTrue(db.database().closedTs() > laterTs);
+    assertFalse(db.database().history().epochs().has(first, laterTs));
+
+    UUID second = db.database().history().epochs().current();
+    db.database().endEpoch();
+    db.settle();
+    assertFalse(db.database().history().epochs().has(second, db.database().closedTs()));
   }
 
   @Test

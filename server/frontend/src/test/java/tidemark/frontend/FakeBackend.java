@@ -69,6 +69,7 @@ public final class FakeBackend implements Backend {
   private long frozenTs;
   private long lostAfterTs;
   private long lostThroughTs;
+  private long setBacks;
   private long lastTs = 100;
 
   public static FakeBackend withHotels() {
@@ -85,6 +86,11 @@ public final class FakeBackend implements Backend {
     install(initial);
     reads.clear();
     writes.clear();
+  }
+
+  /** Starts another line of commits with the same timestamps, as an old copy of a disk may. */
+  public void setBack() {
+    setBacks++;
   }
 
   /** Goes back to the three hotels as a restore does, which loses the timestamps since. */
@@ -186,7 +192,8 @@ public final class FakeBackend implements Backend {
         () -> {
           ResultRows rows = cached.computeIfAbsent(key, _ -> select(call));
           long label = read.pinnedTs() == 0 ? lastTs : read.pinnedTs();
-          return new ReadResult(rows, label, catalog.version(), source, new UUID(0, lostThroughTs));
+          return new ReadResult(
+              rows, label, catalog.version(), source, new UUID(setBacks, lostThroughTs));
         });
   }
 

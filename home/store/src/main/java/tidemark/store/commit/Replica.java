@@ -279,6 +279,11 @@ public final class Replica implements Database {
   }
 
   @Override
+  public void endEpoch() {
+    sequencer.execute(sequencer::endTenure);
+  }
+
+  @Override
   public void proveAtLeisure(Reply<Long> reply) {
     prove(/* isUrgent= */ false, reply);
   }

@@ -47,6 +47,12 @@ final class Sequencer {
   /** Recording a refusal takes room too, of which a full disk has only what the ballast left. */
   private static final int MAX_RECORDED_REFUSALS = 100_000;
 
+  /**
+   * A wall clock that leaps so far may be that of a machine resumed from an old snapshot. Its
+   * timestamps would pass those that were lost, in the same epoch, so the tenure ends first.
+   */
+  private static final long CLOCK_JUMP_MICROS = 5_000_000;
+
   private static final long MAX_OUTCOME_BYTES = 256 << 20;
 
   private final Executor thread;
@@ -64,6 +70,7 @@ final class Sequencer {
   private long tenureId;
 
   private long openedNanos;
+  private long openedClockLeadMicros;
   private long restoredAboveTs;
   private @Nullable SqlException refusal;
   private int recordedRefusals;
@@ -214,7 +221,12 @@ final class Sequencer {
     ReplicatedLog replicas = Objects.requireNonNull(log);
     Consumer<byte[]> append =
         bytes -> {
-          if (id == tenureId) {
+          if (id != tenureId) {
+            return;
+          }
+          if (upstream == null && clockLeadMicros() - openedClockLeadMicros > CLOCK_JUMP_MICROS) {
+            execute(() -> onDoubt(id));
+          } else {
             append(id, bytes);
           }
         };
@@ -227,11 +239,16 @@ final class Sequencer {
     return new Tenure(pipeline, environment, limits, retries);
   }
 
+  private long clockLeadMicros() {
+    return environment.wallMicros().getAsLong() - environment.nanos().getAsLong() / 1_000;
+  }
+
   private void maybeOpen() {
     if (isLeader && log != null && tenureId == Progress.NO_HISTORY) {
       RandomGenerator random = environment.random();
       tenureId = random.nextLong() | 1;
       openedNanos = environment.nanos().getAsLong();
+      openedClockLeadMicros = clockLeadMicros();
       long nowTs = upstream == null ? environment.wallMicros().getAsLong() : 0;
       long startTs = Math.max(nowTs, Math.max(restoredAboveTs, log.restoredAboveTs()) + 1);
       UUID historyId = new UUID(random.nextLong(), random.nextLong());
@@ -249,7 +266,7 @@ final class Sequencer {
     }
   }
 
-  private void endTenure() {
+  void endTenure() {
     tenureId = Progress.NO_HISTORY;
     if (tenure != null) {
       LOG.info("No longer leading the database");

@@ -189,6 +189,13 @@ class TransactionTest extends WireTest {
   }
 
   @Test
+  void aSnapshotDoesNotOutliveItsHistory() {
+    client.ask("BEGIN ISOLATION LEVEL REPEATABLE READ; " + READ);
+    backend.setBack();
+    assertEquals("E(40001) Z(E)", client.ask(READ));
+  }
+
+  @Test
   void modesComeFromTheSessionAndAreFixedByTheFirstQuery() {
     client.ask(
         "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ ONLY");

@@ -2,6 +2,7 @@ package tidemark.frontend.routing.builtin;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -37,6 +38,7 @@ final class Reader {
   private final List<Write.EarlierRead> remembered = new ArrayList<>();
   private long rememberedBytes;
   private long pinnedTs;
+  private @Nullable UUID pinnedHistory;
   private long earlyBytes;
 
   /** Rises when every read so far is given up. Other threads look at it. */
@@ -137,6 +139,10 @@ final class Reader {
         execution.onMismatch();
       } else {
         ReadResult result = attempt.get();
+        if (pinnedTs != 0 && !result.history().equals(pinnedHistory)) {
+          attempt.abandon();
+          throw conflict("the database has gone back since the transaction's snapshot");
+        }
         accept(execution, attempt.read.call(), result);
         return Answer.selected(execution.prepared.columns(), result.rows(), laterRows(attempt));
       }
@@ -239,6 +245,7 @@ final class Reader {
   }
 
   private void accept(Execution execution, Call call, ReadResult result) {
+
     Parameters parameters = scope.parameters;
     parameters.raiseToken(result);
     parameters.label(result.label());
@@ -249,6 +256,7 @@ final class Reader {
     }
     if (parameters.sharesSnapshot()) {
       pinnedTs = result.label();
+      pinnedHistory = result.history();
     }
     if (!execution.noWriteFollows && !parameters.isReadOnly()) {
       rememberedBytes += HomeTransaction.sizeOf(call.shape(), call.arguments());
