@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import tidemark.store.DiskDatabase;
+import tidemark.store.files.DataDirectory;
 
 /** Starts a new cluster from one surviving replica. */
 @Command(
@@ -39,6 +40,10 @@ final class RebuildCommand implements Callable<Integer> {
           "%s belongs to %s: run this as that user", dataDir, Files.getOwner(dataDir).getName());
     }
     long keptTs = DiskDatabase.rebuild(dataDir, history.aboveTs);
+    if (new DataDirectory(dataDir).isMirror()) {
+      System.out.printf("rebuilt %s; the mirror gets any later commits from PostgreSQL%n", dataDir);
+      return 0;
+    }
     System.out.printf(
         "rebuilt %s with the commits up to timestamp %d (%s); new commits start above timestamp %d%n",
         dataDir, keptTs, Instant.EPOCH.plus(keptTs, ChronoUnit.MICROS), history.aboveTs);

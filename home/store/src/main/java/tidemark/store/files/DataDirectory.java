@@ -70,7 +70,7 @@ public record DataDirectory(Path root) {
 
   /** A mirror would delete the tables that it found, and writes would spoil a mirror. */
   public void claimFor(boolean isMirror) throws IOException {
-    Path mark = root.resolve("MIRROR");
+    Path mark = mirrorMark();
     if (Files.exists(mark) && !isMirror) {
       throw new IOException(
           root + " holds a mirror of PostgreSQL: pass --postgres, or use another folder");
@@ -82,6 +82,14 @@ public record DataDirectory(Path root) {
       }
       replace(mark, "");
     }
+  }
+
+  public boolean isMirror() {
+    return Files.exists(mirrorMark());
+  }
+
+  private Path mirrorMark() {
+    return root.resolve("MIRROR");
   }
 
   /** Without its log a replica has forgotten what it acknowledged, whatever else is left. */

@@ -93,7 +93,7 @@ public final class Seeds {
           }
           sureTs[0] = committedTs;
           // A mirror gets every commit back from PostgreSQL.
-          if (read(storage, Meta::upstreamPosition).length == 0) {
+          if (!directory.isMirror()) {
             doubtTokensAbove(storage, committedTs);
           }
           Backups.beginNewHistory(storage, aboveTs);
