@@ -21,6 +21,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
@@ -93,7 +94,10 @@ class OperatorSlipsTest {
 
   private void awaitReady(int... nodes) throws InterruptedException {
     for (int node : nodes) {
-      Eventually.expect("node " + node + " to be ready", () -> readiness(node).equals("ok"));
+      Eventually.within(
+          DevCluster.READY_TIMEOUT,
+          "node " + node + " to be ready",
+          () -> readiness(node).equals("ok"));
     }
   }
 
@@ -105,7 +109,8 @@ class OperatorSlipsTest {
   }
 
   private void write(int node, String sql) throws InterruptedException {
-    Eventually.expect(
+    Eventually.within(
+        DevCluster.READY_TIMEOUT,
         sql,
         () -> {
           try (Session session = session(node)) {
@@ -122,7 +127,8 @@ class OperatorSlipsTest {
   /** What the cache itself first answers with the token of a new write. */
   private String cachedValue() throws InterruptedException {
     List<String> values = new ArrayList<>();
-    Eventually.expect(
+    Eventually.within(
+        DevCluster.READY_TIMEOUT,
         "an answer of the cache's own",
         () -> {
           try (Session session = session(CACHE)) {
@@ -176,7 +182,10 @@ class OperatorSlipsTest {
     stop(1);
     Files.move(folder(1), dir.resolve("lost"));
     start(1, homes(1));
-    Eventually.expect("the reason", () -> readiness(1).contains("has founded a second database"));
+    Eventually.within(
+        DevCluster.READY_TIMEOUT,
+        "the reason",
+        () -> readiness(1).contains("has founded a second database"));
     start(CACHE, homes(3));
     assertEquals("old", cachedValue());
   }

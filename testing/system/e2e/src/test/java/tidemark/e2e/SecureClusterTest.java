@@ -30,6 +30,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
@@ -68,7 +69,8 @@ class SecureClusterTest {
         secrets.resolve("nodes/db-3"),
         "data-dir = " + dir.resolve("db-3") + "\nhost = localhost");
     start("cache", "eu-1", 10, secrets.resolve("nodes/eu-1"), "site = eu");
-    Eventually.expect(
+    Eventually.within(
+        DevCluster.READY_TIMEOUT,
         "the cache to reach the database",
         () ->
             status(password)

@@ -24,7 +24,8 @@ import tidemark.testkit.FreePorts;
  * test's. It and every command run on the test's own class path, so nothing needs building first.
  */
 public final class DevCluster implements AutoCloseable {
-  private static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
+  /** For nodes to start, which takes many times longer on a crowded machine. */
+  public static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
   private final Path dir;
   private final Process dev;
