@@ -1,5 +1,6 @@
 package tidemark.check.run;
 
+import java.math.BigDecimal;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -32,6 +33,8 @@ final class Witness {
   private static final Pattern VALUE = Pattern.compile("\\[bigint]:(-?\\d+)");
   private static final Statement TRUNCATION = Statement.of(Form.CLEAR, 0, Warehouse.SHELVES - 1, 0);
 
+  private static final int TRIES = 300;
+
   private final long offset;
 
   private Witness(long offset) {
@@ -42,11 +45,25 @@ final class Witness {
   static Witness start(Session session) throws SQLException {
     session.execute(DROP);
     session.execute("SELECT pg_create_logical_replication_slot('check_witness', 'test_decoding')");
-    session.execute("SELECT tidemark.use_token('0/1')");
-    // A position stands for the timestamp just after it.
-    long offset = session.reportedToken() - 2;
-    session.replaceToken(0);
-    return new Witness(offset);
+    long startMicros =
+        session.number("SELECT (extract(epoch FROM pg_postmaster_start_time()) * 1e6)::int8");
+    String server = BigDecimal.valueOf(startMicros, 6).toPlainString();
+    for (int i = 0; i < TRIES; i++) {
+      // A node that has not heard of the server gives a token of the present for any position.
+      long first = tokenOf("0/1@" + server, session);
+      if (tokenOf("0/2@" + server, session) == first + 1) {
+        session.replaceToken(0);
+        // A position stands for the timestamp just after it.
+        return new Witness(first - 2);
+      }
+      session.execute("SELECT pg_sleep(0.2)");
+    }
+    throw new SQLException("the mirror does not follow this server");
+  }
+
+  private static long tokenOf(String position, Session session) throws SQLException {
+    session.execute("SELECT tidemark.use_token('" + position + "')");
+    return session.reportedToken();
   }
 
   /** Records every commit, and drops the slot. */
