@@ -123,7 +123,7 @@ final class CheckedCache implements Feed.Listener {
       assertEquals(
           home.records(epoch(), joinedTs, positionTs).keySet(), applied, "two logs are mixed");
     }
-    if (floor != Feed.UNPROVED && epoch().equals(home.epoch())) {
+    if (floor != Feed.UNPROVED && home.history.epochs().has(epoch(), 0)) {
       long dueTs = home.confirmed.floorEntry(world.nowNanos() - maxStalenessNanos).getValue();
       boolean sameHistory = !home.records(home.epoch(), dueTs - 1, dueTs).isEmpty();
       assertTrue(!sameHistory || floor >= dueTs, "the floor misses a confirmed write");

@@ -17,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
@@ -526,16 +527,18 @@ class ClusterIdentityTest {
   @KnownBug(failsWith = "expected: <second> but was: <first>")
   void aCommitOutlivesBothOfItsDisksBeingSetBack() throws IOException {
     startWithARow();
-    cluster.stopAll();
-    Path first = copyOf("db-1");
-    Path second = copyOf("db-2");
-    cluster.startAll();
-    assertAllHave(cluster.run("DELETE FROM t WHERE id = 2"), "first");
     cluster.stop("db-3");
+    List<Path> copies = new ArrayList<>();
+    for (String name : allBut("db-3")) {
+      cluster.stop(name);
+      copies.add(copyOf(name));
+      cluster.start(name);
+      assertAllHave(cluster.run("DELETE FROM t WHERE id = 2"), "first");
+    }
     cluster.run("UPDATE t SET v = 'second'");
     cluster.stopAll();
-    put(first, "db-1");
-    put(second, "db-2");
+    put(copies.getFirst(), "db-1");
+    put(copies.getLast(), "db-2");
     cluster.startAll();
     assertAllHave(cluster.run("DELETE FROM t WHERE id = 2"), "second");
   }

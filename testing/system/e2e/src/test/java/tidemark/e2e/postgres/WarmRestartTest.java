@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.DevCluster;
@@ -49,8 +50,8 @@ class WarmRestartTest {
         dev.fault("start", FAR);
         Eventually.expect("the disk to catch up", this::isWarm);
 
-        assertEquals(fetches, dev.metric("db-1", FETCHES));
         assertSameAnswersFromTheNode();
+        assertEquals(fetches, dev.metric("db-1", FETCHES));
         assertTrue(dev.metric(FAR, "tidemark_disk_reads_total") > 0);
         assertEquals(0, dev.metric(FAR, "tidemark_disk_failures_total"));
       }
@@ -79,11 +80,13 @@ class WarmRestartTest {
         String sql =
             "SELECT id, n, body FROM t WHERE id BETWEEN %d AND %d ORDER BY id"
                 .formatted(id - 1, id + 2);
-        // On a busy machine a read may leave the node, because the disk or a proof is slow.
+        // On a busy machine a read may leave the node, because the disk or a proof is slow. Each
+        // try is a new query, so that no kept result can stand in for the disk.
+        AtomicInteger limit = new AtomicInteger(10);
         Eventually.expect(
             "the node's own answer",
             () -> {
-              assertEquals(direct.read(sql), far.read(sql));
+              assertEquals(direct.read(sql), far.read(sql + " LIMIT " + limit.incrementAndGet()));
               return far.source().equals("node");
             });
       }
