@@ -32,11 +32,15 @@ Nothing tells a client whether PostgreSQL checks a password in clear itself, or 
 latter `28000`. Trying every token of a cloud's every 4 s would be a heavy load. So a site also stops once two passwords of a role have been
 good at the same time, which PostgreSQL's own cannot be.
 
+At first a role that was made again ended every session of its login. That included one which had just logged in for the new role, before the news came, and so a test
+failed now and then. If the new role takes the login too, only the sessions that are older than the old role's last confirmation now end.
+
 ## Costs
 
 - After an outage of home of over 10 s, a site's first statements wait for one try of their login.
 - A login that the watch cannot see, such as one of home's own role, needs a free connection on the server every few seconds. The pool gives up an idle one
-  for it. If others take that too for 10 s, its statements fail with `53000` until there is room.
+  for it. If others take that too for 10 s, its statements fail with `53000` until there is room. A tester showed that with superusers that took every free
+  connection. Serving on would leave a changed password of that role unnoticed for as long.
 - A reload of a server that stays quite full for 5 s ends sessions, since `pg_hba.conf` may have changed.
 - Changing a password rolls back the role's open transactions. `CONNECTION LIMIT 0` now ends its sessions too.
 

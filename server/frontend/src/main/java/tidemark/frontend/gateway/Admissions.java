@@ -162,7 +162,6 @@ final class Admissions {
   final class Known {
     final PostgresLogin login;
     volatile @Nullable Profile profile;
-    volatile @Nullable SqlException refusal;
     final Set<LoginShare> sessions = ConcurrentHashMap.newKeySet();
     final Occupancy occupancy = new Occupancy();
     private final List<Waiter> waiters = new ArrayList<>();
@@ -216,7 +215,7 @@ final class Admissions {
 
     /** If home cannot reach PostgreSQL, the pool's own error says so best. */
     boolean mayBorrow() {
-      return refusal == null && (!hasLapsed(scheduler.nowNanos()) || isOutOfReach);
+      return !hasLapsed(scheduler.nowNanos()) || isOutOfReach;
     }
 
     private long ageNanos() {
@@ -367,7 +366,7 @@ final class Admissions {
     private void admitWaiters() {
       SharedToken shared = gateway.sharedTokens.of(roleOf(login));
       for (Waiter waiter : waiters) {
-        LoginShare admission = new LoginShare(this, shared, waiter.onEnd);
+        LoginShare admission = new LoginShare(this, shared, waiter.onEnd, scheduler.nowNanos());
         sessions.add(admission);
         waiter.reply.succeed(admission);
       }
@@ -376,11 +375,11 @@ final class Admissions {
 
     private void accept(Note.Admitted answer, long askedNanos) {
       if (isOfAnotherRole(answer.role())) {
-        List<Waiter> newcomers = List.copyOf(waiters);
-        waiters.clear();
-        refuse(new SqlException("28000", "another role has taken its role's name"), true);
-        newcomers.forEach(waiter -> logIn(login, waiter.onEnd, waiter.reply));
-        return;
+        // A later session may have come for the new role, which takes this login too.
+        SqlException reason = new SqlException("28000", "another role has taken its role's name");
+        sessions.stream()
+            .filter(session -> session.admittedNanos < confirmedNanos)
+            .forEach(session -> session.end(reason));
       }
       long asOfNanos = askedNanos - answer.ageNanos();
       boolean isOfService = answer.watch() == Note.Watch.UNTIL_EXPIRY && hasRivalBefore(asOfNanos);
@@ -406,8 +405,7 @@ final class Admissions {
       waiters.clear();
       if (endsLogin || profile == null) {
         logins.remove(login, this);
-        refusal = reason;
-        sessions.forEach(session -> session.onEnd.run());
+        sessions.forEach(session -> session.end(reason));
       }
     }
   }

@@ -10,7 +10,9 @@ import tidemark.passthrough.wire.Profile;
 
 /** One session's share in a login that PostgreSQL has accepted. It is for that session's loop. */
 public final class LoginShare {
-  final Runnable onEnd;
+  final long admittedNanos;
+  private final Runnable onEnd;
+  private volatile @Nullable SqlException refusal;
   private final Admissions.Known known;
 
   private final SharedToken sharedToken;
@@ -26,7 +28,8 @@ public final class LoginShare {
   /** What it waits for PostgreSQL with, if anything. */
   private Note.@Nullable Need away;
 
-  LoginShare(Admissions.Known known, SharedToken sharedToken, Runnable onEnd) {
+  LoginShare(Admissions.Known known, SharedToken sharedToken, Runnable onEnd, long admittedNanos) {
+    this.admittedNanos = admittedNanos;
     this.sharedToken = sharedToken;
     this.known = known;
     this.onEnd = onEnd;
@@ -47,7 +50,13 @@ public final class LoginShare {
 
   /** Why PostgreSQL no longer takes the login, or null while it does. */
   public @Nullable SqlException whyEnded() {
-    return known.refusal;
+    return refusal;
+  }
+
+  /** On the gateway's thread. */
+  void end(SqlException reason) {
+    refusal = reason;
+    onEnd.run();
   }
 
   /** Whether it is too long since PostgreSQL was known to take the login. It is then tried. */
@@ -57,7 +66,7 @@ public final class LoginShare {
 
   /** On the gateway's thread. */
   boolean mayBorrow() {
-    return known.mayBorrow();
+    return refusal == null && known.mayBorrow();
   }
 
   /** The site has answered the session itself, at about this time. */

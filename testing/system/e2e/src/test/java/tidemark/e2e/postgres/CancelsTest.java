@@ -24,6 +24,7 @@ import tidemark.core.ByteWriter;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** A cancel or a timeout stops a write wherever it has got to, and stops nothing else. */
@@ -130,6 +131,19 @@ class CancelsTest {
       answers(client);
       assertEquals("ROLLBACK", last(client, "ROLLBACK TO mine"));
       assertEquals("1", last(client, COUNT + ", pg_sleep(0.12)"));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <57014> but was: <53000>")
+  void aTimeoutStopsAWriteThatWaitsForAConnection() throws Exception {
+    try (RawClient one = new RawClient(fronted.port(Fronted.FAR), "app");
+        RawClient other = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      last(client, "SET statement_timeout = 300");
+      for (RawClient each : List.of(one, other)) {
+        assertEquals("INSERT 0 1", last(each, "BEGIN; INSERT INTO file VALUES ('held')"));
+      }
+      assertEquals("57014", last(client, "INSERT INTO file VALUES ('late')"));
     }
   }
 }

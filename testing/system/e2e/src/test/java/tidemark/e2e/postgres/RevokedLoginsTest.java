@@ -203,6 +203,21 @@ class RevokedLoginsTest {
   }
 
   @Test
+  void aRoleThatIsMadeAgainEndsItsOldSessionsAndNoNewOne() throws Exception {
+    try (Session old = newRole("again", "guests")) {
+      awaitNews("before_again");
+      for (int round = 0; round < 3; round++) {
+        fronted.direct("DROP ROLE again; CREATE ROLE again LOGIN PASSWORD 'again' IN ROLE guests");
+        try (Session fresh = logIn("again", "again")) {
+          awaitNews("after_again_" + round);
+          assertTrue(fresh.jdbc().isValid(30));
+        }
+      }
+      awaitEnd(old);
+    }
+  }
+
+  @Test
   void aRuleThatRejectsARoleEndsSessionsThatSentTheirPasswordInClear() throws Exception {
     try (Session session = newRole("rejected", "guests, in_clear")) {
       putRule("host all rejected 127.0.0.1/32 reject");
