@@ -14,6 +14,8 @@
     <!-- Only tests live here. -->
     <maven.main.skip>true</maven.main.skip>
     <forkCount>${slowTestForks}</forkCount>
+    <!-- The longest classes are in the last package, and should not start last. -->
+    <surefire.runOrder>reversealphabetical</surefire.runOrder>
   </properties>
 
   <dependencies>
