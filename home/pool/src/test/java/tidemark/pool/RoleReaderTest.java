@@ -82,7 +82,10 @@ class RoleReaderTest {
         assertEquals(Map.of(), reader.look().verifiers());
 
         Installation.setUp(admin, TableFilter.ALL, _ -> {});
-        Installation.setUp(admin, TableFilter.ALL, done -> fail(done));
+        assertEquals(Map.of(), reader.look().verifiers());
+
+        VerifierFunction.make(admin, _ -> {});
+        VerifierFunction.make(admin, done -> fail(done));
         RoleReader.Look look = reader.look();
         assertEquals(Set.of("home", "ann"), look.verifiers().keySet());
         assertFalse(look.watched().contains("tidemark"));

@@ -6,8 +6,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tidemark.postgres.admin.Installation;
+import tidemark.postgres.admin.VerifierFunction;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Requirements.Lack;
 import tidemark.postgres.catalog.CatalogReader;
@@ -70,11 +72,26 @@ public final class PostgresCommand {
         "Make the publication through which Tidemark follows the tables. Safe to run again.",
         "A running home makes the replication slot, and keeps the publication up to date."
       })
-  void setup(@Mixin Target target, @Mixin TableOptions tables) throws SQLException {
+  void setup(
+      @Mixin Target target,
+      @Mixin TableOptions tables,
+      @Option(
+              names = "--scram-verifiers",
+              description =
+                  "Let home's role read the SCRAM verifiers of all roles but superusers, so that"
+                      + " caches can offer SCRAM. It needs a superuser's URL.")
+          boolean showsVerifiers)
+      throws SQLException {
     PostgresUrl url = target.url();
     try (Link link = connect(url)) {
+      if (showsVerifiers && !link.setting("is_superuser").equals("on")) {
+        throw new UserError("--scram-verifiers needs the URL of a superuser");
+      }
       requireAll(link, url, tables.filter());
       String owner = Installation.setUpForHome(link, tables.filter(), System.out::println);
+      if (showsVerifiers) {
+        VerifierFunction.make(link, System.out::println);
+      }
       System.out.printf("%s is set up for Tidemark%n", url);
       System.out.printf(
           "Home must connect as %s, which owns the publication. To use another role, run `postgres check` as that one.%n",

@@ -59,7 +59,6 @@ public final class Installation {
         }
       }
     }
-    VerifierFunction.make(link, report);
   }
 
   /**

@@ -31,14 +31,14 @@ public final class VerifierFunction {
   private static final String CALLER =
       """
       SELECT rolname FROM pg_publication JOIN pg_roles r ON r.oid = pubowner
-      WHERE pubname = ? AND NOT rolsuper AND current_setting('is_superuser')::boolean
+      WHERE pubname = ? AND NOT rolsuper
         AND to_regnamespace('%s') IS NULL"""
           .formatted(SCHEMA);
 
   private VerifierFunction() {}
 
-  /** Does nothing unless the link is a superuser's. */
-  static void make(Link link, Consumer<String> report) throws SQLException {
+  /** For a superuser's link, once the publication is there. */
+  public static void make(Link link, Consumer<String> report) throws SQLException {
     for (String role : link.list(CALLER, row -> row.getString(1), ServerCatalog.PUBLICATION)) {
       link.transact(definitionFor(role));
       report.accept("done: let %s read SCRAM verifiers, through %s".formatted(role, CALL));

@@ -32,9 +32,8 @@ class StrictLoginsTest {
     direct(
         "CREATE ROLE home LOGIN REPLICATION PASSWORD 'h'; GRANT CREATE ON DATABASE postgres TO home");
     String url = "postgresql://%s@127.0.0.1:" + server.port() + "/postgres";
-    for (String role : List.of("home:h", "tidemark")) {
-      Programs.run(Programs.tidemark("postgres", "setup", url.formatted(role))).requireSuccess();
-    }
+    Programs.run(Programs.tidemark("postgres", "setup", url.formatted("home:h"))).requireSuccess();
+    Programs.run(Programs.tidemark("postgres", "setup", "--scram-verifiers", url.formatted("tidemark"))).requireSuccess();
     home = LoneHome.start(dir, url.formatted("home:h"));
     Eventually.expect("the node to take logins", () -> roleAfter("ann", "sécret", "") != null);
   }
