@@ -19,8 +19,8 @@ plans for the next session.
   of its key, and is given up if that transaction goes on to change the role.
 - Whenever a connection that has run a routine goes to another session, it gets `DISCARD PLANS`.
 - When a role's attributes or memberships change, or those of a group that it is in, the connections of its logins are
-  closed as soon as they are free. A superuser's are closed for any role's change. One that is private to a session stays,
-  but no more of its routines' answers are kept. Home watches the roles for as long as its pool has connections.
+  closed as soon as they are free. A superuser's are closed for any role's change. One that is private to a session, or has its `lastval()`, stays with that session alone,
+  and no more of its routines' answers are kept. Home watches the roles for as long as its pool has connections.
 
 My first plan was to discard only when the roles differ. But the pool learns the next session's role in the middle of its
 transaction, and `DISCARD PLANS` takes a snapshot, which a later `SET TRANSACTION` would notice. It also fails in an

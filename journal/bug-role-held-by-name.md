@@ -20,3 +20,9 @@ Options that we weighed:
 **Cost.** The definitions in a catalog have a new form, so a mirror reads them again as it starts. After its role is renamed, a session's reads are passed through until it sets a role again.
 
 **Test.** `TenantsTest.aSessionGetsNoRightsOfAnotherRoleThatTakesItsRolesName`, which got the other role's row before the fix.
+
+## In the pool
+
+The pool restored a role by its name too, so after two roles had swapped names, a session wrote as the other. It now reads the id back with the role. To restore it, it asks for the name that the id has now, sets that, and
+checks the id of `current_user`. That costs one more round trip inside the home site whenever a session's role is restored. If the role is gone, or the login may no longer take it, the session ends with `28000`. Before, each of its
+statements failed, `RESET ROLE` among them. A session also ends if it started in a role, by `ALTER ROLE ... SET role`, whose name has passed to another: no new connection would reset to it. `CarriedStateTest` has `aSessionKeepsItsRoleWhenRolesSwapNames` and `aSessionEndsWhenItsRoleHasBeenMadeAnew`.

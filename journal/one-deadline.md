@@ -44,7 +44,7 @@ In a network namespace whose loopback was taken down, the backend ended about 10
 That design is a837bc4b, and it was taken back. Its own test failed once in a run of the whole suite on a busy machine: a healthy client that had stopped
 reading for 7 s, under a timeout of 5 s, did not get its rows. We suspect that a read of 128 KB does not always make Linux open the window, but did not show it. Reading
 more at a time would shorten the half hour after which such a client was dropped anyway, and each paused connection could hold 96 MB of home's heap. So every
-slow client paid for a fault that is rare, and that a direct client's machine has just the same. The locks again last until TCP gives up.
+slow client paid for a fault that is rare, and that a direct client's machine has just the same. The cause was found later, and [the design is back](bug-locks-of-a-powerless-home.md).
 
 ## Three alarms
 

@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.Reply;
+import tidemark.core.SqlException;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
@@ -26,6 +27,14 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private static final Set<String> FINDS_NONE = Set.of("SELECT 0", "FETCH 0", "COPY 0");
 
   private static final String HURRIED_TIMEOUT = "5ms";
+
+  private static final FramedMessage LOST_SETTING =
+      FramedMessage.error(
+          "FATAL",
+          new SqlException(
+              "57P01",
+              "the statement may read a setting that was lost with this session's connection to"
+                  + " PostgreSQL, where it had run code that Tidemark cannot read: connect again"));
 
   /** The session's side. */
   interface Owner {
@@ -204,7 +213,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       }
       case 'H' -> connection.send(message);
       case 'd', 'c', 'f' -> {}
-      default -> extended(message);
+      default -> {
+        return extended(message);
+      }
     }
     return true;
   }
@@ -249,6 +260,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       connection.statements.remove("");
       noteRun();
       transcript().add(message);
+      if (endsForLostSetting()) {
+        return false;
+      }
       preparations.hideShared(transcript(), true);
       endGroup(clearances.inQuery(message));
     } else {
@@ -260,13 +274,30 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     return true;
   }
 
-  private void extended(FramedMessage message) {
+  /** Whether the message that was last added has to wait, or the session has ended for it. */
+  private boolean endsForLostSetting() {
+    if (awaited.skips() || !transcript().mayMissSetting(state)) {
+      return false;
+    }
+    if (awaited.isEmpty()) {
+      owner.tell(LOST_SETTING);
+      owner.lose();
+    } else {
+      drain();
+    }
+    return true;
+  }
+
+  private boolean extended(FramedMessage message) {
     if (message.type() == 'S') {
       endGroup(message);
-      return;
+      return true;
     }
     transcript().add(message);
     if (message.type() == 'B') {
+      if (endsForLostSetting()) {
+        return false;
+      }
       preparations.hideShared(transcript(), false);
     }
     clearances.before(message);
@@ -281,6 +312,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       // Whether PostgreSQL answers the Sync that follows depends on how far the COPY gets.
       drain();
     }
+    return true;
   }
 
   private Transcript transcript() {

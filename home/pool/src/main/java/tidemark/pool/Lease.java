@@ -240,7 +240,11 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     Map<String, String> needed = new HashMap<>(state().startsWith);
     needed.putAll(lent.residue().lacking(state().defaults));
     if (needed.equals(state().startsWith)) {
-      restore(lent);
+      if (lent.residue().resetsToRoleOf(state())) {
+        restore(lent);
+      } else {
+        refuseToRestore(Restoration.roleIsRenamed());
+      }
       return;
     }
     state().startsWith = needed;
@@ -250,25 +254,22 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   }
 
   private void restore(ServerConnection lent) {
-    lent.statements.sweep(!lent.isLastOf(opening().session()), lent::closeUnseen);
-    String restore = lent.residue().passTo(opening().session(), state());
+    lent.statements.sweep(!lent.isLastOf(state().session), lent::closeUnseen);
+    Restoration restoration = lent.residue().passTo(state(), pool.random.nextLong());
     boolean doubtsToken = pool.tokens.doubts(opening().token());
-    if (restore.isEmpty() && !doubtsToken) {
+    if (restoration.isEmpty() && !doubtsToken) {
       start(lent);
     } else {
-      lent.query(
-          restore + (doubtsToken ? SessionSql.POSITION : ""),
-          outcome -> onRestored(lent, outcome, doubtsToken));
+      restoration.run(
+          lent,
+          doubtsToken ? SessionSql.POSITION : "",
+          Reply.of(rows -> onRestored(lent, rows, doubtsToken), this::refuseToRestore));
     }
   }
 
   private void onRestored(
-      ServerConnection lent, ServerConnection.Outcome outcome, boolean doubtsToken) {
-    SqlException error = outcome.error();
-    if (error != null) {
-      refuseToRestore(error);
-    } else if (doubtsToken
-        && isAhead(lent, SessionSql.position(outcome.rows().getLast().getFirst()))) {
+      ServerConnection lent, List<List<@Nullable String>> rows, boolean doubtsToken) {
+    if (doubtsToken && isAhead(lent, SessionSql.position(rows.getLast().getFirst()))) {
       connection = null;
       pool.giveBack(lent, false);
       refuse(

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,7 @@ final class Pool {
   }
 
   final PoolThread scheduler;
+  final RandomGenerator random;
   final Dialler dialler;
   final Timeline timeline;
   final Tokens tokens;
@@ -133,6 +135,7 @@ final class Pool {
     tokens = new Tokens(scheduler, timeline);
     this.readLimit = readLimit;
     database = url.database();
+    random = url.machine().random();
     this.fixedSize = fixedSize;
     watches = new Watches(scheduler, url, this::complain);
     size = fixedSize > 0 ? fixedSize : FIRST_SIZE;
@@ -216,7 +219,9 @@ final class Pool {
         lockWaits.judge(borrower.topic(), borrower.opening().readers() == Note.Readers.CROWDED);
     if (verdict == LockWaits.Verdict.REFUSE
         || (verdict == LockWaits.Verdict.HURRY
-            && (borrower.topic() == Queue.HURRIED || !borrower.tryToHurry()))) {
+            && (borrower.topic() == Queue.HURRIED
+                || profiles.guardsSetConfig
+                || !borrower.tryToHurry()))) {
       shed(borrower, LOCKED_OUT);
     }
   }
@@ -365,6 +370,8 @@ final class Pool {
       if (residue != null && (roles.contains(each.login.user()) || residue.mayBeOfSuperuser())) {
         residue.outdate();
         each.statements.doubtShared();
+        // Its session may yet ask for lastval().
+        residue.isPrivate |= residue.hasSequences();
         if (!residue.isPrivate) {
           retire(each);
         }
@@ -480,7 +487,7 @@ final class Pool {
               Long made = madeNanos.get(each.opening().login().user());
               boolean mayHaveOne =
                   (made != null && (!onlyEarlier || sinceNanos < made))
-                      || (!onlyEarlier && owners.contains(each.opening().session()));
+                      || (!onlyEarlier && owners.contains(each.state().session));
               return mayHaveOne && freeFor(each) != null;
             });
     if (lucky != null) {
@@ -492,7 +499,9 @@ final class Pool {
   private void lendIdle(ServerConnection connection, Borrower borrower) {
     idle.remove(connection);
     Residue residue = connection.residue;
-    if (residue != null && residue.hasFixedTypes() && !residue.isPrivate) {
+    if (residue != null
+        && residue.hasFixedTypes()
+        && !connection.isLastOf(borrower.state().session)) {
       dial(borrower, replace -> vet(connection, borrower, replace));
     } else {
       queue.remove(borrower);
@@ -533,12 +542,13 @@ final class Pool {
   /** The session's last connection, or else the one that is least likely to be missed. */
   private @Nullable ServerConnection freeFor(Borrower borrower) {
     Note.Open opening = borrower.opening();
+    long session = borrower.state().session;
     ServerConnection best = null;
     int bestFit = -1;
     for (ServerConnection each : idle) {
-      if ((!each.isPrivate() || each.isLastOf(opening.session()))
+      if ((!each.isPrivate() || each.isLastOf(session))
           && external.areAlike(each.login, opening.login())) {
-        if (each.isLastOf(opening.session())) {
+        if (each.isLastOf(session)) {
           return each;
         }
         int fit = each.residue == null ? 0 : each.residue.fitFor(borrower.state());

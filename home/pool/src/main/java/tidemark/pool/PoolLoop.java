@@ -61,6 +61,8 @@ record PoolLoop(EventLoopScheduler loop) implements PoolThread {
             .channel(SocketTypes.TCP)
             .handler(new ChannelInboundHandlerAdapter())
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            // The larger it is, the more a paused connection must read to open its window.
+            .option(ChannelOption.SO_RCVBUF, ServerConnection.RECEIVE_BYTES)
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true);
     if (SocketTypes.EPOLL) {

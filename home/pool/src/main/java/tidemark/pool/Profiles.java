@@ -31,6 +31,7 @@ final class Profiles {
 
   private static final String SERVER = "tidemark.server";
   private static final String CAN_CHECK_CLIENT = "tidemark.can_check_client";
+  private static final String GUARDS_SET_CONFIG = "tidemark.guards_set_config";
 
   /**
    * Rows of a name, a value, where that comes from, and the built-in value. The session's own
@@ -70,6 +71,12 @@ final class Profiles {
           UNION SELECT pg_catalog.split_part(name, '.', 1) FROM pg_catalog.pg_settings
           WHERE name OPERATOR(pg_catalog.~) '[.]' UNION SELECT 'tidemark') AS taken (prefix)
         UNION ALL SELECT '%10$s', %11$s, NULL, NULL
+        UNION ALL SELECT '%13$s', %14$s,
+          CASE WHEN pg_catalog.current_setting('role') OPERATOR(pg_catalog.<>) 'none' THEN 'login' END,
+          NULL
+        UNION ALL SELECT '%15$s', 'yes', NULL, NULL FROM pg_catalog.pg_proc
+          WHERE proname OPERATOR(pg_catalog.=) 'set_config' AND proacl IS NOT NULL
+            AND oid OPERATOR(pg_catalog.<) 16384
         UNION ALL SELECT '%12$s', 'yes', NULL, NULL FROM pg_catalog.pg_settings
           WHERE name OPERATOR(pg_catalog.=) 'dynamic_shared_memory_type'
             AND 'windows' OPERATOR(pg_catalog.<>) ALL (enumvals)
@@ -87,7 +94,10 @@ final class Profiles {
               Profile.TAKEN_PREFIXES,
               SERVER,
               Lookout.SERVER,
-              CAN_CHECK_CLIENT);
+              CAN_CHECK_CLIENT,
+              Profile.ROLE_ID,
+              SessionSql.ROLE_ID,
+              GUARDS_SET_CONFIG);
 
   private static final Pattern CUSTOM_NAME = Pattern.compile("(?U)\\w++(?:\\.\\w++)++");
 
@@ -95,6 +105,9 @@ final class Profiles {
 
   /** The last value seen of each setting where no role or database had a say in it. */
   private final Map<String, String> serverValues = new HashMap<>();
+
+  /** Whether some role may lack the right to call it, which hurrying a statement takes. */
+  boolean guardsSetConfig;
 
   Profiles(Pool pool) {
     this.pool = pool;
@@ -149,6 +162,8 @@ final class Profiles {
     preset.entrySet().removeAll(settings.entrySet());
     String server = Objects.requireNonNull(settings.remove(SERVER));
     boolean canCheckClient = settings.remove(CAN_CHECK_CLIENT) != null;
+    boolean isGuarded = settings.remove(GUARDS_SET_CONFIG) != null;
+    guardsSetConfig = pool.isMirrored(connection.login) ? isGuarded : guardsSetConfig;
     Map<String, String> defaults = new HashMap<>();
     Map<String, String> builtIn = SessionSql.settingsIn(afterReset, 3);
     for (List<@Nullable String> row : afterReset) {

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.Profile;
 import tidemark.pool.effects.CatalogGraph;
@@ -23,11 +24,19 @@ final class Residue {
 
   /**
    * A home machine that loses power closes no socket. Without these, its open transactions would
-   * keep their locks for two hours, and not for ten seconds.
+   * keep their locks for two hours, or for 15 minutes if a reply was on its way, and not for ten
+   * seconds.
    */
   private static final Map<String, String> KEEPALIVES =
       Map.of(
-          "tcp_keepalives_idle", "4", "tcp_keepalives_interval", "2", "tcp_keepalives_count", "3");
+          "tcp_keepalives_idle",
+          "4",
+          "tcp_keepalives_interval",
+          "2",
+          "tcp_keepalives_count",
+          "3",
+          "tcp_user_timeout",
+          "10000");
 
   private static final Map<String, String> BOTH_CHECKS = union(CLIENT_CHECK, KEEPALIVES);
 
@@ -59,6 +68,7 @@ final class Residue {
   private boolean hasSequences;
   private boolean hasPlans;
   private boolean mayAlwaysPlan;
+  private boolean hasCompiled;
 
   /** Whether a routine's plan may give what a new plan would not. */
   private boolean hasOwnPlans;
@@ -99,7 +109,8 @@ final class Residue {
 
   void setSettings(Map<String, String> found) {
     settings = Map.copyOf(found);
-    parsingSettings = settingsThat(Code::bearsOnMeanings);
+    parsingSettings =
+        settingsThat(name -> name.equals(Profile.ROLE_ID) || Code.bearsOnMeanings(name));
     customNames = (int) found.keySet().stream().filter(this::isAddedName).count();
   }
 
@@ -131,7 +142,30 @@ final class Residue {
                         isAddedName(name)
                             && !state.settings.containsKey(name)
                             && !state.defaults.containsKey(name));
-    return isPrivate || showsOthersNames || !lacking(state.defaults).isEmpty() ? -1 : customNames;
+    boolean resetsAlike = lacking(state.defaults).isEmpty() && resetsToRoleOf(state);
+    return isPrivate || showsOthersNames || !resetsAlike || hasCompiledOtherwise(state)
+        ? -1
+        : customNames;
+  }
+
+  /** Whether its routines have been compiled under other settings than a session now has. */
+  boolean hasCompiledOtherwise(SessionState state) {
+    return hasCompiled && !isPrivate && compilesOtherwise(state.settings);
+  }
+
+  private boolean compilesOtherwise(Map<String, String> changed) {
+    return changed.entrySet().stream()
+        .anyMatch(it -> bearsOnCompiling(it.getKey()) && !isAsReset(it.getKey(), it.getValue()));
+  }
+
+  private static boolean bearsOnCompiling(String setting) {
+    return setting.equals("standard_conforming_strings") || setting.startsWith("plpgsql.");
+  }
+
+  /** False if the role in which a session started has given its name to another. */
+  boolean resetsToRoleOf(SessionState state) {
+    String id = state.defaults.get(Profile.ROLE_ID);
+    return id == null || id.equals(profile.settings().get(Profile.ROLE_ID));
   }
 
   boolean hasOwnRoutines(CatalogGraph now) {
@@ -170,6 +204,14 @@ final class Residue {
     }
     // The next session could change its path or its role in the middle of a transaction.
     hasOwnRoutines |= reach.has(Effect.FIXES_TYPES_BY_PATH);
+    if (reach.has(Effect.RUNS_ROUTINES)) {
+      hasCompiled = true;
+      hasOwnRoutines |=
+          compilesOtherwise(settings)
+              || reach.has(Effect.CHANGES_SYNTAX)
+              || Stream.concat(reach.settings().stream(), reach.localSettings().stream())
+                  .anyMatch(Residue::bearsOnCompiling);
+    }
     isPrivate |=
         hasOwnRoutines || reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE);
     hasRunUnreadCode |= reach.has(Effect.RUNS_UNREAD_CODE);
@@ -198,23 +240,31 @@ final class Residue {
     }
     Map<String, String> overrides = new HashMap<>(beneathDefaults);
     overrides.putAll(defaults);
+    overrides.remove(Profile.ROLE_ID);
     overrides.entrySet().removeAll(profile.settings().entrySet());
     overrides.entrySet().removeAll(startedWith.entrySet());
     return overrides;
   }
 
-  /** Gives the SQL that makes it a session's, which is empty if there is nothing to do. */
-  String passTo(long next, SessionState state) {
-    boolean isAnothers = session != null && session != next;
-    session = next;
-    String sql = changeTo(state);
-    if (isAnothers) {
-      sql += hasSequences ? "DISCARD SEQUENCES;" : "";
-      // A plan has passed one role's checks, and this session may take any role at any moment.
-      sql += hasPlans || hasOwnPlans ? discardPlans() : "";
-      hasSequences = false;
+  /**
+   * Makes it a session's.
+   *
+   * @param newName for the session, unless this was its last connection
+   */
+  Restoration passTo(SessionState state, long newName) {
+    boolean isAnothers = session != null && session != state.session;
+    if (session == null || isAnothers) {
+      state.onMoved(newName);
     }
-    return sql;
+    session = state.session;
+    Restoration change = changeTo(state);
+    if (!isAnothers) {
+      return change;
+    }
+    String discards = hasSequences ? "DISCARD SEQUENCES;" : "";
+    hasSequences = false;
+    // A plan has passed one role's checks, and this session may take any role at any moment.
+    return change.and(discards + (hasPlans || hasOwnPlans ? discardPlans() : ""));
   }
 
   /** Gives the SQL that does so. */
@@ -224,18 +274,18 @@ final class Residue {
     return "DISCARD PLANS;";
   }
 
-  /** Gives the SQL that brings about a session's settings. */
-  String changeTo(SessionState state) {
+  /** Brings about a session's settings. */
+  Restoration changeTo(SessionState state) {
     Map<String, String> wanted = new HashMap<>(overridesFor(state.defaults));
     wanted.putAll(state.settings);
     if (wanted.equals(settings)) {
-      return "";
+      return Restoration.NONE;
     }
-    String sql = SessionSql.change(settings, wanted);
+    Restoration change = Restoration.between(settings, wanted);
     Map<String, String> before = parsingSettings;
     setSettings(wanted);
     hasOwnPlans |= hasPlans && !before.equals(parsingSettings);
-    return sql;
+    return change;
   }
 
   private Map<String, String> settingsThat(Predicate<String> matter) {

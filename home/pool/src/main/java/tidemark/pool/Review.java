@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Profile;
 import tidemark.pool.effects.CatalogGraph;
 import tidemark.pool.effects.Code;
 import tidemark.pool.effects.Effect;
@@ -114,6 +115,9 @@ final class Review {
     }
     boolean routinesMayDiffer = hadOwnPlans || residue.hasOwnRoutines(graph);
     state.hidesState |= reach.has(Effect.HIDES_STATE);
+    if (reach.has(Effect.RUNS_UNREAD_CODE)) {
+      state.onUnreadCode();
+    }
     Set<String> written = reach.written();
     boolean mayShowHiddenSetting =
         residue.hasRunUnreadCode
@@ -183,6 +187,7 @@ final class Review {
       names.addAll(SessionSql.ROLES);
       residue.settings().keySet().stream().filter(name -> name.contains(".")).forEach(names::add);
     }
+    names.remove(Profile.ROLE_ID);
     if (names.isEmpty()) {
       conclude(null);
       return;
@@ -226,20 +231,48 @@ final class Review {
               && !value.equals(residue.profile.preset().get(name));
     }
     String staleness = found.get(STALENESS);
+    boolean hasRole = SessionSql.ROLES.stream().anyMatch(found::containsKey);
     // The site keeps these itself.
-    found.keySet().removeIf(name -> name.startsWith("tidemark."));
+    found
+        .keySet()
+        .removeIf(
+            name -> name.startsWith("tidemark.") && !(hasRole && name.equals(Profile.ROLE_ID)));
+    List<String> empty =
+        rows.stream()
+            .filter(row -> row.get(2) == null)
+            .map(SessionSql::nameIn)
+            .filter(
+                name -> "".equals(found.get(name)) && !residue.profile.settings().containsKey(name))
+            .toList();
+    if (empty.isEmpty()) {
+      adopt(found, staleness);
+      return;
+    }
+    // A library that defines the setting may refuse an empty value, and never refuses a reset.
+    connection.ask(
+        SessionSql.resetSettings(empty),
+        reply,
+        reset -> {
+          SessionSql.settingsIn(reset)
+              .forEach((name, value) -> found.replace(name, value, Profile.AS_RESET));
+          adopt(found, staleness);
+        });
+  }
+
+  private void adopt(Map<String, String> found, @Nullable String staleness) {
     residue.setSettings(found);
     state.adopt(residue);
+    connection.isRetired |= residue.hasCompiledOtherwise(state);
     Map<String, String> told = new HashMap<>(state.settings);
     if (staleness != null && (transcript.setsStaleness || reach.settings().contains(STALENESS))) {
       told.put(STALENESS, staleness);
     }
     // A reset has also undone what the pool had set.
-    String again = residue.changeTo(state);
+    Restoration again = residue.changeTo(state);
     if (again.isEmpty()) {
       conclude(told);
     } else {
-      connection.ask(again, reply, _ -> conclude(told));
+      again.run(connection, "", Reply.of(_ -> conclude(told), reply::fail));
     }
   }
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ByteWriter;
+import tidemark.core.Heap;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -32,6 +33,16 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private static final int CANCEL_REQUEST = 80877102;
   private static final int ATTEMPTS = 3;
   private static final int MAX_WHOLE_BYTES = 256 << 20;
+
+  /** Linux doubles it. */
+  static final int RECEIVE_BYTES = 64 << 10;
+
+  // PostgreSQL takes a window that stays shut for ten seconds for a dead home, as Residue asks it
+  // to. So a paused connection goes on reading a little, for about 20 minutes. It takes twice what
+  // its socket can hold, since a window that opens by less may count as shut.
+  private static final long SIP_NANOS = 3 * Scheduler.SECONDS;
+  private static final int SIP_BYTES = 4 * RECEIVE_BYTES;
+  private static final int MAX_SIPPED_BYTES = 96 << 20;
 
   /** Whoever is using the connection. */
   interface Listener {
@@ -79,6 +90,8 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   private @Nullable ByteBuf unsent;
   private @Nullable OwnQuery ownQuery;
   private int unseenCloses;
+  private long sipsUntilBytes;
+  private boolean willSip;
   private boolean isPaused;
   private boolean isDelivering;
   private boolean hasEnded;
@@ -203,6 +216,31 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   void pause() {
     isPaused = true;
     channel.config().setAutoRead(false);
+    sipsUntilBytes = 0;
+    sipSoon();
+  }
+
+  private void sipSoon() {
+    if (!willSip) {
+      willSip = true;
+      scheduler.schedule(SIP_NANOS, this::sip);
+    }
+  }
+
+  private void sip() {
+    willSip = false;
+    if (isPaused && !isClosed && !hasEnded) {
+      int maxBytes = Heap.isShort() ? MAX_SIPPED_BYTES / 16 : MAX_SIPPED_BYTES;
+      sipsUntilBytes = Math.min(splitter.queuedBytes() + SIP_BYTES, maxBytes);
+      goOnSipping();
+      sipSoon();
+    }
+  }
+
+  private void goOnSipping() {
+    if (isPaused && splitter.queuedBytes() < sipsUntilBytes) {
+      channel.read();
+    }
   }
 
   void resume() {
@@ -256,6 +294,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     } else if (!isClosed) {
       splitter.add(bytes);
       scheduler.guarded(this::deliver);
+      goOnSipping();
     }
   }
 

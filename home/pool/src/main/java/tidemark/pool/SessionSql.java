@@ -3,7 +3,6 @@ package tidemark.pool;
 import static tidemark.passthrough.wire.SettingSql.text;
 
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tidemark.passthrough.wire.Profile;
 import tidemark.passthrough.wire.SettingSql;
 import tidemark.pool.effects.Code;
 
@@ -27,6 +27,10 @@ final class SessionSql {
 
   static final String RESET_ROLES = "SET SESSION AUTHORIZATION DEFAULT; RESET ROLE;";
   static final String POSITION = "SELECT pg_catalog.pg_current_wal_insert_lsn();";
+
+  /** That of the role whose rights the session has. */
+  static final String ROLE_ID =
+      "(SELECT oid::pg_catalog.text FROM pg_catalog.pg_roles WHERE rolname OPERATOR(pg_catalog.=) CURRENT_USER)";
 
   static final String NOT_OF_TRANSACTION =
       "name OPERATOR(pg_catalog.!~) '^transaction_(isolation|read_only|deferrable)$'";
@@ -60,10 +64,16 @@ final class SessionSql {
     return """
         SELECT %s, %s, context OPERATOR(pg_catalog.=) 'superuser'
           AND NOT pg_catalog.has_parameter_privilege(%s, name, 'SET')
-        FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session' AND %s;
+        FROM pg_catalog.pg_settings WHERE source OPERATOR(pg_catalog.=) 'session' AND %s
+        UNION ALL SELECT %s, %s, false;
         """
         .formatted(
-            hex("name"), hex("pg_catalog.current_setting(name)"), text(user), NOT_OF_TRANSACTION);
+            hex("name"),
+            hex("pg_catalog.current_setting(name)"),
+            text(user),
+            NOT_OF_TRANSACTION,
+            hex(text(Profile.ROLE_ID)),
+            hex(ROLE_ID));
   }
 
   /** Rows of a name and a value, for those that exist. The value is null if it is a listed one. */
@@ -75,34 +85,22 @@ final class SessionSql {
         .formatted(hex("name"), IS_UNLISTED, hex("pg_catalog.current_setting(name)"), array(names));
   }
 
-  /** Changes a connection's settings from some to others. */
-  static String change(Map<String, String> from, Map<String, String> to) {
-    boolean hasRoles =
-        ROLES.stream().anyMatch(name -> from.containsKey(name) || to.containsKey(name));
-    List<String> calls = new ArrayList<>();
-    for (String name : from.keySet()) {
-      if (!to.containsKey(name) && !ROLES.contains(name)) {
-        calls.add(setting(name, null));
-      }
-    }
-    to.forEach(
-        (name, value) -> {
-          if (!value.equals(from.get(name)) && !ROLES.contains(name)) {
-            calls.add(setting(name, value));
-          }
-        });
-    ROLES.stream().filter(to::containsKey).forEach(name -> calls.add(setting(name, to.get(name))));
-    return (hasRoles ? RESET_ROLES : "") + String.join("", calls);
+  /** The same rows, with the values that a reset would give. */
+  static String resetSettings(Collection<String> names) {
+    return names.stream()
+        .map(name -> SettingSql.set(name, null, false) + ";")
+        .collect(Collectors.joining("", "BEGIN;", namedSettings(names) + "ROLLBACK"));
+  }
+
+  /** If no role has the id, it gives a text that is no role's name. */
+  static String nameOfRole(String id) {
+    return "SELECT %s;".formatted(hex("pg_catalog.pg_get_userbyid(%s)".formatted(text(id))));
   }
 
   /** For the rest of the transaction. {@code SET LOCAL} would warn outside a block. */
   static String lockTimeout(String value) {
     return "SELECT WHERE pg_catalog.set_config('lock_timeout', %s, true) IS NULL"
         .formatted(text(value));
-  }
-
-  private static String setting(String name, @Nullable String value) {
-    return SettingSql.set(name, value, false) + ";";
   }
 
   static Map<String, String> settingsIn(List<List<@Nullable String>> rows) {
@@ -131,7 +129,7 @@ final class SessionSql {
     return Long.parseLong(halves[0], 16) << 32 | Long.parseLong(halves[1], 16);
   }
 
-  private static String unhex(String digits) {
+  static String unhex(String digits) {
     return new String(HexFormat.of().parseHex(digits), StandardCharsets.UTF_8);
   }
 

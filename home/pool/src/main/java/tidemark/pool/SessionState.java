@@ -25,6 +25,11 @@ final class SessionState {
   /** The start-up parameters that a new connection is known to need, to have those defaults. */
   Map<String, String> startsWith = Map.of();
 
+  /** Names it to the one connection that has all that it has left behind. */
+  long session;
+
+  Note.Hidden hidden;
+
   /** What it has changed since. */
   Map<String, String> settings;
 
@@ -46,7 +51,22 @@ final class SessionState {
   SessionState(Note.Open opening) {
     defaults = opening.defaults();
     settings = opening.settings();
+    session = opening.session();
+    hidden = opening.hidden();
     isReadBack = opening.readers() != Note.Readers.NONE;
+  }
+
+  /**
+   * It has come to another connection than its last. It takes a new name, so that what it has left
+   * there, on any home node, can never pass for current.
+   */
+  void onMoved(long newName) {
+    session = newName;
+    hidden = hidden == Note.Hidden.NOTHING ? hidden : Note.Hidden.LOST;
+  }
+
+  void onUnreadCode() {
+    hidden = hidden == Note.Hidden.NOTHING ? Note.Hidden.HELD : hidden;
   }
 
   boolean holdsAnything() {
@@ -79,6 +99,7 @@ final class SessionState {
   }
 
   Note.Settled settled(long token, Doings doings, @Nullable Map<String, String> newSettings) {
-    return new Note.Settled(token, doings, isPinned(), hasTemporaries, newSettings);
+    return new Note.Settled(
+        token, doings, isPinned(), hasTemporaries, newSettings, session, hidden);
   }
 }

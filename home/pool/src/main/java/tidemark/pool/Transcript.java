@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
 import tidemark.pool.effects.CatalogGraph;
 import tidemark.pool.effects.Code;
 import tidemark.pool.effects.Effect;
@@ -168,6 +169,21 @@ final class Transcript {
       foreseen = graphBefore.reachOf(code);
     }
     return foreseen.has(effect);
+  }
+
+  /** Whether it may read a custom setting that unread code set on a connection that is gone. */
+  boolean mayMissSetting(SessionState state) {
+    return state.hidden == Note.Hidden.LOST
+        && (foresees(Effect.READS_ANY_SETTING)
+            || code.readSettings().stream().anyMatch(name -> !isCarried(name, state)));
+  }
+
+  /** Whether it was read back after that code, or has been set since. */
+  private boolean isCarried(String setting, SessionState state) {
+    return setting.startsWith("tidemark.")
+        || state.settings.containsKey(setting)
+        || graphBefore.customSettings().contains(setting)
+        || code.sets(setting);
   }
 
   /** By the catalog as it was last seen. */

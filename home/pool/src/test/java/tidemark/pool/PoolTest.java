@@ -89,7 +89,15 @@ class PoolTest {
 
     Writer(long session) {
       open =
-          new Note.Open(LOGIN, session, Map.of(), Map.of(), Note.Need.WRITE, Note.Readers.NONE, 0);
+          new Note.Open(
+              LOGIN,
+              session,
+              Note.Hidden.NOTHING,
+              Map.of(),
+              Map.of(),
+              Note.Need.WRITE,
+              Note.Readers.NONE,
+              0);
       state = new SessionState(open);
     }
 

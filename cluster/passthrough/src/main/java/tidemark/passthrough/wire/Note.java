@@ -114,6 +114,15 @@ public sealed interface Note {
     CROWDED
   }
 
+  /** What has become of the custom settings that a session may have under names nobody knows. */
+  enum Hidden {
+    NOTHING,
+    /** It has run code that home cannot read, on the connection that it had last. */
+    HELD,
+    /** It has run such code on a connection that it no longer has. */
+    LOST
+  }
+
   /**
    * All that home needs to give a session any connection of its login.
    *
@@ -125,6 +134,7 @@ public sealed interface Note {
   record Open(
       PostgresLogin login,
       long session,
+      Hidden hidden,
       Map<String, String> defaults,
       Map<String, String> settings,
       Need need,
@@ -180,13 +190,16 @@ public sealed interface Note {
    * @param isPinned whether the session has something that only its connection can hold
    * @param hasTemporaries whether that includes objects which can hide others
    * @param settings null if they are as they were
+   * @param session for its next {@link Open}, as is {@code hidden}
    */
   record Settled(
       long token,
       Doings doings,
       boolean isPinned,
       boolean hasTemporaries,
-      @Nullable Map<String, String> settings)
+      @Nullable Map<String, String> settings,
+      long session,
+      Hidden hidden)
       implements Note {}
 
   /** Asks for a {@link SoFar} at the end of this group. */
@@ -281,7 +294,7 @@ public sealed interface Note {
       case PasswordWanted wanted -> out.int8('w').string(wanted.verifier);
       case Open open -> {
         open.login.writeTo(out.int8('o'));
-        writeMap(open.defaults, out.int64(open.session));
+        writeMap(open.defaults, out.int64(open.session).int8(open.hidden.ordinal()));
         writeMap(open.settings, out);
         out.int8(open.need.ordinal()).int8(open.readers.ordinal()).varLong(open.token);
       }
@@ -301,6 +314,7 @@ public sealed interface Note {
         if (settled.settings != null) {
           writeMap(settled.settings, out);
         }
+        out.int64(settled.session).int8(settled.hidden.ordinal());
       }
       case AskSoFar _ -> out.int8('Y');
       case SoFar soFar ->
@@ -344,6 +358,7 @@ public sealed interface Note {
           new Open(
               PostgresLogin.readFrom(in),
               in.int64(),
+              in.oneOf(Hidden.values()),
               readMap(in),
               readMap(in),
               in.oneOf(Need.values()),
@@ -359,7 +374,9 @@ public sealed interface Note {
               Doings.readFrom(in),
               in.bool(),
               in.bool(),
-              in.bool() ? readMap(in) : null);
+              in.bool() ? readMap(in) : null,
+              in.int64(),
+              in.oneOf(Hidden.values()));
       case 'Y' -> new AskSoFar();
       case 'y' -> new SoFar(in.varLong(), Set.copyOf(in.list(ByteReader::string)));
       case 'v' -> new Covered(in.varLong());

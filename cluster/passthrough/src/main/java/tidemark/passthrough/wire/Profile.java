@@ -33,6 +33,12 @@ public record Profile(
   public static final String ROLE_ID = "tidemark.role_id";
 
   /**
+   * Among a session's changes, in the place of a value: the custom setting is known to the session,
+   * and has whatever a reset gives. The server's files or a library may give it a default.
+   */
+  public static final String AS_RESET = "\0";
+
+  /**
    * What an open session has once new ones start otherwise. A reload of the server's files reaches
    * it, and a role's new defaults do not.
    *

@@ -53,6 +53,9 @@ public final class Code {
   /** Whatever else in it looks like a custom setting's name. */
   final Set<String> possibleSettings = new HashSet<>();
 
+  /** The custom settings that it reads by name. */
+  final Set<String> readSettings = new HashSet<>();
+
   final Set<NameParameter> nameParameters = new HashSet<>();
 
   /** Whether it has a string that PostgreSQL may turn into the time as it parses. */
@@ -92,6 +95,14 @@ public final class Code {
     return Collections.unmodifiableSet(possibleSettings);
   }
 
+  public Set<String> readSettings() {
+    return Collections.unmodifiableSet(readSettings);
+  }
+
+  public boolean sets(String setting) {
+    return settings.contains(setting) || localSettings.contains(setting);
+  }
+
   public boolean has(Effect effect) {
     return effects.contains(effect);
   }
@@ -106,6 +117,7 @@ public final class Code {
     calledIds.addAll(other.calledIds);
     settings.addAll(other.settings);
     localSettings.addAll(other.localSettings);
+    readSettings.addAll(other.readSettings);
     possibleSettings.addAll(other.possibleSettings);
   }
 
@@ -114,6 +126,7 @@ public final class Code {
         + calledIds.size()
         + settings.size()
         + localSettings.size()
+        + readSettings.size()
         + possibleSettings.size();
   }
 
@@ -146,6 +159,15 @@ public final class Code {
       if (OF_SYNTAX.contains(name)) {
         effects.add(Effect.CHANGES_SYNTAX);
       }
+    }
+  }
+
+  /** Notes that it reads a setting. */
+  void read(String name) {
+    if (name.contains(ANY_NAME)) {
+      effects.add(Effect.READS_ANY_SETTING);
+    } else if (name.contains(".")) {
+      readSettings.add(fold(name));
     }
   }
 

@@ -57,6 +57,9 @@ public enum Effect {
   /** Its value depends on a table, a setting, the role or the clock. */
   READS_STATE,
 
+  /** It reads a setting whose name it computes. */
+  READS_ANY_SETTING,
+
   /** It could tell that it shares its transaction with others, or that this is rolled back. */
   NEEDS_OWN_TRANSACTION,
 

@@ -37,9 +37,7 @@ record SetCommand(@Nullable String setting, boolean isLocal) {
           && (isReset
               ? end == statement.size() - 1
               : BEFORE_VALUE.contains(statement.at(end + 1).keyword()))) {
-        StringBuilder name = new StringBuilder();
-        statement.all().subList(start, end + 1).forEach(part -> name.append(part.text()));
-        return new SetCommand(name.toString(), isLocal && start == 2);
+        return new SetCommand(nameAt(statement, start), isLocal && start == 2);
       }
     }
     int at = hasScope ? 2 : 1;
@@ -56,5 +54,14 @@ record SetCommand(@Nullable String setting, boolean isLocal) {
       return OF_TRANSACTION;
     }
     return SPECIAL.containsKey(word) ? new SetCommand(SPECIAL.get(word), isLocal) : null;
+  }
+
+  /** The name of a setting, with its dots. */
+  static String nameAt(Lexemes tokens, int start) {
+    StringBuilder name = new StringBuilder();
+    for (int at = start; at <= tokens.endOfName(start); at++) {
+      name.append(tokens.at(at).text());
+    }
+    return name.toString();
   }
 }

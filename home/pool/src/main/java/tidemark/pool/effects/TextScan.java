@@ -264,6 +264,10 @@ final class TextScan {
         && name.equals("set_config")
         && (!isQualified || tokens.at(at - 2).text().matches("pg_catalog|\\?"))) {
       takeSetConfig(tokens.argumentsOf(at));
+    } else if (isCalled && name.equals("current_setting") && !tokens.at(at + 2).is(")")) {
+      code.read(literalIn(tokens.until(at + 2, Set.of(","))));
+    } else if (tokens.at(at).is("show") && tokens.at(at + 1).isName()) {
+      code.read(SetCommand.nameAt(tokens, at + 1));
     }
   }
 
@@ -278,19 +282,27 @@ final class TextScan {
         scope.size() == 1
             && (scope.at(0).is("true")
                 || (scope.at(0).isString() && scope.at(0).text().matches("true|t")));
-    boolean isAlone =
-        name.size() == 1
-            || (name.size() == 3
-                && name.at(1).is("::")
-                && TEXT_TYPES.contains(name.at(2).keyword()));
     Lexeme first = name.at(0);
-    if (isAlone && first.kind() == Lexer.Kind.PARAMETER && first.text().length() < 7) {
+    if (isAlone(name) && first.kind() == Lexer.Kind.PARAMETER && first.text().length() < 7) {
       code.nameParameters.add(
           new Code.NameParameter(Integer.parseInt(first.text().substring(1)), isLocal));
     } else {
-      boolean isLiteral = isAlone && first.isString() && first.text().indexOf('\\') < 0;
-      set(isLiteral ? first.text() : Code.ANY_NAME, isLocal);
+      set(literalIn(name), isLocal);
     }
+  }
+
+  private static boolean isAlone(Lexemes argument) {
+    return argument.size() == 1
+        || (argument.size() == 3
+            && argument.at(1).is("::")
+            && TEXT_TYPES.contains(argument.at(2).keyword()));
+  }
+
+  private static String literalIn(Lexemes argument) {
+    Lexeme first = argument.at(0);
+    return isAlone(argument) && first.isString() && first.text().indexOf('\\') < 0
+        ? first.text()
+        : Code.ANY_NAME;
   }
 
   private void takeKeyword(int at) {
@@ -390,6 +402,8 @@ final class TextScan {
       code.mayFixTime = true;
       return;
     }
+    // A client's string may be run as SQL.
+    addIf(depth == 0 && value.contains("current_setting"), Effect.READS_ANY_SETTING);
     code.mayFixTime |= TIME_WORD.matcher(value).find();
     if (value.indexOf('.') > 0) {
       notePossibleSettings(value, code);

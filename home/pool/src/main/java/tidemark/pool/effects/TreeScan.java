@@ -4,6 +4,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import tidemark.pool.effects.Code.Use;
  */
 final class TreeScan {
   static final long SET_CONFIG = 2078;
+  private static final Set<Long> CURRENT_SETTING = Set.of(2077L, 3294L);
   private static final Pattern FIELD =
       Pattern.compile(
           ":(funcid|opfuncid|aggfnoid|winfnoid|relid|commandType|consttype) (\\d+)"
@@ -68,6 +71,9 @@ final class TreeScan {
   }
 
   private static void takeCall(long routineId, String tree, int at, Code code) {
+    if (CURRENT_SETTING.contains(routineId)) {
+      code.read(Objects.requireNonNullElse(textAt(tree, tree.indexOf('{', at)), Code.ANY_NAME));
+    }
     if (routineId != SET_CONFIG) {
       code.calledIds.add(routineId);
       return;

@@ -107,6 +107,7 @@ final class Audit implements Pipe.Listener {
         new Note.Open(
             question.login,
             session,
+            Note.Hidden.NOTHING,
             question.settings.profile.defaults(),
             question.settings.changed,
             Note.Need.FALLBACK,

@@ -181,6 +181,9 @@ final class LocalCommands {
       case Statement.SetTransaction set -> run.session.transaction.setModes(set.modes());
       case Statement.Reset(String name) -> {
         if (name == null) {
+          if (passage.mayHideSettings()) {
+            throw Reasons.because("only PostgreSQL knows all of the session's settings");
+          }
           run.session.resetAll();
         } else {
           run.session.set(name, null, false);
@@ -191,7 +194,7 @@ final class LocalCommands {
         run.session.resetAll();
         run.deallocateAll();
         state.cursors = Map.of();
-        run.onCommit.add(passage::forgetConnection);
+        run.onCommit.add(passage::discardConnection);
         return "DISCARD ALL";
       }
       case Statement.Deallocate(String name) -> {

@@ -51,6 +51,8 @@ public final class Passage implements Pipe.Listener {
   /** Names the session to the pool, which keeps its last connection for it while it can. */
   private long session;
 
+  private Note.Hidden hidden = Note.Hidden.NOTHING;
+
   private long reportedBytes;
   private long sentNanos;
 
@@ -159,6 +161,16 @@ public final class Passage implements Pipe.Listener {
     return outbound.isInDoubt(group);
   }
 
+  public boolean mayHideSettings() {
+    return hidden != Note.Hidden.NOTHING;
+  }
+
+  /** The client has given up all that it may have left there. */
+  public void discardConnection() {
+    hidden = Note.Hidden.NOTHING;
+    forgetConnection();
+  }
+
   /** Has the pool treat the session as a new one. */
   public void forgetConnection() {
     session = client.routing.random.nextLong();
@@ -201,6 +213,7 @@ public final class Passage implements Pipe.Listener {
           new Note.Open(
               client.admission.login(),
               session,
+              hidden,
               state.settings.profile.defaults(),
               state.settingsOutside().changed,
               need,
@@ -475,6 +488,8 @@ public final class Passage implements Pipe.Listener {
   private void settle(Note.Settled settled, Output out) {
     hold = hold.after(settled.isPinned() ? Hold.Event.PINNED : Hold.Event.UNPINNED);
     hasTemporaries = settled.hasTemporaries();
+    session = settled.session();
+    hidden = settled.hidden();
     owesToken &= settled.token() == 0;
     hasFallenBack &= !settled.doings().mayHaveWritten();
     catchUp = hasFallenBack ? new CatchUp(settled.token(), sentNanos) : null;

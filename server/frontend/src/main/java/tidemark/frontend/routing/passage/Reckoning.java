@@ -20,6 +20,7 @@ import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Profile;
 
 /**
  * What has come of a session's statements since PostgreSQL was last outside a transaction, and what
@@ -187,7 +188,7 @@ final class Reckoning {
     changed.keySet().retainAll(List.of("application_name"));
     changed.putAll(found);
     String staleness = changed.get(State.STALENESS);
-    changed.keySet().removeIf(Phrase::isOwn);
+    changed.keySet().removeIf(name -> Phrase.isOwn(name) && !name.equals(Profile.ROLE_ID));
     if (!changed.equals(state.settings.changed)) {
       state.settings = new PostgresSettings(state.settings.profile, Map.copyOf(changed));
     }

@@ -14,7 +14,7 @@ import tidemark.sql.catalog.Origin;
  * to another since the session took it.
  *
  * @param user its {@code session_user}
- * @param id null if PostgreSQL has not told it
+ * @param id null only where no PostgreSQL has admitted the login, as in a rehearsal
  */
 record ActingRole(String name, String user, @Nullable String id) {
   static ActingRole of(PostgresSettings settings) {
@@ -28,14 +28,12 @@ record ActingRole(String name, String user, @Nullable String id) {
     Origin origin = catalog.origin();
     Map<String, Role> roles = origin == null ? Map.of() : origin.definitions().roles();
     Role named = roles.get(name);
-    if (named != null && !isSameAs(named, roles.get(user))) {
+    if (named != null && !isSameAs(named)) {
       throw Reasons.because("its role's name has passed to another role");
     }
   }
 
-  private boolean isSameAs(Role named, @Nullable Role login) {
-    return id != null
-        ? id.equals(Long.toString(named.id()))
-        : login != null && (login.readsAll() || login.mayBecome().contains(name));
+  private boolean isSameAs(Role named) {
+    return id != null ? id.equals(Long.toString(named.id())) : name.equals(user);
   }
 }

@@ -97,7 +97,7 @@ public final class PostgresSettings {
     Map<String, String> left = new HashMap<>(atLogin.changed);
     for (String name : changed.keySet()) {
       if (name.contains(".") && !profile.settings().containsKey(name)) {
-        left.put(name, "");
+        left.put(name, Profile.AS_RESET);
       }
     }
     return new PostgresSettings(profile, Map.copyOf(left));
@@ -106,7 +106,7 @@ public final class PostgresSettings {
   /** Null if only PostgreSQL knows. */
   public @Nullable String get(String name) {
     String value = changed.get(name);
-    return value != null ? value : profile.settings().get(name);
+    return value != null && !value.equals(Profile.AS_RESET) ? value : profile.settings().get(name);
   }
 
   /** As {@code SHOW} gives it. */
@@ -187,7 +187,7 @@ public final class PostgresSettings {
   /** After a {@code RESET}. Null if only PostgreSQL knows whether that is allowed, and to what. */
   public @Nullable PostgresSettings without(String name) {
     if (name.contains(".") && !profile.settings().containsKey(name)) {
-      return with(name, "");
+      return with(name, Profile.AS_RESET);
     }
     boolean isKnown =
         isPlaceholder(name)
@@ -263,7 +263,7 @@ public final class PostgresSettings {
   /** A name with a dot stays known to its session, whatever becomes of its value. */
   public PostgresSettings knowing(String name) {
     return name.contains(".") && get(name) == null
-        ? Objects.requireNonNullElse(with(name, ""), this)
+        ? Objects.requireNonNullElse(with(name, Profile.AS_RESET), this)
         : this;
   }
 

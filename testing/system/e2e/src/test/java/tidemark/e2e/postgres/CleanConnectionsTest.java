@@ -72,6 +72,8 @@ class CleanConnectionsTest {
             CREATE FUNCTION public.rounded() RETURNS numeric LANGUAGE plpgsql
               AS 'DECLARE total account.balance%TYPE := 10.35; BEGIN RETURN total; END';
             RESET search_path;
+            CREATE FUNCTION pick(note text) RETURNS text LANGUAGE plpgsql
+              AS 'BEGIN RETURN (SELECT coalesce(note, ''of column'') FROM item WHERE id = 1); END';
             CREATE TABLE price (amount numeric(12, 0));
             CREATE FUNCTION priced() RETURNS numeric LANGUAGE plpgsql
               AS 'DECLARE total price.amount%TYPE := 10.35; BEGIN RETURN total; END';
@@ -174,6 +176,28 @@ class CleanConnectionsTest {
       fronted.direct(
           "ALTER TABLE price ALTER amount TYPE numeric(12, %d)".formatted(value.length() - 3));
       assertEquals(value, askOnce("app", "SELECT priced()"));
+    }
+  }
+
+  @Test
+  void aMigrationTakesNoConnectionFromItsOwnSession() throws Exception {
+    try (RawClient client = connect("app")) {
+      client.run("SELECT priced()");
+      String id = ask(client, "INSERT INTO item DEFAULT VALUES RETURNING id");
+      fronted.direct("CREATE TABLE unrelated ()");
+      assertEquals(id, ask(client, "SELECT lastval()"));
+    }
+  }
+
+  @Test
+  void aRoutineIsCompiledUnderItsOwnSessionsSettings() throws Exception {
+    String sql = "SELECT pick('of variable')";
+    for (int i = 0; i < 2; i++) {
+      try (RawClient lenient = connect("tidemark")) {
+        lenient.run("SET plpgsql.variable_conflict = use_variable");
+        assertEquals("of variable", ask(lenient, sql));
+      }
+      assertEquals("42702", askOnce("tidemark", sql));
     }
   }
 

@@ -456,13 +456,10 @@ class SameAnswersTest {
               bind("", "", "é'"),
               execute("", 0),
               SYNC);
-          talk.run(
-              "SHOW app.who",
-              "COMMIT",
-              "SHOW app.tenant",
-              "SHOW TimeZone",
-              "SHOW statement_timeout");
+          talk.run("SHOW app.who", "COMMIT", "SHOW TimeZone", "SHOW statement_timeout");
         });
+    // Only PostgreSQL knows to what a custom setting returns.
+    same(talk -> talk.run("BEGIN", "SET LOCAL app.tenant = 7", "COMMIT", "SHOW app.tenant"));
   }
 
   @Test

@@ -125,8 +125,8 @@ class SessionDetailsTest {
   @Test
   void postgresDoesNotTakeAClientThatStopsReadingForASilentHome() throws Exception {
     try (RawClient client = far()) {
-      // Linux would apply that timeout to a window that stays shut.
-      assertEquals(client.run("SELECT '0'").get(1), client.run("SHOW tcp_user_timeout").get(1));
+      assertTrue(client.run("SHOW tcp_user_timeout").get(1).endsWith("10000"));
+      client.run("SET tcp_user_timeout = 5000");
       client.send(
           RawClient.query("SELECT repeat('x', 9999), random() FROM generate_series(1, 4000)"));
       Thread.sleep(7_000);

@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -33,7 +32,9 @@ class StrictLoginsTest {
         "CREATE ROLE home LOGIN REPLICATION PASSWORD 'h'; GRANT CREATE ON DATABASE postgres TO home");
     String url = "postgresql://%s@127.0.0.1:" + server.port() + "/postgres";
     Programs.run(Programs.tidemark("postgres", "setup", url.formatted("home:h"))).requireSuccess();
-    Programs.run(Programs.tidemark("postgres", "setup", "--scram-verifiers", url.formatted("tidemark"))).requireSuccess();
+    Programs.run(
+            Programs.tidemark("postgres", "setup", "--scram-verifiers", url.formatted("tidemark")))
+        .requireSuccess();
     home = LoneHome.start(dir, url.formatted("home:h"));
     Eventually.expect("the node to take logins", () -> roleAfter("ann", "sécret", "") != null);
   }

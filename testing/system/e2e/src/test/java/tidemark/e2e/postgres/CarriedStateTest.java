@@ -1,0 +1,225 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
+
+/** A session that has lost the pool's one connection gets its state back, or an error. */
+class CarriedStateTest {
+  private static final String ELSEWHERE = " FROM pg_sleep(0)";
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted =
+        Fronted.start(
+            dir,
+            4,
+            1,
+            """
+            CREATE TABLE item (id serial PRIMARY KEY); GRANT SELECT ON item TO PUBLIC;
+            CREATE FUNCTION run(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; END';
+            CREATE FUNCTION answer(text, OUT value text) LANGUAGE plpgsql AS 'BEGIN EXECUTE $1 INTO value; END';
+            """);
+    fronted.direct(
+        "CREATE FUNCTION alike(text, text) RETURNS real AS '$libdir/pg_trgm', 'similarity' LANGUAGE c IMMUTABLE");
+    try (var admin = fronted.admin();
+        var statement = admin.jdbc().createStatement()) {
+      statement.execute("SET shop.region = ''");
+      statement.execute("ALTER SYSTEM SET shop.region = 'eu'");
+    }
+    fronted.direct("ALTER SYSTEM SET autovacuum = off");
+    fronted.trustEveryone();
+    fronted.awaitLocal("SELECT id FROM item");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  private static RawClient connect() throws IOException {
+    return new RawClient(fronted.port(Fronted.FAR), "app");
+  }
+
+  private static String ask(RawClient client, String sql) throws IOException {
+    return RawClient.valuesIn(client.run(sql));
+  }
+
+  private static void runEach(RawClient client, String statements) throws IOException {
+    for (String sql : statements.split(" / ", -1)) {
+      assertTrue(client.run(sql).stream().noneMatch(line -> line.startsWith("E ")), sql);
+    }
+  }
+
+  private static void takeConnection() throws IOException {
+    try (RawClient other = connect()) {
+      assertEquals("1", ask(other, "SELECT 1" + ELSEWHERE));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN / SET LOCAL shop.region = 'us' / COMMIT",
+        "BEGIN / SET shop.region = 'us' / ROLLBACK",
+        "SET shop.region = 'us' / RESET shop.region",
+        "SET shop.region = 'us' / DISCARD ALL"
+      })
+  void aCustomSettingReturnsToTheServersDefault(String steps) throws Exception {
+    try (RawClient client = connect()) {
+      runEach(client, steps);
+      assertEquals("eu", ask(client, "SHOW shop.region"));
+      runEach(client, "SELECT set_config('shop.region', '', false)" + ELSEWHERE);
+      takeConnection();
+      assertEquals("t", ask(client, "SELECT current_setting('shop.region') = ''" + ELSEWHERE));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN / SET LOCAL %s = 0.5 / COMMIT",
+        "SET %s = 0.5 / RESET %<s",
+        "SELECT set_config('%s', '0.5', true) FROM pg_sleep(0)"
+      })
+  void aLibrarysSettingReturnsToItsDefault(String steps) throws Exception {
+    String name = "pg_trgm.similarity_threshold";
+    String read =
+        "SELECT current_setting('%s')%s WHERE alike('a', 'a') > 0".formatted(name, ELSEWHERE);
+    fronted.direct(
+        "SELECT count(pg_terminate_backend(pid, 5000)) FROM pg_stat_activity WHERE usename = 'app' AND application_name = ''");
+    try (RawClient client = connect();
+        RawClient loader = connect()) {
+      runEach(client, steps.formatted(name));
+      assertEquals("0.3", ask(loader, read));
+      assertEquals("0.3", ask(client, read));
+    }
+  }
+
+  @Test
+  void aSessionKeepsItsRoleWhenRolesSwapNames() throws Exception {
+    fronted.direct("CREATE ROLE one ROLE app; CREATE ROLE two ROLE app");
+    String id = "SELECT oid::text FROM pg_roles, pg_sleep(0) WHERE rolname = current_user";
+    try (RawClient client = connect()) {
+      client.run("SET ROLE one");
+      String before = ask(client, id);
+      fronted.direct(
+          "ALTER ROLE one RENAME TO was; ALTER ROLE two RENAME TO one; ALTER ROLE was RENAME TO two");
+      takeConnection();
+      assertEquals(before, ask(client, id));
+    }
+  }
+
+  @Test
+  void aSessionEndsWhenItsRoleHasBeenMadeAnew() throws Exception {
+    fronted.direct("CREATE ROLE brief ROLE app");
+    try (RawClient client = connect()) {
+      client.run("SET ROLE brief");
+      fronted.direct("DROP ROLE brief; CREATE ROLE brief ROLE app");
+      takeConnection();
+      client.send(RawClient.query("SELECT 1" + ELSEWHERE));
+      assertEnds(client, "role can no longer be taken");
+    }
+  }
+
+  @Test
+  void aSessionEndsWhenTheRoleThatItStartedInHasLostItsName() throws Exception {
+    fronted.direct(
+        "CREATE ROLE first; CREATE ROLE second; CREATE ROLE clerk LOGIN IN ROLE first, second;"
+            + "ALTER ROLE clerk SET role = first");
+    try (RawClient client = new RawClient(fronted.port(Fronted.FAR), "clerk")) {
+      assertEquals("first", ask(client, "SELECT current_user" + ELSEWHERE));
+      fronted.direct("ALTER ROLE first RENAME TO former; ALTER ROLE second RENAME TO first");
+      takeConnection();
+      client.send(RawClient.query("SELECT 1" + ELSEWHERE));
+      assertEnds(client, "role can no longer be taken");
+    }
+  }
+
+  private static void assertEnds(RawClient client, String why) throws IOException {
+    String reply = client.until("EZ").getLast();
+    assertTrue(reply.contains("FATAL") && reply.contains(why), reply);
+  }
+
+  private static RawClient withLostSetting() throws IOException {
+    RawClient client = connect();
+    runEach(client, "SET app.known = 1 / SELECT run('SET app' || '.hidden = 7')");
+    assertEquals("7", ask(client, "SELECT current_setting('app' || '.hidden')"));
+    takeConnection();
+    return client;
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT current_setting('app.hidden', true)",
+        "SELECT current_setting('app' || '.hidden', true)",
+        "SHOW app.hidden",
+        "SELECT answer('SELECT current_setting(''app.hidden'', true)')"
+      })
+  void aSessionEndsBeforeItCanMissASettingOfUnreadCodes(String read) throws Exception {
+    try (RawClient client = withLostSetting()) {
+      assertEquals("1", ask(client, "SELECT current_setting('app.known')" + ELSEWHERE));
+      client.send(RawClient.query(read));
+      assertEnds(client, "a setting that was lost");
+    }
+  }
+
+  @Test
+  void aPipelineRunsUpToTheStatementThatWouldMissIt() throws Exception {
+    try (RawClient client = withLostSetting()) {
+      client.send(
+          RawClient.parse("", "SELECT 1" + ELSEWHERE),
+          RawClient.bind("", ""),
+          RawClient.execute("", 0),
+          RawClient.parse("", "SELECT current_setting('app.hidden', true)"),
+          RawClient.bind("", ""),
+          RawClient.execute("", 0),
+          FramedMessage.SYNC);
+      assertEquals("1", RawClient.valuesIn(client.until("CE")));
+      assertEnds(client, "a setting that was lost");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"RESET ALL", "DISCARD ALL"})
+  void aResetReachesASettingOfUnreadCodes(String reset) throws Exception {
+    try (RawClient client = connect()) {
+      runEach(client, "SELECT run('SET app' || '.hidden = 7') / " + reset);
+      assertEquals(
+          "t",
+          ask(client, "SELECT current_setting('app' || '.hidden', true) IS DISTINCT FROM '7'"));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <true> but was: <false>")
+  void unreadCodeFindsTheSettingThatUnreadCodeMade() throws Exception {
+    try (RawClient client = withLostSetting()) {
+      client.send(RawClient.query("SELECT answer('SHOW app' || '.hidden')"));
+      assertTrue(RawClient.valuesIn(client.until("EZ")).matches("7|57P01|08007"));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "but was: <55000>")
+  void lastvalOutlastsAFullPool() throws Exception {
+    try (RawClient client = connect()) {
+      String id = ask(client, "INSERT INTO item DEFAULT VALUES RETURNING id");
+      takeConnection();
+      assertEquals(id, ask(client, "SELECT lastval()"));
+    }
+  }
+}
