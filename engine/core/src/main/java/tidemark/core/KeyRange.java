@@ -25,6 +25,10 @@ public record KeyRange(int indexId, byte[] low, byte[] high) {
         && Arrays.compareUnsigned(bytes, offset, end, high, 0, high.length) < 0;
   }
 
+  public long keyBytes() {
+    return (long) low.length + high.length;
+  }
+
   public boolean contains(byte[] key) {
     return contains(key, 0, key.length);
   }

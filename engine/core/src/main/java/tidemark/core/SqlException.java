@@ -1,5 +1,6 @@
 package tidemark.core;
 
+import org.slf4j.LoggerFactory;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
@@ -37,6 +38,15 @@ public final class SqlException extends RuntimeException {
   private final String state;
   private final int argumentRow;
   private final EnumMap<Field, String> fields;
+
+  /** What to tell the client. A bug costs one request its answer, and nobody else. */
+  public static SqlException of(Throwable failure) {
+    if (failure instanceof SqlException answer) {
+      return answer;
+    }
+    LoggerFactory.getLogger(SqlException.class).error("A request failed unexpectedly", failure);
+    return new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + failure);
+  }
 
   public SqlException(String state, String message) {
     this(state, message, NO_ROW, new EnumMap<>(Field.class));

@@ -24,6 +24,18 @@ public record BulkChange(
     @Nullable Call statement,
     byte @Nullable [] edits)
     implements LogRecord {
+  private static final int MAX_REPEATED_CHARS = 2 << 10;
+  private static final int MAX_REPEATED_VALUE_BYTES = 1 << 10;
+
+  /**
+   * Whether caches may repeat a statement. They take its values apart anew for each page, on the
+   * thread that applies the log, so fetching the rows again is better than a long list.
+   */
+  public static boolean isLight(Call statement) {
+    return statement.shape().sql().length() <= MAX_REPEATED_CHARS
+        && statement.arguments().length <= MAX_REPEATED_VALUE_BYTES;
+  }
+
   public BulkChange(
       long commitTs,
       long changedColumns,

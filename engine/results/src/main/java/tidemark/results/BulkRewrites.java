@@ -34,7 +34,7 @@ public final class BulkRewrites {
     }
     Call call = bulk.statement();
     // A commit that also changed the schema may have run its statement under another catalog.
-    if (call == null || bulk.commitTs() == plans.catalog().version()) {
+    if (call == null || !BulkChange.isLight(call) || bulk.commitTs() == plans.catalog().version()) {
       return null;
     }
     return plans.plan(call.shape()) instanceof Mutation mutation && mutation.asRewrite(call) != null

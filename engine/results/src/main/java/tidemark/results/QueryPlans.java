@@ -3,7 +3,6 @@ package tidemark.results;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
-import tidemark.core.SqlException;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plans;
@@ -65,7 +64,8 @@ final class QueryPlans {
   private @Nullable Query plan(Shape shape) {
     try {
       return mayPlan(shape) && all.plan(shape) instanceof Query query ? query : null;
-    } catch (SqlException e) {
+    } catch (RuntimeException | StackOverflowError _) {
+      // Home meets the same failure, and gives it to this one request.
       return null;
     }
   }

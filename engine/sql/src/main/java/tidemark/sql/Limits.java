@@ -43,5 +43,8 @@ public final class Limits {
   /** Past this many, a scan's further ranges are recorded as one that covers them all. */
   public static final int RANGES_PER_SCAN = 10_000;
 
+  /** Likewise once the keys of a statement's ranges come to so much. */
+  public static final int RANGE_BYTES = 2 << 20;
+
   private Limits() {}
 }

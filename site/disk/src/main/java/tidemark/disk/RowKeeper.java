@@ -1,5 +1,6 @@
 package tidemark.disk;
 
+import tidemark.sql.Errors;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,7 @@ import tidemark.sql.plan.Plans;
  * be saved, the store holds exactly the rows of its coverage as at its timestamp.
  */
 final class RowKeeper {
+  private static final int MAX_REWRITTEN_BYTES = 16 << 20;
   private static final int BYTES_PER_BULK_WRITE = 256 << 10;
 
   /** A hole beyond these is not repaired, and is fetched if a read meets it. */
@@ -185,7 +187,7 @@ final class RowKeeper {
         low = rewriteStart(new KeyRange(range.indexId(), low, range.high()), statement);
       }
     } catch (SqlException _) {
-      // It succeeded at home on the same rows, so these cannot be trusted.
+      // They have grown too much, or cannot be trusted, as it succeeded at home on the same rows.
       drop(range);
     }
   }
@@ -198,6 +200,9 @@ final class RowKeeper {
     boolean differs = false;
     for (Entries entry = Entries.of(before.array(), 0, before.size()); entry.next(); ) {
       differs |= entry.rewriteTo(after, statement);
+      if (after.size() > MAX_REWRITTEN_BYTES) {
+        throw Errors.limit("the rows have grown too much to be rewritten");
+      }
     }
     if (differs) {
       rows.replace(part, after.toBytes());

@@ -1,5 +1,8 @@
 package tidemark.disk;
 
+import static org.junit.jupiter.api.Assertions.assertNull;
+import tidemark.sql.plan.MemoryTables;
+import tidemark.sql.Call;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -124,6 +127,20 @@ class RowKeeperTest {
       assertHolds(recovered, states);
     }
     assertTrue(covered >= 300);
+  }
+
+  @Test
+  void rowsThatABulkUpdateMakesManyTimesWiderAreDropped() {
+    MemoryTables tables = new MemoryTables();
+    tables.execute("CREATE TABLE t (id bigint PRIMARY KEY, value bigint, note text)");
+    DiskWriter writer = Sample.writer(new MemoryDisk(64 << 20), Runnable::run, 0);
+    writer.attach(HISTORY, Epochs.startingWith(HISTORY), START_TS, tables.catalog());
+    KeyRange range = sample.range(0, 2_000);
+    writer.run(List.of(Sample.keep(sample.slice(0, 2_000, START_TS))), true);
+    Call widening = Sample.call("UPDATE t SET note = repeat('x', 10000)");
+    BulkChange bulk = new BulkChange(START_TS + 1, 4, List.of(range), List.of(), widening);
+    writer.run(List.of(new DiskJob.Apply(Frame.of(START_TS, START_TS + 1, List.of(bulk)))), true);
+    assertNull(Sample.reader(writer.view(HISTORY)).read(range, false, 1));
   }
 
   @Test

@@ -141,16 +141,20 @@ public final class HeldRows {
         && index(slice.range().indexId()).install(slice, plannedRound);
   }
 
-  /** What is held of the start of each range, widened to whole pages, for a neighbour. */
+  /**
+   * What is held of the start of each range, widened to whole pages, for a neighbour. The last
+   * ranges are left out if the first fill a reply.
+   */
   public List<Slice> copy(List<KeyRange> ranges, int maxBytesEach, boolean countsAsUse) {
     List<Slice> slices = new ArrayList<>();
     Set<Integer> used = new HashSet<>();
+    ReplyRoom room = new ReplyRoom();
     for (KeyRange range : ranges) {
       HeldIndex index = index(range.indexId());
       if (countsAsUse && used.add(index.id())) {
         index.countUse();
       }
-      Slice slice = index.copy(range, maxBytesEach);
+      Slice slice = room.admit(() -> index.copy(range, maxBytesEach));
       if (slice != null) {
         slices.add(slice);
       }

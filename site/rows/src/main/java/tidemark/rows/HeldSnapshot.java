@@ -22,6 +22,7 @@ import tidemark.sql.RowSource;
  */
 public final class HeldSnapshot implements RowSource {
   private static final int MAX_GAPS = 1_000;
+  private static final int MAX_GAP_BYTES = 256 << 10;
 
   /** Work is counted in rows, and a wide row counts as one more for each this many bytes. */
   private static final int BYTES_PER_WORK = 64;
@@ -57,6 +58,7 @@ public final class HeldSnapshot implements RowSource {
   private final LongPredicate mayGoOn;
   private StoredRows stored = StoredRows.NONE;
   private List<Gap> gaps = List.of();
+  private long gapBytes;
   private @Nullable HeldIndex lastIndex;
 
   /** A bit for each index that has counted this query as a use. */
@@ -276,7 +278,8 @@ public final class HeldSnapshot implements RowSource {
       gaps = new ArrayList<>();
     }
     gaps.add(new Gap(range, descending));
-    if (gaps.size() >= MAX_GAPS) {
+    gapBytes += range.keyBytes();
+    if (gaps.size() >= MAX_GAPS || gapBytes >= MAX_GAP_BYTES) {
       throw stop();
     }
     return false;

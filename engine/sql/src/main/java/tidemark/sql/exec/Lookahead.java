@@ -17,6 +17,7 @@ final class Lookahead {
   private static final int FIRST_ROWS = 8;
 
   private static final int MAX_ROWS = 32;
+  private static final int MAX_BYTES = 256 << 10;
 
   private final Access next;
   private final RowLoader keyColumns;
@@ -49,13 +50,15 @@ final class Lookahead {
     List<KeyRange> ranges = new ArrayList<>(MAX_ROWS);
     RowCursor ahead = rows.preview();
     int count = 0;
-    while (ahead != null && count < (first ? FIRST_ROWS : MAX_ROWS) && ahead.next()) {
+    long bytes = 0;
+    while (ahead != null && count < (first ? FIRST_ROWS : MAX_ROWS) && bytes < MAX_BYTES && ahead.next()) {
       count++;
       keyColumns.load(ahead.array(), ahead.offset(), ahead.length(), run.slots);
       try {
         KeyRange range = next.onlyRange(run);
         if (range != null) {
           ranges.add(range);
+          bytes += range.keyBytes();
         }
       } catch (SqlException ignored) {
         // The join raises it, if it comes to this row.

@@ -1,15 +1,11 @@
 package tidemark.store.rows;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.origin.Database;
 
 /** The errors that the database itself raises. */
 public final class StoreErrors {
-  private static final Logger LOG = LoggerFactory.getLogger(StoreErrors.class);
-
   private StoreErrors() {}
 
   public static SqlException unavailable(String why) {
@@ -42,12 +38,7 @@ public final class StoreErrors {
     return new SqlException("57014", "canceling statement due to the database's time limit");
   }
 
-  /** What to tell the client. A bug costs one request its answer, and nobody else. */
   public static SqlException of(Throwable failure) {
-    if (failure instanceof SqlException answer) {
-      return answer;
-    }
-    LOG.error("A request failed unexpectedly", failure);
-    return new SqlException(SqlState.INTERNAL_ERROR, "internal error: " + failure);
+    return SqlException.of(failure);
   }
 }

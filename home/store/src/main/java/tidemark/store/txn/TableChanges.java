@@ -146,7 +146,7 @@ final class TableChanges {
   private @Nullable Call replayable(Plans plans) {
     try {
       return statement != null
-              && !statement.shape().isLong()
+              && BulkChange.isLight(statement)
               && plans.plan(statement.shape()) instanceof Mutation mutation
               && mutation.asRewrite(statement) != null
           ? statement.unsigned()

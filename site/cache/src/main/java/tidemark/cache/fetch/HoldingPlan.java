@@ -264,10 +264,14 @@ public final class HoldingPlan {
     rows.retainIndexes(id -> catalog.tableOfIndex(id) != null);
     plans.keySet().removeIf(id -> catalog.tableOfIndex(id) == null);
     for (HeldIndex held : rows.indexes()) {
+      Table table = catalog.tableOfIndex(held.id());
+      if (table == null) {
+        // A read under an earlier catalog has just asked for it again. It is empty.
+        continue;
+      }
       IndexPlan plan = plans.computeIfAbsent(held.id(), _ -> new IndexPlan(held));
-      String table = Objects.requireNonNull(catalog.tableOfIndex(held.id())).name();
-      plan.pinned = settings.pinnedTables().contains(table);
-      plan.excluded = settings.excludedTables().contains(table);
+      plan.pinned = settings.pinnedTables().contains(table.name());
+      plan.excluded = settings.excludedTables().contains(table.name());
       long uses = held.takeUses();
       plan.uses = Math.max(plan.uses + uses, onDisk.contains(held.id()) ? MIN_USES : 0);
       plan.heat = plan.heat * decay + (double) uses;

@@ -1,5 +1,6 @@
 package tidemark.cache.fetch;
 
+import tidemark.rows.ReplyRoom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -154,10 +155,11 @@ final class Stock {
       done.accept(slices);
       return;
     }
+    ReplyRoom room = new ReplyRoom();
     disk.read(
         history.id(),
         fromDisk,
-        (stored, range) -> stored.read(range, false, maxBytesEach),
+        (stored, range) -> room.admit(() -> stored.read(range, false, maxBytesEach)),
         read -> {
           slices.addAll(read);
           done.accept(slices);

@@ -121,7 +121,9 @@ public final class Neighbours implements Network.Receiver {
     }
     Request<T> request = new Request<>(peer, decoder, reply);
     pending.add(request, scheduler.nowNanos() + timeoutNanos);
-    send(peer, code(ask), request.id(), body);
+    if (!send(peer, code(ask), request.id(), body)) {
+      pending.fail(request, tooLarge());
+    }
   }
 
   @Override
@@ -168,7 +170,9 @@ public final class Neighbours implements Network.Receiver {
     BiConsumer<Integer, Consumer<ByteWriter>> end =
         (kind, body) -> {
           answering.remove(asked);
-          send(from, kind, id, body);
+          if (!send(from, kind, id, body)) {
+            send(from, ERROR, id, tooLarge()::writeTo);
+          }
         };
     answering.put(asked, isWanted);
     try {
@@ -205,11 +209,21 @@ public final class Neighbours implements Network.Receiver {
     pending.failAll(one -> !live.contains(one.peer.name()), Request::unanswered);
   }
 
-  private void send(Peer to, int kind, long id, Consumer<ByteWriter> body) {
+  private static SqlException tooLarge() {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED, "a message between two caches would be too large");
+  }
+
+  /** False if the message is too large to be sent. */
+  private boolean send(Peer to, int kind, long id, Consumer<ByteWriter> body) {
     ByteWriter out = new ByteWriter(256).int8(kind).int64(id);
     branch.get().epochs().last(Branch.TOLD_EPOCHS).writeTo(out);
     body.accept(out);
-    network.send(to, Service.SITE, Lane.REQUEST, out.toBytes());
+    boolean fits = out.size() <= Network.MAX_MESSAGE_BYTES;
+    if (fits) {
+      network.send(to, Service.SITE, Lane.REQUEST, out.toBytes());
+    }
+    return fits;
   }
 
   @SuppressWarnings("EnumOrdinal")

@@ -104,6 +104,9 @@ final class LocalRuns {
     snapshot.growOnlyIn(LARGE_RUNS);
     try {
       return run(lookup, demand, snapshot, ts);
+    } catch (RuntimeException | StackOverflowError bug) {
+      // A run changes nothing that other reads rely on.
+      return new Attempt.Failed(SqlException.of(bug), ts);
     } finally {
       snapshot.leavePlace();
     }
@@ -177,7 +180,7 @@ final class LocalRuns {
     ProvenResult patched;
     try {
       patched = kept.patched(touched, snapshot, ts, snapshot::changedTs);
-    } catch (SqlException _) {
+    } catch (RuntimeException | StackOverflowError _) {
       // Rows are missing, or the query may fail. A whole run tells which.
       return null;
     }
