@@ -8,7 +8,7 @@
 parameter or a function's result can have that type without the word. For `typacl`, none of home's tripwires
 trips at a grant on a composite type.
 
-**Fix.** `regclass` and its kin are no longer plain types, nor is anything made of them. An answer that may read such a
+**Fix.** `regclass` and its kin, and `aclitem`, are no longer plain types, nor is anything made of them. An answer that may read such a
 column, or that calls a function which takes or gives one, is not kept. A cast that names the type is kept as before,
 until any relation changes. `regconfig` and `regdictionary` stay plain, since a change to what they name ends all answers.
 No answer that may show `typacl` is kept. We first added it to the hash of the large catalogs, which did nothing, as that

@@ -12,6 +12,9 @@ foreign. Sites do compute on those.
 side counts if its other side is `varchar`, an enum, a domain or an array of one. PostgreSQL has no operator for exactly
 those types, so beside a literal it would choose the user's.
 
+A default operator class for one of those types changes `ORDER BY` and `GROUP BY` with no word in the query. We found
+that while looking for more of this kind, and a database that has one now has no query run in a site.
+
 We did not count every operator with one foreign side. `hstore - text` would then take all subtraction out of the sites.
 
 **Cost.** Queries that use such a name or operator are left to kept answers, or passed through.

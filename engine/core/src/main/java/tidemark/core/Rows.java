@@ -1,5 +1,6 @@
 package tidemark.core;
 
+import java.util.BitSet;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -164,6 +165,25 @@ public final class Rows {
   public static long integerAt(byte[] row, int position) {
     int tag = row[position] & 0xFF;
     return tag < SHORT_TEXT ? tag : readSigned(row, position + 1, tag - INTEGER + 1);
+  }
+
+  /** False only if both rows have all these columns, with the same bytes. */
+  public static boolean mayDifferIn(BitSet columns, byte[] one, byte[] other) {
+    int at = 0;
+    int otherAt = 0;
+    for (int column = 0; column < columns.length(); column++) {
+      if (at == one.length || otherAt == other.length) {
+        return true;
+      }
+      int end = skip(one, at);
+      int otherEnd = skip(other, otherAt);
+      if (columns.get(column) && !Arrays.equals(one, at, end, other, otherAt, otherEnd)) {
+        return true;
+      }
+      at = end;
+      otherAt = otherEnd;
+    }
+    return false;
   }
 
   public static boolean isNull(byte[] row, int position) {

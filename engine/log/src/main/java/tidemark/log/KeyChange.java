@@ -1,5 +1,6 @@
 package tidemark.log;
 
+import tidemark.core.Rows;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -23,6 +24,9 @@ public record KeyChange(
     byte[] before,
     byte[] after,
     @Nullable RowPatch patch) {
+
+  /** The bit that column 63 shares with all later ones. */
+  private static final long LATE_COLUMNS = Long.MIN_VALUE;
 
   /** No row has the key. */
   public static final byte[] ABSENT = new byte[0];
@@ -76,7 +80,8 @@ public record KeyChange(
   /** Whether a scan over a range that holds this key could give something else because of it. */
   boolean affects(ScanFilters filters, int scan) {
     boolean inPlace = !isAbsent(before) && !isAbsent(after);
-    if (inPlace && (changedColumns & filters.columns(scan)) == 0) {
+    long shared = changedColumns & filters.columns(scan);
+    if (inPlace && (shared == 0 || (shared == LATE_COLUMNS && !mayTellApart(filters, scan)))) {
       return false;
     }
     if (patch != null && (patch.omitted() & filters.columns(scan)) == 0) {
@@ -84,6 +89,14 @@ public record KeyChange(
           || (!isAbsent(after) && mayKeep(patch.newImage(), filters, scan));
     }
     return mayKeep(before, filters, scan) || mayKeep(after, filters, scan);
+  }
+
+  /** What a patch leaves out is unchanged. A row that is unknown has no columns to compare. */
+  private boolean mayTellApart(ScanFilters filters, int scan) {
+    return changedColumns == Rows.ALL_COLUMNS
+        || (patch == null
+            ? filters.mayTellApart(scan, before, after)
+            : filters.mayTellApart(scan, patch.oldImage(), patch.newImage()));
   }
 
   private static boolean mayKeep(byte[] row, ScanFilters filters, int scan) {

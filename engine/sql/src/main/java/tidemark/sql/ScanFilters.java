@@ -8,6 +8,11 @@ public interface ScanFilters {
   /** The columns that a scan uses, a bit each. The top bit stands for column 63 and all later. */
   long columns(int scan);
 
+  /** False only if two rows are the same in all the scan's columns, whatever their bits say. */
+  default boolean mayTellApart(int scan, byte[] before, byte[] after) {
+    return true;
+  }
+
   /** False only if the scan certainly discards this row. Never throws. */
   boolean mayKeep(int scan, byte[] row, int offset, int length);
 }

@@ -1,10 +1,10 @@
 package tidemark.sql.exec;
 
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.DifferingZones;
 import tidemark.core.Rows;
-import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.sql.Call;
 import tidemark.sql.ScanFilters;
@@ -14,22 +14,25 @@ import tidemark.sql.ScanFilters;
  *
  * @param scans what each table scan depends on, by its number
  * @param constants values that must not fail, even if no row needs them
+ * @param readsNewerForms whether its casts take the {@link NewerForms}
  */
 public record Program(
     List<SqlType> parameterTypes,
     int slotCount,
     List<Dependency> scans,
     Expr[] constants,
-    DifferingZones zones) {
+    DifferingZones zones,
+    boolean readsNewerForms) {
   /**
    * The rows and columns of its ranges that a scan depends on.
    *
+   * @param positions those of all its columns; null unless some share the top bit
    * @param conditions those that use nothing but the scan's own row and the call
    * @param loader decodes the columns of the conditions
    */
-  public record Dependency(long columns, Expr[] conditions, RowLoader loader) {
+  public record Dependency(long columns, @Nullable BitSet positions, Expr[] conditions, RowLoader loader) {
     public static final Dependency EVERYTHING =
-        new Dependency(Rows.ALL_COLUMNS, new Expr[0], RowLoader.NONE);
+        new Dependency(Rows.ALL_COLUMNS, null, new Expr[0], RowLoader.NONE);
   }
 
   public ScanFilters filters(Call call) {
@@ -40,6 +43,12 @@ public record Program(
       @Override
       public long columns(int scan) {
         return scans.get(scan).columns;
+      }
+
+      @Override
+      public boolean mayTellApart(int scan, byte[] before, byte[] after) {
+        BitSet columns = scans.get(scan).positions;
+        return columns == null || Rows.mayDifferIn(columns, before, after);
       }
 
       @Override
@@ -55,7 +64,7 @@ public record Program(
           work.startAfresh();
           dependency.loader.load(row, offset, length, run.slots);
           return Expr.allHold(dependency.conditions, run);
-        } catch (SqlException _) {
+        } catch (RuntimeException | StackOverflowError _) {
           // The row would make the statement fail, which is a change in its result. Or it is too
           // costly to test.
           return true;

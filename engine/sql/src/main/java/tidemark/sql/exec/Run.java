@@ -46,6 +46,7 @@ public final class Run {
 
   final Call call;
   final DifferingZones zones;
+  final boolean readsNewerForms;
   final @Nullable Object[] arguments;
   public final @Nullable Object[] slots;
   public final RowSource source;
@@ -65,6 +66,7 @@ public final class Run {
   private @Nullable ZoneId zone;
   private long workingBytes;
   private long reportedBytes;
+  private long recordedBytes;
   private long rowsVisited;
   private long spentBytes;
   private long watchedRows = Long.MAX_VALUE;
@@ -74,6 +76,7 @@ public final class Run {
   public Run(Program program, Call call, RowSource source, List<Scanned> scanned) {
     this.call = call;
     zones = program.zones();
+    readsNewerForms = program.readsNewerForms();
     this.source = source;
     this.scanned = scanned;
     slots = new Object[program.slotCount()];
@@ -192,8 +195,10 @@ public final class Run {
    */
   public int record(int scan, KeyRange range) {
     int count = rangeCounts[scan];
-    if (count < Limits.RANGES_PER_SCAN) {
+    spend(range.keyBytes() > BYTES_PER_ROW ? range.keyBytes() : 0);
+    if (count < Limits.RANGES_PER_SCAN && recordedBytes < Limits.RANGE_BYTES) {
       rangeCounts[scan]++;
+      recordedBytes += range.keyBytes();
       scanned.add(new Scanned(scan, range, drivingKey));
       return scanned.size() - 1;
     }

@@ -1,5 +1,6 @@
 package tidemark.sql.exec;
 
+import tidemark.core.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -28,6 +29,11 @@ public interface Scalar extends Expr {
       run.beginOn(this, LargeValues.weigh(value));
       if (type.scalar().isTemporal() && !operand.type().scalar().isTemporal()) {
         run.zones.requireNoneIn(value.toString());
+      }
+      if (!run.readsNewerForms
+          && (value instanceof String || value instanceof List)
+          && NewerForms.mayBeIn(value.toString(), type.scalar())) {
+        throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, NewerForms.REASON);
       }
       return run.made(
           this,

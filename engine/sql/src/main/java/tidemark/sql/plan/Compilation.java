@@ -127,6 +127,11 @@ public final class Compilation {
     return origin == null ? DifferingZones.NONE : origin.definitions().zones();
   }
 
+  boolean readsNewerForms() {
+    Origin origin = catalog.origin();
+    return origin == null || origin.definitions().serverVersion() >= 16_0000;
+  }
+
   SystemBinder requireSystem(String construct) {
     if (system == null) {
       throw Errors.unsupported(construct);
@@ -260,7 +265,8 @@ public final class Compilation {
         slotCount,
         List.copyOf(dependencies),
         constants.toArray(Expr[]::new),
-        zones());
+        zones(),
+        readsNewerForms());
   }
 
   /** A relation whose rows are computed. */

@@ -340,6 +340,7 @@ final class JoinPlan {
     access.keyColumns().forEach(columns::set);
     return new Program.Dependency(
         columns.stream().mapToLong(Table::bit).reduce(0, (a, b) -> a | b),
+        columns.length() >= Long.SIZE ? columns : null,
         own.toArray(Expr[]::new),
         RowLoader.of(relation, Expr.slotsOf(own)));
   }

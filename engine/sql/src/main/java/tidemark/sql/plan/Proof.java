@@ -1,5 +1,6 @@
 package tidemark.sql.plan;
 
+import tidemark.sql.exec.NewerForms;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -81,8 +82,8 @@ final class Proof {
     requireSettings(compilation);
     compilation.vetting.lackingIndexes.requireNoneNeeded(compilation);
     NameLookup lookup = compilation.lookup;
-    if (compilation.vetting.readsNewerForms() && definitions.serverVersion() < 16_0000) {
-      throw Refusal.because(Served.NEWER_FORM);
+    if (compilation.vetting.readsNewerForms() && !compilation.readsNewerForms()) {
+      throw Refusal.because(NewerForms.REASON);
     }
     // Only a read of a table proves that the catalog is fresh.
     if (!query.readsTables() && compilation.vetting.types().contains(SqlType.ENUM)) {
@@ -98,7 +99,7 @@ final class Proof {
         compilation.vetting.enumParameters(),
         compilation.vetting.hasLooseParameter(),
         readsMonthFirst(),
-        definitions.serverVersion() >= 16_0000,
+        compilation.readsNewerForms(),
         definitions.zones());
   }
 

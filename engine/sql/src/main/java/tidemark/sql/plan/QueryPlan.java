@@ -6,7 +6,6 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
-import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.sql.Call;
 import tidemark.sql.ColumnSource;
@@ -153,7 +152,7 @@ final class QueryPlan implements Query {
       return leadingScan == null
           ? null
           : leadingScan.firstRange(new Run(program, call, new BriefWork(), List.of()));
-    } catch (SqlException _) {
+    } catch (RuntimeException | StackOverflowError _) {
       // Running the query raises the same error, before it reads anything. Or the range is too
       // costly to find.
       return null;

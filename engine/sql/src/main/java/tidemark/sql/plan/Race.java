@@ -186,6 +186,11 @@ final class Race {
       }
 
       @Override
+      public boolean mayTellApart(int scan, byte[] before, byte[] after) {
+        return of(scan).mayTellApart(ownNumber(scan), before, after);
+      }
+
+      @Override
       public boolean mayKeep(int scan, byte[] row, int offset, int length) {
         return of(scan).mayKeep(ownNumber(scan), row, offset, length);
       }

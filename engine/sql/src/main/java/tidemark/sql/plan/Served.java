@@ -1,5 +1,6 @@
 package tidemark.sql.plan;
 
+import tidemark.sql.exec.NewerForms;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -23,10 +24,6 @@ import tidemark.sql.exec.ServerText;
  */
 public final class Served {
   static final Pattern ISO_DATE_FIRST = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*");
-
-  static final String NEWER_FORM =
-      "it has a value in a form that PostgreSQL reads only from version 16";
-  private static final Pattern PLUS_INFINITY = Pattern.compile("\\+\\s*[iI]");
 
   private final Shape shape;
   private final Query plan;
@@ -146,16 +143,9 @@ public final class Served {
     }
     if (!readsNewerForms
         && (scalar.isNumber() || scalar.isTemporal())
-        && isNewerForm(new String(bytes, offset, length, StandardCharsets.ISO_8859_1), scalar)) {
-      throw Refusal.because(NEWER_FORM);
+        && NewerForms.mayBeIn(new String(bytes, offset, length, StandardCharsets.ISO_8859_1), scalar)) {
+      throw Refusal.because(NewerForms.REASON);
     }
-  }
-
-  /** Such as {@code '0x1F'} for a number, or {@code '+infinity'} for a date. */
-  static boolean isNewerForm(String text, SqlType scalar) {
-    return scalar.isNumber()
-        ? text.chars().anyMatch(c -> c > '9' && "_xXoObB".indexOf(c) >= 0)
-        : scalar.isTemporal() && PLUS_INFINITY.matcher(text).find();
   }
 
   /** The literals that were lifted out of the query, checked and encoded. */

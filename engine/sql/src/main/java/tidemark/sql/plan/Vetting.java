@@ -1,5 +1,6 @@
 package tidemark.sql.plan;
 
+import tidemark.sql.exec.NewerForms;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -117,7 +118,7 @@ final class Vetting {
   void noteLiteral(String text, SqlType type) {
     SqlType scalar = type.isArray() ? type.element() : type;
     readsDates |= scalar.isTemporal() && !Served.ISO_DATE_FIRST.matcher(text).matches();
-    readsNewerForms |= Served.isNewerForm(text, scalar);
+    readsNewerForms |= NewerForms.mayBeIn(text, scalar);
     if (scalar.isTemporal()) {
       compilation.zones().requireNoneIn(text);
     }

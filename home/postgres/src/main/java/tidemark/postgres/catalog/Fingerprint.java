@@ -31,6 +31,8 @@ public record Fingerprint(String relations, String hash) {
           // These bear only on answers that sites keep from PostgreSQL.
           "xmin FROM pg_collation WHERE oid >= 16384",
           "xmin FROM pg_constraint WHERE conrelid = 0",
+          "xmin FROM pg_tablespace",
+          "xmin FROM pg_opclass WHERE oid >= 16384",
           "xmin FROM pg_ts_config",
           "xmin FROM pg_ts_config_map",
           "xmin FROM pg_ts_dict",

@@ -49,10 +49,10 @@ final class RoutineReader {
       marked (type, mark) AS (
         SELECT oid, CASE WHEN oid >= 16384 THEN 'alien'
           WHEN typname IN ('time', 'timetz') THEN 'zoned'
-          WHEN typname ~ '^reg' THEN 'named' ELSE 'dated' END
+          WHEN typname ~ '^(reg|acl)' THEN 'named' ELSE 'dated' END
         FROM pg_type WHERE CASE WHEN oid < 16384
           THEN typname IN ('date', 'timestamp', 'timestamptz', 'time', 'timetz')
-            OR typname ~ '^reg(?!config|dictionary)'
+            OR typname ~ '^(reg(?!config|dictionary)|aclitem)'
           ELSE typtype = 'b' AND typinput <> 'array_in'::regproc
             AND oid NOT IN (SELECT oid FROM known WHERE class = 'pg_type'::regclass) END
         UNION SELECT whole, mark FROM marked JOIN parts ON part = type)
@@ -163,7 +163,8 @@ final class RoutineReader {
    * Extensions have many of the built-in names, for types of their own. Those do not count, but for
    * an operator whose other side fits better than the built-in one does, since it would be chosen
    * beside a literal. A built-in function that not everyone may call does. If it can be called
-   * without being named, {@code =} stands in for it, which every statement is taken to use.
+   * without being named, {@code =} stands in for it, which every statement is taken to use. So it does for an operator
+   * class that changes how a type is sorted and grouped.
    */
   private static final String CANDIDATES =
       FOREIGN_TYPES
@@ -178,6 +179,11 @@ final class RoutineReader {
             AND (oprleft NOT IN (TABLE no_operand) AND oprright NOT IN (TABLE no_operand)
               OR EXISTS (SELECT FROM unnest(ARRAY[oprleft, oprright]) side
                 WHERE side = 'varchar'::regtype OR side >= 16384 AND side NOT IN (TABLE no_operand)))
+          UNION SELECT 'pg_catalog'::regnamespace::oid, '=' FROM pg_opclass
+            WHERE oid >= 16384 AND opcdefault
+              AND opcmethod IN (SELECT oid FROM pg_am WHERE amname IN ('btree', 'hash'))
+              AND (opcintype = 'varchar'::regtype
+                OR opcintype >= 16384 AND opcintype NOT IN (TABLE no_operand))
           UNION SELECT pronamespace, proname FROM restricted
           UNION SELECT pronamespace, '=' FROM restricted
             WHERE oid IN (SELECT oprcode::oid FROM pg_operator UNION ALL SELECT castfunc FROM pg_cast)
@@ -201,6 +207,7 @@ final class RoutineReader {
               "xmin FROM pg_proc WHERE oid >= 16384 OR proacl IS NOT NULL",
               "xmin FROM pg_operator WHERE oid >= 16384",
               "xmin FROM pg_cast WHERE oid >= 16384",
+              "xmin FROM pg_opclass WHERE oid >= 16384",
               "xmin FROM pg_constraint WHERE conrelid = 0",
               "xmin FROM pg_namespace",
               "xmin FROM pg_extension",

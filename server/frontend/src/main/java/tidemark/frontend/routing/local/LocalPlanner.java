@@ -53,6 +53,9 @@ final class LocalPlanner {
     if (!state.settings.readsAsWeDo) {
       throw because("the session's database, encoding or string syntax is not the site's");
     }
+    if (text.sql.contains("\\v")) {
+      throw because("it has \\v, which PostgreSQL reads otherwise before version 17");
+    }
     newChars += text.isParsed() ? 0 : CHARS_PER_TEXT + text.sql.length();
     if (newChars > MAX_NEW_CHARS && text.sql.length() <= Shape.LONG_WEIGHT) {
       throw because("its pipeline has too much SQL");

@@ -1,5 +1,6 @@
 package tidemark.e2e.postgres;
 
+import tidemark.passthrough.wire.FramedMessage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
@@ -40,9 +41,13 @@ class LooseNamesTest {
       CREATE TABLE registry (id int PRIMARY KEY, plain regclass, many relation[], bare oid);
       INSERT INTO registry VALUES (1, 'one', '{two}', 'three'::regclass);
       CREATE FUNCTION named(oid) RETURNS regclass LANGUAGE sql AS 'SELECT $1';
+      CREATE TABLE word (id int PRIMARY KEY, w text COLLATE "POSIX");
+      INSERT INTO word VALUES (1, 'w');
       CREATE TYPE pair AS (a int, b int);
       CREATE TYPE side AS ENUM ('left');
       """;
+
+  private static final int NAME_OID = 19;
 
   private static Fronted fronted;
   private static int marks;
@@ -51,7 +56,16 @@ class LooseNamesTest {
   static void start(@TempDir Path dir) throws Exception {
     fronted = Fronted.start(dir, 2, 8, SCHEMA);
     fronted.trustEveryone();
-    fronted.awaitLocal("SELECT count(*) FROM customer, sale, registry, one, two, three, four");
+    try (RawClient admin = new RawClient(fronted.server().port(), "tidemark")) {
+      admin.run("SET allow_in_place_tablespaces = on");
+      admin.run("CREATE TABLESPACE attic LOCATION ''");
+      admin.run(
+          """
+          CREATE OPERATOR CLASS own FOR TYPE int USING hash AS OPERATOR 1 =, FUNCTION 1 hashint4(int);
+          CREATE UNLOGGED TABLE far (id int) TABLESPACE attic;
+          CREATE INDEX ON far USING hash (id own)""");
+    }
+    fronted.awaitLocal("SELECT count(*) FROM word, customer, sale, registry, one, two, three, four");
   }
 
   @AfterAll
@@ -115,6 +129,44 @@ class LooseNamesTest {
       catchUp(far);
       assertNotEquals(before, direct.run(sql));
       assertEquals(direct.run(sql), far.run(sql));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          tablespace FROM pg_tables WHERE tablename = 'far' | ALTER TABLESPACE attic RENAME TO cellar
+          indexdef FROM pg_indexes WHERE tablename = 'far' | ALTER OPERATOR CLASS own USING hash RENAME TO mine
+          """)
+  void norOneThatOnlyASuperuserCanMake(String query, String change) throws Exception {
+    String sql = "SELECT " + query;
+    try (RawClient far = far();
+        RawClient direct = new RawClient(fronted.server().port(), "app")) {
+      List<String> before = direct.run(sql);
+      offerToKeep(far, sql);
+      fronted.direct(change);
+      catchUp(far);
+      assertNotEquals(before, direct.run(sql));
+      assertEquals(direct.run(sql), far.run(sql));
+    }
+  }
+
+  @Test
+  void aParameterOfTypeNameHasACollationOfItsOwn() throws Exception {
+    try (RawClient far = far();
+        RawClient direct = new RawClient(fronted.server().port(), "app")) {
+      for (String condition : List.of("w = $1", "w LIKE $1", "w IN ($1, 'b')", "strpos(w, $1) = 1")) {
+        FramedMessage[] group = {
+          FramedMessage.parse("", "SELECT id FROM word WHERE " + condition, List.of(NAME_OID)),
+          RawClient.bind("", "", "w"),
+          RawClient.execute("", 0),
+          FramedMessage.SYNC
+        };
+        assertEquals(direct.exchange(group), far.exchange(group), condition);
+      }
     }
   }
 

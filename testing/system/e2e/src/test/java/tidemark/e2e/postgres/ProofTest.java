@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -72,9 +71,10 @@ class ProofTest {
   }
 
   /** It has a database of its own, since the main script leaves little that a site may run. */
-  @Test
-  void aSiteSaysSoInRareCasesToo(@TempDir Path dir) throws Exception {
-    play("corners.txt", Postgres.versions().getLast(), "LOCALE 'C'", dir);
+  @ParameterizedTest
+  @MethodSource("tidemark.testkit.Postgres#versions")
+  void aSiteSaysSoInRareCasesToo(Path programs, @TempDir Path dir) throws Exception {
+    play("corners.txt", programs, "LOCALE 'C'", dir);
   }
 
   private void play(String script, Path programs, String locale, Path dir) throws Exception {

@@ -1,0 +1,15 @@
+# A site read some texts as another version of PostgreSQL does
+
+**Found by** a tester of the operator's tools, who ran each supported version.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| On 17 and 18, `E'\v'` was the letter `v`. | That escape is new in 17, and the lexer lacked it. | It is a vertical tab, also in the built-in database. In front of PostgreSQL a site runs no text with `\v`, since literals are lifted out before the version is at hand. |
+| On 15, `s::int` of a stored `1_000` gave 1000, not `22P02`. | The forms that are new in 16 were looked for only in literals and parameters. | A cast looks for them as it runs, and leaves the query to PostgreSQL. |
+
+Refusing every cast from text on 15 would have been simpler, but policies mostly cast a setting.
+
+**Cost.** A text with `\v` anywhere is left to kept answers. On 15, each cast from text to a number or a date scans its
+value once more.
+
+**Test.** `ProofTest`, under "What versions read differently".
