@@ -1,5 +1,6 @@
 package tidemark.frontend.postgres;
 
+import tidemark.testkit.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -133,6 +134,16 @@ class OldSchemaTest extends WireTest {
     Wire untold = Wire.connect(port).parse("", "INSERT INTO t VALUES (1, $1)");
     untold.bindBinary("", one).execute("", 0).sync().send();
     assertEquals("D(1,2000-01-02)", rows());
+  }
+
+  @Test
+  @KnownBug(failsWith = "0A000.*INSERT 0 1")
+  void norIsATextThatItMayHaveFittedToThatType() {
+    create("x date");
+    redefine("x timestamp");
+    client.parse("s", "INSERT INTO t VALUES (1, $1)").describe('S', "s").sync().send();
+    assertEquals("2 E(0A000) Z(I)", client.call("s", "2027-03-01").sync().send());
+    assertEquals("", rows());
   }
 
   @Test
