@@ -15,6 +15,7 @@ argument is accepted only if it is a stored column, and what stands before the d
 holds our pattern of those names against the server's `pg_proc`.
 
 **Cost.** No answer is kept to a query that has a function in `FROM` and a dotted column named like such a function,
-as `u.age` or `e.time` are. The same goes for `$1.age` in a function.
+as `u.age` or `e.time` are. The same goes for `$1.age` in a function, and for a subquery's column of such a name. Our
+first pattern had wide wildcards, and a tester of the fix found that it also caught `check_out` and `ts_created`.
 
 **Test.** `LooseNamesTest`.

@@ -1,11 +1,11 @@
 package tidemark.core;
 
-import org.slf4j.LoggerFactory;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import org.slf4j.LoggerFactory;
 
 /**
  * An error that reaches the client. It is an answer rather than a bug, so it has no stack trace.

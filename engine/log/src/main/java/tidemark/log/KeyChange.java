@@ -1,10 +1,10 @@
 package tidemark.log;
 
-import tidemark.core.Rows;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Rows;
 import tidemark.log.RowChange.IndexKeys;
 import tidemark.sql.ScanFilters;
 

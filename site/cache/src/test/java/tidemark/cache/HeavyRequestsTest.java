@@ -5,12 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static tidemark.cache.Scene.text;
 
+import java.lang.reflect.Field;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.lang.reflect.Field;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -32,7 +32,8 @@ class HeavyRequestsTest {
     long token = scene.write("UPDATE item SET n = n + 1 WHERE id % 2 = 0");
     assertEquals("[[1]]", text(scene.read(0, "SELECT n FROM item WHERE id = 2", token)));
     assertEquals(before, scene.fetchedRanges());
-    String ids = IntStream.range(0, 10_000).mapToObj(i -> "" + 2 * i).collect(Collectors.joining(","));
+    String ids =
+        IntStream.range(0, 10_000).mapToObj(i -> "" + 2 * i).collect(Collectors.joining(","));
     token = scene.write("UPDATE item SET n = n + 1 WHERE id = ANY ('{" + ids + "}')");
     assertEquals("[[2]]", text(scene.read(0, "SELECT n FROM item WHERE id = 2", token)));
     scene.pass(3_000);
@@ -82,7 +83,8 @@ class HeavyRequestsTest {
     scene.write("CREATE TABLE item (id int PRIMARY KEY, n int)");
     scene.write("INSERT INTO item SELECT g, 0 FROM generate_series(0, 19999) g");
     scene.pass(2_500);
-    IntStream.range(0, 40).forEach(id -> scene.read(0, "SELECT n FROM item WHERE id = " + id * 400, 0));
+    IntStream.range(0, 40)
+        .forEach(id -> scene.read(0, "SELECT n FROM item WHERE id = " + id * 400, 0));
     scene.pass(5_000);
     return scene;
   }

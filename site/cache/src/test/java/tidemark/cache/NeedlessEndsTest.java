@@ -6,9 +6,9 @@ import static tidemark.cache.Scene.text;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import tidemark.testkit.KnownBug;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.testkit.KnownBug;
 
 /** A write that cannot change a result should leave it alone. */
 class NeedlessEndsTest {
@@ -23,7 +23,9 @@ class NeedlessEndsTest {
     String columns =
         IntStream.range(1, 80).mapToObj(i -> "c" + i + " int").collect(Collectors.joining(", "));
     scene.write("CREATE TABLE wide (id int PRIMARY KEY, " + columns + ", note text)");
-    assertAfter("INSERT INTO wide (id, c66, note) VALUES (1, 0, repeat('x', %d))".formatted(noteLength), "[[0]]");
+    assertAfter(
+        "INSERT INTO wide (id, c66, note) VALUES (1, 0, repeat('x', %d))".formatted(noteLength),
+        "[[0]]");
     long before = scene.forwardedReads();
     assertAfter("UPDATE wide SET c70 = 1", "[[0]]");
     assertEquals(before, scene.forwardedReads());

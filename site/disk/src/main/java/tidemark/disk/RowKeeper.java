@@ -1,6 +1,5 @@
 package tidemark.disk;
 
-import tidemark.sql.Errors;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -25,6 +24,7 @@ import tidemark.origin.Slice;
 import tidemark.results.BulkRewrites;
 import tidemark.rows.Entries;
 import tidemark.rows.SliceReplay;
+import tidemark.sql.Errors;
 import tidemark.sql.RowRewrite;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plans;

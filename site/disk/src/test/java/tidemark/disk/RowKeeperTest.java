@@ -1,9 +1,7 @@
 package tidemark.disk;
 
-import static org.junit.jupiter.api.Assertions.assertNull;
-import tidemark.sql.plan.MemoryTables;
-import tidemark.sql.Call;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
@@ -24,6 +22,8 @@ import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.origin.Epochs;
+import tidemark.sql.Call;
+import tidemark.sql.plan.MemoryTables;
 
 class RowKeeperTest {
   private static final UUID HISTORY = new UUID(1, 1);

@@ -64,12 +64,16 @@ class LongKeysAndRowsTest {
     HeldSnapshot snapshot = held.snapshot(log.now(), 1, () -> true, _ -> true);
     assertThrows(SqlException.class, () -> query.execute(call, snapshot, new ArrayList<>()));
     assertFalse(snapshot.gaps().isEmpty());
-    assertTrue(bytesOf(snapshot.gaps().stream().map(HeldSnapshot.Gap::range).toList()) < FEW_MEGABYTES);
+    assertTrue(
+        bytesOf(snapshot.gaps().stream().map(HeldSnapshot.Gap::range).toList()) < FEW_MEGABYTES);
   }
 
   private Call lookUps() {
     tables.execute("CREATE TABLE item (tenant text, id int, PRIMARY KEY (tenant, id))");
-    String ids = IntStream.range(0, 2_000).mapToObj(String::valueOf).collect(Collectors.joining(",", "{", "}"));
+    String ids =
+        IntStream.range(0, 2_000)
+            .mapToObj(String::valueOf)
+            .collect(Collectors.joining(",", "{", "}"));
     return tables.call("SELECT id FROM item WHERE tenant = $1 AND id = ANY ($2)", TENANT, ids);
   }
 

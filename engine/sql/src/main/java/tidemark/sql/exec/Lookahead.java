@@ -51,7 +51,10 @@ final class Lookahead {
     RowCursor ahead = rows.preview();
     int count = 0;
     long bytes = 0;
-    while (ahead != null && count < (first ? FIRST_ROWS : MAX_ROWS) && bytes < MAX_BYTES && ahead.next()) {
+    while (ahead != null
+        && count < (first ? FIRST_ROWS : MAX_ROWS)
+        && bytes < MAX_BYTES
+        && ahead.next()) {
       count++;
       keyColumns.load(ahead.array(), ahead.offset(), ahead.length(), run.slots);
       try {

@@ -30,7 +30,8 @@ public record Program(
    * @param conditions those that use nothing but the scan's own row and the call
    * @param loader decodes the columns of the conditions
    */
-  public record Dependency(long columns, @Nullable BitSet positions, Expr[] conditions, RowLoader loader) {
+  public record Dependency(
+      long columns, @Nullable BitSet positions, Expr[] conditions, RowLoader loader) {
     public static final Dependency EVERYTHING =
         new Dependency(Rows.ALL_COLUMNS, null, new Expr[0], RowLoader.NONE);
   }

@@ -1,6 +1,5 @@
 package tidemark.sql.exec;
 
-import tidemark.core.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -9,6 +8,7 @@ import tidemark.core.Casts;
 import tidemark.core.Comparisons;
 import tidemark.core.DateTimes;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
 import tidemark.sql.Comparison;

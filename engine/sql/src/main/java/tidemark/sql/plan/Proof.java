@@ -1,6 +1,5 @@
 package tidemark.sql.plan;
 
-import tidemark.sql.exec.NewerForms;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -19,6 +18,7 @@ import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Role;
 import tidemark.sql.catalog.Definitions.Schema;
 import tidemark.sql.catalog.Origin;
+import tidemark.sql.exec.NewerForms;
 import tidemark.sql.syntax.Lexemes;
 
 /**

@@ -1,6 +1,5 @@
 package tidemark.sql.plan;
 
-import tidemark.sql.exec.NewerForms;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
 import tidemark.core.opaque.ServerType;
 import tidemark.sql.Shape;
+import tidemark.sql.exec.NewerForms;
 import tidemark.sql.exec.ServerText;
 
 /**
@@ -143,7 +143,8 @@ public final class Served {
     }
     if (!readsNewerForms
         && (scalar.isNumber() || scalar.isTemporal())
-        && NewerForms.mayBeIn(new String(bytes, offset, length, StandardCharsets.ISO_8859_1), scalar)) {
+        && NewerForms.mayBeIn(
+            new String(bytes, offset, length, StandardCharsets.ISO_8859_1), scalar)) {
       throw Refusal.because(NewerForms.REASON);
     }
   }

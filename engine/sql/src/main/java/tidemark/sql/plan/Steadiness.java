@@ -25,11 +25,14 @@ final class Steadiness {
   private static final Set<Integer> TIMES = Set.of(1083, 1183);
   private static final Set<Integer> ZONED_TIMES = Set.of(1266, 1270);
 
-  /** {@code regclass} and its kin, {@code aclitem}, and their arrays. Their text has the name of another object. */
+  /**
+   * {@code regclass} and its kin, {@code aclitem}, and their arrays. Their text has the name of
+   * another object.
+   */
   private static final Set<Integer> OBJECT_NAMES =
       Set.of(
-          24, 1008, 1033, 1034, 2202, 2203, 2204, 2205, 2206, 2207, 2208, 2209, 2210, 2211, 4089, 4090, 4096,
-          4097, 4191, 4192);
+          24, 1008, 1033, 1034, 2202, 2203, 2204, 2205, 2206, 2207, 2208, 2209, 2210, 2211, 4089,
+          4090, 4096, 4097, 4191, 4192);
 
   /** The words that begin a plain type in SQL, and are not its name in the catalog. */
   private static final String SPELLINGS =

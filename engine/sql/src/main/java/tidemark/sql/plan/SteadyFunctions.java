@@ -89,7 +89,9 @@ public final class SteadyFunctions {
 
   private static final Pattern OTHERS_OF_ONE_ARGUMENT =
       Pattern.compile(
-          "(pg|binary_upgrade|brin|enum|fmgr|gin|lo|ts|txid|xml)_.*|.*_(out|send|validator|strict)"
+          "(pg|binary_upgrade|brin|enum|fmgr|gin|txid|xml)_.*|.*_(validator|agg_strict)"
+              + "|lo_(close|creat|create|get|import|tell|tell64|unlink)|ts_(debug|stat|token_type)"
+              + "|(any[a-z]*|array|cash|date|interval|(multi)?range|record|timestamp(tz)?)_(out|send)"
               + "|(bpchar|name|text|varchar)send|reg.*out|to_reg.*|acl(explode|itemout)|amvalidate"
               + "|(mxid_)?age|array_shuffle|current_setting|(curr|next)val|money|numeric"
               + "|obj_description|oidvectortypes|random_normal|regclass|row_security_active|setseed"

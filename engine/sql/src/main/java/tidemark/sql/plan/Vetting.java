@@ -1,6 +1,5 @@
 package tidemark.sql.plan;
 
-import tidemark.sql.exec.NewerForms;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -25,6 +24,7 @@ import tidemark.sql.exec.Addend;
 import tidemark.sql.exec.Aggregate;
 import tidemark.sql.exec.Condition;
 import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.NewerForms;
 import tidemark.sql.exec.Opened;
 import tidemark.sql.exec.Remembered;
 import tidemark.sql.exec.Scalar;

@@ -163,8 +163,8 @@ final class RoutineReader {
    * Extensions have many of the built-in names, for types of their own. Those do not count, but for
    * an operator whose other side fits better than the built-in one does, since it would be chosen
    * beside a literal. A built-in function that not everyone may call does. If it can be called
-   * without being named, {@code =} stands in for it, which every statement is taken to use. So it does for an operator
-   * class that changes how a type is sorted and grouped.
+   * without being named, {@code =} stands in for it, which every statement is taken to use. So it
+   * does for an operator class that changes how a type is sorted and grouped.
    */
   private static final String CANDIDATES =
       FOREIGN_TYPES

@@ -1,6 +1,5 @@
 package tidemark.frontend.postgres;
 
-import tidemark.testkit.KnownBug;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,6 +11,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
 import tidemark.origin.Write;
+import tidemark.testkit.KnownBug;
 
 /** The node still knows the table {@code t} as it was before home made it anew. */
 class OldSchemaTest extends WireTest {

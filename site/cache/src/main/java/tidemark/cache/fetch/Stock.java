@@ -1,6 +1,5 @@
 package tidemark.cache.fetch;
 
-import tidemark.rows.ReplyRoom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -12,6 +11,7 @@ import tidemark.origin.History;
 import tidemark.origin.Slice;
 import tidemark.results.LogView;
 import tidemark.rows.HeldRows;
+import tidemark.rows.ReplyRoom;
 
 /**
  * Where fetched rows are put: in memory, on the disk, or both, as the plan says. What one of the

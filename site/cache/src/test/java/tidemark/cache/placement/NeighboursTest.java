@@ -38,6 +38,7 @@ class NeighboursTest {
   }
 
   private Neighbours neighboursOf(SimNode node) {
-    return new Neighbours(node, node, new Placement(node, node.self()), Branch::none, world.newRandom());
+    return new Neighbours(
+        node, node, new Placement(node, node.self()), Branch::none, world.newRandom());
   }
 }

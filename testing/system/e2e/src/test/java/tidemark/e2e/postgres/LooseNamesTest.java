@@ -1,6 +1,5 @@
 package tidemark.e2e.postgres;
 
-import tidemark.passthrough.wire.FramedMessage;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.plan.SteadyFunctions;
 
 /** No answer is kept in which a name may stand for more than a site has followed. */
@@ -65,7 +65,8 @@ class LooseNamesTest {
           CREATE UNLOGGED TABLE far (id int) TABLESPACE attic;
           CREATE INDEX ON far USING hash (id own)""");
     }
-    fronted.awaitLocal("SELECT count(*) FROM word, customer, sale, registry, one, two, three, four");
+    fronted.awaitLocal(
+        "SELECT count(*) FROM word, customer, sale, registry, one, two, three, four");
   }
 
   @AfterAll
@@ -158,7 +159,8 @@ class LooseNamesTest {
   void aParameterOfTypeNameHasACollationOfItsOwn() throws Exception {
     try (RawClient far = far();
         RawClient direct = new RawClient(fronted.server().port(), "app")) {
-      for (String condition : List.of("w = $1", "w LIKE $1", "w IN ($1, 'b')", "strpos(w, $1) = 1")) {
+      for (String condition :
+          List.of("w = $1", "w LIKE $1", "w IN ($1, 'b')", "strpos(w, $1) = 1")) {
         FramedMessage[] group = {
           FramedMessage.parse("", "SELECT id FROM word WHERE " + condition, List.of(NAME_OID)),
           RawClient.bind("", "", "w"),
@@ -174,6 +176,7 @@ class LooseNamesTest {
   @ValueSource(
       strings = {
         "SELECT reverse(id), c.age, c.sales AS sales FROM customer c",
+        "SELECT reverse(s.check_out), s.ts_made FROM (SELECT 1 check_out, 2 ts_made) s, unnest(ARRAY[1])",
         "SELECT x.total FROM (SELECT reverse(id) AS total FROM customer) x",
         "WITH a AS (TABLE sale), b AS NOT MATERIALIZED (TABLE a) SELECT reverse(1), (SELECT count(*) FROM b)",
         "WITH customer AS (TABLE customer) SELECT reverse(id) FROM customer",
