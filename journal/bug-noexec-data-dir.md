@@ -9,4 +9,7 @@
 **Fix.** If it cannot be loaded from there, it is unpacked into a temporary file after all. On such a machine each kill
 leaves that file behind.
 
+A tester of these fixes then found the reverse. `backup` now reads its copy back, and died where the *temporary* folder is
+`noexec`. It too tries its own folder first. No test of the project's covers that.
+
 **Test.** `FullDiskTest`, which `.ci/full-disk` now runs on a small file system that is mounted so. CI used to skip it.

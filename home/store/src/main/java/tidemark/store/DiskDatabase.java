@@ -23,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.NativeLibraryLoader;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Metrics;
@@ -37,6 +36,7 @@ import tidemark.store.raft.Backup;
 import tidemark.store.raft.RaftNode;
 import tidemark.store.raft.Seeds;
 import tidemark.store.raft.StoreSettings;
+import tidemark.store.rocks.RocksLibrary;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.StoreLimits;
 import tidemark.store.rows.Workers;
@@ -83,7 +83,7 @@ public final class DiskDatabase implements AutoCloseable {
     this.settings = settings;
     this.directory = DataDirectory.open(settings.directory());
     directory.claimFor(settings.upstream() != null);
-    loadRocksDb(directory.root());
+    RocksLibrary.load(directory.root());
     this.scheduler = scheduler;
     this.space = new DiskSpace(directory.root(), usableBytes);
     int cores = Runtime.getRuntime().availableProcessors();
@@ -106,16 +106,6 @@ public final class DiskDatabase implements AutoCloseable {
         "tidemark_db_disk_free_bytes",
         "Room on the replica's disk.",
         () -> (double) usableBytes.getAsLong());
-  }
-
-  /** Given no folder, it leaves a copy of the library among the temporary files at each kill. */
-  private static void loadRocksDb(Path folder) throws IOException {
-    try {
-      NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
-    } catch (UnsatisfiedLinkError e) {
-      LOG.info("No program may run from {}, so RocksDB is loaded from a temporary file", folder);
-      NativeLibraryLoader.getInstance().loadLibrary(null);
-    }
   }
 
   /** Opens or creates the replica. It blocks, but not until there is a leader. */

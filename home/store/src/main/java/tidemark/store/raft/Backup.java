@@ -18,6 +18,7 @@ import tidemark.store.files.Contents;
 import tidemark.store.files.DataDirectory;
 import tidemark.store.rocks.OwnerOnly;
 import tidemark.store.rocks.RocksCheck;
+import tidemark.store.rocks.RocksLibrary;
 import tidemark.store.rocks.RocksStorage;
 import tidemark.store.state.Meta;
 
@@ -85,12 +86,13 @@ public final class Backup implements Closeable {
         saveFile(in, state);
       }
       DataDirectory.sync(state);
+      RocksLibrary.load(folder);
       RocksCheck.verify(state, source);
       Contents.write(folder);
       DataDirectory.writeFormat(folder, DataDirectory.checkFormat(source));
       OwnerOnly.file(folder.resolve("FORMAT"));
       DataDirectory.sync(folder.resolve(".."));
-    } catch (IOException | RuntimeException e) {
+    } catch (IOException | RuntimeException | LinkageError e) {
       FileUtils.deleteFully(folder);
       throw e;
     }

@@ -68,7 +68,11 @@ public final class Seeds {
       LOG.info("The lone database in {} becomes a cluster of {}", directory.root(), listed);
       whileLocked(
           directory,
-          () -> sow(directory, /* hasOnlyCopy= */ true, (storage, _) -> restartLog(storage)));
+          () ->
+              sow(
+                  directory,
+                  /* hasOnlyCopy= */ !directory.isMirror(),
+                  (storage, _) -> restartLog(storage)));
     }
     whileLocked(directory, directory::clearForSeed);
     ClusterIdentity identity = ClusterIdentity.ofSeed(read(directory, Seeds::fingerprint));
