@@ -8,8 +8,11 @@
 
 **Fix.** Every streamed row is held against the labels that its columns have now, inside arrays and domains too, and on the way to a draft. A row with another is looked up in PostgreSQL before its table is served again.
 
-**What is left.** If the first spelling has been given to yet another label within the same gap between two readings, the row passes, until the self-check reaches it. PostgreSQL's catalog does not show that a label was ever renamed.
+That alone would pass a row whose first spelling has since been given to yet another label, and the catalog does not show that a label was ever renamed. So a row with any new label is looked up too, if its transaction
+began before the heartbeat that followed the reading.
+
+**What is left.** That second rule is kept in memory. If the name is used again in that way, and home also reconnects before the transaction commits, the row passes until the self-check reaches it.
 
 **Cost.** One look-up in a set for each streamed enum value.
 
-**Test.** `WrongRowsTest.norIsOneThatWasAddedAndRenamedBetweenTwoReadingsOfTheCatalog`, which failed before.
+**Tests.** `WrongRowsTest.norIsOneThatWasAddedAndRenamedBetweenTwoReadingsOfTheCatalog` and `norIsOneWhoseFirstNameHasGoneToAnother`. Both failed before.

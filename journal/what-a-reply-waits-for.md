@@ -28,7 +28,7 @@ expired, just when all reads are passed through. Such rows now take the token of
 
 Home asked the standbys every 20 ms whether they had been promoted. A read's rows now also wait until each standby has
 said no *after* they arrived, beside the look. A write does not wait: with a synchronous standby it cannot commit on the old primary, and without one it
-is lost anyway. What remains is a new primary that home cannot ask. From the old one that looks exactly like a standby that has
+is lost anyway. (A lost write should not be confirmed, so writes [now wait too](bug-write-on-a-replaced-primary.md).) What remains is a new primary that home cannot ask. From the old one that looks exactly like a standby that has
 died, and refusing all reads then would turn every loss of a standby into an outage.
 
 ## `08007` for a plain read

@@ -153,11 +153,6 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     return groupHasEnded && awaited.isEmpty();
   }
 
-  /** Whether what it has been given since the last transaction is meant to change rows. */
-  boolean hasWritten() {
-    return transcript != null && transcript.namesWrite();
-  }
-
   /** Whether the catalog fails to prove that it has changed no rows. */
   boolean mayHaveWritten() {
     return transcript != null

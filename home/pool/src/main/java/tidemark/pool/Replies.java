@@ -97,6 +97,7 @@ final class Replies {
       Part part = hold(this::covered);
       part.isNotification = message.type() == 'A';
       askForPosition(part);
+      awaitStandbys(part, Objects.requireNonNull(source));
     } else if (message.isFirst()
         && (message.type() == 'D' || message.type() == 'd' || isTellingError(message))) {
       expectRows();
@@ -109,6 +110,12 @@ final class Replies {
       held.stream()
           .filter(part -> part.token == null && !part.isNotification)
           .forEach(part -> part.token = part.noteOf.apply(settled.token()));
+      if (source != null && pool.dialler.hasStandbys() && settled.doings().mayHaveWritten()) {
+        Part confirmation = hold(_ -> settled);
+        confirmation.token = settled;
+        awaitStandbys(confirmation, source);
+        return;
+      }
     }
     boolean isWhole = message.isFirst() && message.isLast();
     byte[] bytes = (isWhole ? message : new Note.Piece(message).message()).bytes();
@@ -155,20 +162,7 @@ final class Replies {
   }
 
   private void cover(Part rows, ServerConnection connection) {
-    Exchange current = exchange.get();
-    if (pool.dialler.hasStandbys() && (current == null || !current.hasWritten())) {
-      rows.awaitsStandbys = true;
-      pool.dialler.confirmPrimary(
-          connection,
-          isPrimary -> {
-            if (isPrimary) {
-              rows.awaitsStandbys = false;
-              flush();
-            } else {
-              giveUp(rows, "A standby has taken over from the server that answered a read");
-            }
-          });
-    }
+    awaitStandbys(rows, connection);
     pool.watches.mirrored.look(
         look -> {
           if (look != null && look.server().equals(connection.residue().server)) {
@@ -177,6 +171,23 @@ final class Replies {
             askForPosition(rows);
           }
         });
+  }
+
+  /** A primary that has been replaced goes on giving old rows, and taking writes that are lost. */
+  private void awaitStandbys(Part part, ServerConnection connection) {
+    if (pool.dialler.hasStandbys()) {
+      part.awaitsStandbys = true;
+      pool.dialler.confirmPrimary(
+          connection,
+          isPrimary -> {
+            if (isPrimary) {
+              part.awaitsStandbys = false;
+              flush();
+            } else {
+              giveUp(part, "A standby has taken over from the server that answered");
+            }
+          });
+    }
   }
 
   private void askForPosition(Part part) {

@@ -50,10 +50,13 @@ public final class CatalogReader {
 
   private static final String DESCRIBABLE = USER_RELATIONS + "AND relkind IN ('r', 'p', 'v', 'c')";
 
-  /** For each relation, a hash of the ids of the transactions that wrote what is read of it. */
+  /**
+   * For each relation, a hash of the ids of the transactions that wrote what is read of it. It is a
+   * sum, since they come in any order.
+   */
   private static final String VERSIONS =
       """
-      SELECT relation, hash_array_extended(array_agg(writer), 0) FROM (
+      SELECT relation, sum(hash_array_extended(ARRAY[writer], 0) >> 20)::int8 FROM (
         SELECT c.oid, unnest(ARRAY[c.xmin, n.xmin, CASE WHEN reltuples >= %1$d THEN c.xmin END]) %2$s
         UNION ALL SELECT attrelid, xmin FROM pg_attribute WHERE attnum > 0
           AND attrelid = ANY (ARRAY(SELECT c.oid %2$s))
@@ -74,17 +77,24 @@ public final class CatalogReader {
       """
           .formatted(USER_RELATIONS);
 
-  /** With the version of the routines and types, it covers all that is no table's or role's. */
+  /**
+   * With the version of the routines and types, it covers all that lasts and is no table's or
+   * role's.
+   */
   private static final String GROUND =
       "SELECT %s || %s"
           .formatted(
               Fingerprint.SMALL_BUT_ROLES,
               Fingerprint.hashOf(
-                  "xmin FROM pg_rewrite WHERE oid >= 16384",
-                  "xmin FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'c')",
+                  """
+                  xmin FROM pg_rewrite WHERE oid >= 16384 AND ev_class NOT IN (
+                    SELECT oid FROM pg_class WHERE relkind = 'v' AND relpersistence = 't')
+                  """,
+                  "xmin FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'c') AND relpersistence <> 't'",
                   """
                   xmin FROM pg_attribute WHERE attrelid = ANY (ARRAY(
-                    SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'c')))
+                    SELECT oid FROM pg_class WHERE oid >= 16384 AND relkind IN ('v', 'c')
+                      AND relpersistence <> 't'))
                   """));
 
   // These lists can be long, so they are sent once, ahead of any large result.
@@ -154,6 +164,7 @@ public final class CatalogReader {
 
   private ServerCatalog readInSnapshot() throws SQLException {
     Batch batch = new Batch();
+    Supplier<String> traces = PolicyTraces.ask(batch);
     batch.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     Map<Long, Listed> listed =
         batch.byId(
@@ -172,7 +183,7 @@ public final class CatalogReader {
     described.removeIf(oid -> !isDescribed(oid, listed));
     versions.keySet().retainAll(listed.keySet());
     versions.replaceAll((oid, version) -> described.contains(oid) ? version : ~version);
-    return readChanged(versions, described);
+    return readChanged(versions, described, traces);
   }
 
   /** The filter goes by the root of a partition. */
@@ -187,8 +198,8 @@ public final class CatalogReader {
   /**
    * @param described the relations whose columns and indexes are wanted
    */
-  private ServerCatalog readChanged(Map<Long, Long> versions, Set<Long> described)
-      throws SQLException {
+  private ServerCatalog readChanged(
+      Map<Long, Long> versions, Set<Long> described, Supplier<String> traces) throws SQLException {
     Set<Long> changed = new TreeSet<>(versions.keySet());
     changed.removeIf(oid -> Objects.equals(versions.get(oid), known.versions.get(oid)));
     Predicate<Long> isOutdated = oid -> changed.contains(oid) || !versions.containsKey(oid);
@@ -250,7 +261,7 @@ public final class CatalogReader {
         routines.plainTypes(),
         readsZones ? ZoneReader.read(link, database.get().serverStart()) : DifferingZones.NONE,
         publication.isEmpty() ? null : publication.getFirst(),
-        new Fingerprint(describedIds, sighting.get().hash()),
+        new Fingerprint(describedIds, traces.get() + sighting.get().hash()),
         ground.get() + " " + RoutineReader.withoutTables(code.version()),
         sighting.get().snapshot(),
         StoredQueries.NONE);

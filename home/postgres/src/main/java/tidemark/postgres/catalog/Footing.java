@@ -52,6 +52,17 @@ public record Footing(long table, List<Integer> key, List<Slot> slots, List<Heap
       return !publication.isEmpty();
     }
 
+    /** Whether it differs in nothing that a reading rests on, but perhaps its file. */
+    boolean isReadLike(Heap other) {
+      return attachment.equals(other.attachment)
+          && publication.equals(other.publication)
+          && placesOfFields().equals(other.placesOfFields());
+    }
+
+    private List<List<Long>> placesOfFields() {
+      return fields.stream().map(field -> List.of((long) field.slot, field.type)).toList();
+    }
+
     /** Null if there is no such column now. */
     public @Nullable Field field(int number) {
       return fields.stream().filter(field -> field.number == number).findAny().orElse(null);

@@ -19,6 +19,10 @@ import tidemark.sql.plan.SteadyFunctions;
  * functions that read tables. Others are judged by their source.
  */
 final class RoutineReader {
+  /** Follows a schema's id. What is temporary bears on no other session's answers. */
+  private static final String IS_LASTING =
+      " NOT IN (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast_)?temp_')";
+
   private static final int MAX_SOURCE_CHARS = 8_000;
 
   /** Beyond this in all, the rest are opaque, since every site gets them with each catalog. */
@@ -203,13 +207,15 @@ final class RoutineReader {
   static final String VERSION =
       "SELECT "
           + Fingerprint.hashOf(
-              "xmin FROM pg_type WHERE typrelid = 0 AND typinput <> 'array_in'::regproc",
-              "xmin FROM pg_proc WHERE oid >= 16384 OR proacl IS NOT NULL",
-              "xmin FROM pg_operator WHERE oid >= 16384",
+              "xmin FROM pg_type WHERE typrelid = 0 AND typinput <> 'array_in'::regproc AND typnamespace"
+                  + IS_LASTING,
+              "xmin FROM pg_proc WHERE (oid >= 16384 OR proacl IS NOT NULL) AND pronamespace"
+                  + IS_LASTING,
+              "xmin FROM pg_operator WHERE oid >= 16384 AND oprnamespace" + IS_LASTING,
               "xmin FROM pg_cast WHERE oid >= 16384",
               "xmin FROM pg_opclass WHERE oid >= 16384",
               "xmin FROM pg_constraint WHERE conrelid = 0",
-              "xmin FROM pg_namespace",
+              "xmin FROM pg_namespace WHERE oid" + IS_LASTING,
               "xmin FROM pg_extension",
               "xmin FROM pg_depend WHERE refclassid = 'pg_extension'::regclass",
               """

@@ -74,7 +74,7 @@ public record StoredQueries(Map<Long, String> views, Map<Long, String> policies,
       link.execute("ROLLBACK");
       return UNREAD;
     }
-    return fingerprint.look(link).hash().equals(fingerprint.hash())
+    return fingerprint.hash().equals(PolicyTraces.in(fingerprint) + fingerprint.look(link).hash())
         ? new StoredQueries(
             byId(texts, true),
             byId(texts, false),

@@ -1,5 +1,6 @@
 package tidemark.postgres.catalog;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -77,6 +78,26 @@ public record Succession(Footing before, Footing after) {
   /** The partitions whose rows the stream has not given from the start. */
   public List<Heap> addedHeaps() {
     return after.heaps().stream().filter(heap -> !isFollowed(heap.oid())).toList();
+  }
+
+  /**
+   * The partitions that are new or have a new file, if nothing else bears on how the table is read;
+   * else null.
+   *
+   * @param excused those whose changes are known already
+   */
+  public @Nullable Set<Long> movedHeaps(Set<Long> excused) {
+    Set<Long> moved = new HashSet<>(excused);
+    for (Heap now : after.heaps()) {
+      Heap old = before.heap(now.oid());
+      if (old != null && !excused.contains(now.oid()) && !old.isReadLike(now)) {
+        return null;
+      }
+      if (old == null || old.file() != now.file()) {
+        moved.add(now.oid());
+      }
+    }
+    return before.slots().equals(after.slots()) && after.heap(after.table()) == null ? moved : null;
   }
 
   public List<Long> followedHeaps() {

@@ -148,10 +148,11 @@ public final class Tripwires {
         batch.list(
             "SELECT DISTINCT typname FROM " + Fingerprint.OWN_TYPES + " ORDER BY 1",
             row -> row.getString(1));
+    Supplier<String> traces = PolicyTraces.ask(batch);
     Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch, known.relations());
     batch.run(link);
     typeNames = names;
-    String hash = sighting.get().hash();
+    String hash = traces.get() + sighting.get().hash();
     current = hash.equals(known.hash()) ? known : null;
     return new Fingerprint.Sighting(snapshot, hash);
   }

@@ -15,7 +15,7 @@ import tidemark.postgres.connect.PostgresUrl.Host;
 public final class HostWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HostWatch.class);
 
-  /** For this long after a promotion, a write could still be passed to the old primary. */
+  /** For this long after a promotion, a statement could still be passed to the old primary. */
   private static final Duration STANDBY_PERIOD = Duration.ofMillis(20);
 
   private static final Duration PERIOD = Duration.ofMillis(250);

@@ -62,6 +62,17 @@ final class Arrivals {
   /** The stream describes a table again after any change, so one description has one meaning. */
   private record Known(ColumnLayout layout, StreamedColumns columns) {}
 
+  /**
+   * The labels that have come since a footing may have had other names at first.
+   *
+   * @param xid that of a heartbeat after which they have had their present ones
+   */
+  private record NewLabels(Footing since, int xid) {
+    boolean mayMislead(int writer) {
+      return writer - xid < 0;
+    }
+  }
+
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
   private final ArrayDeque<Decoded> decoded = new ArrayDeque<>();
   private final Map<Long, Known> known = new HashMap<>();
@@ -73,6 +84,9 @@ final class Arrivals {
   private boolean isTooMuch;
   private Set<Long> truncated = new HashSet<>();
   private long bytes;
+
+  /** Null unless a transaction that was open when an enum gained labels may yet commit. */
+  private @Nullable NewLabels newLabels;
 
   /** Gives the memory that this adds. */
   long add(int xid, Change change, boolean isListed) {
@@ -133,6 +147,26 @@ final class Arrivals {
   /** Whether changes are missing, whose draft was of no use. */
   boolean isTooMuch() {
     return isTooMuch;
+  }
+
+  /** Takes what the seal of a heartbeat has found in the catalog. */
+  void noteLabels(Succession succession, int heartbeatXid) {
+    if (succession.isAlteration()
+        && new Labels(succession.after()).differFrom(succession.before())) {
+      newLabels =
+          new NewLabels(newLabels == null ? succession.before() : newLabels.since, heartbeatXid);
+    }
+  }
+
+  boolean hasNewLabels() {
+    return newLabels != null;
+  }
+
+  /** Every transaction before the horizon has been sealed. */
+  void onHorizon(Horizon horizon) {
+    if (newLabels != null && !newLabels.mayMislead((int) horizon.xid())) {
+      newLabels = null;
+    }
   }
 
   long bytes() {
@@ -210,7 +244,7 @@ final class Arrivals {
 
     private final Labels labels;
 
-    /** Null unless the table has been altered. */
+    /** Null unless there are new ones. */
     private final @Nullable Labels oldLabels;
 
     /** The snapshot is that of the later footing, which must still hold after the last change. */
@@ -223,7 +257,7 @@ final class Arrivals {
       isKeyless = form.stored().source().isKeyless();
       isAltered = succession.isAlteration();
       labels = new Labels(succession.after());
-      oldLabels = isAltered ? labels.before(succession.before()) : null;
+      oldLabels = newLabels == null ? null : labels.before(newLabels.since);
       if (isAltered) {
         entries.stream().filter(this::followsCatalog).forEach(this::placeAsNow);
       }
@@ -276,7 +310,9 @@ final class Arrivals {
         // A label may have been renamed since it was written, even before any reading had it.
         isExact &=
             labels.cover(after)
-                && (oldLabels == null || followsCatalog(entry) || oldLabels.cover(after));
+                && (oldLabels == null
+                    || !Objects.requireNonNull(newLabels).mayMislead(entry.xid)
+                    || oldLabels.cover(after));
         placing.absent.forEach(slot -> after[slot] = table.columns().get(slot).missingValue());
         parts.mark(after, entry.change.layout().table());
       }

@@ -40,8 +40,11 @@ final class Following implements Upstream.Follower {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
   private static final Duration WRONG_SHOWN = Duration.ofHours(1);
 
-  /** The slot is invalid, its WAL has gone, or it reaches back to before the publication. */
-  private static final Set<String> UNREADABLE_SLOT = Set.of("55000", "58P01", "42704");
+  /**
+   * The slot is invalid, its WAL has gone, it reaches back to before the publication, or its next
+   * row is over 1 GB.
+   */
+  private static final Set<String> UNREADABLE_SLOT = Set.of("55000", "58P01", "42704", "54000");
 
   /** So many streams that end with no seal show that PostgreSQL cannot send what comes next. */
   private static final int MAX_FRUITLESS_STREAMS = 5;

@@ -35,6 +35,10 @@ final class Labels {
     return labels;
   }
 
+  boolean differFrom(Footing earlier) {
+    return !bySlot.equals(before(earlier).bySlot);
+  }
+
   private static Set<String> namesIn(Footing footing, int slot) {
     List<Footing.Slot> slots = footing.slots();
     return slot < slots.size()

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.postgres.catalog.PolicyTraces;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
@@ -27,10 +28,13 @@ final class LateCatalog {
         || later.views().stream().anyMatch(view -> uncovered.contains(view.name().name()))) {
       return later.tables().keySet();
     }
+    boolean hadOtherPolicies =
+        !PolicyTraces.in(earlier.fingerprint()).equals(PolicyTraces.in(later.fingerprint()));
     return later.tables().values().stream()
         .filter(
             table ->
                 table != earlier.tables().get(table.oid())
+                    || (hadOtherPolicies && table.hasRowSecurity())
                     || uncovered.contains(table.name().name()))
         .map(Relation::oid)
         .collect(Collectors.toSet());

@@ -2,8 +2,10 @@ package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -57,6 +59,10 @@ final class MirroredTable {
   private volatile @Nullable Doubt doubt;
 
   private @Nullable Comparison comparison;
+
+  /** The partitions that are to be read again once the repair that is under way has ended. */
+  private final Set<Long> leftForLater = new HashSet<>();
+
   private @Nullable Horizon horizon;
 
   private long wrongRows;
@@ -100,14 +106,55 @@ final class MirroredTable {
   /** Takes a new reading of the catalog. */
   void describeAs(Followable source, Link link) throws SQLException {
     Followable old = stored().source();
-    if (!Objects.equals(source.shape(), old.shape()) || !namesOf(source).equals(namesOf(old))) {
+    Set<Long> moved =
+        isBeingRepaired()
+            ? new Succession(old.footing(), source.footing()).movedHeaps(leftForLater)
+            : null;
+    if (moved != null && keepsNames(old, source)) {
+      leftForLater.addAll(moved);
+    } else if (!Objects.equals(source.shape(), old.shape())
+        || !keepsNames(old, source)
+        || !leftForLater.isEmpty()) {
       endComparison();
     }
     form.expect(source, link);
   }
 
-  private static List<Name> namesOf(Followable source) {
-    return source.leaves().stream().map(leaf -> leaf.table().name()).toList();
+  private static boolean keepsNames(Followable old, Followable source) {
+    Map<Long, Name> names = new HashMap<>();
+    old.leaves().forEach(leaf -> names.put(leaf.table().oid(), leaf.table().name()));
+    return source.leaves().stream()
+        .map(Followable.Leaf::table)
+        .allMatch(leaf -> leaf.name().equals(names.getOrDefault(leaf.oid(), leaf.name())));
+  }
+
+  private boolean isBeingRepaired() {
+    return comparison != null && doubt != null;
+  }
+
+  /** Whether a repair that is under way can go on, and leave this doubt to the next. */
+  boolean leavesForLater(Doubt later) {
+    return isBeingRepaired()
+        && later.addedLeaves() != null
+        && later.suspects().isEmpty()
+        && leftForLater.containsAll(later.addedLeaves());
+  }
+
+  /**
+   * Ends a repair that has read everything, and gives whether the table is now right. It may have
+   * missed, or taken out, rows of a partition that came or got a new file meanwhile.
+   */
+  boolean finishRepair() {
+    Set<Long> leaves = Set.copyOf(leftForLater);
+    endComparison();
+    doubt =
+        leaves.isEmpty() ? null : Doubt.added(leaves, "a partition changed while it was compared");
+    return leaves.isEmpty();
+  }
+
+  /** Any thread may call it. */
+  boolean hasLeaf(Followable.Leaf leaf) {
+    return stored().source().footing().heap(leaf.table().oid()) != null;
   }
 
   boolean isConfirmed() {
@@ -136,12 +183,14 @@ final class MirroredTable {
   void settle(
       Link link,
       Snapshot catalogSnapshot,
+      int heartbeatXid,
       long roomBytes,
       boolean isInSeal,
       Consumer<Doubt> onDoubt) {
     String loss = form.loss(heap -> hasOldRow(link, heap));
     Set<Long> truncated = arrivals.takeTruncated();
     Succession succession = form.settle(truncated, /* mayDropIndexes= */ isCopied());
+    arrivals.noteLabels(succession, heartbeatXid);
     upkeep.settle();
     discardDelta();
     if (!truncated.isEmpty() && !isCopied()) {
@@ -251,6 +300,7 @@ final class MirroredTable {
         && isConfirmed
         && !isKeyless()
         && !hasUnpublishedHeap()
+        && !arrivals.hasNewLabels()
         && kept().footing().equals(stored().source().footing());
   }
 
@@ -342,9 +392,13 @@ final class MirroredTable {
 
   static void requireFit(int rowBytes) {
     if (rowBytes > MAX_ROW_BYTES) {
-      throw new SqlException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED, "a row is larger than " + (MAX_ROW_BYTES >> 20) + " MB");
+      throw rowTooLarge();
     }
+  }
+
+  static SqlException rowTooLarge() {
+    return new SqlException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED, "a row is larger than " + (MAX_ROW_BYTES >> 20) + " MB");
   }
 
   RowKey key(@Nullable Object[] values) {
@@ -354,7 +408,8 @@ final class MirroredTable {
   /** Only just after a seal. */
   void maybeStartUpkeep(Copier copier) {
     if (isCopied() && isConfirmed) {
-      upkeep.maybeStart(copier, intake);
+      // A repair may yet store rows under the number that a partition had when it began.
+      upkeep.maybeStart(copier, intake, /* mayPurge= */ !isBeingRepaired());
 
       discardDelta();
     }
@@ -436,6 +491,7 @@ final class MirroredTable {
 
   void setHorizon(Horizon value) {
     horizon = value;
+    arrivals.onHorizon(value);
   }
 
   @Nullable Comparison comparison() {
@@ -452,6 +508,7 @@ final class MirroredTable {
     if (comparison != null) {
       comparison.end();
       comparison = null;
+      leftForLater.clear();
       doubt = current == null ? null : current.widened();
     }
   }

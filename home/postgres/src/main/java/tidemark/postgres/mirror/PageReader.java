@@ -10,10 +10,10 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.copy.CopyOut;
 import tidemark.postgres.catalog.ColumnTypes.Decoder;
 import tidemark.postgres.catalog.Followable.Leaf;
 import tidemark.postgres.connect.Batch;
+import tidemark.postgres.connect.CopyReader;
 import tidemark.postgres.connect.Link;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
@@ -51,12 +51,15 @@ final class PageReader {
   /** Ends the transaction that {@link #lock} began, and gives how many rows it read. */
   long read(Link link, Selection selection, Sink sink) throws SQLException, InterruptedException {
     Map<RowKey, Integer> equalRows = new HashMap<>();
-    CopyOut copy = link.copying().copyOut(statement(selection));
+    CopyReader copy = new CopyReader(link, link.copying().copyOut(statement(selection)));
     List<Delta> pieces = new ArrayList<>(List.of(new Delta(table)));
     long rows = 0;
     // Each row is a message, and the first follows the header.
     int start = HEADER_BYTES;
-    for (byte[] message; (message = copy.readFromCopy()) != null; start = 0) {
+    for (byte[] message; (message = copy.next()) != null; start = 0) {
+      if (copy.wasCut()) {
+        throw MirroredTable.rowTooLarge();
+      }
       @Nullable Object[] values = decode(message, start);
       if (values != null) {
         parts.mark(values, selection.leaf().table().oid());

@@ -2,6 +2,7 @@ package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import tidemark.log.Touch;
@@ -45,7 +46,8 @@ record StoreTarget(Feed.Stream source, Tables tables, Intake intake, Mirror.Coun
   @Override
   public void seal(long ts, int commits, ResumePoint place, LongConsumer onDurable)
       throws InterruptedException {
-    Tables.Batch batch = tables.gather(place.walOffset());
+    Tables.Batch batch =
+        tables.gather(place.walOffset(), Objects.requireNonNull(place.anchor()).xid());
     long micros = source.takeMicros();
     List<Integer> stirred = source.takeStirs().stream().map(StoreTarget::touchOf).toList();
     while (true) {

@@ -129,7 +129,8 @@ final class TableCheck {
   private void divide(Link link, List<Leaf> wanted) throws SQLException {
     long startNanos = copier.nowNanos();
     List<Selection> all =
-        Selection.pages(link, wanted, isUrgent ? URGENT_RANGE_BYTES : Selection.RANGE_BYTES);
+        Selection.pages(
+            link, remaining(wanted), isUrgent ? URGENT_RANGE_BYTES : Selection.RANGE_BYTES);
 
     synchronized (this) {
       unread.addAll(all);
@@ -167,8 +168,10 @@ final class TableCheck {
 
   private void compareRange(Link link, Selection range, Findings findings)
       throws SQLException, InterruptedException {
-    PageReader.lock(link, range.leaf());
-    compare(link, range, findings, newKeyNoter(), /* reportsAll= */ false);
+    if (mirrored.hasLeaf(range.leaf())) {
+      PageReader.lock(link, range.leaf());
+      compare(link, range, findings, newKeyNoter(), /* reportsAll= */ false);
+    }
   }
 
   /** For the keys of one range of pages. */
@@ -293,13 +296,17 @@ final class TableCheck {
     }
     Set<RowKey> absent = new HashSet<>(keys);
     try (Findings findings = newFindings()) {
-      for (Selection selection : Selection.keys(leaves, table, keys)) {
+      for (Selection selection : Selection.keys(remaining(leaves), table, keys)) {
         PageReader.lock(link, selection.leaf());
         compare(link, selection, findings, absent::remove, reportsAll);
       }
       absent.forEach(key -> findings.add(key, null));
       report(findings);
     }
+  }
+
+  private List<Leaf> remaining(List<Leaf> some) {
+    return some.stream().filter(mirrored::hasLeaf).toList();
   }
 
   /** Rows that have no key cannot be looked up, so one snapshot must have them all. */

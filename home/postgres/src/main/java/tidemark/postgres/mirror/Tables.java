@@ -168,6 +168,9 @@ final class Tables {
       drop(table, doubt.why());
       return;
     }
+    if (table.leavesForLater(doubt)) {
+      return;
+    }
     if (table.isServed()) {
       LOG.info("Not serving {} until it has been compared: {}", table.name(), doubt.why());
     }
@@ -262,9 +265,9 @@ final class Tables {
     doubt(table, Doubt.lostTrack(why));
   }
 
-  Batch gather(long walOffset) {
+  Batch gather(long walOffset, int heartbeatXid) {
     isRearranged |= survey.poll(server);
-    settleChanges();
+    settleChanges(heartbeatXid);
     settleCopies();
     return assemble(walOffset, List.of());
   }
@@ -304,7 +307,7 @@ final class Tables {
             .toList();
   }
 
-  private void settleChanges() {
+  private void settleChanges(int heartbeatXid) {
     isRearranged |= concerned().stream().anyMatch(MirroredTable::isAboutToChange);
     long roomBytes = maxBytes;
     for (MirroredTable table : concerned()) {
@@ -320,6 +323,7 @@ final class Tables {
           table.settle(
               link,
               server.snapshot(),
+              heartbeatXid,
               roomBytes,
               changed.contains(table),
               doubt -> doubt(table, doubt));
@@ -405,13 +409,13 @@ final class Tables {
         doubt(table, Doubt.wrong());
       } else if (outcome == Comparisons.Outcome.PROVED && mayJoin) {
         Comparison done = Objects.requireNonNull(table.comparison());
-        LOG.info(
-            "Serving {} again: {} rows compared, {} put right",
-            table.name(),
-            done.comparedRows(),
-            done.correctedRows());
-        table.setDoubt(null);
-        table.endComparison();
+        if (table.finishRepair()) {
+          LOG.info(
+              "Serving {} again: {} rows compared, {} put right",
+              table.name(),
+              done.comparedRows(),
+              done.correctedRows());
+        }
         isRearranged = true;
         joinedNanos = nowNanos;
       }

@@ -24,13 +24,13 @@ final class Upkeep {
   }
 
   /** Only just after a seal that has settled the table. */
-  void maybeStart(Copier copier, Intake intake) {
+  void maybeStart(Copier copier, Intake intake, boolean mayPurge) {
     Table table = form.stored().table();
     Followable.IndexKey key = build == null ? form.lackingIndex() : null;
     if (key != null) {
       build = copier.build(table, Translation.index(intake.newIndexId(), key, false));
     }
-    if (purge == null && !table.goneParts().isEmpty()) {
+    if (mayPurge && purge == null && !table.goneParts().isEmpty()) {
       purge = copier.purge(table);
     }
   }

@@ -77,6 +77,16 @@ public final class Assembler {
     return null;
   }
 
+  /**
+   * Takes the start of a message that is too long to be held. If it is a row, its table is shed.
+   */
+  void acceptCut(ByteBuffer start) {
+    if ("IUD".indexOf(start.get()) >= 0) {
+      start.position(start.position() + (isInBlock ? Integer.BYTES : 0));
+      shed(Objects.requireNonNull(current), oid(start));
+    }
+  }
+
   /** Any thread may call it. */
   @Nullable Preview pollPreview() {
     return previews.poll();

@@ -20,6 +20,7 @@ import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Snapshot;
+import tidemark.postgres.connect.CopyReader;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.sql.catalog.Origin;
@@ -142,9 +143,12 @@ public final class ChangeStream implements AutoCloseable {
   private void run() {
     try {
       long reportedNanos = System.nanoTime();
-      for (byte[] message; (message = wire.readFromCopy()) != null; ) {
+      CopyReader reader = new CopyReader(link, wire);
+      for (byte[] message; (message = reader.next()) != null; ) {
         boolean isAsked = message[0] == 'k' && message[message.length - 1] != 0;
-        if (message[0] == 'w') {
+        if (reader.wasCut()) {
+          assembler.acceptCut(ByteBuffer.wrap(message).position(HEADER_BYTES));
+        } else if (message[0] == 'w') {
           take(ByteBuffer.wrap(message).position(HEADER_BYTES));
         }
         if (isAsked || System.nanoTime() - reportedNanos > REPORT_NANOS) {

@@ -6,7 +6,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -100,7 +99,8 @@ final class UnfinishedChanges {
     voidPreview();
     changes.removeIf(change -> change.layout().table() == table);
     changes.trimToSize();
-    bytes -= Objects.requireNonNull(shares.remove(table)).bytes;
+    Share share = shares.remove(table);
+    bytes -= share == null ? 0 : share.bytes;
   }
 
   Set<Long> shed() {

@@ -58,6 +58,9 @@ class DraftsTest extends MirrorTest {
     commitWhileOthersWait("DELETE FROM t WHERE id % 70 = 4");
     assertDrafted();
     assertEquals(List.of("public.t:0"), home.verify());
+    loseTheSlot().run("COMMIT");
+    assertMirrored(SUMS);
+    assertEquals(0, home.count("postgres_repaired_rows"));
   }
 
   /** An insert is in the WAL before it waits for the transaction that is deleting its key. */

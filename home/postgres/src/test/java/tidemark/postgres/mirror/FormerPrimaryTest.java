@@ -16,6 +16,7 @@ import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.connect.TimelineFile;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** A server that is no longer the primary. */
@@ -43,6 +44,18 @@ class FormerPrimaryTest extends MirrorTest {
     PostgresUrl withoutSuccessor = url();
     new TimelineFile(folder, withoutSuccessor).keep();
     Link.open(withoutSuccessor).close();
+  }
+
+  @Test
+  @KnownBug(failsWith = "the old primary is still used")
+  void isNotUsedWhenItsSuccessorWasNeverInReach() throws Exception {
+    discardServerAfterwards();
+    Postgres standby = closing(server.startStandby());
+    standby.promote();
+    standby.stop();
+    PostgresUrl url = url(standby);
+    closing(new HostWatch(url));
+    assertThrows(SQLException.class, () -> Link.open(url).close(), "the old primary is still used");
   }
 
   @Test

@@ -20,6 +20,7 @@ import tidemark.postgres.admin.Requirements.Lack;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.testkit.KnownBug;
 
 /** What Tidemark does in the user's database must break nothing there, and give nobody a right. */
 class HarmTest extends MirrorTest {
@@ -163,6 +164,18 @@ class HarmTest extends MirrorTest {
 
   @Test
   void thePublicationIsKeptByARoleThatCannotDropItsSlot() throws Exception {
+    unpublishWithAnOvergrownSlotAndNoRight();
+  }
+
+  @Test
+  @KnownBug(failsWith = "the slot is still there")
+  void aRoleThatLosesReplicationLeavesNoSlot() throws Exception {
+    unpublishWithAnOvergrownSlotAndNoRight();
+    assertEquals(
+        "0", app.select("SELECT count(*) FROM pg_replication_slots"), "the slot is still there");
+  }
+
+  private void unpublishWithAnOvergrownSlotAndNoRight() throws Exception {
     discardServerAfterwards();
     configure("max_slot_wal_keep_size", "-1");
     configure("max_wal_size", "32MB");

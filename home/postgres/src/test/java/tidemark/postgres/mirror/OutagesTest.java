@@ -3,8 +3,13 @@ package tidemark.postgres.mirror;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Jsonb;
 import tidemark.core.SqlException;
@@ -44,6 +49,55 @@ class OutagesTest extends MirrorTest {
   }
 
   @Test
+  void aHugeRowOrMessageIsNeverHeldInMemory() throws Exception {
+    app.run("CREATE TABLE blob (id int PRIMARY KEY, body text)");
+    serveSmallTable();
+    assertMirrored("SELECT id FROM blob");
+    int index = indexOf("t");
+
+    app.run(
+        "BEGIN",
+        "INSERT INTO blob VALUES (1, repeat('x', 200000000))",
+        "SELECT pg_logical_emit_message(true, 'other', repeat('x', 40000000))",
+        "UPDATE t SET n = 0",
+        "COMMIT");
+    awaitPassedThrough("blob", "larger than 8 MB");
+    assertStillMirrored(index, ALL);
+    app.run("DELETE FROM blob");
+    assertMirrored("SELECT id FROM blob");
+    assertEquals(0, home.count("postgres_restarts"));
+    assertEquals(List.of(), allocatorsOf(200_000_000));
+  }
+
+  /** PostgreSQL takes seconds, and gigabytes, to find that out each time. */
+  @Test
+  void aRowThatPostgresCannotSendIsTriedOnce() throws Exception {
+    serveSmallTable();
+    home.stop("db-1");
+    home.start("db-1");
+    assertMirrored(ALL);
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    home.beforeStreamCall =
+        method -> {
+          if (method.equals("poll") && !hasFailed.getAndSet(true)) {
+            throw new SQLException("string buffer exceeds maximum allowed length", "54000");
+          }
+        };
+    Wait.until("a new slot", () -> home.count("postgres_restarts") == 1);
+    assertMirrored(ALL);
+  }
+
+  /** The threads that read from PostgreSQL, and have allocated so much in their lives. */
+  private static List<String> allocatorsOf(long bytes) {
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    return Thread.getAllStackTraces().keySet().stream()
+        .filter(thread -> thread.getName().matches("postgres-(stream|copier).*"))
+        .filter(thread -> threads.getThreadAllocatedBytes(thread.threadId()) >= bytes)
+        .map(Thread::getName)
+        .toList();
+  }
+
+  @Test
   void aLockedTableTakesOutOnlyItsOwnViewsUntilItIsFree() throws Exception {
     app.run(
         "CREATE TABLE import (id int PRIMARY KEY); CREATE VIEW imported AS TABLE import",
@@ -78,6 +132,46 @@ class OutagesTest extends MirrorTest {
     app = connect("app");
     home.start("db-1");
     assertMirrored(ALL);
+  }
+
+  @Test
+  void aRepairGoesOnWhileOtherPartitionsChange() throws Exception {
+    app.run(
+        "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id)",
+        "CREATE TABLE large PARTITION OF t FOR VALUES FROM (100) TO (MAXVALUE)",
+        "CREATE TABLE small PARTITION OF t FOR VALUES FROM (0) TO (10)",
+        "INSERT INTO t SELECT g, g FROM generate_series(100, 10099) g");
+    startHome();
+    assertMirrored(ALL);
+    for (String change :
+        List.of(
+            "VACUUM FULL small",
+            "TRUNCATE small; INSERT INTO t VALUES (2, 2), (3, 3)",
+            "CREATE TABLE fresh PARTITION OF t FOR VALUES FROM (10) TO (20);"
+                + " ALTER PUBLICATION tidemark ADD TABLE fresh; INSERT INTO t VALUES (11, 0)",
+            "ALTER TABLE t DETACH PARTITION fresh")) {
+      Client holder = loseTheSlot();
+      app.run(
+          "DELETE FROM small; INSERT INTO t VALUES (1, 1), (2, 0); UPDATE t SET n = n + 1 WHERE id % 999 = 0");
+      long compared = home.count("postgres_compared_rows");
+      AtomicBoolean isChanged = new AtomicBoolean();
+      Client migration = connect("app");
+      home.beforeStreamCall =
+          method -> {
+            if (home.count("postgres_compared_rows") - compared >= 10_000
+                && method.equals("nextBeat")
+                && !isChanged.getAndSet(true)) {
+              migration.run(change);
+            }
+          };
+      holder.run("COMMIT");
+      Wait.until("the change", isChanged::get);
+      home.awaitServed("SELECT count(*) FROM t");
+      assertTrue(home.count("postgres_compared_rows") - compared < 15_000, change);
+      assertMirrored(ALL);
+    }
+    assertTrue(home.verify().contains("public.t:0"));
+    assertEquals(0, home.count("postgres_wrong_rows"));
   }
 
   /** The pool needs the catalog to make tokens, and so to pass anything through. */

@@ -1,12 +1,24 @@
 package tidemark.postgres.mirror;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
 
 import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import tidemark.postgres.catalog.CatalogReader;
+import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.connect.Link;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Definitions;
+import tidemark.sql.catalog.Table;
+import tidemark.store.intake.RowKey;
 
 /**
  * While migrations never pause, a seal's catalog is later than its rows. No table may be served
@@ -28,6 +40,13 @@ class SteadyMigrationsTest extends MirrorTest {
     Client superuser = connect("tidemark");
     assertMirrored(ROW);
     assertEquals("10", readAheadOf(superuser, "CREATE TABLE unrelated (); CREATE ROLE newcomer"));
+    assertMirrored(ROW);
+    assertEquals(
+        "11",
+        readAheadOf(
+            superuser,
+            "CREATE TEMP VIEW own AS SELECT 1; CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1"));
+    assertMirrored(ROW);
     for (String migration :
         new String[] {
           "CREATE OR REPLACE VIEW v AS SELECT n - 1 AS n FROM t",
@@ -42,6 +61,57 @@ class SteadyMigrationsTest extends MirrorTest {
       assertMirrored(ROW);
     }
     assertEquals(3, home.count("postgres_copied_rows"));
+  }
+
+  /** The heartbeats go on while the sealer is held, so some fall within the policy's life. */
+  @Test
+  void noSealFallsWithinTheLifeOfAPolicyThatNoLookSaw() throws Exception {
+    makeSmallTable();
+    app.run("ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+    startHome();
+    for (boolean isBegunEarly : List.of(false, true)) {
+      Wait.until("the table", () -> sealedValue().equals("10"));
+      Client migration = connect("app");
+      String making = "CREATE POLICY embargo ON t AS RESTRICTIVE USING (false)";
+      if (isBegunEarly) {
+        migration.run("BEGIN", making);
+        app.run("CREATE TABLE cause_of_a_reading ()");
+        home.prove();
+      }
+      List<String> served = new CopyOnWriteArrayList<>();
+      home.beforeStreamCall =
+          method -> {
+            if (method.equals("nextBeat") && served.isEmpty()) {
+              migration.run(
+                  (isBegunEarly ? "" : "BEGIN;" + making) + "; UPDATE t SET n = -1; COMMIT");
+              Thread.sleep(400);
+              migration.run("DROP POLICY embargo ON t; UPDATE t SET n = 10");
+            }
+            if (method.equals("nextBeat")) {
+              served.add(sealedValue());
+            }
+          };
+      Wait.until("those seals", () -> served.size() > 25);
+      home.beforeStreamCall = _ -> {};
+      assertFalse(served.contains("-1"), served.toString());
+    }
+  }
+
+  /** A sort does not keep the order of a relation's rows, which its version must not depend on. */
+  @Test
+  void anUntouchedTableStaysTheSameUnderAnyPlan() throws Exception {
+    app.run("CREATE TABLE t (id serial PRIMARY KEY)");
+    for (int i = 0; i < 10; i++) {
+      app.run("ALTER TABLE t ADD c%d int".formatted(i));
+    }
+    Link link = closing(Link.open(url()));
+    link.execute("SET enable_hashagg = off");
+    CatalogReader reader = CatalogReader.withoutZones(link, TableFilter.ALL);
+    ServerCatalog.Relation first = reader.read().tables().values().iterator().next();
+    for (int i = 0; i < 10; i++) {
+      migrateOtherwise(app);
+      assertSame(first, reader.read().tables().get(first.oid()));
+    }
   }
 
   /** What the seal gives whose catalog has a migration that its stream has not. */
@@ -87,5 +157,18 @@ class SteadyMigrationsTest extends MirrorTest {
 
   private void migrateOtherwise(Client superuser) throws SQLException {
     superuser.run("CREATE TABLE scratch%d ()".formatted(++scratchTables));
+  }
+
+  /** What the last seal has for the row, if a name leads to its table. */
+  private String sealedValue() {
+    Catalog catalog = home.intake.catalog();
+    if (!(catalog.origin().definitions().schemas().get("public").relations().get("t")
+        instanceof Definitions.Mirrored)) {
+      return "passed through";
+    }
+    Table table = catalog.requireTable("t");
+    byte[] row =
+        home.intake.row(table, new RowKey(table.key(table.primaryKey(), new Object[] {1L, null})));
+    return String.valueOf(table.decode(row, 0, row.length)[1]);
   }
 }

@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.DevCluster;
@@ -13,7 +15,7 @@ import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.testkit.Postgres;
 
-/** A synchronous standby is promoted, and nobody stops the old primary. */
+/** A standby is promoted, and nobody stops the old primary. */
 class FailoverTest {
   private static final String READ = "SELECT n FROM t WHERE id = 1";
   private static final String PASSED_THROUGH = "SELECT n FROM t, pg_sleep(0)";
@@ -53,6 +55,51 @@ class FailoverTest {
           readWithTokensThatNameTheirServer(second, port);
         }
       }
+    }
+  }
+
+  /** The standby is far, so that home's own look at it comes well after the write. */
+  @Test
+  void aWriteJustAfterAPromotionIsNotConfirmedByTheOldPrimary(@TempDir Path dir) throws Exception {
+    try (Postgres old = Postgres.startLogical(Postgres.versions().getLast());
+        Session first = connect(old.port())) {
+      first
+          .jdbc()
+          .createStatement()
+          .execute("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)");
+      try (Postgres standby = old.startStandby();
+          SlowLine line = new SlowLine(standby.port(), Duration.ofMillis(100));
+          DevCluster cluster =
+              DevCluster.start(
+                  dir,
+                  "--postgres=postgresql://tidemark@127.0.0.1:%d,127.0.0.1:%d/postgres"
+                      .formatted(old.port(), line.port()),
+                  "--sites=eu=2",
+                  "--nodes=1",
+                  "--memory=64m");
+          Session second = connect(standby.port())) {
+        int port = cluster.node(Fronted.FAR).sqlPort();
+        awaitLocal(port, "1");
+        try (Session far = connect(port)) {
+          assertEquals(1, far.jdbc().createStatement().executeUpdate("UPDATE t SET n = 2"));
+          second.read("SELECT pg_promote(false)");
+          while (second.read("SELECT pg_is_in_recovery()::text").equals("true")) {
+            Thread.sleep(1);
+          }
+          if (isConfirmed(far, "UPDATE t SET n = 3")) {
+            assertEquals("3", second.read(READ), "a confirmed write is lost");
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean isConfirmed(Session session, String write) {
+    try {
+      return session.jdbc().createStatement().executeUpdate(write) == 1;
+    } catch (SQLException e) {
+      assertTrue(Set.of("08007", "08006", "53000").contains(e.getSQLState()), e.toString());
+      return false;
     }
   }
 

@@ -1,0 +1,68 @@
+package tidemark.postgres.connect;
+
+import java.io.IOException;
+import java.lang.reflect.Field;
+import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.copy.CopyOut;
+import org.postgresql.core.PGStream;
+import org.postgresql.core.QueryExecutorBase;
+import org.postgresql.jdbc.PgConnection;
+
+/**
+ * Reads the messages of a copy, or of the stream, in bounded memory. One can be of 1 GB, and the
+ * driver has no limit for them, so they are taken from its socket before it can.
+ */
+public final class CopyReader {
+  /** There is room for an update's old and new rows, at the most that the mirror holds. */
+  private static final int MAX_BYTES = 32 << 20;
+
+  private static final int START_BYTES = 64;
+
+  private final CopyOut copy;
+
+  /** Null in the simulator. */
+  private final @Nullable PGStream socket;
+
+  private int unreadBytes;
+
+  public CopyReader(Link link, CopyOut copy) {
+    this.copy = copy;
+    socket = link.jdbc() instanceof PgConnection real ? socketOf(real) : null;
+  }
+
+  private static PGStream socketOf(PgConnection connection) {
+    try {
+      Field field = QueryExecutorBase.class.getDeclaredField("pgStream");
+      field.setAccessible(true);
+      return (PGStream) field.get(connection.getQueryExecutor());
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("the driver keeps its socket elsewhere", e);
+    }
+  }
+
+  /** Null at the end. */
+  public byte @Nullable [] next() throws SQLException {
+    if (socket == null) {
+      return copy.readFromCopy();
+    }
+    try {
+      socket.skip(unreadBytes);
+      unreadBytes = 0;
+      if (socket.peekChar() != 'd') {
+        return copy.readFromCopy();
+      }
+      socket.skip(1);
+      int length = socket.receiveInteger4() - Integer.BYTES;
+      unreadBytes = length > MAX_BYTES ? length - START_BYTES : 0;
+      return socket.receive(length - unreadBytes);
+    } catch (IOException e) {
+      throw new SQLException("the connection has failed: " + e.getMessage(), "08006", e);
+    }
+  }
+
+  /** Whether the last message was too long, so that only its start was given. */
+  public boolean wasCut() {
+    return unreadBytes > 0;
+  }
+}
