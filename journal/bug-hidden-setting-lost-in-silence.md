@@ -21,6 +21,9 @@ reach, a `current_setting` or a `SHOW` of an unknown name, or a string that has 
 | Pin every session that runs unread code | One audit trigger with computed SQL, or a default from an extension such as `uuid_generate_v7`, would limit an application to the pool's size. So would a migration, since transactions that overlap one can count as unread. |
 | End the session when its connection goes | The same applications would lose a session at most writes, once they outnumber the pool. |
 
+At first this also held for a transaction that only counted as unread because it overlapped a migration. Any session that reads an unset custom setting could
+then be ended after a migration. Those no longer count, so a setting is still lost in silence if the code that made it was itself dropped within that second.
+
 ## What is left
 
 After the loss, unread code still runs. It can miss such a setting, or state inside an extension or an interpreter.

@@ -41,6 +41,9 @@ final class Review {
   private Doings doings = Doings.ANYTHING;
   private long token;
 
+  /** Any transaction beside a migration may be, which is too little to end a session for. */
+  private boolean isOnlySuspected;
+
   /** If the connection ends first, there is no reply. */
   Review(
       Pool pool,
@@ -75,7 +78,7 @@ final class Review {
     if (look != null && look.server().equals(residue.server)) {
       if (look.blindSpots() != blindSpotsBefore) {
         // It may have run something that is gone again.
-        transcript.code.add(Code.of(Effect.RUNS_UNREAD_CODE));
+        suspectUnreadCode();
       }
       judge(look);
       onPosition(look.position());
@@ -84,9 +87,14 @@ final class Review {
     if (look != null) {
       pool.watchOf(connection).redial();
     }
-    transcript.code.add(Code.of(Effect.RUNS_UNREAD_CODE));
+    suspectUnreadCode();
     judge(null);
     askForPosition();
+  }
+
+  private void suspectUnreadCode() {
+    isOnlySuspected = !transcript.foresees(Effect.RUNS_UNREAD_CODE);
+    transcript.code.add(Code.of(Effect.RUNS_UNREAD_CODE));
   }
 
   private void judge(Lookout.@Nullable Look look) {
@@ -115,7 +123,7 @@ final class Review {
     }
     boolean routinesMayDiffer = hadOwnPlans || residue.hasOwnRoutines(graph);
     state.hidesState |= reach.has(Effect.HIDES_STATE);
-    if (reach.has(Effect.RUNS_UNREAD_CODE)) {
+    if (reach.has(Effect.RUNS_UNREAD_CODE) && !isOnlySuspected) {
       state.onUnreadCode();
     }
     Set<String> written = reach.written();

@@ -178,6 +178,17 @@ class CarriedStateTest {
   }
 
   @Test
+  void aMigrationBesideATransactionEndsNoSession() throws Exception {
+    try (RawClient client = connect()) {
+      client.run("BEGIN; INSERT INTO item DEFAULT VALUES");
+      fronted.direct("CREATE FUNCTION passing() RETURNS int RETURN 1; DROP FUNCTION passing");
+      client.run("COMMIT");
+      takeConnection();
+      assertEquals("t", ask(client, "SELECT current_setting('app.unset', true) IS NULL"));
+    }
+  }
+
+  @Test
   void aPipelineRunsUpToTheStatementThatWouldMissIt() throws Exception {
     try (RawClient client = withLostSetting()) {
       client.send(
