@@ -14,7 +14,7 @@ A tester of faults found three forms of it, each after an asynchronous failover 
 2. at the leader, a proof that the catalog is empty, whose timestamp no later seal can pass without covering the write;
 3. 2.1 s, after which the bound on staleness covers the write, so that any token will do.
 
-`SHOW` has only the third, as a sleep in PostgreSQL.
+`SHOW` has only the third, for which the site holds back its replies. That was first a `pg_sleep`, and a tester of the fix found that it failed every such `SHOW` for a role that may not call it.
 
 | Other option | Against it |
 |---|---|
@@ -25,5 +25,8 @@ A tester of faults found three forms of it, each after an asynchronous failover 
 
 **Cost.** After a restart or a failover of PostgreSQL, replies wait for the first seal. While the mirror makes a new slot on a new server, they take up to 50 ms longer at the leader. Each takes 2.1 s at a home node that is cut off, or while the mirror can neither
 seal nor empty its catalog. In that time the site answers nothing inside transactions, and reads do not go in convoys.
+
+**What is left.** A tester of the fix showed that the last of these is too costly when it lasts, as after a restart with home's role lacking `REPLICATION`: every part of every reply waits 2.1 s. The tokens are then all
+equal, too, so a transaction that already has its snapshot takes a later write's for its own. A leader that cannot follow a new server should empty its catalog, and close a new timestamp for each proof.
 
 **Tests.** `FailoverTokensTest.aPositionBecomesATokenOnlyWithItsOwnServersOffset` and `aSiteThatHasNotHeardOfTheNewServerShowsATokenThatHolds`.

@@ -12,6 +12,10 @@ To fail one statement of a group that is passed through, the site has PostgreSQL
 (`Veto`). PostgreSQL then skips and rolls back by its own rules. Waiting for earlier groups and failing it in the site was the alternative, but that cannot
 be done after a `Flush`.
 
+A tester of that fix found that a client which sends its own newest token with each query, or the same WAL position, got `40001` at every try. So the token of such a transaction now stays at that of its first rows, which
+covers all that it can read later, and exactly that one may be handed back. It is read just after the snapshot, so a write that commits during the first query can have the same token and be missed. Refusing it would keep
+such clients from ever using these levels.
+
 **Cost.** The bound errs low, so a token that the snapshot does cover can fail if it is first handed in after the first query. The level is taken from the
 statements' words, and errs towards the higher ones.
 

@@ -269,13 +269,16 @@ public final class Router extends RoutedSession {
     followProfile();
     long startNanos = turnNanos();
     triedNanos = startNanos;
-    if (waitingSinceNanos == 0) {
+    if (waitingSinceNanos == 0 && !passage.keepsToken()) {
       state.raiseToken(admission.sharedToken().forAll(startNanos));
     }
     boolean mayBeRepeated = waitingSinceNanos == 0 && isPlain();
     LocalRun run = new LocalRun(this, passage, state, impatience());
     try {
-      timeouts.requireUnmissed();
+      // PostgreSQL knows nothing of the site's error, and would run what has to be skipped.
+      if (!state.skipsToSync) {
+        timeouts.requireUnmissed();
+      }
       run.run(group);
     } catch (SqlException reason) {
       LocalRun recalled = recall(run, group);

@@ -43,6 +43,11 @@ public final class History {
     return moments.get(index);
   }
 
+  public boolean hasMigrated() {
+    long first = at(0).contents.catalogVersion();
+    return moments.stream().anyMatch(moment -> moment.contents.catalogVersion() != first);
+  }
+
   /** The last commit that had been confirmed by then. */
   public int confirmedBy(long nanos) {
     int index = last();

@@ -16,7 +16,18 @@ final class Client {
   private static final long DEADLINE_NANOS = 5 * Scheduler.SECONDS;
 
   /** What all the clients of a run share. */
-  record Context(World world, History history, Diary diary, FaultCount faults) {}
+  record Context(
+      World world, History history, Diary diary, FaultCount faults, boolean poolMayFill) {
+    /** Whether anything that has happened so far can explain an error. */
+    boolean explains(String state) {
+      return switch (state) {
+        case "53000" -> faults.hasStruck || poolMayFill;
+        case "72000", "08006", "08007", "57P01" -> faults.hasStruck;
+        case "0A000" -> history.hasMigrated();
+        default -> false;
+      };
+    }
+  }
 
   final Ledger ledger;
   final Line line;
@@ -34,7 +45,7 @@ final class Client {
   Client(Context context, Deployment.Door door, String name, Consumer<Client> onLogin) {
     this.context = context;
     this.name = name + "@" + door.node.self().name();
-    ledger = new Ledger(context.history, door);
+    ledger = new Ledger(context.history, door, context::explains);
     line =
         new Line(
             context.world,

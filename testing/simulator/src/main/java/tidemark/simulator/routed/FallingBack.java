@@ -87,6 +87,7 @@ public final class FallingBack {
       run.world.runFor(STALL_NANOS);
       leader.resume();
     } else {
+      run.context.faults().hasStruck = true;
       run.postgres.stallStream(STALL_NANOS);
       run.world.runFor(STALL_NANOS);
     }

@@ -6,4 +6,7 @@ package tidemark.simulator.routed;
 final class FaultCount {
   int begun;
   int ended;
+
+  /** Whether there has been any fault, even one that was over at once. */
+  boolean hasStruck;
 }

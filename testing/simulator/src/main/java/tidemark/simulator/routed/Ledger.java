@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +28,6 @@ import tidemark.simulator.routed.Step.Write;
 
 /** What one session has been promised. It holds each reply against that and against the history. */
 final class Ledger {
-  /** Those that trouble can explain. A migration explains the last. */
-  private static final Set<String> ERRORS =
-      Set.of("53000", "72000", "08007", "08006", "57P01", "0A000");
-
   /** A setting that has never been given a value. */
   private static final String UNSET = "unset";
 
@@ -39,6 +36,7 @@ final class Ledger {
 
   private final History history;
   private final Deployment.Door door;
+  private final Predicate<String> hasCause;
 
   /** The moment that the session's token covers, as far as the client can tell. */
   private int tokenMoment;
@@ -61,7 +59,8 @@ final class Ledger {
 
   private @Nullable Floors snapshotFloors;
 
-  Ledger(History history, Deployment.Door door) {
+  Ledger(History history, Deployment.Door door, Predicate<String> hasCause) {
+    this.hasCause = hasCause;
     this.history = history;
     this.door = door;
   }
@@ -157,7 +156,7 @@ final class Ledger {
     }
     String state = error == null ? "08007" : error.state();
     Promise.ERROR_HAS_CAUSE.require(
-        ERRORS.contains(state), () -> unanswered + " fails with " + state + ": " + error);
+        hasCause.test(state), () -> unanswered + " fails with " + state + ": " + error);
     snapshot = null;
     if (!state.equals("08007")) {
       rollBack();

@@ -48,7 +48,9 @@ public final class RoutedRun {
     diary.note("runs", setup::toString);
     postgres = new Postgres(world, setup.postgres(), diary);
     deployment = new Deployment(world, setup, postgres, baton, diary);
-    context = new Client.Context(world, postgres.history(), diary, new FaultCount());
+    context =
+        new Client.Context(
+            world, postgres.history(), diary, new FaultCount(), setup.clients() > setup.poolSize());
   }
 
   /** Gives counts of what happened. */

@@ -91,6 +91,7 @@ final class Troubles {
   }
 
   private void strike(Kind kind) {
+    count.hasStruck = true;
     switch (kind) {
       case CONNECTIONS_BREAK -> postgres.breakConnections(random.nextInt(1, 4));
       case STRIKE_AT_COMMIT -> postgres.setAtCommit(this::maybeStrikeAtCommit);

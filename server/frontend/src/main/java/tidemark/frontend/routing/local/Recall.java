@@ -3,8 +3,10 @@ package tidemark.frontend.routing.local;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.passage.Descriptions;
@@ -41,6 +43,9 @@ public final class Recall {
   private final LocalRun run;
   private final State state;
   private final Map<String, Bound> portals = new HashMap<>();
+
+  /** Those whose columns this run has given. */
+  private final Set<RoutedStatement> described = new HashSet<>(0);
 
   public Recall(Routing routing, LocalRun run) {
     this.routing = routing;
@@ -102,6 +107,12 @@ public final class Recall {
     RoutedStatement statement = portal.statement;
     run.planner.admitQuery(statement.text);
     if (request.type == 'E') {
+      if (!statement.name.isEmpty()
+          && statement.resultType == 0
+          && !described.contains(statement)) {
+        // Only PostgreSQL can give the columns to which its later runs have to keep.
+        throw missing();
+      }
       portals.remove(request.portal);
       run.spend(request.portal, new Portal.Spent(null, "SELECT", null));
       sendRows(
@@ -173,6 +184,7 @@ public final class Recall {
   }
 
   private void remember(Answer answer, RoutedStatement statement) {
+    described.add(statement);
     run.onCommit.add(() -> messagesOf(answer).forEach(statement::remember));
   }
 

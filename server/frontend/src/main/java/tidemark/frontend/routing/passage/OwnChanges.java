@@ -44,6 +44,8 @@ final class OwnChanges {
   /** The highest that home has given the session. */
   private long issuedToken;
 
+  private long lastCommented;
+
   OwnChanges(RoutedSession client) {
     this.client = client;
   }
@@ -56,6 +58,8 @@ final class OwnChanges {
     for (WaitingMessage request : requests) {
       if (request.type == 'P') {
         parsed.put(request.statement, request.text());
+        // A Parse takes the snapshot, and its Bind may come a round trip later.
+        takeComment(request.text());
       } else if (request.type == 'Q') {
         take(request.text(), request);
       } else if (request.type == 'B') {
@@ -84,12 +88,23 @@ final class OwnChanges {
           resets.add(new Reset(text));
         }
       }
-      give(client.routing.resolve(text.traits().givenToken, text.sql, state));
     } catch (SqlException _) {
       malformed.add(text);
     }
+    takeComment(text);
     if (OwnChange.hasMalformedComment(text)) {
       malformed.add(text);
+    }
+  }
+
+  private void takeComment(Text text) {
+    State state = client.state;
+    long commented = text.traits().givenToken;
+    // Resolved again, a position would ask for a later snapshot than the one that it has had.
+    if (commented != 0
+        && (commented != lastCommented || state.status == 'I' || state.givenToken == 0)) {
+      give(client.routing.resolve(commented, text.sql, state));
+      lastCommented = commented;
     }
   }
 
@@ -158,6 +173,10 @@ final class OwnChanges {
         return;
       }
     }
+  }
+
+  void onNewTransaction() {
+    lastCommented = 0;
   }
 
   /** Nothing is unanswered any more. */

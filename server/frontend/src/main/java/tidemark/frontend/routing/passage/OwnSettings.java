@@ -100,7 +100,7 @@ final class OwnSettings {
 
   /** The text of a Query, with the updates that its statements need. */
   String withUpdates(String sql, Traits traits, State state) {
-    if (!traits.showsOurs || !state.settings.readsAsWeDo) {
+    if (!traits.showsOurs || (traits.mayHideStatements && !state.settings.readsAsWeDo)) {
       hasRun |= !traits.isInert;
       hasWritten = (hasWritten || traits.writes) && traits.leavesOpen(true);
       return sql;
@@ -109,11 +109,29 @@ final class OwnSettings {
     int start = 0;
     for (int end : traits.statementEnds) {
       String statement = sql.substring(start, end);
-      String update = before(Traits.of(statement), state);
-      changed.append(update == null ? "" : update + ";").append(statement);
+      Traits part = Traits.of(statement);
+      String update = before(part, state);
+      changed.append(update == null ? "" : update + ";");
+      changed.append(part.reads ? withLateToken(statement, part, state) : statement);
       start = end;
     }
     return changed.append(sql, start, sql.length()).toString();
+  }
+
+  /** A query takes its snapshot after the update before it, so it has to set the token again. */
+  private String withLateToken(String query, Traits traits, State state) {
+    String name =
+        "(SELECT %s::pg_catalog.text WHERE %s IS NOT NULL)"
+            .formatted(Traits.TOKEN_NAME, setting(State.TOKEN, newestToken(state)));
+    StringBuilder changed = new StringBuilder(query);
+    for (int start : traits.tokenReads.reversed()) {
+      changed.replace(start, start + Traits.TOKEN_NAME.length(), name);
+    }
+    return changed.toString();
+  }
+
+  private String newestToken(State state) {
+    return "GREATEST(%d, %s)::pg_catalog.text".formatted(state.token, endOfLog());
   }
 
   /** Whether a reply is the first to an update in a Query. */
@@ -124,12 +142,13 @@ final class OwnSettings {
             .equals(UPDATE);
   }
 
-  /** A query of no rows. The WAL's end covers every commit, and every token that is handed in. */
+  /**
+   * The WAL's end covers every commit, and every token that is handed in. The query gives a row
+   * only if it could make no token of that.
+   */
   private String update(State state) {
-    String token =
-        hasRun || hasCommitted || wasHandedAny
-            ? "GREATEST(%d, %s)::pg_catalog.text".formatted(state.token, endOfLog())
-            : "'" + state.token + "'";
+    boolean needsLog = hasRun || hasCommitted || wasHandedAny;
+    String token = needsLog ? newestToken(state) : "'" + state.token + "'";
     String snapshot = "'" + (hasRead ? "" : state.own(State.SNAPSHOT)) + "'";
     List<String> calls = new ArrayList<>();
     calls.add(setting(State.TOKEN, token));
@@ -145,24 +164,24 @@ final class OwnSettings {
               : hasEnded ? state.stalenessAfterRollback : state.staleness;
       calls.add(setting(State.STALENESS, "'" + staleness.text() + "'"));
     }
-    return "SELECT 1 AS \"%s\" WHERE pg_catalog.concat(%s) IS NULL"
-        .formatted(UPDATE, String.join(", ", calls));
+    return "SELECT 1 AS \"%s\" WHERE pg_catalog.concat(%s) IS NULL%s"
+        .formatted(
+            UPDATE, String.join(", ", calls), needsLog ? " OR NOT (" + isKnownServer() + ")" : "");
   }
 
-  /**
-   * The token for the end of the WAL. If the site's offset is another server's, there is none, so
-   * it waits until the bound on staleness covers all that came before.
-   */
+  /** The token for the end of the WAL, or 0 if the site's offset is another server's. */
   private String endOfLog() {
     Origin origin = origins.get();
     return """
-        CASE WHEN extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text \
-        OPERATOR(pg_catalog.=) '%s' THEN pg_catalog.pg_wal_lsn_diff(\
-        pg_catalog.pg_current_wal_insert_lsn(), '0/0') OPERATOR(pg_catalog.+) %d \
-        ELSE pg_catalog.length(pg_catalog.pg_sleep(2.1)::pg_catalog.text) END"""
-        .formatted(
-            origin == null ? "" : origin.definitions().serverStart(),
-            origin == null ? 0 : origin.token(0));
+        CASE WHEN %s THEN pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(), '0/0') \
+        OPERATOR(pg_catalog.+) %d ELSE 0 END"""
+        .formatted(isKnownServer(), origin == null ? 0 : origin.token(0));
+  }
+
+  private String isKnownServer() {
+    Origin origin = origins.get();
+    return "extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text OPERATOR(pg_catalog.=) '%s'"
+        .formatted(origin == null ? "" : origin.definitions().serverStart());
   }
 
   private static String setting(String name, String expression) {

@@ -35,6 +35,9 @@ public final class Passage implements Pipe.Listener {
   /** Nearer than this, PostgreSQL answers sooner than the log brings a token. */
   private static final long FAR_NANOS = 5 * Scheduler.MILLIS;
 
+  /** After this, the bound on staleness has every read reflect a write, whatever its token. */
+  private static final long COVERED_NANOS = 2_100 * Scheduler.MILLIS;
+
   private final RoutedSession client;
   private final Awaited<Outbound.Sent> awaited =
       new Awaited<>(failed -> settleChanges(failed, false), this::withdrawChanges);
@@ -55,6 +58,12 @@ public final class Passage implements Pipe.Listener {
 
   private long reportedBytes;
   private long sentNanos;
+
+  /** Until when the replies wait, since one of them shows a token that covers too little. */
+  private @Nullable Long heldUntilNanos;
+
+  /** Whether the statement that is being answered has given a row. */
+  private boolean hasGivenRow;
 
   /** What has come for the next ReadyForQuery. */
   private Note.@Nullable SoFar news;
@@ -189,6 +198,7 @@ public final class Passage implements Pipe.Listener {
       reckoning.writes.clear();
       reckoning.presumptions.clear();
       outbound.snapshot.begin(state);
+      reckoning.ownChanges.onNewTransaction();
       outbound.ownSettings.hasStaleness = false;
       recorder.begin(state, !isFallback && !hasTemporaries);
 
@@ -333,6 +343,11 @@ public final class Passage implements Pipe.Listener {
     if (current == null || reckoning.awaitsNeighbours()) {
       return false;
     }
+    if (heldUntilNanos != null && client.routing.nowNanos() - heldUntilNanos < 0) {
+      client.wakeSoon();
+      return false;
+    }
+    heldUntilNanos = null;
     if (catchUp != null
         && hasFallenBack
         && !catchUp.isOver(
@@ -389,6 +404,10 @@ public final class Passage implements Pipe.Listener {
       }
       return;
     }
+    if (sent != null && (sent.isOurs() || isInUpdate) && reply.type() == 'D') {
+      heldUntilNanos = client.routing.nowNanos() + COVERED_NANOS;
+      return;
+    }
     if (sent != null && isUnseen(sent, reply)) {
       return;
     }
@@ -417,6 +436,7 @@ public final class Passage implements Pipe.Listener {
         settleChanges(request, isDone);
       }
     }
+    followSnapshot(reply);
     recorder.onReply(reply);
     descriptions.onReply(reply);
     switch (reply.type()) {
@@ -448,6 +468,23 @@ public final class Passage implements Pipe.Listener {
         out);
   }
 
+  private void followSnapshot(FramedMessage reply) {
+    if (reply.type() == 'C') {
+      String tag = FramedMessage.string(reply.body());
+      // Home gives a token even for a query that has found no row.
+      if (tag.startsWith("SELECT")
+          || (hasGivenRow && tag.matches("(INSERT|UPDATE|DELETE|MERGE) .*"))) {
+        outbound.snapshot.onCovered(client.state.token);
+      }
+    }
+    hasGivenRow = reply.type() == 'D';
+  }
+
+  /** Whether its transaction has one snapshot, which the session's token covers already. */
+  public boolean keepsToken() {
+    return isInTransaction() && outbound.snapshot.keepsToken();
+  }
+
   /** Whether it answers an update of {@link OwnSettings}, which has not failed. */
   private boolean isUnseen(Outbound.Sent sent, FramedMessage reply) {
     boolean mayUpdate = sent.text() != null && sent.text().traits().showsOurs;
@@ -465,11 +502,15 @@ public final class Passage implements Pipe.Listener {
       case Note.Piece(FramedMessage piece) when piece.isFirst() -> take(piece, out);
       case Note.Piece(FramedMessage piece) -> forward(piece, out);
       case Note.SoFar soFar -> {
-        reckoning.ownChanges.onIssued(soFar.token());
+        // The site reads nothing in a transaction that has one snapshot.
+        if (!outbound.snapshot.isSurelyOne()) {
+          reckoning.ownChanges.onIssued(soFar.token());
+        }
         news = soFar;
       }
       case Note.Settled settled -> settle(settled, out);
       case Note.Covered covered -> reckoning.onCovered(covered.token());
+      case Note.Seen _ when outbound.snapshot.keepsToken() -> {}
       case Note.Seen seen -> reckoning.ownChanges.onIssued(seen.token());
       case Note.Objection objection -> {
         reckoning.presumptions.onObjection(objection);

@@ -52,6 +52,8 @@ final class Reckoning {
   /** Whether anything has been rolled back, and with it perhaps what the site had set. */
   private boolean hasRolledBack;
 
+  private boolean mayHaveCommitted;
+
   /** The token for the commit that the next reply tells of; 0 if it tells of none. */
   private long coveredToken;
 
@@ -87,6 +89,11 @@ final class Reckoning {
     // A write whose rows are fetched in parts has run before it has a tag.
     if (!tag.isEmpty() || reply.type() == 's' || reply.type() == 'V') {
       noteRun(text);
+    }
+    mayHaveCommitted |= tag.startsWith("COMMIT") || tag.equals("CALL") || tag.equals("DO");
+    if (tag.equals("ROLLBACK") && !mayHaveCommitted && traits.beginsWithEnd && traits.isInert) {
+      deed = Deed.QUERIES;
+      queries.clear();
     }
     if (tag.startsWith("SELECT") && (traits.reads || !traits.showsOurs)) {
       state.source = State.POSTGRES;
@@ -213,5 +220,6 @@ final class Reckoning {
     queries.clear();
     hasFailed = false;
     hasRolledBack = false;
+    mayHaveCommitted = false;
   }
 }

@@ -19,6 +19,8 @@ import tidemark.sql.syntax.Lexer;
  * say whether to ask.
  */
 public final class Traits {
+  public static final String TOKEN_NAME = "'" + OwnChange.TOKEN + "'";
+
   private static final Set<String> QUERIES = words("select with values table (");
   private static final Set<String> MUTATIONS = words("insert update delete merge");
   private static final Set<String> OPENINGS = words("begin start savepoint release");
@@ -56,6 +58,7 @@ public final class Traits {
       Pattern.compile("set_config|pg_(try_)?advisory_(un)?lock(_shared|_all)?");
   private static final Pattern STALENESS = Pattern.compile("(?i)max_staleness");
   private static final Pattern HIGH_ISOLATION = Pattern.compile("(?i)repeatable|serializable");
+  private static final Pattern ISOLATION = Pattern.compile("(?i)isolation");
   private static final int MAX_NAMES = 64;
 
   /** Whether every statement is a query or a {@code SHOW}. It may still call what writes. */
@@ -83,6 +86,11 @@ public final class Traits {
 
   /** Whether it may ask for {@code REPEATABLE READ} or {@code SERIALIZABLE}. */
   public boolean raisesIsolation;
+
+  /** Whether it is sure to ask for one of those, and whether it may ask for any other level. */
+  public boolean setsHighIsolation;
+
+  public boolean setsOtherIsolation;
 
   boolean resets;
   boolean hasMalformedToken;
@@ -142,6 +150,9 @@ public final class Traits {
 
   /** Where each {@code tidemark.use_token} starts. */
   public final List<Integer> tokenCalls = new ArrayList<>(0);
+
+  /** Where each {@link #TOKEN_NAME} starts that is given to {@code current_setting}. */
+  public final List<Integer> tokenReads = new ArrayList<>(0);
 
   private boolean copies;
 
@@ -280,6 +291,9 @@ public final class Traits {
               && (token.isEmpty() || OF_SET_CONFIG.contains(token) || last.equals("as"));
       if (kind == Lexer.Kind.STRING || kind == Lexer.Kind.QUOTED_NAME) {
         namesOurs |= sql.regionMatches(true, lexer.start() + 1, "tidemark.", 0, 9);
+        if (second.equals("current_setting") && lexer.source().equalsIgnoreCase(TOKEN_NAME)) {
+          traits.tokenReads.add(lexer.start());
+        }
       } else if (kind == Lexer.Kind.WORD) {
         // SELECT INTO makes a table, which may be temporary.
         makesTable |= token.equals("into") && !MUTATIONS.contains(last);
@@ -343,6 +357,15 @@ public final class Traits {
         traits.statementEnds.add(end);
         if (setsConfig || Set.of("begin", "start", "set").contains(leading.getFirst())) {
           traits.raisesIsolation |= HIGH_ISOLATION.matcher(sql).region(statementStart, end).find();
+        }
+        if (!traits.isData) {
+          boolean isHigh =
+              (word(0).matches("begin|start")
+                      || (word(0).equals("set") && word(1).equals("transaction")))
+                  && (leading.contains("repeatable") || leading.contains("serializable"));
+          traits.setsHighIsolation |= isHigh;
+          traits.setsOtherIsolation |=
+              !isHigh && ISOLATION.matcher(sql).region(statementStart, end).find();
         }
         if (setsConfig || Set.of("set", "reset", "do").contains(leading.getFirst())) {
           traits.setsStaleness |= STALENESS.matcher(sql).region(statementStart, end).find();

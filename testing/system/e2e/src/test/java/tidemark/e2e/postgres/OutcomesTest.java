@@ -23,9 +23,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
 
 /** What a client is told of a transaction is what became of it in PostgreSQL. */
 class OutcomesTest {
@@ -179,6 +181,45 @@ class OutcomesTest {
   }
 
   @Test
+  void aWriteBehindAnErrorOfTheSitesIsSkippedEvenIfItsConnectionIsDueToBeHeardFrom()
+      throws Exception {
+    last(client, "SET idle_session_timeout = '50s'; LISTEN news");
+    client.send(
+        parse("", "SET tidemark.source = 'node'"),
+        bind("", ""),
+        execute("", 0),
+        FramedMessage.FLUSH);
+    client.until("E");
+    // After a fiftieth of the timeout, the site shows PostgreSQL that the session is alive.
+    fronted.direct("SELECT pg_sleep(1.1)");
+    assertEquals(List.of(), ask(client, false, "INSERT INTO receipt DEFAULT VALUES"));
+    assertEquals("0", fronted.direct(RECEIPTS));
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <08007> but was: <57P01>")
+  void aViewThatBeginsToWriteWhileItsQueryWaitsMayHaveCommitted() throws Exception {
+    fronted.direct("CREATE VIEW late AS SELECT 1 AS n");
+    try (Session migration = fronted.admin();
+        Session gate = fronted.admin()) {
+      gate.jdbc().createStatement().execute("BEGIN; LOCK gate");
+      migration.jdbc().createStatement().execute("GRANT SELECT ON late TO app");
+      migration
+          .jdbc()
+          .createStatement()
+          .execute("BEGIN; CREATE OR REPLACE VIEW late AS SELECT visit() AS n");
+      client.send(query("BEGIN; SELECT n, random() FROM late; COMMIT; SELECT * FROM gate"));
+      Eventually.expect(
+          "the query to wait",
+          () -> fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("1"));
+      migration.jdbc().createStatement().execute("COMMIT");
+      Eventually.expect("its commit", () -> fronted.direct(RECEIPTS).equals("1"));
+      terminateOnceBlocked("%FROM gate");
+      assertEquals("08007", answers(client).getLast());
+    }
+  }
+
+  @Test
   void aSkippedParseLeavesTheUnnamedStatement() throws Exception {
     FramedMessage sync = FramedMessage.SYNC;
     client.exchange(parse("", "SELECT random() < 2"), sync);
@@ -223,6 +264,76 @@ class OutcomesTest {
         assertEquals(List.of("0A000"), answers(client), name);
       }
     }
+  }
+
+  @Test
+  void soDoesOneWhoseFirstRunCouldHaveHadAKeptAnswer() throws Exception {
+    String sql = "SELECT n FROM other WHERE to_tsvector('simple', 'a') @@ 'a'";
+    fronted.direct("ALTER TABLE other ALTER n TYPE int");
+    for (int i = 0; i < 5; i++) {
+      last(client, "SELECT random()");
+      client.exchange(parse("s" + i, sql), bind("", "s" + i), execute("", 0), FramedMessage.SYNC);
+    }
+    fronted.direct("ALTER TABLE other ALTER n TYPE bigint");
+    last(client, "SELECT random()");
+    client.send(bind("", "s4"), execute("", 0), FramedMessage.SYNC);
+    assertEquals(List.of("0A000"), answers(client));
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <\\[1]> but was: <\\[0A000]>")
+  void aStatementThatIsPreparedJustAfterAMigrationHasItsNewColumns() throws Exception {
+    String sql = "UPDATE other SET n = 1 RETURNING n";
+    FramedMessage describe = FramedMessage.about('D', 'S', "");
+    Eventually.expect(
+        "a description that the site has kept from before the migration",
+        () -> {
+          fronted.cluster().fault("heal");
+          fronted.direct("ALTER TABLE other ALTER n TYPE int");
+          try (RawClient fresh = new RawClient(fronted.port(Fronted.FAR), "app")) {
+            last(fresh, "SELECT random()");
+            last(fresh, OTHER);
+            List<String> before = fresh.exchange(parse("", sql), describe, FramedMessage.SYNC);
+            fronted.cluster().fault("stall", "eu");
+            fronted.direct("ALTER TABLE other ALTER n TYPE bigint");
+            return before.equals(client.exchange(parse("", sql), describe, FramedMessage.SYNC));
+          }
+        });
+    client.send(bind("", ""), execute("", 0), FramedMessage.SYNC);
+    assertEquals(List.of("1"), answers(client));
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <t> but was: <f>")
+  void theProcessIdThatADriverReportsIsThatOfItsServerProcess() throws Exception {
+    try (Session session = fronted.far()) {
+      session.jdbc().createStatement().execute("BEGIN; LOCK gate");
+      int pid = session.jdbc().unwrap(PGConnection.class).getBackendPID();
+      assertEquals(
+          "t",
+          fronted.direct(
+              "SELECT count(*) > 0 FROM pg_locks WHERE relation = 'gate'::regclass AND pid = "
+                  + pid));
+    }
+  }
+
+  @Test
+  void aLossAfterARollbackThatWasAnsweredLeavesNoDoubt() throws Exception {
+    last(client, "BEGIN; INSERT INTO receipt DEFAULT VALUES");
+    client.send(parse("", "ROLLBACK"), bind("", ""), execute("", 0), FramedMessage.FLUSH);
+    client.until("C");
+    fronted.cluster().fault("cut", "eu");
+    client.send(FramedMessage.SYNC);
+    assertEquals(List.of("08006"), answers(client));
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <app.Tenant> but was: <app.tenant>")
+  void theHeadingOfAShowHasTheSettingsFirstSpelling() throws Exception {
+    last(client, "SET \"app.Tenant\" = 'a'");
+    assertEquals(
+        "app.Tenant",
+        client.run("SHOW app.tenant").getFirst().replaceAll("(?s).*(app.\\w+).*", "$1"));
   }
 
   @Test

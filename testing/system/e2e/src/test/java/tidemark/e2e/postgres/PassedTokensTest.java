@@ -24,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
+import tidemark.harness.Session;
 
 /** Tokens and staleness bounds, when they come and go with statements that are passed through. */
 class PassedTokensTest {
@@ -104,6 +105,30 @@ class PassedTokensTest {
   }
 
   @Test
+  void aTokenThatIsShownInAnotherEncodingCoversTheReadBesideIt() throws Exception {
+    last(client, "SET client_encoding = LATIN1");
+    stallAndWrite();
+    requireCovers(ask(client, true, PASSED, SHOW).getLast());
+  }
+
+  @Test
+  void aTokenThatIsShownAmongAQuerysRowsCoversItsSnapshot() throws Exception {
+    try (Session writer = fronted.admin()) {
+      writer.jdbc().createStatement().execute("BEGIN; LOCK item; " + WRITE);
+      client.send(
+          query(
+              "SELECT current_setting('tidemark.token') FROM item WHERE id = 1 AND random() < 2"));
+      Eventually.expect(
+          "the query to wait",
+          () -> fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("1"));
+      // The site must have a token beyond the query's start, and no word of the commit.
+      fronted.cluster().fault("stall", "eu");
+      writer.jdbc().createStatement().execute("COMMIT");
+    }
+    requireCovers(Groups.answers(client).getLast());
+  }
+
+  @Test
   void aTokenThatIsShownAfterAChainedCommitCoversIt() throws Exception {
     fronted.cluster().fault("stall", "eu");
     requireCovers(ask(client, true, "BEGIN", WRITE, "COMMIT AND CHAIN", SHOW).getLast());
@@ -168,6 +193,41 @@ class PassedTokensTest {
     last(guest, WRITE);
     assertEquals("SET", last(client, "SET tidemark.token = '%s'".formatted(tokenOf(guest))));
     assertEquals(List.of("40001"), ask(client, isSimple, READ));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTransactionMayHandBackItsOwnTokenOrRepeatAPosition(boolean isSimple) throws Exception {
+    String position = fronted.direct("SELECT pg_current_wal_insert_lsn()");
+    for (boolean echoes : List.of(true, false)) {
+      ask(client, isSimple, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+      List<String> first = List.of(fronted.direct(READ));
+      for (int i = 0; i < 3; i++) {
+        String token = echoes ? tokenOf(client) : position;
+        assertEquals(
+            first, ask(client, isSimple, "/* tidemark.token=%s */ %s".formatted(token, READ)));
+        fronted.direct(WRITE);
+      }
+      last(client, "COMMIT");
+    }
+  }
+
+  @Test
+  void aRoleThatMayNotSleepCanBeShownItsToken() throws Exception {
+    fronted.direct("REVOKE EXECUTE ON FUNCTION pg_sleep FROM PUBLIC");
+    stallAndWrite();
+    requireCovers(ask(client, true, PASSED, SHOW).getLast());
+  }
+
+  @Test
+  void aLaterTokenFailsAReadAtTheDefaultLevelAfterATransactionAtALowerOne() throws Exception {
+    last(client, "SET default_transaction_isolation = 'repeatable read'");
+    last(client, "BEGIN ISOLATION LEVEL READ COMMITTED");
+    last(client, NOTE);
+    last(client, "COMMIT; BEGIN; " + READ);
+    last(guest, WRITE);
+    assertEquals(
+        "40001", last(client, "/* tidemark.token=%s */ %s".formatted(tokenOf(guest), READ)));
   }
 
   @ParameterizedTest
