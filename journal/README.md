@@ -1,6 +1,6 @@
 # The journal
 
-Each file records one design decision: the problem, the options that were tried with their numbers, the
+Each file records one design decision or [one bug](bugs.md). A decision has the problem, the options that were tried with their numbers, the
 choice, and what went wrong. A file describes the code as it was when the decision was made, so its figures
 and names may be out of date. [The manual](../README.md#documentation) describes today's product. To follow the
 main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held rows](held-rows.md) and
@@ -120,6 +120,13 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Who a node is, and how long a login lasts](trust.md)
 - [Caches that a scheduler starts](interchangeable-caches.md)
 - [Starting nodes quickly](start-up.md)
+
+## Correctness before speed
+
+- [Every bug, by its title](bugs.md)
+- [What the fixes of wrong answers and lost writes cost](cost-of-the-fixes.md)
+- [Epochs: proving that a cache's position is a point of the log](epochs.md)
+- [A read that is passed through has no label](labels-of-passed-reads.md)
 
 ## Testing
 

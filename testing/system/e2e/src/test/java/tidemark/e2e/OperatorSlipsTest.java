@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
 import tidemark.testkit.FreePorts;
+import tidemark.testkit.KnownBug;
 
 /** Nodes that are started one by one, as an operator does, with an old folder or a wrong list. */
 class OperatorSlipsTest {
@@ -84,7 +86,11 @@ class OperatorSlipsTest {
   }
 
   private String readiness(int node) throws IOException, InterruptedException {
-    URI probe = URI.create("http://127.0.0.1:%d/readyz".formatted(sqlPort(node) + 1));
+    return get(node, "/readyz");
+  }
+
+  private String get(int node, String path) throws IOException, InterruptedException {
+    URI probe = URI.create("http://127.0.0.1:%d%s".formatted(sqlPort(node) + 1, path));
     try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
       return http.send(HttpRequest.newBuilder(probe).build(), HttpResponse.BodyHandlers.ofString())
           .body()
@@ -170,6 +176,22 @@ class OperatorSlipsTest {
     Files.move(disk, folder(CACHE));
     start(CACHE, homes(1));
     assertEquals("old", cachedValue());
+  }
+
+  @Test
+  @KnownBug(failsWith = "for its status to name the cache")
+  void aLoneHomeSaysWhichCacheItRefuses() throws Exception {
+    start(1, homes(1));
+    awaitReady(1);
+    start(CACHE, homes(3));
+    Eventually.within(
+        DevCluster.READY_TIMEOUT,
+        "the refusal",
+        () -> Files.readString(dir.resolve("1.log")).contains("eu-1"));
+    Eventually.within(
+        Duration.ofSeconds(10),
+        "its status to name the cache",
+        () -> get(1, "/v1/cluster").contains("eu-1"));
   }
 
   @Test
