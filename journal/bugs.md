@@ -71,6 +71,7 @@ among [the known issues](../README.md#known-issues).
 - [A transaction that was open across a repair left a value that was never committed](bug-writer-open-across-a-repair.md)
 - [A TRUNCATE under a join halted a cache](bug-index-put-back.md)
 - [A user's function made a built-in one of its name seem steady](bug-overloaded-built-ins.md)
+- [A value with "current_setting" in it can end a session (open)](bug-data-that-names-current-setting.md)
 - [A WITH query hid the system view that it read](bug-with-hides-catalog.md)
 - [A write after a skipped `Query` was dropped](bug-skipped-query.md)
 - [A write that should have been skipped was run](bug-skipped-write-ran.md)
@@ -125,6 +126,8 @@ among [the known issues](../README.md#known-issues).
 - [tidemark.queries showed some values to every role](bug-values-in-the-queries-view.md)
 - [Tokens and staleness bounds were lost in statements that were passed through](bug-own-settings-passed-through.md)
 - [Two alerts took WAL positions for microseconds, and a wrong answer had none](bug-alerts-took-positions-for-times.md)
+- [Two fixes of `setup` broke restoring a dump, and gave the publication to a stranger](bug-setup-marked-and-chose-wrongly.md)
+- [Two small faults that came with other fixes (open)](bug-lock-and-idle-cancel.md)
 - [While the mirror cannot follow a restarted server, replies are slow and one token fails (open)](bug-server-that-is-not-followed.md)
 - [With a helper, an application missed writes that it saw without one](bug-helpers-worse-than-none.md)
 - [Writes and settings that the pool's scan did not see](bug-unseen-writes-and-settings.md)

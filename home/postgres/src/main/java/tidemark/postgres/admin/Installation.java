@@ -30,8 +30,9 @@ public final class Installation {
         AND rolcanlogin AND rolreplication AND NOT rolsuper
         AND has_database_privilege(r.oid, current_database(), 'CREATE')
         AND has_language_privilege(r.oid, 'plpgsql', 'USAGE')
-        AND EXISTS (SELECT FROM pg_class
-          WHERE oid >= 16384 AND relkind = 'r' AND pg_has_role(r.oid, relowner, 'USAGE'))
+        AND (SELECT bool_and(pg_has_role(r.oid, relowner, 'USAGE')) FROM pg_class c
+          WHERE oid >= 16384 AND relkind = 'r' AND relpersistence = 'p' AND NOT EXISTS (
+            SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e'))
       """;
 
   private Installation() {}

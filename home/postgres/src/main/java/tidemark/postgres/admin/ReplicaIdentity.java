@@ -12,9 +12,10 @@ import tidemark.postgres.connect.Link;
 /**
  * A replica identity that Tidemark may have given a table, and is to put back.
  *
- * <p>Such a table is marked by a grant of the system column {@code cmax} to its own owner. That
- * gives nobody a right, follows the table through a renaming or a dump, and forbids it nothing.
- * Earlier releases listed the table in a publication, which keeps it from becoming unlogged.
+ * <p>Such a table is marked by a grant of the system column {@code cmax} to {@code
+ * pg_read_all_data}, which every server has. That gives nobody a right, follows the table through a
+ * renaming or a dump, and forbids it nothing. Earlier releases listed the table in a publication,
+ * which keeps it from becoming unlogged.
  */
 enum ReplicaIdentity {
   /** Only ever put back: it made PostgreSQL refuse changes to the index and its columns. */
@@ -48,7 +49,8 @@ enum ReplicaIdentity {
       """
       SELECT oid FROM pg_class c WHERE relkind = 'r' AND oid >= 16384 AND EXISTS (
         SELECT FROM pg_attribute, aclexplode(attacl)
-        WHERE attrelid = c.oid AND attname = 'cmax' AND grantee = relowner AND privilege_type = 'SELECT')
+        WHERE attrelid = c.oid AND attname = 'cmax' AND privilege_type = 'SELECT'
+          AND grantee = 'pg_read_all_data'::regrole)
       """;
 
   /** As in {@code pg_class.relreplident}. */
@@ -96,16 +98,16 @@ enum ReplicaIdentity {
   }
 
   static String marking(Relation table) {
-    return forOwner(table, "GRANT SELECT (cmax) ON %s TO %s");
+    return forTable(table, "GRANT SELECT (cmax) ON %s TO pg_read_all_data");
   }
 
   static String unmarking(Relation table) {
-    return forOwner(table, "REVOKE SELECT (cmax) ON %s FROM %s");
+    return forTable(table, "REVOKE SELECT (cmax) ON %s FROM pg_read_all_data");
   }
 
-  private static String forOwner(Relation table, String statement) {
+  private static String forTable(Relation table, String statement) {
     String body =
-        "BEGIN EXECUTE (SELECT format('%s', oid::regclass, relowner::regrole) FROM pg_class WHERE oid = %d); END"
+        "BEGIN EXECUTE (SELECT format('%s', oid::regclass) FROM pg_class WHERE oid = %d); END"
             .formatted(statement, table.oid());
     return "DO " + Link.literal(body) + ";";
   }

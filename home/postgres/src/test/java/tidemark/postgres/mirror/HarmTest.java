@@ -267,6 +267,33 @@ class HarmTest extends MirrorTest {
   }
 
   @Test
+  void aSuperusersSetupLeavesNothingToARoleThatOwnsOnlySomeTables() throws Exception {
+    makeSmallTable();
+    Link link = closing(Link.open(superusersUrl()));
+    link.execute("CREATE TABLE public.others (id int PRIMARY KEY)");
+    assertEquals(
+        link.one("SELECT current_user", row -> row.getString(1)),
+        Installation.setUpForHome(link, TableFilter.ALL, _ -> {}));
+    assertEquals("others;t", published());
+  }
+
+  /** A dump that named the owner could not be restored where there is no such role. */
+  @Test
+  void theMarkOfAnIdentityNamesNoOwnerAndOutlastsTheOwnersGrants() throws Exception {
+    app.run("CREATE TABLE t (a int)");
+    setUp("t");
+    assertEquals(
+        "0",
+        app.select(
+            "SELECT count(*) FROM pg_attribute, aclexplode(attacl) WHERE grantee = 'app'::regrole"));
+    app.run("REVOKE ALL ON t FROM app", "GRANT ALL ON t TO app");
+    Installation.remove(closing(Link.open(url())), _ -> {});
+    assertEquals(
+        leavesIdentitiesAlone() ? "f" : "d",
+        app.select("SELECT relreplident FROM pg_class WHERE relname = 't'"));
+  }
+
+  @Test
   void aRemedyHandsOverAllThatASuperusersSetupHasMade() throws Exception {
     makeSmallTable();
     Installation.setUp(closing(Link.open(superusersUrl())), TableFilter.ALL, _ -> {});
