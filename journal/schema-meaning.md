@@ -54,8 +54,8 @@ The log stores calls without the signature, so the stored format is as it was.
 - **Local errors** (planning, parsing a value) are tried again on a catalog as fresh as the statement.
 - **Prepared statements.** PostgreSQL fixes parameter types at `Parse`. We cannot tell a `Parse` before
   the DDL from one after it at a node that is behind, and `Parse` must not cross sites. Keeping the
-  types would bring `'007'` back, so text follows the schema. Binary cannot, and gets `0A000`. A
-  driver that was told `date` and cuts a timestamp down to one *in text* is not caught.
+  types would bring `'007'` back, so text follows the schema. Binary cannot, and gets `0A000`, as does
+  [any value of a statement that was described](bug-told-parameter-types.md).
 - **`Describe`** is only as fresh as the token, for the same reason. An old description leads to
   `0A000`, never to misread rows. `RETURNING` used to commit first and then give `08007`.
 
@@ -69,8 +69,8 @@ pipeline: the two must be of one history. A look ahead stops before a statement 
 sends the front of the transaction. If the missing table has appeared by that statement's turn, a
 transaction that was sent whole goes on in parts, and can lose a conflict. Keeping the error was wrong
 too (14 of 1,200 seeds): the front had raised the token past it. So the session looks again at the
-front's label before it gives any result, and then keeps the error or starts again. `40001` is still
-possible if only reads precede such a statement, since they go alone.
+front's label before it gives any result, and then keeps the error or starts again. That holds
+[even if only reads precede](bug-whole-transaction-split.md) such a statement.
 
 ## Two neighbours
 

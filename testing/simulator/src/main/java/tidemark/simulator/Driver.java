@@ -120,7 +120,7 @@ final class Driver implements Observer {
             : context.random.nextBoolean() ? Form.TEXT_PARAMETERS : Form.BINARY_PARAMETERS;
     List<Sent> sent =
         statements.stream()
-            .map(each -> form == Form.SIMPLE ? new Sent(each, null) : put(each, form))
+            .map(each -> form == Form.SIMPLE ? new Sent(each, null) : put(each))
             .toList();
     if (transaction != null) {
       transaction.add(
@@ -174,21 +174,17 @@ final class Driver implements Observer {
     return varies ? HABITS.get(choice.nextInt(HABITS.size())) : Habit.UNTYPED;
   }
 
-  private Sent put(ModelStatement statement, Form form) {
+  private Sent put(ModelStatement statement) {
     Habit habit = statement.typing() == null ? Habit.UNTYPED : habitOf(statement);
     Named named = prepared.get(statement.sql());
     if (habit == Habit.DECLARED) {
       return new Sent(statement.typedAs(statement.parameterOids(context.ledger.newest())), null);
     }
     if (habit == Habit.NAMED && named != null) {
-      // Text is read under the schema that runs it. Only binary values keep the described types.
+      // Every value keeps its described type. A null has none to keep.
       List<Integer> oids =
           statement.typedAs(named.parameterOids()).parameters().stream()
-              .map(
-                  each ->
-                      form == Form.BINARY_PARAMETERS && each.binary() != null
-                          ? each.declaredOid()
-                          : 0)
+              .map(each -> each.text() != null ? each.declaredOid() : 0)
               .toList();
       return new Sent(statement.typedAs(oids), named);
     }

@@ -261,7 +261,6 @@ final class Referee {
     ModelStatement statement = asked.statement();
     Named named = asked.sent.named();
     if (named != null
-        && asked.form == Form.BINARY_PARAMETERS
         && error.sqlState().equals("0A000")
         && !named.parameterOids().equals(statement.parameterOids(state))) {
       return true;

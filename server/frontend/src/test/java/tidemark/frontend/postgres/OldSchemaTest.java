@@ -11,7 +11,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
 import tidemark.origin.Write;
-import tidemark.testkit.KnownBug;
 
 /** The node still knows the table {@code t} as it was before home made it anew. */
 class OldSchemaTest extends WireTest {
@@ -59,7 +58,7 @@ class OldSchemaTest extends WireTest {
   void soIsAParameterOfAnyStatementThoughItsReadWaits() {
     dateBecomesTimestamp();
     assertEquals("1 2 D(1) C(SELECT 1) Z(I)", Wire.connect(port).run(BY_X, NOON).sync().send());
-    client.parse("s", BY_X).describe('S', "s").sync().send();
+    client.parse("s", BY_X).sync().send();
     Wire other = Wire.connect(port);
     other.parse("s", BY_ID).sync().send();
     backend.holding = true;
@@ -137,13 +136,15 @@ class OldSchemaTest extends WireTest {
   }
 
   @Test
-  @KnownBug(failsWith = "0A000.*INSERT 0 1")
   void norIsATextThatItMayHaveFittedToThatType() {
     create("x date");
     redefine("x timestamp");
     client.parse("s", "INSERT INTO t VALUES (1, $1)").describe('S', "s").sync().send();
     assertEquals("2 E(0A000) Z(I)", client.call("s", "2027-03-01").sync().send());
     assertEquals("", rows());
+    client.parse("again", "INSERT INTO t VALUES (1, $1)").describe('S', "again").sync().send();
+    client.call("again", NOON).sync().send();
+    assertEquals("D(1," + NOON + ")", rows());
   }
 
   @Test
@@ -278,6 +279,20 @@ class OldSchemaTest extends WireTest {
     String answer = client.receive();
     assertTrue(answer.endsWith("C(DELETE 0) Z(I)"), answer);
     assertEquals("1:STAY_OPEN 0:ROLL_BACK 2:COMMIT", backend.parts());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DELETE FROM t", "SELECT id FROM t"})
+  void soDoesOneInWhichOnlyReadsCameBeforeThatError(String failing) {
+    backend.holding = true;
+    client.ask("SELECT name FROM hotels; " + failing + "; DELETE FROM hotels");
+    backend.held.removeFirst().run();
+    client.receive();
+    create("x int");
+    backend.release();
+    String answer = client.receive();
+    assertTrue(answer.endsWith("C(DELETE 3) Z(I)"), answer);
+    assertEquals(List.of(), backend.writes.getLast().earlierReads(), "reads that could conflict");
   }
 
   @Test

@@ -25,6 +25,9 @@ final class Batch {
   Ending ending = Ending.STAY_OPEN;
   boolean writes;
 
+  /** Whether it stops before an error of a class that another schema might not give. */
+  boolean stopsForSchema;
+
   /** The token, with those that the later statements hand in. */
   long token;
 
@@ -69,6 +72,7 @@ final class Batch {
             || error.state().equals(SqlState.OVERLOADED)) {
           throw error;
         }
+        batch.stopsForSchema = error.state().matches("(0A|22|2B|42|54)...");
         Execution culprit = batch.tried;
         batch.keepFailure =
             culprit == null ? () -> cursor.keepFailure(error) : () -> culprit.error = error;

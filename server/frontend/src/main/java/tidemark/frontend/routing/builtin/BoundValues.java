@@ -51,7 +51,7 @@ record BoundValues(
               .formatted(count, FramedMessage.toText(statement.name), types.size()));
     }
     parameterFormats.require(count, "parameters");
-    statement.requireBinaryTypes(values, parameterFormats);
+    statement.requireWrittenTypes(values, parameterFormats);
     return () -> ArgumentBounds.read(values, parameterFormats, types, zone);
   }
 }

@@ -26,8 +26,8 @@ final class ClientStatement extends RoutedStatement {
   private final long planBytes;
   private Prepared prepared;
 
-  /** The types in which the client writes binary values; null if it can only know them itself. */
-  private @Nullable List<SqlType> binaryTypes;
+  /** The types in which the client writes its values; null if it can only know them itself. */
+  private @Nullable List<SqlType> writtenTypes;
 
   /** The columns as which the client reads rows; null until it is told any. */
   private @Nullable List<ResultColumn> toldColumns;
@@ -40,7 +40,7 @@ final class ClientStatement extends RoutedStatement {
   ClientStatement(Message parse, Prepared prepared) {
     super(0, parse.statement, parse.text());
     this.prepared = prepared;
-    binaryTypes = name.isEmpty() ? null : prepared.parameterTypes();
+    writtenTypes = name.isEmpty() ? null : prepared.parameterTypes();
     planBytes =
         parse.preparedBytes()
             + (long) BYTES_PER_CHAR * text.sql.length()
@@ -64,17 +64,22 @@ final class ClientStatement extends RoutedStatement {
     prepared = other;
   }
 
-  /** Throws if the client wrote a binary value as another type than its parameter now has. */
-  void requireBinaryTypes(Fields all, Formats formats) {
+  /**
+   * Throws if the client wrote a value as another type than its parameter now has. One that was
+   * told a type may have fitted even its text to that, as by cutting a timestamp down to a date.
+   */
+  void requireWrittenTypes(Fields all, Formats formats) {
     List<SqlType> types = prepared.parameterTypes();
-    if (binaryTypes == null || binaryTypes.equals(types)) {
+    if (writtenTypes == null || writtenTypes.equals(types)) {
       return;
     }
     Fields values = new Fields(all.array(), all.position(), all.position() + all.remaining());
     for (int i = 0; i < types.size(); i++) {
       int length = values.int32();
       values.skip(Math.max(0, length));
-      if (length != -1 && formats.isBinary(i) && binaryTypes.get(i) != types.get(i)) {
+      if (length != -1
+          && (description != null || formats.isBinary(i))
+          && writtenTypes.get(i) != types.get(i)) {
         throw Output.resultTypeChanged();
       }
     }
@@ -88,7 +93,7 @@ final class ClientStatement extends RoutedStatement {
         && answered.equals(prepared)
         && (precedent == null || !precedent.settings().equals(settings))
         && settings.isolation.startsWith("read ")
-        && answered.parameterTypes().equals(binaryTypes)) {
+        && answered.parameterTypes().equals(writtenTypes)) {
       PlainQuery query = answered.plainUnder(settings);
       precedent = query == null ? null : new Precedent(settings, null, query);
     }
@@ -116,7 +121,7 @@ final class ClientStatement extends RoutedStatement {
   Prepared foreseeDescribe() {
     if (description == null) {
       description = prepared;
-      binaryTypes = prepared.parameterTypes();
+      writtenTypes = prepared.parameterTypes();
       tell(prepared.columns());
     }
     return description;

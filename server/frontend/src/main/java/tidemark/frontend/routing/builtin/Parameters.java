@@ -112,6 +112,10 @@ final class Parameters implements SessionFunctions {
     }
   }
 
+  boolean mayWrite() {
+    return identity.mayWrite() && !isReadOnly();
+  }
+
   /** Sets a parameter, or with a null value resets it. */
   void set(String anyCaseName, @Nullable String value, boolean local) {
     String name = anyCaseName.toLowerCase(Locale.ROOT);

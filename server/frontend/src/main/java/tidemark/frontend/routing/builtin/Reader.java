@@ -277,6 +277,10 @@ final class Reader {
     return List.copyOf(remembered);
   }
 
+  boolean hasEarlierReads() {
+    return rememberedBytes > 0;
+  }
+
   void forgetEarlierReads() {
     remembered.clear();
     rememberedBytes = 0;

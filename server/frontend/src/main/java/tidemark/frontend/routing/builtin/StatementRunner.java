@@ -299,7 +299,7 @@ final class StatementRunner {
         if (batch == null) {
           return null;
         }
-        if (home == null && !batch.writes) {
+        if (home == null && !batch.writes && !mayWriteAfterAll(batch)) {
           readAlone(batch);
           return reader.read(execution, script);
         }
@@ -311,6 +311,14 @@ final class StatementRunner {
       }
     }
     return answerFromHome(execution);
+  }
+
+  /**
+   * Whether a transaction's first reads stop before an error that DDL could yet do away with. Were
+   * they answered alone, a write behind them could lose a conflict though it was sent whole.
+   */
+  private boolean mayWriteAfterAll(Batch reads) {
+    return reads.stopsForSchema && parameters.mayWrite() && !reader.hasEarlierReads();
   }
 
   private void readAlone(Batch reads) {
