@@ -5,13 +5,21 @@ stalled. A query of it committed, its reply was lost, and the client was told to
 
 **Cause.** The site proved from its own catalog that the query only read, and home checked only those that the site could not prove.
 
-**Fix.** The site only guesses now, and home proves every run from a look at the catalog that began after the group's turn came. If home cannot, it objects, and the
-statement waits until the site has heard. An objection that comes only of a failed look does not mark the text for later.
+**First fix.** The site only guessed, and home proved every such query from a look at the catalog just before it ran. That left a gap, which a test of ours then showed: a query that waits for a
+migration's lock runs the new view, however fresh the look before it was.
 
-**Cost.** A query that is passed through waits for one more look, which is a round trip inside the home site. While home's role cannot connect, it also takes a second trip
-from the site, and gets `08007` if it is then lost.
+**Fix.** Home proves the query after it has run and before it commits. If the catalog has moved, or cannot be read, home objects, and the commit waits until the site has heard. A site that is cut off never
+hears, so the transaction is rolled back, and its `72000` is true.
 
-**What is left.** A migration can commit between the look and the query, most easily while the query waits for that migration's lock. Only two things would close that: `08007`
-for every lost query, or holding back the commit of each, which a simple `Query` does not allow.
+- In a pipeline or a transaction, the site marks each message that may commit, and home looks before it sends that on.
+- A lone `Query` would commit by itself, so home runs it between a `BEGIN` and a `COMMIT` of its own.
+- A `Query` that ends a transaction itself, or that mixes reads with other statements, is not taken to only read.
 
-**Test.** `OutcomesTest.aViewThatHasBegunToWriteUnknownToTheSiteMayHaveCommitted`.
+Deleting the presumption would have been simpler, but every read that is on its way when a site is cut off would then get `08007`, on which pools evict their connections. Running the query read-only would have been cheaper, but a function can swallow that error. Failing it if it has a transaction id misses `NOTIFY`, and fails `txid_current()`.
+
+**Cost.** A query that is passed through waits for one more look, and a lone `Query` for two more round trips, all inside the home site. Its `now()` is a moment before its `statement_timestamp()`. Convoys
+pay nothing. While home's role cannot connect, a query also takes a second trip from the site. More texts get `08007` when they are lost.
+
+**What is left.** An effect that no rollback undoes, such as `nextval` or a call through `dblink`, is not held back if the query has only just been given it.
+
+**Tests.** In `OutcomesTest`: `aViewThatHasBegunToWriteUnknownToTheSiteMayHaveCommitted`, `aViewThatBeginsToWriteWhileItsQueryWaitsCommitsNothingUnannounced` and `itCommitsOnceItsSiteHasHeard`.

@@ -76,10 +76,6 @@ final class CatalogWatch {
     return graph;
   }
 
-  boolean hasLookedSince(long nanos) {
-    return seenNanos != 0 && seenNanos - nanos > 0;
-  }
-
   long blindSpots() {
     return blindSpots;
   }

@@ -12,9 +12,9 @@ import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
-import tidemark.pool.effects.CatalogGraph;
 import tidemark.pool.effects.Code;
 import tidemark.pool.effects.Effect;
+import tidemark.pool.effects.Lookout;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -50,9 +50,6 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     void onSettled(boolean usedSequences);
 
     void lose();
-
-    /** When the last of its messages came. */
-    long arrivalNanos();
   }
 
   /**
@@ -80,9 +77,19 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private int errands;
 
   private boolean isRequestingCancel;
-  private boolean settlesAfterErrands;
+  private @Nullable Runnable afterErrands;
   private boolean isAskedSoFar;
+  private final Presumed presumed = new Presumed();
   private boolean hasObjected;
+
+  /** As of the last ReadyForQuery. */
+  private char status = 'I';
+
+  /** Whether a BEGIN of ours keeps the Query at hand from committing before it has been proved. */
+  private boolean isInOurBlock;
+
+  /** Whether the last CommandComplete is to be held, since only a proof is ahead of the Sync. */
+  private boolean awaitsProof;
 
   /** What the transaction's {@code lock_timeout} is to be from its next statement on. */
   private @Nullable String nextLockTimeout;
@@ -104,10 +111,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private boolean ranOurs;
   private boolean ranClients;
 
-  /** Whether a Sync of ours is ending what a Query should have. */
+  /** Whether a message of ours is ending what a Query should have. */
   private boolean endsQuery;
 
-  private long groupStartNanos;
   private long closedTsAtStart;
   private long blindSpotsAtStart;
   private boolean ran;
@@ -135,7 +141,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     this.owner = owner;
     preparations = new Preparations(pool, connection, state, this);
     clearances = new Clearances(connection.reported, this);
-    groupStartNanos = pool.scheduler.nowNanos();
+
     cancel = new Cancel(pool.scheduler, this::requestCancel);
     connection.handOver(this);
   }
@@ -166,7 +172,25 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   void onHeard() {
     hasObjected = false;
-    errands--;
+    presumed.forgetRuns();
+    presumed.dropNext();
+    endErrand();
+  }
+
+  private void endErrand() {
+    Runnable next = afterErrands;
+    if (--errands == 0 && next != null) {
+      afterErrands = null;
+      next.run();
+    }
+  }
+
+  private void afterErrands(Runnable next) {
+    if (errands == 0) {
+      next.run();
+    } else {
+      afterErrands = next;
+    }
   }
 
   /** Gives false if the message has to wait. */
@@ -240,9 +264,14 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       if (!groupHasEnded) {
         connection.send(FramedMessage.FLUSH);
       }
-    } else if (message.type() != 'H') {
+    } else if (message.type() != 'H' && !isProve(message)) {
       throw ByteReader.malformed();
     }
+  }
+
+  /** One comes before a Sync, even in the middle of a COPY. */
+  private static boolean isProve(FramedMessage message) {
+    return message.type() == Note.TYPE && Note.read(message) instanceof Note.Prove;
   }
 
   private boolean query(FramedMessage message) {
@@ -252,6 +281,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       return false;
     }
     if (!awaited.skips()) {
+      if (preparesForPresumed()) {
+        return false;
+      }
+      presumed.onRun();
       connection.statements.remove("");
       noteRun();
       transcript().add(message);
@@ -261,6 +294,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       preparations.hideShared(transcript(), true);
       endGroup(clearances.inQuery(message));
     } else {
+      presumed.dropNext();
       dropsPieces = true;
       if (failedUnasked) {
         endGroup(FramedMessage.SYNC);
@@ -295,6 +329,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       }
       preparations.hideShared(transcript(), false);
     }
+    awaitsProof = false;
+    if (message.type() == 'B') {
+      presumed.onRun();
+    }
     clearances.before(message);
     preparations.send(message);
     clearances.after(message);
@@ -308,6 +346,42 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       drain();
     }
     return true;
+  }
+
+  /** Whether a presumed Query has to wait, for a block of ours or for an objection to be heard. */
+  private boolean preparesForPresumed() {
+    String sql = presumed.nextThatEnds();
+    if (sql == null || isInOurBlock || (status != 'I' && !ranClients)) {
+      return false;
+    }
+    if (ranOurs || ranClients) {
+      // After an Execute, there is no telling whether a transaction is open.
+      object(new Note.Objection(sql, false));
+      return true;
+    }
+    errands++;
+    connection.query(
+        "BEGIN",
+        outcome -> {
+          errands--;
+          isInOurBlock = true;
+          if (outcome.status() != 'T') {
+            owner.lose();
+          }
+        });
+    return true;
+  }
+
+  private void endOurBlock(boolean hasSucceeded) {
+    isInOurBlock = false;
+    if (hasSucceeded) {
+      prove();
+    }
+    afterErrands(
+        () -> {
+          endsQuery = true;
+          sendUnseen(FramedMessage.query(hasSucceeded ? "COMMIT" : "ROLLBACK"), _ -> {});
+        });
   }
 
   private Transcript transcript() {
@@ -375,36 +449,58 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       }
       case Note.AskSoFar _ -> isAskedSoFar = true;
       case Note.Replay replay -> replay(replay);
-      case Note.Presume presume -> weigh(presume.sql());
+      case Note.Presume presume -> weigh(presume);
+      case Note.Prove _ when presumed.isEmpty() || awaited.skips() -> {}
+      case Note.Prove _ when awaited.isEmpty() -> prove();
+      case Note.Prove _ -> {
+        awaitsProof = true;
+        drain();
+        return false;
+      }
       default -> throw ByteReader.malformed();
     }
     return true;
   }
 
-  private void weigh(String sql) {
-    CatalogWatch watch = pool.watchOf(connection);
-    if (watch.hasLookedSince(owner.arrivalNanos()) && watch.hasLookedSince(groupStartNanos)) {
-      objectUnlessProved(sql, watch.graph());
-      return;
+  /** What it does outside the transaction could not be held back, so one that may write waits. */
+  private void weigh(Note.Presume presume) {
+    presumed.expect(presume);
+    String sql = presume.sql();
+    if (!transcript().wouldOnlyRead(sql, pool.watchOf(connection).graph())) {
+      look(
+          look -> {
+            if (look == null || !transcript().wouldOnlyRead(sql, look.graph())) {
+              object(new Note.Objection(sql, look != null));
+            }
+          });
     }
-    errands++;
-    watch.look(
-        look -> {
-          if (connection.isOpen()) {
-            errands--;
-            boolean isOfServer = look != null && look.server().equals(connection.residue().server);
-            objectUnlessProved(sql, look != null && isOfServer ? look.graph() : null);
-            owner.proceed();
-          }
-        });
   }
 
-  private void objectUnlessProved(String sql, @Nullable CatalogGraph graph) {
-    if (graph == null || !transcript().wouldOnlyRead(sql, graph)) {
-      errands++;
-      hasObjected = true;
-      owner.tell(new Note.Objection(sql, graph != null).message());
-    }
+  private void prove() {
+    look(look -> presumed.review(look, transcript(), blindSpotsAtStart).ifPresent(this::object));
+  }
+
+  /** Nothing is sent meanwhile. It gives null unless the look was of the connection's server. */
+  private void look(Consumer<Lookout.@Nullable Look> then) {
+    errands++;
+    pool.watchOf(connection)
+        .look(
+            look -> {
+              if (connection.isOpen()) {
+                then.accept(
+                    look != null && look.server().equals(connection.residue().server)
+                        ? look
+                        : null);
+                endErrand();
+                owner.proceed();
+              }
+            });
+  }
+
+  private void object(Note.Objection objection) {
+    errands++;
+    hasObjected = true;
+    owner.tell(objection.message());
   }
 
   private void replay(Note.Replay replay) {
@@ -425,6 +521,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         restore + replay.sql(),
         outcome -> {
           errands--;
+          status = outcome.status();
           if (replay.status() != Note.Replay.ANY && outcome.status() != replay.status()) {
             owner.lose();
           }
@@ -450,7 +547,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void requestCancel() {
-    if (awaited.isEmpty() || isRequestingCancel || !connection.isOpen()) {
+    if (awaited.isEmpty() || endsQuery || isRequestingCancel || !connection.isOpen()) {
       return;
     }
     // Nothing else is sent meanwhile, so that a slow request cannot hit the next statement.
@@ -459,12 +556,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     pool.dialler.cancel(
         connection,
         () -> {
-          errands--;
           isRequestingCancel = false;
-          if (errands == 0 && settlesAfterErrands) {
-            settlesAfterErrands = false;
-            settle();
-          }
+          endErrand();
           owner.proceed();
         });
   }
@@ -489,6 +582,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     Sent sent = request == null ? Sent.CLIENTS : request.remark();
     if (type == '1' || type == '3') {
       sent.onDone.run();
+    }
+    if (type == 'Z' && isInOurBlock) {
+      endOurBlock(message.status() == 'T');
+      return;
     }
     if (type == 'Z' && request != null && request.type() != 'S' && mayBeLeftOpen(message)) {
       endQuery();
@@ -541,8 +638,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         if (FINDS_NONE.contains(tag)) {
           owner.expectRows();
         }
-        if (groupHasEnded) {
-
+        if (groupHasEnded || awaitsProof) {
           held.add(message);
           return;
         }
@@ -577,6 +673,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void onReady(FramedMessage ready) {
+    status = ready.status();
     if (ready.status() != 'T') {
       nextLockTimeout = null;
     } else if (isHurried) {
@@ -591,10 +688,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       } else {
         finishGroup(ready);
       }
-    } else if (errands > 0) {
-      settlesAfterErrands = true;
     } else {
-      settle();
+      afterErrands(this::settle);
     }
   }
 
@@ -645,6 +740,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     finishGroup(FramedMessage.of('Z', out -> out.int8('I')));
     ran = false;
     hasCleared = false;
+    presumed.forgetRuns();
     transcript = null;
     owner.onSettled(usedSequences);
     owner.proceed();
@@ -656,11 +752,12 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     preparations.endGroup();
     clearances.endGroup();
     cancel.end();
-    groupStartNanos = pool.scheduler.nowNanos();
+
     isAskedSoFar = false;
     ranOurs = false;
     ranClients = false;
     endsQuery = false;
+    awaitsProof = false;
     groupHasEnded = false;
     drains = false;
   }

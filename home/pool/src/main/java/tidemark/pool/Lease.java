@@ -50,7 +50,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
 
   private int topic;
   private long waitingSinceNanos;
-  private long arrivalNanos;
+
   private long consumedBytes;
   private long groupsRun;
   private boolean isWaiting;
@@ -69,7 +69,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   @Override
   public void onBytes(byte[] bytes) {
     if (!isOver) {
-      arrivalNanos = pool.scheduler.nowNanos();
+
       input.add(bytes);
       proceed();
     }
@@ -143,6 +143,8 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
       return false;
     }
     if (message.type() == Note.TYPE && Note.read(message) instanceof Note.Heard) {
+      // The site has taken them all back, so a pipeline pays for one objection only.
+      taken.removeIf(it -> it.type() == Note.TYPE && Note.read(it) instanceof Note.Presume);
       objector.onHeard();
     } else {
       taken.add(message);
@@ -362,11 +364,6 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     if (replies.writtenBytes() - consumedBytes > Stream.WINDOW_BYTES && connection != null) {
       connection.pause();
     }
-  }
-
-  @Override
-  public long arrivalNanos() {
-    return arrivalNanos;
   }
 
   @Override

@@ -54,7 +54,7 @@ record LoneRead(
       Note note = next.type() == Note.TYPE ? Note.read(next) : null;
       if (note instanceof Note.Prepare found && prepare == null && group.isEmpty()) {
         prepare = found;
-      } else if (!(note instanceof Note.Presume)) {
+      } else if (!(note instanceof Note.Presume || note instanceof Note.Prove)) {
         group.add(next);
       }
     }

@@ -224,19 +224,24 @@ public sealed interface Note {
   record Seen(long token) implements Note {}
 
   /**
-   * The site takes the next statement to only read, by a catalog that may be behind. So home runs
-   * it only once its own catalog proves that, or an {@link Objection} has been heard.
+   * The site takes the next statement to only read, by a catalog that may be behind. So home lets
+   * it commit only once its own catalog has proved that, or an {@link Objection} has been heard.
+   *
+   * @param opensTransaction whether it is a Query that begins one
    */
-  record Presume(String sql) implements Note {}
+  record Presume(String sql, boolean opensTransaction) implements Note {}
+
+  /** The next message may commit the statements that were presumed. */
+  record Prove() implements Note {}
 
   /**
    * The statement may write. It waits, with all that follows it, for a {@link Heard}.
    *
-   * @param hasLooked false if home only could not read its catalog
+   * @param isLasting false if home only lacks a proof this time
    */
-  record Objection(String sql, boolean hasLooked) implements Note {}
+  record Objection(String sql, boolean isLasting) implements Note {}
 
-  /** Overtakes the messages that wait. */
+  /** Overtakes the messages that wait, and takes back every {@link Presume} before it. */
   record Heard() implements Note {}
 
   /** The first Sync that awaits its answer will have none. */
@@ -321,8 +326,9 @@ public sealed interface Note {
           out.int8('y').varLong(soFar.token).list(soFar.written, (name, to) -> to.string(name));
       case Covered covered -> out.int8('v').varLong(covered.token);
       case Seen seen -> out.int8('V').varLong(seen.token);
-      case Presume presume -> out.int8('P').string(presume.sql);
-      case Objection objection -> out.int8('O').string(objection.sql).bool(objection.hasLooked);
+      case Presume presume -> out.int8('P').string(presume.sql).bool(presume.opensTransaction);
+      case Prove _ -> out.int8('?');
+      case Objection objection -> out.int8('O').string(objection.sql).bool(objection.isLasting);
       case Heard _ -> out.int8('H');
       case SyncIgnored _ -> out.int8('i');
       case Refused refused -> out.int8('x').bytes(refused.error).varLong(refused.groupsRun);
@@ -381,7 +387,8 @@ public sealed interface Note {
       case 'y' -> new SoFar(in.varLong(), Set.copyOf(in.list(ByteReader::string)));
       case 'v' -> new Covered(in.varLong());
       case 'V' -> new Seen(in.varLong());
-      case 'P' -> new Presume(in.string());
+      case 'P' -> new Presume(in.string(), in.bool());
+      case '?' -> new Prove();
       case 'O' -> new Objection(in.string(), in.bool());
       case 'H' -> new Heard();
       case 'i' -> new SyncIgnored();

@@ -203,6 +203,19 @@ final class Outbound {
         });
   }
 
+  /** Whether a message that is about to be sent may commit what has run before it. */
+  boolean mayCommitEarlier(WaitingMessage request) {
+    if (request.type == 'E') {
+      RoutedStatement statement = portals.get(request.portal);
+      return statement == null || statement.text.traits().commits;
+    }
+    if (request.type == 'Q'
+        && (request.text().traits().commits || request.text().traits().mayHideStatements)) {
+      return true;
+    }
+    return Awaited.endsGroup(request.type) && (!expectsTransaction || mayRunAlone);
+  }
+
   /** The text that a message parses or binds. */
   @Nullable Text textOf(WaitingMessage request) {
     if (request.type == 'Q' || request.type == 'P') {

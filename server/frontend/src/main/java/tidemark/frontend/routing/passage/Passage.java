@@ -241,12 +241,17 @@ public final class Passage implements Pipe.Listener {
         isInGroup = true;
       }
       outbound.handOverPortal(request, state);
+      if (outbound.mayCommitEarlier(request) && reckoning.presumptions.hasAny()) {
+        outbound.note(new Note.Prove());
+      }
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
 
         hasFallenBack &= CatchUp.mayDelay(outbound.textOf(request));
         reckoning.writes.add(request, client.namespace);
         transaction.onRun(outbound.textOf(request), state.settings);
-        Note presume = reckoning.presumptions.onRun(outbound.textOf(request), hasTemporaries);
+        Note presume =
+            reckoning.presumptions.onRun(
+                outbound.textOf(request), request.type == 'Q', hasTemporaries);
         if (presume != null) {
           outbound.note(presume);
         }

@@ -6,12 +6,14 @@ import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.state.RoutedSession;
 import tidemark.frontend.routing.text.Harm;
 import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.routing.text.Traits;
 import tidemark.passthrough.wire.Note;
 import tidemark.sql.Shape;
 
 /**
  * Which of a session's statements cannot have written if home is lost under them. The site's
- * catalog may be behind, so the site only guesses, and has home make sure before each run.
+ * catalog may be behind, so the site only guesses, and has home make sure before any of them
+ * commits.
  */
 final class Presumptions {
   private static final int MAX_TEXTS = 1_024;
@@ -26,31 +28,42 @@ final class Presumptions {
   }
 
   /** Gives what home must be told before it runs a text, if anything. */
-  Note.@Nullable Presume onRun(@Nullable Text text, boolean hasTemporaries) {
+  Note.@Nullable Presume onRun(@Nullable Text text, boolean isQuery, boolean hasTemporaries) {
     if (text == null || text.traits().isInert || !text.traits().hasNoWrite) {
       return null;
     }
     if (runs.size() >= MAX_TEXTS && !runs.containsKey(text)) {
       return null;
     }
+    Traits traits = text.traits();
+
+    // Home can hold back only the commit that comes at the end of a Query of reads.
     boolean presumes =
-        !hasTemporaries
+        (!isQuery || (!traits.endsTransaction && (traits.onlyReads || traits.begins)))
+            && !hasTemporaries
             && !text.metObjection
             && !text.traits().mayHideStatements
             && text.sql.length() <= Shape.LONG_WEIGHT
             && client.state.settings.profile.isMirrored()
             && Harm.isUnlikely(text, client.routing.origin());
-    return runs.merge(text, presumes, Boolean::logicalAnd) ? new Note.Presume(text.sql) : null;
+    return runs.merge(text, presumes, Boolean::logicalAnd)
+        ? new Note.Presume(text.sql, isQuery && traits.begins)
+        : null;
   }
 
-  /** An objection costs a round trip, so a text that may write is not presumed again. */
+  /**
+   * An objection costs a round trip, so it ends every presumption, and that of its text for good.
+   */
   void onObjection(Note.Objection objection) {
     for (Map.Entry<Text, Boolean> run : runs.entrySet()) {
-      if (run.getKey().sql.equals(objection.sql())) {
-        run.setValue(false);
-        run.getKey().metObjection |= objection.hasLooked();
-      }
+      run.setValue(false);
+      run.getKey().metObjection |=
+          objection.isLasting() && run.getKey().sql.equals(objection.sql());
     }
+  }
+
+  boolean hasAny() {
+    return runs.containsValue(true);
   }
 
   boolean isHarmless(Text text) {

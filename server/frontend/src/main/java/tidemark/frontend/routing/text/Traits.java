@@ -84,6 +84,9 @@ public final class Traits {
 
   public boolean beginsWithEnd;
 
+  /** Whether it has a {@code BEGIN}. */
+  public boolean begins;
+
   /** Whether it may ask for {@code REPEATABLE READ} or {@code SERIALIZABLE}. */
   public boolean raisesIsolation;
 
@@ -399,7 +402,10 @@ public final class Traits {
           !traits.changesSession && (traits.isData || OPENINGS.contains(verb)) && !makesTable;
       traits.commits |= verb.equals("commit") || verb.equals("end") || verb.equals("prepare");
       switch (verb) {
-        case "begin", "start" -> traits.opensTransaction = true;
+        case "begin", "start" -> {
+          traits.opensTransaction = true;
+          traits.begins = true;
+        }
         case "commit", "end", "rollback", "abort" -> {
           boolean ends = !leading.contains("to") && !word(1).equals("prepared");
           traits.opensTransaction =

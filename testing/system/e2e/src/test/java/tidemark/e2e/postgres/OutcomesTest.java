@@ -2,6 +2,7 @@ package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.e2e.postgres.Groups.answers;
 import static tidemark.e2e.postgres.Groups.ask;
 import static tidemark.e2e.postgres.Groups.last;
@@ -14,6 +15,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -196,27 +198,87 @@ class OutcomesTest {
     assertEquals("0", fronted.direct(RECEIPTS));
   }
 
-  @Test
-  @KnownBug(failsWith = "expected: <08007> but was: <57P01>")
-  void aViewThatBeginsToWriteWhileItsQueryWaitsMayHaveCommitted() throws Exception {
-    fronted.direct("CREATE VIEW late AS SELECT 1 AS n");
-    try (Session migration = fronted.admin();
-        Session gate = fronted.admin()) {
-      gate.jdbc().createStatement().execute("BEGIN; LOCK gate");
-      migration.jdbc().createStatement().execute("GRANT SELECT ON late TO app");
+  @ParameterizedTest
+  @ValueSource(strings = {"a Query", "a pipeline", "a transaction"})
+  void aViewThatBeginsToWriteWhileItsQueryWaitsCommitsNothingUnannounced(String form)
+      throws Exception {
+    String sql = "SELECT n, random() AS \"%s\" FROM late".formatted(form);
+    fronted.direct("CREATE OR REPLACE VIEW late AS SELECT 1 AS n; GRANT SELECT ON late TO app");
+    assertEquals("1", last(client, sql));
+    if (form.equals("a transaction")) {
+      last(client, "BEGIN");
+    }
+    try (Session migration = fronted.admin()) {
       migration
           .jdbc()
           .createStatement()
           .execute("BEGIN; CREATE OR REPLACE VIEW late AS SELECT visit() AS n");
-      client.send(query("BEGIN; SELECT n, random() FROM late; COMMIT; SELECT * FROM gate"));
+      Groups.send(client, !form.equals("a pipeline"), sql);
+      if (form.equals("a transaction")) {
+        client.send(query("COMMIT"));
+      }
+      Eventually.expect(
+          "the query to wait",
+          () -> fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("1"));
+      // Its COMMIT has to be at home before the cut.
+      fronted.direct("SELECT pg_sleep(0.2)");
+      fronted.cluster().fault("cut", "eu");
+      migration.jdbc().createStatement().execute("COMMIT");
+    }
+    String told = answers(client).getLast();
+    String receipts = fronted.direct(RECEIPTS);
+    assertTrue(told.equals("08007") || receipts.equals("0"), told + " with its write committed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itCommitsOnceItsSiteHasHeard(boolean isSimple) throws Exception {
+    String sql = "SELECT n FROM changing WHERE " + isSimple + " IS NOT NULL AND random() < 2";
+    fronted.direct(
+        "CREATE OR REPLACE VIEW changing AS SELECT 1 AS n; GRANT SELECT ON changing TO app");
+    last(client, sql);
+    try (Session migration = fronted.admin()) {
+      migration
+          .jdbc()
+          .createStatement()
+          .execute("BEGIN; CREATE OR REPLACE VIEW changing AS SELECT visit() AS n");
+      Groups.send(client, isSimple, sql);
       Eventually.expect(
           "the query to wait",
           () -> fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("1"));
       migration.jdbc().createStatement().execute("COMMIT");
-      Eventually.expect("its commit", () -> fronted.direct(RECEIPTS).equals("1"));
-      terminateOnceBlocked("%FROM gate");
-      assertEquals("08007", answers(client).getLast());
     }
+    assertEquals(List.of("1"), answers(client));
+    assertEquals("1", fronted.direct(RECEIPTS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPipelineMeetsOneObjectionAtMost(boolean hasManySyncs) throws Exception {
+    String sql = "SELECT n AS \"%s\" FROM visiting".formatted(hasManySyncs);
+    fronted.direct(
+        "CREATE OR REPLACE VIEW visiting AS SELECT visit() AS n; GRANT SELECT ON visiting TO app");
+    last(client, "SELECT random()");
+    List<FramedMessage> pipeline = new ArrayList<>();
+    for (int i = 0; i < 3; i++) {
+      String gated = i == 1 ? sql + " WHERE NOT EXISTS (TABLE gate)" : sql;
+      pipeline.addAll(List.of(parse("", gated), bind("", ""), execute("", 0)));
+      if (hasManySyncs) {
+        pipeline.add(FramedMessage.SYNC);
+      }
+    }
+    pipeline.addAll(
+        List.of(parse("", "DELETE FROM gate"), bind("", ""), execute("", 0), FramedMessage.SYNC));
+    try (Session admin = fronted.admin()) {
+      admin.jdbc().createStatement().execute("BEGIN; LOCK gate");
+      client.send(pipeline.toArray(FramedMessage[]::new));
+      Eventually.expect(
+          "the second query to wait",
+          () -> fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("1"));
+      // Whatever needs another word from the site will now never run.
+      fronted.cluster().fault("cut", "eu");
+    }
+    Eventually.expect("the rest of the pipeline", () -> fronted.direct(RECEIPTS).equals("3"));
   }
 
   @Test
