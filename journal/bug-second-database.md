@@ -17,9 +17,13 @@ so a replica that has never run is refused but stops nothing.
 
 Raft's port would have been the natural witness, but with TLS a node that is not listed never gets through the handshake.
 
-**What is left.** A client that connects straight to the stray node's own SQL port can write there until another
-replica has dialled it, which they keep trying to do.
+A client could still write at the stray node's own SQL port before a replica had dialled it. They dial at least every 0.55 s, so a
+built-in replica on a new folder now listens for 0.75 s before it answers a client. In front of PostgreSQL such a write goes to the real
+database, and is safe.
 
-**Cost.** Caches must not be given the list of three before home has grown, which is the manual's order already.
+**What has no fix.** If no other replica can reach the stray node, it gets the same settings and messages as the first node of a new
+database, and so takes writes. They stay in its folder when it stops.
+
+**Cost.** A new built-in database is ready up to 0.75 s later. Caches must not be given the list of three before home has grown, which is the manual's order already.
 
 **Tests.** `OperatorSlipsTest.aReplacementWithoutItsListStopsAndNoCacheFollowsIt`, and `HelloTest`.

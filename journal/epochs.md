@@ -43,7 +43,7 @@ leader would be foreign until a proof had arrived, and each failover would cost 
 ## A snapshot of memory
 
 A machine that is resumed from a snapshot of its memory is still in its tenure, so at first both logs have one epoch. It is
-given away in one of two ways, and either ends the tenure.
+given away in one of two ways. Either ends the tenure, and a built-in database then [stops](bug-set-back-disks.md) if a cache has seen more.
 
 - If its timestamps have gone back, a relay's probe names a position beyond the one that the leader has just proved. That
   cannot happen otherwise. This is the case of a mirror, and of a built-in database whose clock is still the snapshot's.

@@ -22,8 +22,12 @@ sealed interface FeedMessage {
   /** Home names a relay, which may be the cache that asked. */
   record Appointment(Peer relay) implements FeedMessage {}
 
-  /** A relay asks for proof of freshness, and renews its lease on the live stream. */
-  record Probe(long term, long sequence, int followers, UUID epoch, long positionTs)
+  /**
+   * A relay asks for proof of freshness, and renews its lease on the live stream.
+   *
+   * @param history home's id for the one that the relay has joined
+   */
+  record Probe(long term, long sequence, int followers, UUID history, UUID epoch, long positionTs)
       implements FeedMessage {}
 
   /**

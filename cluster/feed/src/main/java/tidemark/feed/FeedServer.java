@@ -4,7 +4,9 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ByteReader;
@@ -49,6 +51,7 @@ public final class FeedServer {
   private final LiveStream live;
   private final LogServer log;
   private int proofsUnderWay;
+  private @Nullable Consumer<String> onSetBack;
 
   public FeedServer(Scheduler scheduler, Network network, CommitLog database, Metrics metrics) {
     this(scheduler, network, database, metrics, FeedLimits.DEFAULT);
@@ -94,6 +97,16 @@ public final class FeedServer {
         () -> leases.streaming().size());
     network.listen(Network.Service.FEED, this::onMessage);
     database.follow(this::onFrame);
+  }
+
+  /**
+   * For a log that has the only copy of its commits. A relay that has seen more of its history is
+   * not answered, so that it goes on saying so.
+   *
+   * @param listener is given the relay's name
+   */
+  public void watchForSetBack(Consumer<String> listener) {
+    onSetBack = listener;
   }
 
   public FeedFault fault(String site) {
@@ -176,7 +189,14 @@ public final class FeedServer {
     History history = Objects.requireNonNull(database.history());
     Epochs epochs = history.epochs();
     boolean isOnThisLog = epochs.has(probe.epoch(), probe.positionTs());
-    if (probe.epoch().equals(epochs.current()) && probe.positionTs() > closedTs) {
+    boolean isAhead = probe.epoch().equals(epochs.current()) && probe.positionTs() > closedTs;
+    if (onSetBack != null
+        && probe.history().equals(history.id())
+        && (isAhead || epochs.lacks(probe.epoch(), probe.positionTs()))) {
+      onSetBack.accept(relay.name());
+      return;
+    }
+    if (isAhead) {
       LOG.warn(
           "{} has more of the log than this leader, which has gone back in time", relay.name());
       database.endEpoch();

@@ -2,6 +2,7 @@ package tidemark.feed;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,6 +62,8 @@ final class Membership {
     HomeRoute route();
 
     Progress progress();
+
+    UUID history();
 
     /** See {@link ProbeClock}. */
     long probeClockNanos();
@@ -355,6 +358,11 @@ final class Membership {
     @Override
     public Progress progress() {
       return host.progress();
+    }
+
+    @Override
+    public UUID history() {
+      return host.history();
     }
 
     @Override

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
@@ -41,6 +42,9 @@ final class Relay {
     HomeRoute route();
 
     Progress progress();
+
+    /** Home's id for the history that the node has joined. */
+    UUID history();
 
     /** A heartbeat of the relay's own, as of now. */
     Heartbeat heartbeat();
@@ -234,7 +238,8 @@ final class Relay {
     unanswered.addLast(new SentProbe(tick, scheduler.nowNanos(), unsent));
     unsent = new LinkedHashMap<>();
     Progress progress = host.progress();
-    Probe probe = new Probe(term, tick, followers(), progress.epoch(), progress.positionTs());
+    Probe probe =
+        new Probe(term, tick, followers(), host.history(), progress.epoch(), progress.positionTs());
     HomeRoute route = host.route();
     leaderKnown &= tick - answeredTick <= LEADER_SILENT_TICKS;
     for (Peer replica : leaderKnown ? List.of(route.leader()) : route.replicas()) {

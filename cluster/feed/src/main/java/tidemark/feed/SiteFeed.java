@@ -29,6 +29,7 @@ import tidemark.origin.History;
 import tidemark.origin.Read;
 import tidemark.protocol.Branch;
 import tidemark.protocol.Feed;
+import tidemark.protocol.Floor;
 import tidemark.protocol.HomeRoute;
 import tidemark.protocol.ProbeClock;
 import tidemark.sql.catalog.Catalog;
@@ -59,6 +60,7 @@ public final class SiteFeed implements Feed {
   private final PastFetches pastFetches;
   private @Nullable Listener listener;
   private @Nullable JoinedLog log;
+  private UUID joinedHistory = Floor.NO_HISTORY;
 
   /** Whether the log that was joined belongs to the history that the proofs are of. */
   private boolean proofsApply;
@@ -350,6 +352,7 @@ public final class SiteFeed implements Feed {
     }
     Listener cache = Objects.requireNonNull(listener);
     log = new JoinedLog(scheduler, new Host(), cache, limits, branch, joined.ts(), skipped);
+    joinedHistory = history.id();
     joinCause = null;
     proofsApply = true;
     cache.onJoin(new History(branch.name(), history.lost(), branch.epochs()), joined.ts(), catalog);
@@ -364,6 +367,11 @@ public final class SiteFeed implements Feed {
     @Override
     public Progress progress() {
       return log == null ? NOT_JOINED : log.progress();
+    }
+
+    @Override
+    public UUID history() {
+      return joinedHistory;
     }
 
     @Override

@@ -121,7 +121,7 @@ final class FakeHome {
 
   private void openEpoch() {
     TreeMap<Long, RowChange> earlier = new TreeMap<>(records.get(epoch()).headMap(closedTs, true));
-    history = history.inEpoch(new UUID(random.nextLong(), 2), closedTs);
+    history = history.inEpoch(new UUID(random.nextLong(), 2), closedTs, closedTs);
     records.put(epoch(), earlier);
   }
 

@@ -15,7 +15,7 @@ public final class Branch {
   public static final int TOLD_EPOCHS = 3;
 
   private final UUID name;
-  private Epochs epochs;
+  private volatile Epochs epochs;
 
   /** The highest timestamp that has been let in. Results and rows may be ahead of the log. */
   private long highestTs;
@@ -36,6 +36,7 @@ public final class Branch {
     return name;
   }
 
+  /** Any thread may ask. */
   public Epochs epochs() {
     return epochs;
   }

@@ -22,16 +22,25 @@ public record Epochs(List<Epoch> list) {
   /** A cache's disk that has missed more tenures than this is emptied. */
   private static final int MAX_KEPT = 256;
 
-  /** It has the timestamps above {@code afterTs}, up to where the next one starts. */
-  public record Epoch(UUID id, long afterTs) {}
+  /**
+   * It has the timestamps above {@code afterTs}, up to where the next one starts.
+   *
+   * @param skippedThroughTs it gave out none of them up to here, since that time had passed when it
+   *     began
+   */
+  public record Epoch(UUID id, long afterTs, long skippedThroughTs) {}
 
   public static Epochs startingWith(UUID id) {
     return NONE.then(id, 0);
   }
 
   public Epochs then(UUID id, long afterTs) {
+    return then(new Epoch(id, afterTs, afterTs));
+  }
+
+  public Epochs then(Epoch next) {
     List<Epoch> longer = new ArrayList<>(list);
-    longer.add(new Epoch(id, afterTs));
+    longer.add(next);
     return new Epochs(List.copyOf(longer)).last(MAX_KEPT);
   }
 
@@ -49,6 +58,23 @@ public record Epochs(List<Epoch> list) {
     return at >= 0 && (at == list.size() - 1 || ts <= list.get(at + 1).afterTs);
   }
 
+  /** Whether the log leapt over a timestamp. Only commits that it has lost can have had that. */
+  public boolean skips(long ts) {
+    if (list.isEmpty() || ts <= list.getFirst().afterTs) {
+      return false;
+    }
+    int at = list.size() - 1;
+    while (ts <= list.get(at).afterTs) {
+      at--;
+    }
+    return ts <= list.get(at).skippedThroughTs;
+  }
+
+  /** Whether a point is surely none of this log's, and not just too old to tell. */
+  public boolean lacks(UUID epoch, long ts) {
+    return !has(epoch, ts) && ts > list.getFirst().afterTs;
+  }
+
   /** These, and those that follow the current one in a later list, which must have it. */
   public Epochs continuedBy(Epochs later) {
     int at = later.indexOf(current());
@@ -57,7 +83,7 @@ public record Epochs(List<Epoch> list) {
     }
     Epochs all = this;
     for (Epoch next : later.list.subList(at + 1, later.list.size())) {
-      all = all.then(next.id, next.afterTs);
+      all = all.then(next);
     }
     return all;
   }
@@ -72,9 +98,16 @@ public record Epochs(List<Epoch> list) {
 
   public void writeTo(ByteWriter out) {
     out.list(list, (epoch, to) -> to.uuid(epoch.id).varLong(epoch.afterTs));
+    list.forEach(epoch -> out.varLong(epoch.skippedThroughTs - epoch.afterTs));
   }
 
+  /** What was skipped comes last, since a folder may have stored its epochs without it. */
   public static Epochs readFrom(ByteReader in) {
-    return new Epochs(in.list(from -> new Epoch(from.uuid(), from.varLong())));
+    List<Epoch> list = new ArrayList<>();
+    for (Epoch bare : in.list(from -> new Epoch(from.uuid(), from.varLong(), 0))) {
+      long skipped = in.remaining() == 0 ? 0 : in.varLong();
+      list.add(new Epoch(bare.id, bare.afterTs, bare.afterTs + skipped));
+    }
+    return new Epochs(List.copyOf(list));
   }
 }

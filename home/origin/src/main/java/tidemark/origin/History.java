@@ -22,8 +22,20 @@ public record History(UUID id, List<Span> lost, Epochs epochs) {
     this(id, lost, Epochs.startingWith(id));
   }
 
-  public History inEpoch(UUID epoch, long afterTs) {
-    return new History(id, lost, epochs.then(epoch, afterTs));
+  public History inEpoch(UUID epoch, long afterTs, long skippedThroughTs) {
+    return new History(
+        id,
+        lost,
+        epochs.then(new Epochs.Epoch(epoch, afterTs, Math.max(afterTs, skippedThroughTs))));
+  }
+
+  /** The one that a restore starts, having discarded a span. What was skipped stays lost. */
+  public History restoredAs(UUID newId, Span discarded) {
+    Stream<Span> skipped =
+        epochs.list().stream()
+            .filter(epoch -> epoch.skippedThroughTs() > epoch.afterTs())
+            .map(epoch -> new Span(epoch.afterTs(), epoch.skippedThroughTs()));
+    return new History(newId, Stream.concat(lost.stream(), skipped).toList()).losing(discarded);
   }
 
   public History losing(Span span) {
@@ -31,12 +43,15 @@ public record History(UUID id, List<Span> lost, Epochs epochs) {
   }
 
   public boolean hasLost(long ts) {
-    for (Span span : lost) {
-      if (ts > span.afterTs && ts <= span.throughTs) {
-        return true;
+    // The last span is the highest, and most tokens are absent or recent.
+    if (ts > 0 && !lost.isEmpty() && ts <= lost.getLast().throughTs) {
+      for (Span span : lost) {
+        if (ts > span.afterTs && ts <= span.throughTs) {
+          return true;
+        }
       }
     }
-    return false;
+    return epochs.skips(ts);
   }
 
   public void writeTo(ByteWriter out) {

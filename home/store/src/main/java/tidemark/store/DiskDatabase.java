@@ -163,6 +163,22 @@ public final class DiskDatabase implements AutoCloseable {
     }
   }
 
+  /** The same, and it will not start on this folder again, since a witness may not last. */
+  public void standAsideAsSetBack(String witness) {
+    if (verdict == null) {
+      String why =
+          "%s has seen later commits than its folder holds, so that is an earlier copy. Put the newest folders back, or accept the loss with `tidemark rebuild`"
+              .formatted(witness);
+      standAside(why);
+      watchers.execute(() -> directory.markDiverged(why));
+    }
+  }
+
+  /** See {@link Replica#setListening}. It lasts if the replica has stood aside meanwhile. */
+  public void setListening(boolean listens) {
+    replica.setListening(listens || verdict != null);
+  }
+
   /** Injects a fault: refuses whatever these replicas send, until the next call. */
   public void setUnreachable(Set<String> replicas) {
     unreachable = Set.copyOf(replicas);
@@ -229,9 +245,7 @@ public final class DiskDatabase implements AutoCloseable {
   private void startNode() throws IOException {
     String divergence = directory.divergence();
     if (divergence != null) {
-      standAside(
-          divergence
-              + ". Keep its data folder, since it may hold the only copy of some commits. Start it on an empty one, or see `tidemark rebuild --help` to go on from its data");
+      standAside(divergence);
       return;
     }
     RaftNode started =

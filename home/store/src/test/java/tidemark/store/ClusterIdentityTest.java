@@ -42,6 +42,7 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.origin.Database;
+import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.origin.Write;
 import tidemark.store.files.Backups;
@@ -231,9 +232,12 @@ class ClusterIdentityTest {
     label = cluster.run("DELETE FROM t WHERE id = 1");
     for (String name : allBut("db-1")) {
       assertEquals("5000", cluster.select(name, label, "SELECT count(*) FROM t WHERE v = 'alone'"));
-      assertEquals(before.id(), history(name).id());
-      assertEquals(before.lost(), history(name).lost());
-      assertTrue(history(name).epochs().has(before.epochs().current(), aloneTs));
+      History after = history(name);
+      List<Epochs.Epoch> epochs = after.epochs().list();
+      int earlier = before.epochs().list().size();
+      assertEquals(
+          before, new History(after.id(), after.lost(), new Epochs(epochs.subList(0, earlier))));
+      assertTrue(epochs.get(earlier).afterTs() >= aloneTs);
     }
   }
 
@@ -524,8 +528,51 @@ class ClusterIdentityTest {
   }
 
   @Test
+  void twoDisksThatTheThirdHasSeenFurtherOnWaitUntilOneIsPutRight() throws IOException {
+    startWithARow();
+    cluster.stopAll();
+    List<Path> copies = List.of(copyOf("db-1"), copyOf("db-2"));
+    cluster.startAll();
+    assertAllHave(cluster.run("UPDATE t SET v = 'second'"), "second");
+    cluster.stop("db-3");
+    long label = cluster.run("UPDATE t SET v = 'third'");
+    cluster.stopAll();
+    Path newest = setAside("db-1");
+    put(copies.getFirst(), "db-1");
+    put(copies.getLast(), "db-2");
+    cluster.startAll();
+    assertWaiting("db-1, db-2 have lost their data or gone back", "db-1", "db-2", "db-3");
+    cluster.stop("db-1");
+    put(newest, "db-1");
+    cluster.start("db-1");
+    assertAllHave(label, "third");
+  }
+
+  @Test
+  void theTokenOfACommitThatAnOldCopyLacksFailsAlsoAfterARebuild() throws IOException {
+    list(1);
+    long kept = startWithARow();
+    cluster.stopAll();
+    Path copy = copyOf("db-1");
+    cluster.startAll();
+    long lost = cluster.run("UPDATE t SET v = 'lost'");
+    cluster.stopAll();
+    put(copy, "db-1");
+    for (int round = 0; round < 2; round++) {
+      cluster.startAll();
+      long later = cluster.run("INSERT INTO t VALUES ($1, 'later')", 10 + round);
+      List<Write.Step> steps = List.of(Sql.step("DELETE FROM t"));
+      Write write = new Write(UUID.randomUUID(), 0, lost, List.of(), steps, Write.Ending.COMMIT);
+      assertEquals("22023", Sql.state(cluster.write(write)));
+      assertFalse(history("db-1").hasLost(kept) || history("db-1").hasLost(later - 1));
+      cluster.stopAll();
+      DiskDatabase.rebuild(cluster.directory("db-1"), 0);
+    }
+  }
+
+  @Test
   @KnownBug(failsWith = "expected: <second> but was: <first>")
-  void aCommitOutlivesBothOfItsDisksBeingSetBack() throws IOException {
+  void aCommitThatNoOtherNodeSawOutlivesBothOfItsDisksBeingSetBack() throws IOException {
     startWithARow();
     cluster.stop("db-3");
     List<Path> copies = new ArrayList<>();

@@ -176,6 +176,7 @@ public final class Node {
   /** Opens the node's ports. */
   public void start() throws IOException {
     wiring.network().start(address(settings.nodePort()), role.isReplica());
+    wiring.scheduler().execute(role::onReachable);
     wiring.scheduler().execute(() -> wiring.network().keepConnected(otherReplicas()));
     warmedUp.join();
     frontend.listenSql(address(settings.sqlPort()));

@@ -1,6 +1,7 @@
 package tidemark.node;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -10,6 +11,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Rows;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.feed.FeedServer;
 import tidemark.frontend.gateway.Gateway;
@@ -34,6 +36,7 @@ import tidemark.postgres.mirror.Verification;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
 import tidemark.store.DiskDatabase;
+import tidemark.store.files.DataDirectory;
 import tidemark.store.raft.Backup;
 import tidemark.store.raft.StoreSettings;
 import tidemark.transport.loop.EventLoopScheduler;
@@ -44,6 +47,12 @@ import tidemark.transport.wire.Listing;
 public final class ReplicaRole {
   private static final int MAX_SQL_LOOPS = 4;
 
+  /** A far cache takes up to 1.5 s to dial again, and then two round trips to probe. */
+  private static final long LISTENING_FOR_CACHES_NANOS = 2_250 * Scheduler.MILLIS;
+
+  /** Another replica dials again within 0.55 s. */
+  private static final long LISTENING_FOR_REPLICAS_NANOS = 750 * Scheduler.MILLIS;
+
   private final Path dataDir;
   private final HomeLimits limits;
   private volatile @Nullable Serving serving;
@@ -51,6 +60,7 @@ public final class ReplicaRole {
   private final int poolSize;
   private @Nullable Mirror mirror;
   private @Nullable HostWatch hostWatch;
+  private boolean isFolderNew;
 
   /**
    * Given PostgreSQL's settings, its store is a mirror of that.
@@ -75,8 +85,11 @@ public final class ReplicaRole {
     if (postgres != null) {
       Survey.readZonesAhead(postgres.url());
     }
+    isFolderNew = !Files.exists(new DataDirectory(dataDir).raft());
     DiskDatabase opened =
         DiskDatabase.open(storeSettings(wiring), wiring.scheduler(), wiring.metrics());
+    // A mirror's commits are PostgreSQL's, so its folder can lose none.
+    opened.setListening(postgres == null);
     Listing listing = wiring.network().listing();
     // A restore or a rebuild may leave fewer replicas than the caches still list.
     if (wiring.settings().replicas().size() == 1 && !opened.isFromSeed()) {
@@ -150,6 +163,7 @@ public final class ReplicaRole {
     private final Backend backend;
     private final @Nullable PoolServer pool;
     private final RosterFile roster;
+    private final Listing listing;
 
     Serving(Wiring wiring, DiskDatabase store, RosterFile roster) {
       this.roster = roster;
@@ -158,6 +172,10 @@ public final class ReplicaRole {
       scheduler = wiring.scheduler();
       feed =
           new FeedServer(wiring.scheduler(), wiring.network(), store.database(), wiring.metrics());
+      if (postgres == null) {
+        feed.watchForSetBack(store::standAsideAsSetBack);
+      }
+      listing = wiring.network().listing();
       backend =
           new HomeServer(
                   wiring.scheduler(),
@@ -182,6 +200,18 @@ public final class ReplicaRole {
                   poolSize,
                   settings.secrets() != null,
                   wiring.metrics());
+    }
+
+    @Override
+    public void onReachable() {
+      scheduler.schedule(
+          isFolderNew ? LISTENING_FOR_REPLICAS_NANOS : LISTENING_FOR_CACHES_NANOS,
+          () -> store.setListening(false));
+    }
+
+    @Override
+    public @Nullable String refusal() {
+      return listing.recentObjection();
     }
 
     @Override

@@ -38,6 +38,9 @@ interface Role extends Observed {
     return backend().obstacle();
   }
 
+  /** Other nodes can now reach it. */
+  default void onReachable() {}
+
   default void fallBackOn(Gateway gateway) {}
 
   default void practiseOn(Practice.Stage stage) {}

@@ -199,7 +199,7 @@ public final class CacheNode implements Backend {
   @Override
   public @Nullable Catalog catalogAt(long token) {
     Holdings held = holdings;
-    if (held == null || held.history.hasLost(token)) {
+    if (held == null || held.hasLost(token)) {
       return null;
     }
     Frontier frontier = held.log.frontier();
@@ -208,7 +208,7 @@ public final class CacheNode implements Backend {
 
   @Override
   public void catalog(long token, long maxStalenessNanos, long waitedNanos, Reply<Catalog> reply) {
-    if (holdings != null && holdings.history.hasLost(token)) {
+    if (holdings != null && holdings.hasLost(token)) {
       reply.fail(Floor.lostToken(token));
       return;
     }
@@ -234,7 +234,7 @@ public final class CacheNode implements Backend {
   @Override
   public @Nullable LogSight sight(long token, long maxStalenessNanos) {
     Holdings held = holdings;
-    if (held == null || held.history.hasLost(token)) {
+    if (held == null || held.hasLost(token)) {
       return null;
     }
     Floor floor = entrance.floor(held, token, maxStalenessNanos, scheduler.nowNanos());

@@ -67,7 +67,7 @@ final class Entrance {
       long waitedNanos,
       Demand.Sink sink,
       FreshnessFloors floors) {
-    if (held != null && held.history.hasLost(read.token())) {
+    if (held != null && held.hasLost(read.token())) {
       sink.fail(Floor.lostToken(read.token()));
       return null;
     }

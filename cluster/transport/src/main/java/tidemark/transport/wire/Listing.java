@@ -1,6 +1,7 @@
 package tidemark.transport.wire;
 
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  * list can show that. Any thread may use it.
  */
 public final class Listing {
+  /** A caller that is refused dials again well within this. */
+  private static final long RECENT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private record Objection(String why, long nanos) {}
+
+  private volatile @Nullable Objection latest;
   private volatile List<String> names = List.of();
   private volatile boolean hasRun;
   private volatile @Nullable Consumer<String> onStray;
@@ -32,6 +39,12 @@ public final class Listing {
     onStray = stray;
   }
 
+  /** Why a caller was refused just now; null if none was. */
+  public @Nullable String recentObjection() {
+    Objection last = latest;
+    return last != null && System.nanoTime() - last.nanos < RECENT_NANOS ? last.why : null;
+  }
+
   List<String> names() {
     return names;
   }
@@ -49,6 +62,7 @@ public final class Listing {
     String why =
         "%s lists the home nodes %s, but this one was started with only %s"
             .formatted(caller, String.join(", ", listed), String.join(", ", names));
+    latest = new Objection(why, System.nanoTime());
     if (isOfRunningDatabase) {
       stray.accept(why);
     }

@@ -14,6 +14,7 @@ import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RecentChanges;
 import tidemark.log.SchemaChange;
+import tidemark.origin.Epochs;
 import tidemark.origin.WriteOutcome;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plans;
@@ -100,7 +101,8 @@ final class Pipeline {
     this.log = log;
     this.plans = start.plans();
     this.sealedTs = start.closedTs();
-    this.timestamps = new Timestamps(environment, sealedTs);
+    Epochs.Epoch epoch = Objects.requireNonNull(start.history()).epochs().list().getLast();
+    this.timestamps = new Timestamps(environment, sealedTs, epoch.skippedThroughTs());
     this.sealedNanos = environment.nanos().getAsLong() - IDLE_NANOS;
     this.stager = new Stager(start.progress().lastRunId(), isBacklogged);
     this.recent = inherit(start);

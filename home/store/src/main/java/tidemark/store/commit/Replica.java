@@ -82,6 +82,8 @@ public final class Replica implements Database {
   private volatile @Nullable String leader;
   private volatile @Nullable String obstacle;
   private volatile long restoredAboveTs;
+  private volatile boolean shouldListen;
+  private volatile boolean hasFollowed;
 
   /** Null until the replica has caught up. */
   private @Nullable View view;
@@ -191,6 +193,9 @@ public final class Replica implements Database {
   /** Any thread may call it. */
   public void onLeader(@Nullable String newLeader) {
     leader = newLeader;
+    if (newLeader != null && !newLeader.equals(name)) {
+      hasFollowed = true;
+    }
     sequencer.execute(() -> sequencer.onLeader(name.equals(leader)));
   }
 
@@ -207,9 +212,23 @@ public final class Replica implements Database {
     obstacle = reason;
   }
 
+  /**
+   * While this is set it answers only the caches' probes, so that other nodes can show it to be on
+   * the wrong folder before a client relies on that. It ends when another replica leads.
+   */
+  public void setListening(boolean listens) {
+    shouldListen = listens;
+  }
+
+  private boolean isListening() {
+    return shouldListen && !hasFollowed;
+  }
+
   @Override
   public @Nullable String obstacle() {
-    return obstacle;
+    return obstacle == null && isListening()
+        ? "It has just started, and listens for nodes that know of later commits"
+        : obstacle;
   }
 
   private void tick() {
@@ -289,7 +308,7 @@ public final class Replica implements Database {
   }
 
   private void prove(boolean isUrgent, Reply<Long> reply) {
-    if (view == null) {
+    if (view == null || (isUrgent && isListening())) {
       reply.fail(recovering());
     } else if (proofQueue.admit(0, reply)) {
       Reply<Long> back = proofQueue.leaving(0, scheduler, reply);
@@ -300,7 +319,9 @@ public final class Replica implements Database {
   @Override
   public void write(Write write, long issuedTs, Reply<WriteOutcome> reply) {
     long bytes = write.bytes();
-    if (writeQueue.admit(bytes, reply)) {
+    if (isListening()) {
+      reply.fail(recovering());
+    } else if (writeQueue.admit(bytes, reply)) {
       Reply<WriteOutcome> back = writeQueue.leaving(bytes, fromSequencer, reply);
       toSequencer.execute(() -> sequencer.write(write, issuedTs, back));
     }

@@ -13,10 +13,11 @@ final class Timestamps {
   private long anchorTs;
   private long anchorNanos;
 
-  Timestamps(Environment environment, long lastTs) {
+  /** It stays two above what the epoch skips, since a label may be one below a commit. */
+  Timestamps(Environment environment, long lastTs, long skippedThroughTs) {
     this.environment = environment;
     this.lastTs = lastTs;
-    this.anchorTs = lastTs;
+    this.anchorTs = Math.max(lastTs, skippedThroughTs + 2);
     this.anchorNanos = environment.nanos().getAsLong();
   }
 

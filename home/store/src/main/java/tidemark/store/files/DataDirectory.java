@@ -23,12 +23,13 @@ import tidemark.store.rocks.OwnerOnly;
  * <pre>
  * FORMAT                          the version of everything here
  * CLUSTER                         which cluster it belongs to
- * DIVERGED                        there once the data has proved not to be the leader's
+ * DIVERGED                        there once the data has proved not to be the leader's, or old
  * REFUSED                         there from a damaged snapshot's arrival until it is cleared away
  * JOINING                         there until a replica that began empty has caught up
  * MIRROR                          there if the tables are a mirror of PostgreSQL's
  * PASS                            left by the last orderly stop
  * ROSTER                          the nodes that have reported, for the status page; may be absent
+ * SEEN                            how far the other replicas have been seen to get; may be absent
  * TIMELINES                       the timeline at which each of PostgreSQL's hosts was last a primary
  * restored/                       a seed, which takes the place of all data at the next start
  * state/                          RocksDB
@@ -101,6 +102,7 @@ public record DataDirectory(Path root) {
       throw new IOException(
           root + " has tables but no Raft log. If it is a backup, use `tidemark restore`");
     }
+    Files.deleteIfExists(sightings());
     replace(joining(), "");
   }
 
@@ -150,9 +152,7 @@ public record DataDirectory(Path root) {
     }
   }
 
-  /**
-   * How its data has proved not to be the leader's; null if it has not, or a seed is to replace it.
-   */
+  /** Why its data must not be used, and what to do; null if it may be, or a seed replaces it. */
   public @Nullable String divergence() throws IOException {
     return Files.exists(diverged()) && !Files.exists(restored())
         ? Files.readString(diverged())
@@ -211,6 +211,10 @@ public record DataDirectory(Path root) {
     return root.resolve("ROSTER");
   }
 
+  public Path sightings() {
+    return root.resolve("SEEN");
+  }
+
   public Path pass() {
     return root.resolve("PASS");
   }
@@ -218,7 +222,8 @@ public record DataDirectory(Path root) {
   /** Deletes what the seed in {@link #restored} takes the place of. */
   public void clearForSeed() throws IOException {
     for (Path path :
-        List.of(state(), raft(), identity(), joining(), pass(), diverged(), refused())) {
+        List.of(
+            state(), raft(), identity(), joining(), pass(), sightings(), diverged(), refused())) {
       FileUtils.deleteFully(path);
     }
     sync(root);

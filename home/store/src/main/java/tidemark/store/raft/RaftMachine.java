@@ -209,7 +209,9 @@ final class RaftMachine extends BaseStateMachine {
       throw new UncheckedIOException(e);
     } catch (DivergedException e) {
       failure = e;
-      directory.markDiverged(String.valueOf(e.getMessage()));
+      directory.markDiverged(
+          e.getMessage()
+              + ". Keep its data folder, since it may hold the only copy of some commits. Start it on an empty one, or see `tidemark rebuild --help` to go on from its data");
       throw e;
     } catch (RuntimeException | Error e) {
       failure = e;

@@ -63,6 +63,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private static final long SILENT_MILLIS = 2_000;
   private static final Duration ROLL_CALL_PERIOD = Duration.ofMillis(25);
   private static final Duration SLOW_ROLL_CALL_PERIOD = Duration.ofMillis(200);
+  private static final Duration WITNESS_PERIOD = Duration.ofSeconds(1);
   private static final Duration DAMAGED_LEAD = Duration.ofSeconds(5);
   private static final int QUICK_ROLL_CALLS = 200;
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
@@ -94,6 +95,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
             settings.names(),
             settings.upstream() instanceof RemoteUpstream remote ? remote : null,
             replica::restoredAboveTs,
+            this::appliedIndex,
             this::ask);
     isFromSeed = identity.isSeeded();
     machine = new RaftMachine(directory, settings, replica, this, recovery::catchesUpAt);
@@ -201,6 +203,11 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     }
   }
 
+  /** A lone replica calls the roll before it has a machine. */
+  private long appliedIndex() {
+    return machine == null ? 0 : machine.appliedIndex();
+  }
+
   private Question.Answer ask(Question question) throws IOException {
     return rollCall.ask(question);
   }
@@ -220,6 +227,10 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
           recovery.callRoll(own.get());
         }
         Thread.sleep(round < QUICK_ROLL_CALLS ? ROLL_CALL_PERIOD : SLOW_ROLL_CALL_PERIOD);
+      }
+      while (true) {
+        recovery.witness();
+        Thread.sleep(WITNESS_PERIOD);
       }
     } catch (InterruptedException e) {
       // The node is closing.
@@ -384,6 +395,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
       endRollCall();
       server.close();
       if (machine.failure() == null) {
+        recovery.witness();
         recovery.leave();
       } else if (machine.hasRefusedSnapshot()) {
         recovery.askForNewSnapshot();

@@ -32,7 +32,7 @@ final class RollCall implements Recovery.Answerer, AutoCloseable {
   private static final String SERVICE = "tidemark.Replica" + Release.PROTOCOL_VERSION;
 
   private static final long TIMEOUT_MILLIS = 2_000;
-  private static final long LEAVING_TIMEOUT_MILLIS = 500;
+  private static final long BRIEF_TIMEOUT_MILLIS = 500;
 
   private static final MethodDescriptor<Question, Answer> METHOD =
       MethodDescriptor.newBuilder(
@@ -76,7 +76,8 @@ final class RollCall implements Recovery.Answerer, AutoCloseable {
   @Override
   public Answer ask(Question question) throws IOException {
     String name = question.to();
-    long timeout = question.isLeaving() ? LEAVING_TIMEOUT_MILLIS : TIMEOUT_MILLIS;
+    boolean isBrief = question.isLeaving() || question.purpose() == Question.Purpose.SIGHTING;
+    long timeout = isBrief ? BRIEF_TIMEOUT_MILLIS : TIMEOUT_MILLIS;
     ManagedChannel channel = channelTo(name);
     try {
       return ClientCalls.blockingUnaryCall(

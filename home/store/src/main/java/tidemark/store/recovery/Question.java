@@ -19,6 +19,8 @@ public record Question(String from, String to, UUID run, UUID pass, Purpose purp
     SERVER,
     /** The asker was sent a snapshot that it could not read, so a new one should be made. */
     SNAPSHOT,
+    /** The asker only wants to know how far the replica has got, and will not wait long. */
+    SIGHTING,
     LEAVING
   }
 

@@ -48,6 +48,8 @@ public final class Recovery {
   private final Source source;
   private final Supplier<String> server;
   private final LongSupplier ownAboveTs;
+  private final LongSupplier appliedIndex;
+  private final Sightings sightings;
   private final Passes passes = new Passes();
   private final UUID run = UUID.randomUUID();
   private volatile ClusterIdentity identity;
@@ -68,6 +70,7 @@ public final class Recovery {
       List<String> members,
       @Nullable RemoteUpstream upstream,
       LongSupplier ownAboveTs,
+      LongSupplier appliedIndex,
       Answerer others)
       throws IOException {
     this.directory = directory;
@@ -76,6 +79,8 @@ public final class Recovery {
     this.members = members;
     this.others = others;
     this.ownAboveTs = ownAboveTs;
+    this.appliedIndex = appliedIndex;
+    sightings = new Sightings(directory);
     source = Source.of(upstream);
     server =
         upstream == null
@@ -90,7 +95,15 @@ public final class Recovery {
 
   private synchronized Standing standing(Reach reach, Source told) {
     return new Standing(
-        identity, members, isJoining, reach, promised, told, ownAboveTs.getAsLong());
+        identity,
+        members,
+        isJoining,
+        reach,
+        promised,
+        told,
+        ownAboveTs.getAsLong(),
+        appliedIndex.getAsLong(),
+        sightings.all());
   }
 
   /** It may block, if it is asked for the server. */
@@ -163,6 +176,25 @@ public final class Recovery {
   private synchronized void limit(Reach bound) {
     Reach earlier = promised;
     promised = earlier == null ? bound : earlier.min(bound);
+  }
+
+  /**
+   * Notes how far the others have got, so that it can tell if they both go back. A mirror does not,
+   * since it gets every commit again from PostgreSQL.
+   */
+  public void witness() {
+    for (String name :
+        isCaughtUp && source.equals(Source.BUILT_IN) ? otherNames() : List.<String>of()) {
+      try {
+        Standing other = ask(name, Purpose.SIGHTING).standing();
+        if (Objects.equals(other.identity().cluster(), identity.cluster())) {
+          sightings.note(name, other.appliedIndex());
+        }
+      } catch (IOException e) {
+        LOG.debug("Could not ask {} how far it has got", name, e);
+      }
+    }
+    sightings.save();
   }
 
   /** Leaves a pass with one other replica, if it can. Its Raft server must have stopped. */

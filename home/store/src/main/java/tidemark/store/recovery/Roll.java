@@ -135,13 +135,22 @@ record Roll(String caller, SortedMap<String, Standing> present, SortedMap<String
           ? null
           : "no replica holds the data that the cluster was to start from. Put that folder back";
     }
-    List<String> lost = names(standing -> standing.isJoining() || standing.isBlank());
+    List<String> lost = present.keySet().stream().filter(this::hasLostData).toList();
     return lost.size() <= present.size() / 2
         ? null
-        : ("%s have lost their data, and may have been the only ones to hold the last commits. Put"
+        : ("%s have lost their data or gone back to earlier copies, and may have been the only ones to hold the last commits. Put"
                 + " their folders back, or accept that risk with `tidemark rebuild` on %s."
                 + " In front of PostgreSQL, start them all on empty folders instead")
             .formatted(join(lost), newest().orElseThrow());
+  }
+
+  private boolean hasLostData(String name) {
+    Standing standing = Objects.requireNonNull(present.get(name));
+    long lastIndex = standing.reach().last().getIndex();
+    return standing.isJoining()
+        || standing.isBlank()
+        || present.values().stream()
+            .anyMatch(witness -> witness.seen().getOrDefault(name, 0L) > lastIndex);
   }
 
   private Optional<String> newest() {

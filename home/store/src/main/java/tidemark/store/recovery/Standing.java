@@ -1,6 +1,8 @@
 package tidemark.store.recovery;
 
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -14,6 +16,7 @@ import tidemark.store.files.Backups;
  * @param promised the most that it can have voted for or acknowledged before it started; null until
  *     it knows
  * @param aboveTs above which its restore asked the new history to start; 0 if there was none
+ * @param seen its {@link Sightings}
  */
 record Standing(
     ClusterIdentity identity,
@@ -22,7 +25,9 @@ record Standing(
     Reach reach,
     @Nullable Reach promised,
     Source source,
-    long aboveTs) {
+    long aboveTs,
+    long appliedIndex,
+    Map<String, Long> seen) {
 
   /** Whether it holds nothing, and belongs to no cluster. */
   boolean isBlank() {
@@ -47,7 +52,10 @@ record Standing(
       promised.writeTo(out);
     }
     source.writeTo(out);
-    out.int64(aboveTs);
+    out.int64(aboveTs).int64(appliedIndex);
+    out.list(
+        List.copyOf(seen.entrySet()),
+        (each, to) -> to.string(each.getKey()).int64(each.getValue()));
   }
 
   static Standing readFrom(ByteReader in) {
@@ -58,6 +66,9 @@ record Standing(
         Reach.readFrom(in),
         in.bool() ? Reach.readFrom(in) : null,
         Source.readFrom(in),
-        in.int64());
+        in.int64(),
+        in.int64(),
+        in.list(from -> Map.entry(from.string(), from.int64())).stream()
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
   }
 }

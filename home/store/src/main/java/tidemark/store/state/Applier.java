@@ -105,14 +105,15 @@ public final class Applier {
             : progress.closedTs();
     try (Storage.Edits edits = storage.edit()) {
       if (isNew) {
-        List<History.Span> lost = new ArrayList<>();
-        if (history != null) {
-          lost.addAll(history.lost());
-          lost.add(new History.Span(progress.closedTs(), ts - 1));
-        }
-        history = new History(opening.historyId(), List.copyOf(lost));
+        History.Span discarded = new History.Span(progress.closedTs(), ts - 1);
+        history =
+            history == null
+                ? new History(opening.historyId(), List.of())
+                : history.restoredAs(opening.historyId(), discarded);
       } else {
-        history = Objects.requireNonNull(history).inEpoch(opening.historyId(), ts);
+        // Leaders of the first two formats could give out timestamps below their start.
+        long skippedTs = opening.isStartFinal() ? opening.startTs() - 1 : 0;
+        history = Objects.requireNonNull(history).inEpoch(opening.historyId(), ts, skippedTs);
       }
       Meta.put(edits, history);
       runs.abandonAll(edits);

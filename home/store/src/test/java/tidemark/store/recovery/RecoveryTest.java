@@ -41,7 +41,7 @@ class RecoveryTest {
     if (identity.cluster() != null && directory.isJoining()) {
       directory.endJoining();
     }
-    return new Recovery(directory, identity, "b", NAMES, null, () -> 0, this::ask);
+    return new Recovery(directory, identity, "b", NAMES, null, () -> 0, () -> 0, this::ask);
   }
 
   private Answer ask(Question sent) throws IOException {
@@ -63,7 +63,16 @@ class RecoveryTest {
       boolean isJoining,
       Reach reach,
       Reach promised) {
-    return new Standing(identity, listed, isJoining, reach, promised, Source.BUILT_IN, 0);
+    return new Standing(
+        identity,
+        listed,
+        isJoining,
+        reach,
+        promised,
+        Source.BUILT_IN,
+        0,
+        reach.last().getIndex(),
+        Map.of());
   }
 
   private static Standing running(Reach reach) {

@@ -62,6 +62,15 @@ final class NodeProblems {
         List.of());
   }
 
+  static Problem turnsAway(String node, String why) {
+    return new Problem(
+        "turns away",
+        CRITICAL,
+        "%s turns a node away: %s.".formatted(node, why),
+        "Give every node the same --db list.",
+        List.of(node));
+  }
+
   private List<Problem> find(boolean isMirrorBehind) {
     findStopped(State.DEAD);
     findStopped(State.PAUSED);

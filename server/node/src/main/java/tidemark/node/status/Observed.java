@@ -29,6 +29,11 @@ public interface Observed {
     return null;
   }
 
+  /** Why it turns away a node for its list of home nodes, if it does. */
+  default @Nullable String refusal() {
+    return null;
+  }
+
   /** All the replicas. */
   default List<Peer> replicas() {
     return List.of();

@@ -62,6 +62,11 @@ public record Overview(
     MirrorStatus postgres =
         reports.stream().map(Report::postgres).filter(Objects::nonNull).findFirst().orElse(null);
     List<Problem> problems = new ArrayList<>(Problem.of(nodes, postgres));
+    for (Report report : reports) {
+      if (report.refusal() != null) {
+        problems.add(NodeProblems.turnsAway(report.node().name(), report.refusal()));
+      }
+    }
     if (!gathered.isWholeCluster()) {
       problems.add(NodeProblems.noLeader(gathered.servedBy()));
     }

@@ -16,6 +16,7 @@ record Report(
     boolean hasDuty,
     NodeState.State state,
     @Nullable String obstacle,
+    @Nullable String refusal,
     List<Long> partitionLagMillis,
     @Nullable Integer warmPercent,
     @Nullable DiskState disk,
@@ -30,6 +31,7 @@ record Report(
     node.writeTo(out);
     out.bool(isReplica).bool(hasDuty).int8(state.ordinal());
     optional(out, obstacle, (text, to) -> to.string(text));
+    optional(out, refusal, (text, to) -> to.string(text));
     out.list(partitionLagMillis, (lag, to) -> to.varLong(lag));
     optional(out, warmPercent, (percent, to) -> to.varLong(percent));
     optional(out, disk, DiskState::writeTo);
@@ -46,6 +48,7 @@ record Report(
         in.bool(),
         in.bool(),
         in.oneOf(NodeState.State.values()),
+        optional(in, ByteReader::string),
         optional(in, ByteReader::string),
         in.list(ByteReader::varLong),
         optional(in, ByteReader::varInt),

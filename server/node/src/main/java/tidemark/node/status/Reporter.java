@@ -68,6 +68,7 @@ final class Reporter {
             node.hasDuty(),
             state(isReady),
             isReady ? null : node.obstacle(),
+            node.refusal(),
             node.partitionLagMillis(),
             plansRows ? (int) (100 * meters.value("tidemark_warmth")) : null,
             disk(nowNanos),

@@ -18,6 +18,7 @@ import tidemark.log.SchemaChange;
 import tidemark.net.Peer;
 import tidemark.origin.History;
 import tidemark.origin.Slice;
+import tidemark.protocol.Branch;
 import tidemark.results.LogView;
 import tidemark.results.ResultStore;
 import tidemark.rows.HeldRows;
@@ -58,6 +59,7 @@ public final class Holdings {
   private final ArrayDeque<Long> recentWatermarks = new ArrayDeque<>();
 
   private final CacheParts parts;
+  private final Branch branch;
   private final Stock stock;
   private final FetchAhead fetchAhead;
   private final StoredRows hotBlocks;
@@ -82,6 +84,7 @@ public final class Holdings {
     CacheSettings settings = parts.settings();
     this.parts = parts;
     this.history = history;
+    this.branch = parts.route().branch();
     this.recoveredTs = ts;
     this.log = new LogView(ts, catalog, settings.logBytes(), parts.scheduler()::nowNanos);
     this.results = new ResultStore(settings.resultBytes(0));
@@ -96,7 +99,7 @@ public final class Holdings {
     this.warmth = new Warmth(parts);
     this.gossip = new PlanGossip(parts, history, plan);
     if (parts.disk() != null) {
-      parts.disk().onJoin(history.id(), parts.route().branch()::epochs, log);
+      parts.disk().onJoin(history.id(), branch::epochs, log);
     }
     if (settings.holdRows()) {
       parts.scheduler().schedule(0, this::upkeep);
@@ -105,6 +108,11 @@ public final class Holdings {
 
   public boolean isIn(UUID otherHistory) {
     return history.id().equals(otherHistory);
+  }
+
+  /** Epochs that have begun since the node joined may have skipped it. Any thread may ask. */
+  public boolean hasLost(long token) {
+    return history.hasLost(token) || branch.epochs().skips(token);
   }
 
   /** Whether the disk can be read, and may have rows that memory has not. */

@@ -1,6 +1,7 @@
 package tidemark.e2e;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.net.URI;
@@ -11,23 +12,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
 import tidemark.testkit.FreePorts;
-import tidemark.testkit.KnownBug;
 
 /** Nodes that are started one by one, as an operator does, with an old folder or a wrong list. */
 class OperatorSlipsTest {
@@ -37,6 +38,7 @@ class OperatorSlipsTest {
   @TempDir private Path dir;
   private final Map<Integer, Process> processes = new HashMap<>();
   private int firstPort;
+  private long lostToken;
 
   @BeforeEach
   void takePorts() throws IOException {
@@ -114,15 +116,18 @@ class OperatorSlipsTest {
                 .formatted(sqlPort(node))));
   }
 
-  private void write(int node, String sql) throws InterruptedException {
+  private long write(int node, String sql) throws InterruptedException {
+    AtomicLong token = new AtomicLong();
     Eventually.within(
         DevCluster.READY_TIMEOUT,
         sql,
         () -> {
           try (Session session = session(node)) {
-            return session.write(sql) > 0;
+            token.set(session.write(sql));
+            return token.get() > 0;
           }
         });
+    return token.get();
   }
 
   private void createTable(int node) throws InterruptedException {
@@ -146,52 +151,79 @@ class OperatorSlipsTest {
     return values.getLast();
   }
 
-  @Test
-  void aCacheDropsWhatAnOldCopyOfHomeLacksWhetherItRanMeanwhileOrNot() throws Exception {
+  private Path copyOf(int node) throws Exception {
+    Path copy = dir.resolve("copy-" + node);
+    Programs.run(new ProcessBuilder("cp", "-a", folder(node).toString(), copy.toString()))
+        .requireSuccess();
+    return copy;
+  }
+
+  /** Starts a lone home and a cache, and gives a copy of home's folder that lacks a write. */
+  private Path copyAndWriteOn() throws Exception {
     start(1, homes(1));
     start(CACHE, homes(1));
     createTable(1);
     stop(1);
-    Path copy = dir.resolve("copy");
-    Programs.run(new ProcessBuilder("cp", "-a", folder(1).toString(), copy.toString()))
-        .requireSuccess();
+    Path copy = copyOf(1);
     start(1, homes(1));
-    write(1, "UPDATE t SET v = 'lost' WHERE id = 1");
+    lostToken = write(1, "UPDATE t SET v = 'lost' WHERE id = 1");
     assertEquals("lost", cachedValue());
-    stop(CACHE);
-    Path disk = dir.resolve("disk");
-    Programs.run(new ProcessBuilder("cp", "-a", folder(CACHE).toString(), disk.toString()))
-        .requireSuccess();
-    start(CACHE, homes(1));
-    assertEquals("lost", cachedValue());
+    return copy;
+  }
 
+  private void goBackTo(Path copy) throws Exception {
     stop(1);
     Files.move(folder(1), dir.resolve("newest"));
     Files.move(copy, folder(1));
     start(1, homes(1));
-    assertEquals("old", cachedValue());
+  }
 
-    stop(CACHE);
-    Files.move(folder(CACHE), dir.resolve("newest-disk"));
-    Files.move(disk, folder(CACHE));
-    start(CACHE, homes(1));
-    assertEquals("old", cachedValue());
+  private void assertTheLostTokenFails() {
+    for (int node : List.of(1, CACHE)) {
+      Executable read =
+          () -> {
+            try (Session session = session(node)) {
+              session.withToken(lostToken).read(READ);
+            }
+          };
+      assertEquals("22023", assertThrows(SQLException.class, read).getSQLState());
+    }
+  }
+
+  private void awaitReason(String reason) throws InterruptedException {
+    Eventually.within(DevCluster.READY_TIMEOUT, reason, () -> readiness(1).contains(reason));
   }
 
   @Test
-  @KnownBug(failsWith = "for its status to name the cache")
+  void anOldCopyOfHomeStopsWhenACacheHasSeenMoreUntilItIsRebuilt() throws Exception {
+    goBackTo(copyAndWriteOn());
+    awaitReason("eu-1 has seen later commits");
+    stop(1);
+    Programs.run(Programs.tidemark(List.of("rebuild", "--data-dir=" + folder(1)))).requireSuccess();
+    start(1, homes(1));
+    assertEquals("old", cachedValue());
+    assertTheLostTokenFails();
+  }
+
+  @Test
+  void aCacheThatWasStoppedDropsWhatAnOldCopyOfHomeLacks() throws Exception {
+    Path copy = copyAndWriteOn();
+    stop(CACHE);
+    goBackTo(copy);
+    start(CACHE, homes(1));
+    assertEquals("old", cachedValue());
+    assertTheLostTokenFails();
+  }
+
+  @Test
   void aLoneHomeSaysWhichCacheItRefuses() throws Exception {
     start(1, homes(1));
     awaitReady(1);
     start(CACHE, homes(3));
     Eventually.within(
         DevCluster.READY_TIMEOUT,
-        "the refusal",
-        () -> Files.readString(dir.resolve("1.log")).contains("eu-1"));
-    Eventually.within(
-        Duration.ofSeconds(10),
         "its status to name the cache",
-        () -> get(1, "/v1/cluster").contains("eu-1"));
+        () -> get(1, "/v1/cluster").contains("db-1 turns a node away: eu-1 lists"));
   }
 
   @Test
@@ -204,10 +236,7 @@ class OperatorSlipsTest {
     stop(1);
     Files.move(folder(1), dir.resolve("lost"));
     start(1, homes(1));
-    Eventually.within(
-        DevCluster.READY_TIMEOUT,
-        "the reason",
-        () -> readiness(1).contains("has founded a second database"));
+    awaitReason("has founded a second database");
     start(CACHE, homes(3));
     assertEquals("old", cachedValue());
   }
