@@ -1,5 +1,11 @@
 package recipes;
 
+import java.nio.charset.Charset;
+import java.io.Writer;
+import java.io.UncheckedIOException;
+import java.io.OutputStreamWriter;
+import java.io.OutputStream;
+import jakarta.servlet.WriteListener;
 import com.zaxxer.hikari.HikariDataSource;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
@@ -117,6 +123,8 @@ public class TidemarkTokens extends OncePerRequestFilter {
     private final HttpServletRequest request;
     private final HttpServletResponse real;
     private Ending ending;
+    private PrintWriter writer;
+    private volatile boolean isReleased;
 
     HeldResponse(HttpServletRequest request, HttpServletResponse real) {
       super(real);
@@ -126,22 +134,73 @@ public class TidemarkTokens extends OncePerRequestFilter {
 
     /** The container itself ends a forwarded or an asynchronous response, so those cannot wait. */
     private boolean isHeld() {
-      return request.getDispatcherType() == DispatcherType.REQUEST && !request.isAsyncStarted();
+      return !isReleased
+          && request.getDispatcherType() == DispatcherType.REQUEST
+          && !request.isAsyncStarted();
     }
 
     @Override
     public ServletOutputStream getOutputStream() throws IOException {
-      return isHeld() ? super.getOutputStream() : real.getOutputStream();
+      return new Body();
     }
 
     @Override
     public PrintWriter getWriter() throws IOException {
-      return isHeld() ? super.getWriter() : real.getWriter();
+      if (writer == null && isHeld()) {
+        setCharacterEncoding(getCharacterEncoding());
+        writer = new PrintWriter(new Unbuffered(new Body(), getCharacterEncoding()));
+      }
+      return writer != null ? writer : real.getWriter();
+    }
+
+    private ServletOutputStream destination() throws IOException {
+      if (isHeld()) {
+        return super.getOutputStream();
+      }
+      sendHeld(false);
+      return real.getOutputStream();
+    }
+
+    /** It may be taken while the response is held, and written to long after. */
+    private final class Body extends ServletOutputStream {
+      @Override
+      public void write(int value) throws IOException {
+        destination().write(value);
+      }
+
+      @Override
+      public void write(byte[] bytes, int start, int length) throws IOException {
+        destination().write(bytes, start, length);
+      }
+
+      @Override
+      public void flush() throws IOException {
+        destination().flush();
+      }
+
+      @Override
+      public boolean isReady() {
+        return isHeld() || realStream().isReady();
+      }
+
+      @Override
+      public void setWriteListener(WriteListener listener) {
+        realStream().setWriteListener(listener);
+      }
+
+      private ServletOutputStream realStream() {
+        try {
+          return real.getOutputStream();
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
     }
 
     @Override
     public void flushBuffer() throws IOException {
       if (!isHeld()) {
+        sendHeld(false);
         real.flushBuffer();
       }
     }
@@ -176,11 +235,38 @@ public class TidemarkTokens extends OncePerRequestFilter {
     }
 
     void release(boolean hasSucceeded) throws IOException {
+      boolean isWhole = isHeld();
+      isReleased = true;
       if (ending != null) {
         ending.send();
       } else if (hasSucceeded) {
-        copyBodyToResponse();
+        sendHeld(isWhole);
       }
     }
+
+    private synchronized void sendHeld(boolean isWhole) throws IOException {
+      copyBodyToResponse(isWhole);
+    }
+  }
+
+  /** Keeps no text back, since nobody flushes it when an asynchronous response ends. */
+  private static final class Unbuffered extends Writer {
+    private final Writer encoder;
+
+    Unbuffered(OutputStream body, String encoding) {
+      encoder = new OutputStreamWriter(body, Charset.forName(encoding));
+    }
+
+    @Override
+    public void write(char[] text, int start, int length) throws IOException {
+      encoder.write(text, start, length);
+      encoder.flush();
+    }
+
+    @Override
+    public void flush() {}
+
+    @Override
+    public void close() {}
   }
 }

@@ -3,6 +3,13 @@ package tidemark.drivers;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.OutputStream;
+import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
+import java.util.concurrent.Semaphore;
+import java.nio.charset.StandardCharsets;
+import java.io.PrintWriter;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.AsyncContext;
 import com.zaxxer.hikari.HikariDataSource;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
@@ -48,6 +55,9 @@ class SpringRecipeTest {
   @AutoClose private static HikariDataSource far;
   private static Tomcat tomcat;
   private static volatile int written;
+
+  /** Has a permit once the recipe is done with a request for an export. */
+  private static final Semaphore FILTERED = new Semaphore(0);
 
   /** The browser's. */
   private final Map<String, String> cookies = new LinkedHashMap<>();
@@ -99,6 +109,34 @@ class SpringRecipeTest {
       return ResponseEntity.ok("members only");
     }
 
+    @RequestMapping("/export/stream")
+    public StreamingResponseBody stream(HttpServletResponse response) throws IOException {
+      // Some versions of Spring take it this early themselves.
+      OutputStream body = response.getOutputStream();
+      return _ -> {
+        awaitRelease();
+        body.write("first,last".getBytes(StandardCharsets.UTF_8));
+      };
+    }
+
+    @RequestMapping("/export/writer")
+    public void writeLater(HttpServletRequest request, HttpServletResponse response)
+        throws IOException {
+      PrintWriter body = response.getWriter();
+      body.print("first,");
+      AsyncContext later = request.startAsync();
+      later.start(
+          () -> {
+            awaitRelease();
+            body.print("last");
+            later.complete();
+          });
+    }
+
+    private static void awaitRelease() {
+      FILTERED.acquireUninterruptibly();
+    }
+
     @RequestMapping("/page")
     @ResponseBody
     public String page() {
@@ -119,14 +157,20 @@ class SpringRecipeTest {
     Context context = tomcat.addContext("", null);
     GenericWebApplicationContext beans = new GenericWebApplicationContext();
     beans.registerBean(Shop.class, Shop::new);
-    Tomcat.addServlet(context, "spring", new DispatcherServlet(beans));
+    Tomcat.addServlet(context, "spring", new DispatcherServlet(beans)).setAsyncSupported(true);
     context.addServletMappingDecoded("/", "spring");
     ErrorPage errors = new ErrorPage();
     errors.setLocation("/page");
     context.addErrorPage(errors);
     FilterDef filter = new FilterDef();
     filter.setFilterName("tokens");
-    filter.setFilter(new TidemarkTokens());
+    filter.setAsyncSupported("true");
+    TidemarkTokens recipe = new TidemarkTokens();
+    filter.setFilter(
+        (request, response, chain) -> {
+          recipe.doFilter(request, response, chain);
+          FILTERED.release(request.isAsyncStarted() ? 1 : 0);
+        });
     context.addFilterDef(filter);
     FilterMap everywhere = new FilterMap();
     everywhere.setFilterName("tokens");
@@ -192,6 +236,12 @@ class SpringRecipeTest {
       assertReadsItsWrite();
       assertTrue(cookies.size() <= 2, cookies.toString());
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"stream", "writer"})
+  void aBodyThatIsWrittenLaterArrivesWhole(String kind) throws Exception {
+    assertEquals("first,last", send("/export/" + kind).body());
   }
 
   @Test
