@@ -66,7 +66,7 @@ final class QueryRounds {
     return parameters.isEmpty()
         ? FramedMessage.query(sql).bytes()
         : join(
-            FramedMessage.parse("", sql, types),
+            FramedMessage.parse("", sql, declaredTypes()),
             FramedMessage.bind("", "", values()),
             FramedMessage.DESCRIBE,
             FramedMessage.EXECUTE,
@@ -93,6 +93,16 @@ final class QueryRounds {
         .mapToObj(i -> Integer.toUnsignedString(types.get(i)))
         .distinct()
         .collect(Collectors.joining(","));
+  }
+
+  /**
+   * The description may be from before a migration, so a value that was declared by it could be cut
+   * to an old type. Only an empty array needs that, as it has nothing to cut and looks like JSON.
+   */
+  private List<Integer> declaredTypes() {
+    return IntStream.range(0, Math.min(types.size(), parameters.size()))
+        .mapToObj(i -> "{}".equals(parameters.get(i).asArray()) && isArray(types.get(i)) ? types.get(i) : 0)
+        .toList();
   }
 
   private List<@Nullable String> values() {

@@ -36,7 +36,8 @@ class HttpValuesTest {
             """
             CREATE DOMAIN document AS jsonb; CREATE TYPE mood AS ENUM ('good');
             CREATE TABLE doc (id serial PRIMARY KEY, body jsonb, own document, note text,
-              tags text[], bodies jsonb[], codes char(2)[], moods mood[])
+              tags text[], bodies jsonb[], codes char(2)[], moods mood[]);
+            CREATE TABLE event (at date, ats date[], tags text[], id serial PRIMARY KEY)
             """);
   }
 
@@ -117,6 +118,26 @@ class HttpValuesTest {
           """)
   void aValueThatWouldChangeIsRefused(String column, String value) throws Exception {
     assertAnswer("400 {\"code\":\"22", insertion(column, value));
+  }
+
+  @Test
+  void aValueIsNotCutToATypeThatItsColumnHasJustLeft() throws Exception {
+    String insert =
+        """
+        {"sql": "INSERT INTO event VALUES ($1, $2, $3)",
+         "params": ["2027-01-07 12:34:56", ["2027-01-07 12:34:56"], []]}""";
+    fronted.awaitLocal("SELECT count(*) FROM event");
+    assertAnswer("200 ", insert);
+    assertAnswer("200 ", insert);
+    fronted.cluster().fault("stall", "eu");
+    try {
+      fronted.direct(
+          "DELETE FROM event; ALTER TABLE event ALTER at TYPE timestamp, ALTER ats TYPE timestamp[]");
+      assertAnswer("200 ", insert);
+    } finally {
+      fronted.cluster().fault("heal");
+    }
+    assertEquals("12:34:56|12:34:56", fronted.direct("SELECT at::time, ats[1]::time FROM event"));
   }
 
   @Test
