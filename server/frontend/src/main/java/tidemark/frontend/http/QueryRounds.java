@@ -101,7 +101,11 @@ final class QueryRounds {
    */
   private List<Integer> declaredTypes() {
     return IntStream.range(0, Math.min(types.size(), parameters.size()))
-        .mapToObj(i -> "{}".equals(parameters.get(i).asArray()) && isArray(types.get(i)) ? types.get(i) : 0)
+        .mapToObj(
+            i ->
+                "{}".equals(parameters.get(i).asArray()) && isArray(types.get(i))
+                    ? types.get(i)
+                    : 0)
         .toList();
   }
 

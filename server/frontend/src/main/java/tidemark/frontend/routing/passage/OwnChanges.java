@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,9 @@ import tidemark.frontend.routing.text.Text;
 final class OwnChanges {
   private static final int MAX_RESETS = 64;
   private static final State.Staleness STRICTEST = State.Staleness.of("0");
+
+  /** None, {@code text}, {@code unknown} and {@code varchar}. */
+  private static final Set<Integer> TEXT_TYPES = Set.of(0, 25, 705, 1043);
 
   /** A reset of the token that awaits its answer. */
   private static final class Reset {
@@ -74,7 +78,7 @@ final class OwnChanges {
   private void take(Text text, WaitingMessage request) {
     State state = client.state;
     try {
-      for (OwnChange change : OwnChange.in(text, number -> valueOf(request, number))) {
+      for (OwnChange change : OwnChange.in(text, number -> valueOf(request, text, number))) {
         String value = change.value();
         if (change.name().equals(State.STALENESS)) {
           settingStaleness.add(text);
@@ -113,7 +117,7 @@ final class OwnChanges {
     resets.forEach(reset -> reset.givenSince = Math.max(reset.givenSince, token));
   }
 
-  private static @Nullable String valueOf(WaitingMessage request, int number) {
+  private static @Nullable String valueOf(WaitingMessage request, Text text, int number) {
     List<@Nullable Object> values;
     try {
       values = request.type == 'B' ? SentWrites.valuesOf(request) : List.of();
@@ -123,12 +127,18 @@ final class OwnChanges {
     if (number < 1 || number > values.size()) {
       return null;
     }
-    // Text is the same in binary.
     return switch (values.get(number - 1)) {
       case null -> "";
-      case byte[] bytes -> new String(bytes, StandardCharsets.ISO_8859_1);
-      case Object text -> text.toString();
+      case byte[] bytes ->
+          isText(text, number) ? new String(bytes, StandardCharsets.ISO_8859_1) : null;
+      case Object value -> value.toString();
     };
+  }
+
+  /** Only text is the same in binary. */
+  private static boolean isText(Text text, int number) {
+    List<Integer> declared = Objects.requireNonNullElse(text.declaredTypes, List.of());
+    return number > declared.size() || TEXT_TYPES.contains(declared.get(number - 1));
   }
 
   /** PostgreSQL takes any value, so one that is no good gets the strictest meaning. */

@@ -107,7 +107,7 @@ final class OwnSettings {
     }
     StringBuilder changed = new StringBuilder();
     int start = 0;
-    for (int end : traits.statementEnds) {
+    for (int end : (traits.tokenCalls.isEmpty() ? traits : Traits.of(sql)).statementEnds) {
       String statement = sql.substring(start, end);
       Traits part = Traits.of(statement);
       String update = before(part, state);

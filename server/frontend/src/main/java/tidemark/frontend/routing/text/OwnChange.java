@@ -109,7 +109,9 @@ public record OwnChange(String name, @Nullable String value, boolean isLocal) {
       return null;
     }
     if (first.kind() == Lexer.Kind.PARAMETER && first.text().matches("\\$\\d{1,5}")) {
-      return parameters.apply(Integer.parseInt(first.text().substring(1)));
+      boolean isText =
+          argument.size() == 1 || argument.at(2).is("text") || argument.at(2).is("varchar");
+      return isText ? parameters.apply(Integer.parseInt(first.text().substring(1))) : null;
     }
     return first.isString() ? first.text() : first.is("null") ? "" : null;
   }

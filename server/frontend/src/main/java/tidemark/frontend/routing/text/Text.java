@@ -175,19 +175,7 @@ public final class Text {
         || sql.regionMatches(true, 0, "delete ", 0, 7);
   }
 
-  /**
-   * The text for PostgreSQL, which lacks {@code tidemark.use_token}. A function that gives back its
-   * argument will do, since the token that comes back from PostgreSQL covers every other.
-   */
   public String forPostgres() {
-    if (traits().tokenCalls.isEmpty()) {
-      return sql;
-    }
-    StringBuilder changed = new StringBuilder(sql);
-    for (int start : traits().tokenCalls) {
-      int end = sql.indexOf('(', start);
-      changed.replace(start, end, String.format("%-" + (end - start) + "s", "pg_catalog.btrim"));
-    }
-    return changed.toString();
+    return traits().tokenCalls.isEmpty() ? sql : TokenCalls.replace(sql);
   }
 }

@@ -21,6 +21,14 @@ class TextTest {
     assertEquals(7, text.statements().getFirst().token());
   }
 
+  @Test
+  void onlyTheTokenCallsAreReplacedForPostgres() {
+    String sql = "INSERT INTO t SELECT (\"tidemark\".use_token(f(')'))), 'tidemark.use_token(1)'";
+    assertEquals(
+        "INSERT INTO t SELECT ((SELECT (f(')'))::pg_catalog.text AS use_token)), 'tidemark.use_token(1)'",
+        new Text(sql, null).forPostgres());
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"SAVEPOINT a; 'open", "SAVEPOINT a; /* open", "SAVEPOINT a; 1x"})
   void aMalformedEndSpoilsAll(String sql) {

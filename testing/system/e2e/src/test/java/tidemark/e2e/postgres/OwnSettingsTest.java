@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
+import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** Tidemark's settings, asked for among statements that are passed through. */
@@ -158,6 +159,27 @@ class OwnSettingsTest {
         execute("", 0),
         FramedMessage.SYNC);
     assertEquals(List.of("postgres"), answers());
+  }
+
+  @Test
+  void aTokenCallHasTheSameColumnInPostgresAsInTheSite() throws Exception {
+    String call = "SELECT tidemark.use_token($1)";
+    FramedMessage describe = FramedMessage.about('D', 'S', "use");
+    client.exchange(parse("use", call), describe, FramedMessage.SYNC);
+    client.send(bind("", "use", "1"), execute("", 0));
+    assertEquals(List.of("1", "UPDATE 1"), ask(false, WRITE));
+    List<String> replies = client.run(call.replace("$1", "(1)") + ";" + PASSED + ";" + LABEL);
+    assertTrue(replies.getFirst().contains("use_token|"), replies::toString);
+    assertEquals("1 row postgres/", RawClient.valuesIn(replies));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tidemark.use_token(?)", "set_config('tidemark.token', ?::text, false)"})
+  void aTokenMayBeBoundAsANumber(String call) throws Exception {
+    long token = Long.parseLong(told("token"));
+    try (Session session = fronted.far()) {
+      assertEquals(token + "|t", session.read("SELECT " + call + ", random() < 2", token));
+    }
   }
 
   @Test
