@@ -11,7 +11,7 @@
 That alone would pass a row whose first spelling has since been given to yet another label, and the catalog does not show that a label was ever renamed. So a row with any new label is looked up too, if its transaction
 began before the heartbeat that followed the reading.
 
-**What is left.** That second rule is kept in memory. If the name is used again in that way, and home also reconnects before the transaction commits, the row passes until the self-check reaches it.
+That second rule is kept in memory, so [a new connection has to work it out again](bug-label-reused-across-a-reconnect.md).
 
 **Cost.** One look-up in a set for each streamed enum value.
 

@@ -16,8 +16,7 @@
 **Fix.** `PolicyTraces` is part of the hash, so such a policy makes the seal start again with a later heartbeat. If the seal cannot wait, it withholds the tables with row-level security. A bare count
 could stay equal, if an old entry is removed as a new one comes, or if the entry was there before its commit. So the oldest snapshot, and those who hold a guarded table's lock, count too while there is any such entry.
 
-**What is left.** These leave no trace that we read, if they are done and undone between two looks: a membership in a role that a restrictive policy names, and a role's own attributes, whose rows only a superuser can see.
-Nor does a policy, while `track_counts` is off.
+Roles, and a server with `track_counts` off, [had the same bug](bug-role-changed-and-put-back.md).
 
 **Cost.** Two short statements in each full look, and a few needless readings of the catalog in the minute after a policy has changed.
 

@@ -91,7 +91,7 @@ public final class Keeper implements AutoCloseable {
   private void keep(Link link) throws SQLException, InterruptedException {
     Slot slot = Slot.of(link);
     CatalogReader catalog = CatalogReader.withoutZones(link, filter);
-    Tripwires tripwires = new Tripwires(link, () -> {});
+    Tripwires tripwires = new Tripwires(catalog, () -> {});
     while (true) {
       watch(slot);
       nudges.drainPermits();

@@ -112,7 +112,8 @@ public final class CatalogReader {
   private record Known(
       Map<Long, Long> versions, Map<Long, List<Attribute>> columns, Map<Long, Relation> tables) {}
 
-  private final Link link;
+  final Link link;
+  final RoleTraces roleTraces = new RoleTraces();
   private final TableFilter filter;
   private final Section names = new Section();
   private final Section code = new Section();
@@ -211,6 +212,7 @@ public final class CatalogReader {
     Batch batch = new Batch();
     String describedIds = arrayOf(described.stream());
     Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch, describedIds);
+    Supplier<String> roleChanges = roleTraces.ask(batch);
     batch.execute(
         """
         SELECT set_config('tidemark.changed', ?, true) IS NULL,
@@ -261,8 +263,8 @@ public final class CatalogReader {
         routines.plainTypes(),
         readsZones ? ZoneReader.read(link, database.get().serverStart()) : DifferingZones.NONE,
         publication.isEmpty() ? null : publication.getFirst(),
-        new Fingerprint(describedIds, traces.get() + sighting.get().hash()),
-        ground.get() + " " + RoutineReader.withoutTables(code.version()),
+        new Fingerprint(describedIds, roleChanges.get() + traces.get() + sighting.get().hash()),
+        roleChanges.get() + ground.get() + " " + RoutineReader.withoutTables(code.version()),
         sighting.get().snapshot(),
         StoredQueries.NONE);
   }
@@ -286,7 +288,7 @@ public final class CatalogReader {
         SELECT oid, datname, datdba, pg_encoding_to_char(encoding),
           current_setting('server_version_num')::int,
           (SELECT oid FROM pg_roles WHERE rolname = current_user),
-          extract(epoch FROM pg_postmaster_start_time())::text
+          extract(epoch FROM pg_postmaster_start_time())::text, current_setting('track_counts')::bool
         FROM pg_database WHERE datname = current_database()
         """,
         row ->
@@ -297,7 +299,8 @@ public final class CatalogReader {
                 row.getString(4),
                 row.getInt(5),
                 row.getLong(6),
-                row.getString(7)));
+                row.getString(7),
+                row.getBoolean(8)));
   }
 
   private static Map<Long, Schema> schemas(Batch batch) {

@@ -41,8 +41,14 @@ public final class PolicyTraces {
   private PolicyTraces() {}
 
   /** The part of a fingerprint's hash that differs once a policy may have come and gone. */
-  public static String in(Fingerprint fingerprint) {
+  static String in(Fingerprint fingerprint) {
     return fingerprint.hash().substring(0, fingerprint.hash().indexOf(END) + 1);
+  }
+
+  /** Whether a table may have had a policy between two readings that neither of them shows. */
+  public static boolean mayHaveHadOthers(
+      ServerCatalog.Relation table, ServerCatalog earlier, ServerCatalog later) {
+    return table.hasRowSecurity() && !in(earlier.fingerprint()).equals(in(later.fingerprint()));
   }
 
   /** Gives the start of a hash. It is a transaction, and must come before that hash's snapshot. */

@@ -68,7 +68,8 @@ public record ServerCatalog(
       String encoding,
       int serverVersion,
       long self,
-      String serverStart) {}
+      String serverStart,
+      boolean tracksCounts) {}
 
   public record Name(String schema, String name) {
     public String quoted() {

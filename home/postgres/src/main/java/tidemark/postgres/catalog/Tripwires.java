@@ -65,8 +65,15 @@ public final class Tripwires {
   private static final String TEXT_SEARCH_WIRE =
       wire("pg_ts_config_map_index", "to_tsvector('pg_catalog.simple', left(current_user, 0))");
 
-  /** A glance. It may follow other statements in one round trip. */
-  public static final String QUERY =
+  /** For what the hash of the small catalogs misses. See {@link RoleTraces}. */
+  private static final String ROLE_WIRES =
+      wire(
+              "pg_authid_rolname_index",
+              "(SELECT count(%s) FROM pg_roles)".formatted(RoleTraces.NAME_QUESTION))
+          + ", "
+          + wire("pg_auth_members_member_role_index", RoleTraces.MEMBERSHIP_QUESTION);
+
+  private static final String GLANCE =
       """
       SELECT pg_current_snapshot()::text, (extract(epoch FROM clock_timestamp()) * 1e6)::int8, ARRAY(
         SELECT CASE WHEN bool_or(classid = 'pg_publication'::regclass) THEN 0
@@ -76,10 +83,16 @@ public final class Tripwires {
         GROUP BY virtualtransaction HAVING bool_or(locktype IN ('relation', 'object')));
       SELECT %s, %s,
         concat(%s, ARRAY(SELECT xmin FROM pg_type WHERE typname = ANY (?::name[])),
-          (SELECT max(oid) FROM pg_type)), %s;
+          (SELECT max(oid) FROM pg_type)), %s, %%s;
       EXECUTE tidemark_analysed
       """
           .formatted(RELATION_WIRE, ROUTINE_WIRE, Fingerprint.SMALL_CATALOGS, TEXT_SEARCH_WIRE);
+
+  /** A glance. It may follow other statements in one round trip. */
+  public static final String QUERY = GLANCE.formatted(ROLE_WIRES);
+
+  /** On the reader's link, the roles' wires would wipe out its {@link RoleTraces}. */
+  private static final String OWN_QUERY = GLANCE.formatted("0, 0, 0, 0, 0, 0");
 
   /** A kind of thing that may have come and gone. */
   public enum Stir {
@@ -100,6 +113,7 @@ public final class Tripwires {
       Snapshot snapshot, long micros, Set<Stir> stirs, boolean mayHaveChanged, long endedNanos) {}
 
   private final Link link;
+  private final RoleTraces roleTraces;
   private final Wires own;
   private final Runnable onFullLook;
   private final Set<Stir> stirs = EnumSet.noneOf(Stir.class);
@@ -115,9 +129,10 @@ public final class Tripwires {
   /** When that began. */
   private long currentNanos;
 
-  /** A link can have only one. */
-  public Tripwires(Link link, Runnable onFullLook) throws SQLException {
-    this.link = link;
+  /** It shares the reader's link, which can have only one. */
+  public Tripwires(CatalogReader reader, Runnable onFullLook) throws SQLException {
+    link = reader.link;
+    roleTraces = reader.roleTraces;
     this.onFullLook = onFullLook;
     own = new Wires(link);
   }
@@ -127,13 +142,20 @@ public final class Tripwires {
     return String.join(", ", scans, question, scans);
   }
 
+  private static boolean hasTripped(ResultSet row, int wireColumn) throws SQLException {
+    return row.getLong(wireColumn) != row.getLong(wireColumn + 2);
+  }
+
   /** Gives a snapshot, and the hash as it is then or later. */
   public Fingerprint.Sighting look(Fingerprint known) throws SQLException {
     if (glanced == null) {
-      try (PreparedStatement statement = link.jdbc().prepareStatement(QUERY)) {
+      try (PreparedStatement statement = link.jdbc().prepareStatement(OWN_QUERY)) {
         own.bind(statement, 1);
         statement.execute();
         take(own.read(statement));
+      }
+      if (current != null && !current.hash().startsWith(roleTraces.ask(link))) {
+        current = null;
       }
     }
     Snapshot snapshot = Objects.requireNonNull(glanced);
@@ -150,9 +172,10 @@ public final class Tripwires {
             row -> row.getString(1));
     Supplier<String> traces = PolicyTraces.ask(batch);
     Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch, known.relations());
+    Supplier<String> roles = roleTraces.ask(batch);
     batch.run(link);
     typeNames = names;
-    String hash = traces.get() + sighting.get().hash();
+    String hash = roles.get() + traces.get() + sighting.get().hash();
     current = hash.equals(known.hash()) ? known : null;
     return new Fingerprint.Sighting(snapshot, hash);
   }
@@ -228,8 +251,9 @@ public final class Tripwires {
       if (row.getLong(2) != row.getLong(1) || !row.getBoolean(3)) {
         stirred.add(Stir.RELATIONS);
       }
-      boolean routines = row.getLong(6) != row.getLong(4) || row.getLong(10) != row.getLong(8);
-      boolean others = !row.getString(7).equals(smallCatalogs);
+      boolean routines = hasTripped(row, 4) || hasTripped(row, 8) || !row.getBoolean(3);
+      boolean others =
+          !row.getString(7).equals(smallCatalogs) || hasTripped(row, 11) || hasTripped(row, 14);
       smallCatalogs = row.getString(7);
       statement.getMoreResults();
       String now = rowOf(statement).getString(1);

@@ -88,6 +88,8 @@ final class Arrivals {
   /** Null unless a transaction that was open when an enum gained labels may yet commit. */
   private @Nullable NewLabels newLabels;
 
+  private @Nullable Footing withoutRecentLabels;
+
   /** Gives the memory that this adds. */
   long add(int xid, Change change, boolean isListed) {
     long before = bytes;
@@ -149,9 +151,17 @@ final class Arrivals {
     return isTooMuch;
   }
 
+  /** Takes the footing without its {@link RecentLabels}, ahead of a connection's first seal. */
+  void distrustLabelsSince(@Nullable Footing footing) {
+    withoutRecentLabels = footing;
+  }
+
   /** Takes what the seal of a heartbeat has found in the catalog. */
   void noteLabels(Succession succession, int heartbeatXid) {
-    if (succession.isAlteration()
+    if (withoutRecentLabels != null) {
+      newLabels = new NewLabels(withoutRecentLabels, heartbeatXid);
+      withoutRecentLabels = null;
+    } else if (succession.isAlteration()
         && new Labels(succession.after()).differFrom(succession.before())) {
       newLabels =
           new NewLabels(newLabels == null ? succession.before() : newLabels.since, heartbeatXid);

@@ -28,13 +28,11 @@ final class LateCatalog {
         || later.views().stream().anyMatch(view -> uncovered.contains(view.name().name()))) {
       return later.tables().keySet();
     }
-    boolean hadOtherPolicies =
-        !PolicyTraces.in(earlier.fingerprint()).equals(PolicyTraces.in(later.fingerprint()));
     return later.tables().values().stream()
         .filter(
             table ->
                 table != earlier.tables().get(table.oid())
-                    || (hadOtherPolicies && table.hasRowSecurity())
+                    || PolicyTraces.mayHaveHadOthers(table, earlier, later)
                     || uncovered.contains(table.name().name()))
         .map(Relation::oid)
         .collect(Collectors.toSet());

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import tidemark.log.Touch;
+import tidemark.postgres.catalog.PolicyTraces;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.catalog.ServerCatalog.Role;
@@ -43,7 +44,8 @@ final class Redefinitions {
         droppedRoles.size() > MAX_DROPPED_ROLES
             || later.roles().values().stream().map(Role::name).anyMatch(droppedRoles::contains);
     for (Relation table : later.tables().values()) {
-      if (table != earlier.tables().get(table.oid())) {
+      if (table != earlier.tables().get(table.oid())
+          || PolicyTraces.mayHaveHadOthers(table, earlier, later)) {
         for (Relation each = table; each != null; each = later.tables().get(each.parent())) {
           altered.add(each.oid());
         }

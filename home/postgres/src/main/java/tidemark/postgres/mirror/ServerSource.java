@@ -55,7 +55,7 @@ final class ServerSource implements Feed.Stream {
     this.stream = stream;
     this.catalog = catalog;
     this.keeper = keeper;
-    tripwires = new Tripwires(link, looks::increment);
+    tripwires = new Tripwires(catalog, looks::increment);
     pulse = new Pulse(link, tripwires, stream);
     watchedNanos = System.nanoTime();
     beatNanos = watchedNanos;

@@ -142,13 +142,14 @@ final class Tables {
     verdicts = judgements.on(server);
     Map<Long, Followable> sources = followable();
     UnreadIndexes unread = new UnreadIndexes(link, sources.values());
+    RecentLabels recentLabels = new RecentLabels(link);
     Set<Integer> vouched = Translation.servedIn(intake.catalog());
     for (Kept kept : Kept.decode(intake.sources())) {
       Followable source = sources.get(kept.footing().table());
       if (source != null && new Succession(kept.footing(), source.footing()).keepsRows()) {
         MirroredTable table = MirroredTable.served(intake, source, kept, unread.of(source));
         table.describeAs(source, link);
-
+        table.arrivals().distrustLabelsSince(recentLabels.leftOutOf(kept.footing()));
         add(table);
         if (!vouched.contains(kept.primaryIndexId())) {
           doubt(table, Doubt.lostTrack("the stream has not been followed throughout"));

@@ -55,6 +55,9 @@ class CatalogChangesTest extends MirrorTest {
       REVOKE EXECUTE ON FUNCTION upper(text) FROM PUBLIC
       CREATE ROLE passing
       ALTER ROLE passing BYPASSRLS
+      ALTER ROLE passing NOBYPASSRLS; ALTER ROLE passing BYPASSRLS
+      ALTER ROLE app BYPASSRLS; ALTER ROLE app NOBYPASSRLS
+      GRANT app TO passing; REVOKE app FROM passing
       DROP ROLE passing
       DROP TABLE r.a
       """;
@@ -65,8 +68,8 @@ class CatalogChangesTest extends MirrorTest {
     Client superuser = connect("tidemark");
     Link link = closing(Link.open(url()));
     LongAdder fullLooks = new LongAdder();
-    Tripwires tripwires = new Tripwires(link, fullLooks::increment);
     CatalogReader reader = new CatalogReader(link, TableFilter.ALL);
+    Tripwires tripwires = new Tripwires(reader, fullLooks::increment);
     ServerCatalog catalog = reader.read();
     long untouched = catalog.tables().keySet().iterator().next();
     for (String change : CHANGES.lines().toList()) {

@@ -11,6 +11,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
@@ -78,23 +80,58 @@ class SteadyMigrationsTest extends MirrorTest {
         app.run("CREATE TABLE cause_of_a_reading ()");
         home.prove();
       }
-      List<String> served = new CopyOnWriteArrayList<>();
-      home.beforeStreamCall =
-          method -> {
-            if (method.equals("nextBeat") && served.isEmpty()) {
-              migration.run(
-                  (isBegunEarly ? "" : "BEGIN;" + making) + "; UPDATE t SET n = -1; COMMIT");
-              Thread.sleep(400);
-              migration.run("DROP POLICY embargo ON t; UPDATE t SET n = 10");
-            }
-            if (method.equals("nextBeat")) {
-              served.add(sealedValue());
-            }
-          };
-      Wait.until("those seals", () -> served.size() > 25);
-      home.beforeStreamCall = _ -> {};
-      assertFalse(served.contains("-1"), served.toString());
+      assertNoSealBetween(
+          migration, isBegunEarly ? "" : "BEGIN;" + making, "DROP POLICY embargo ON t");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"on", "off"})
+  void norWhileARoleWasOtherwise(String countsAreTracked) throws Exception {
+    String guest = "guest_" + countsAreTracked;
+    String banned = "banned_" + countsAreTracked;
+    administer("CREATE ROLE %s SUPERUSER".formatted(guest), "CREATE ROLE " + banned);
+    Client superuser = connect("tidemark");
+    superuser.run(
+        "ALTER DATABASE \"%s\" SET track_counts = %s".formatted(database, countsAreTracked));
+    makeSmallTable();
+    startHome();
+    Wait.until("the table", () -> sealedValue().equals("10"));
+    assertNoSealBetween(
+        superuser,
+        "BEGIN; ALTER ROLE %s NOSUPERUSER".formatted(guest),
+        "ALTER ROLE %s SUPERUSER".formatted(guest));
+    assertNoSealBetween(
+        superuser,
+        "BEGIN; GRANT %s TO %s".formatted(banned, guest),
+        "REVOKE %s FROM %s".formatted(banned, guest));
+  }
+
+  @Test
+  void aTableWhosePoliciesCannotBeWatchedIsPassedThrough() throws Exception {
+    connect("tidemark").run("ALTER DATABASE \"%s\" SET track_counts = off".formatted(database));
+    serveSmallTable();
+    app.run("ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+    assertNull(home.select(ROW));
+  }
+
+  /** The sealer is held while a row has another value, from one commit until the next. */
+  private void assertNoSealBetween(Client migration, String doing, String undoing) {
+    List<String> served = new CopyOnWriteArrayList<>();
+    home.beforeStreamCall =
+        method -> {
+          if (method.equals("nextBeat") && served.isEmpty()) {
+            migration.run(doing + "; UPDATE t SET n = -1; COMMIT");
+            Thread.sleep(400);
+            migration.run(undoing + "; UPDATE t SET n = 10");
+          }
+          if (method.equals("nextBeat")) {
+            served.add(sealedValue());
+          }
+        };
+    Wait.until("those seals", () -> served.size() > 25);
+    home.beforeStreamCall = _ -> {};
+    assertFalse(served.contains("-1"), served.toString());
   }
 
   /** A sort does not keep the order of a relation's rows, which its version must not depend on. */

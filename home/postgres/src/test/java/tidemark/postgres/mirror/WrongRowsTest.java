@@ -94,6 +94,25 @@ class WrongRowsTest extends MirrorTest {
   }
 
   @Test
+  void norWhenHomeHasConnectedAgainBeforeItsCommit() throws Exception {
+    serveJobs();
+    home.stop("db-1");
+    app.run("ALTER TYPE state ADD VALUE 'stalled'");
+    Client worker = connect("app");
+    worker.run("BEGIN", "UPDATE job SET state = 'stalled' WHERE id = 1");
+    app.run(
+        "ALTER TYPE state RENAME VALUE 'stalled' TO 'stuck'",
+        "ALTER TYPE state ADD VALUE 'stalled'");
+    home.start("db-1");
+    assertMirrored(JOBS);
+    home.stop("db-1");
+    home.start("db-1");
+    assertMirrored(JOBS);
+    worker.run("COMMIT");
+    assertMirrored(JOBS);
+  }
+
+  @Test
   void anIndexGoesWithAnyOfItsColumns() throws Exception {
     serveSmallTable();
     app.run("ALTER TABLE t ADD archived bool DEFAULT false", "CREATE INDEX ON t (n, archived)");

@@ -54,7 +54,8 @@ final class Catalogs {
       }
     }
     return new ServerCatalog(
-        new ServerCatalog.Database(1, Postgres.DATABASE, ROLE, "UTF8", 18_0000, ROLE, server.run()),
+        new ServerCatalog.Database(
+            1, Postgres.DATABASE, ROLE, "UTF8", 18_0000, ROLE, server.run(), true),
         Map.of(
             11L,
             new Schema(11, "pg_catalog", Set.of(ServerCatalog.PUBLIC)),
