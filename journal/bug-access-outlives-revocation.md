@@ -47,7 +47,9 @@ failed now and then. If the new role takes the login too, only the sessions that
 ## What stays
 
 A token still admits new sessions for up to 9 s after PostgreSQL last took it, which is within the promise. Asking each time would give every HTTP
-query a round trip and a new backend. On a database other than the mirrored one, home does not know the grants, so a revoked `CONNECT` there does not end
-a session whose token has expired.
+query a round trip and a new backend.
+
+Home at first read the grants of the mirrored database only, so a revoked `CONNECT` on another did not end a session whose token had expired. It now reads them all. A change to the grants of any
+database therefore has every login tried again, as a reload does.
 
 `RevokedLoginsTest` shows each.

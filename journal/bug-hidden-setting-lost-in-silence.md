@@ -1,4 +1,4 @@
-# A setting that unread code had made was lost in silence
+# State that unread code had made was lost in silence
 
 ## How it showed
 
@@ -8,27 +8,46 @@ opposite fault, and left such a setting in place.
 
 ## The cause
 
-PostgreSQL cannot list custom settings, so one whose name is written nowhere cannot be read back.
+PostgreSQL cannot list custom settings, so one whose name is written nowhere cannot be read back. Nor can the state of an extension or an interpreter.
 
 ## The fix
 
-A session now remembers that it has run unread code, and whether it still has that connection. Once it has not, a statement that may read a custom
-setting which was never read back is not run, and the session ends with `57P01`. That is a `current_setting` of a computed name anywhere in the statement's
-reach, a `current_setting` or a `SHOW` of an unknown name, or a string that has the word `current_setting`. `RESET ALL` is passed through for such a session.
+A session remembers that it has run code which may **keep** such state, and whether it still has that connection. Once it has not, a statement that may **read** such state is not run,
+and the session ends with `57P01`. `RESET ALL` is passed through for such a session.
 
-| other way | against it |
+| Code | Keeps | Reads |
+|---|---|---|
+| `EXECUTE` of a command that the routine does not spell, or that is a `SET`, `SHOW`, `DO` or `CALL` | yes | yes |
+| Other computed SQL, `query_to_xml` and `crosstab` | if a string has `set_config(` of no plain name | if a string has `current_setting(` |
+| Computed SQL in a trigger | only by the strings of its own source | likewise |
+| A C function of an extension that is not known to keep nothing | if it is volatile and takes arguments | unless it is immutable |
+| Another language | if its source names the interpreter's store, or sets a setting | yes |
+| A text that cannot be read, such as one of over 1 MB | yes | no |
+| `current_setting` or `SHOW` of a computed or unknown name | no | yes |
+
+| Other way | Against it |
 |---|---|
 | Pin every session that runs unread code | One audit trigger with computed SQL, or a default from an extension such as `uuid_generate_v7`, would limit an application to the pool's size. So would a migration, since transactions that overlap one can count as unread. |
 | End the session when its connection goes | The same applications would lose a session at most writes, once they outnumber the pool. |
+| Have PostgreSQL report what computed SQL it runs, with `debug_print_parse` | It would write every statement's tree to the server's log. Only reasoned about. |
 
-At first this also held for a transaction that only counted as unread because it overlapped a migration. Any session that reads an unset custom setting could
-then be ended after a migration. Those no longer count, so a setting is still lost in silence if the code that made it was itself dropped within that second.
+## The first version
+
+It took all unread code to keep state, and none to read it, unless a string had the word `current_setting`. So a function could still miss the setting in silence. And a tester of that fix ended 30 of 30 sessions
+by inserting `{"current_settings": 1}` into a table with an audit trigger. They were told `08007` too, since the site took the error for PostgreSQL's, which may come after a commit. Home now ends the session with a note of its own.
+
+A transaction that counts as unread only because it overlapped a migration keeps nothing. Otherwise any session that reads an unset custom setting could be ended after a migration.
+
+## What it costs
+
+An application that calls code of the first row, or such a C function, loses a session whenever that changes connections between two calls. With more sessions than the pool has connections, that is often. The error says why.
 
 ## What is left
 
-After the loss, unread code still runs. It can miss such a setting, or state inside an extension or an interpreter.
-`CarriedStateTest.unreadCodeFindsTheSettingThatUnreadCodeMade` is expected to fail.
+The table judges by signs, and code can be written to show none: a trigger that runs a `SET` which it finds in a row, a `set_config` that arrives in a parameter of a computed `SELECT`, or a Python module's own variable.
+Such state is still lost in silence with the connection. The only sure ways are the first two above.
 
 ## Tests
 
-In `CarriedStateTest`: `aSessionEndsBeforeItCanMissASettingOfUnreadCodes` and `aResetReachesASettingOfUnreadCodes`.
+In `CarriedStateTest`, `aSessionEndsBeforeItCanMissASettingOfUnreadCodes`, `unreadCodeFindsTheSettingThatUnreadCodeMade`, `aSessionEndsBeforeItCanMissAnExtensionsState`, `ordinaryComputedSqlEndsNoSession`
+and `aResetReachesASettingOfUnreadCodes`. `CatalogGraphTest` has the forms of code.

@@ -26,7 +26,7 @@ A loan's *topic* is the tables that its first group names, and how it uses them.
 - A topic with three quarters of the pool waiting is held back. Its statements wait at home for the usual 3 s, so a short lock fails nobody.
 - Once the lock has lasted 2.5 s, or 0.5 s if the statement comes from a pool that is three quarters full and also carries reads, they wait no longer. Under a lock on the table they get `53000`. Under locks on rows they are *hurried*: they run, and get `53000` only if they meet a lock.
 
-A statement that may call a user's routine is never hurried, since that could catch the timeout. So a table with a trigger spares only other tables.
+A statement is never hurried if it may call a routine that [could catch the timeout](bug-lock-waiters-and-triggers.md).
 
 The first version refused a crowded application's writes as soon as the waits showed. A test with a lock of 0.4 s then lost 6 of 24 writes, as a migration would. Hence the half second.
 

@@ -25,7 +25,8 @@ final class Convoys {
   private static final long BAR_NANOS = 5 * Scheduler.SECONDS;
   private static final int MAX_BARRED = 1_000;
   private static final String ISOLATION = "default_transaction_isolation";
-  private static final Set<Effect> FORBIDDEN = EnumSet.complementOf(EnumSet.of(Effect.READS_STATE));
+  private static final Set<Effect> FORBIDDEN =
+      EnumSet.complementOf(EnumSet.of(Effect.READS_STATE, Effect.NOTICES_TIMEOUT));
 
   private final Pool pool;
   private final ReadLimit limit;

@@ -7,7 +7,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.Reply;
-import tidemark.core.SqlException;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
@@ -28,13 +27,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   private static final String HURRIED_TIMEOUT = "5ms";
 
-  private static final FramedMessage LOST_SETTING =
-      FramedMessage.error(
-          "FATAL",
-          new SqlException(
-              "57P01",
-              "the statement may read a setting that was lost with this session's connection to"
-                  + " PostgreSQL, where it had run code that Tidemark cannot read: connect again"));
+  private static final Note LOST_STATE =
+      new Note.Ended(
+          "the statement may read state that was lost with this session's connection to"
+              + " PostgreSQL, where it had run code that Tidemark cannot read: connect again");
 
   /** The session's side. */
   interface Owner {
@@ -288,7 +284,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       connection.statements.remove("");
       noteRun();
       transcript().add(message);
-      if (endsForLostSetting()) {
+      if (endsForLostState()) {
         return false;
       }
       preparations.hideShared(transcript(), true);
@@ -304,12 +300,12 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   /** Whether the message that was last added has to wait, or the session has ended for it. */
-  private boolean endsForLostSetting() {
-    if (awaited.skips() || !transcript().mayMissSetting(state)) {
+  private boolean endsForLostState() {
+    if (awaited.skips() || !transcript().mayMissState(state)) {
       return false;
     }
     if (awaited.isEmpty()) {
-      owner.tell(LOST_SETTING);
+      owner.tell(LOST_STATE.message());
       owner.lose();
     } else {
       drain();
@@ -324,7 +320,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     transcript().add(message);
     if (message.type() == 'B') {
-      if (endsForLostSetting()) {
+      if (endsForLostState()) {
         return false;
       }
       preparations.hideShared(transcript(), false);

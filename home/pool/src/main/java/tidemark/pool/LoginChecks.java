@@ -251,7 +251,7 @@ final class LoginChecks {
     }
 
     private boolean hasRight() {
-      return standing.mayLogIn() && (standing.mayConnect() || !pool.isMirrored(login));
+      return standing.mayLogInTo(login.database());
     }
 
     private Note noNewSessions(SqlException error) {

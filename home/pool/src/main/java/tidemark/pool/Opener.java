@@ -67,7 +67,9 @@ record Opener(List<FramedMessage> messages, List<String> texts, boolean isWhole)
                   Reach reach = graph.reachOf(statements.read(sql, true, true).code());
                   return PLAIN.matcher(sql).matches()
                       && !namesTimeout(sql)
-                      && !reach.has(Effect.RUNS_ROUTINES)
+                      && !reach.has(Effect.NOTICES_TIMEOUT)
+                      && !reach.has(Effect.READS_UNREAD_STATE)
+                      && !(reach.has(Effect.RUNS_ROUTINES) && reach.has(Effect.WRITES_ANYTHING))
                       && !reach.has(Effect.RUNS_UNREAD_CODE)
                       && !reach.has(Effect.CHANGES_SETTINGS)
                       && !reach.has(Effect.HOLDS);

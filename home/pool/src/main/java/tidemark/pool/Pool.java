@@ -201,10 +201,19 @@ final class Pool {
     if (queue.size() >= MAX_WAITING) {
       shed(borrower);
     } else {
+      borrower.state().deadlineNanos = deadlineOf(borrower);
       queue.add(borrower, scheduler.nowNanos());
       heedLocks(borrower);
       serveSoon();
     }
+  }
+
+  /** A wait of under a tick is the pool's own doing, and fails nobody. */
+  private long deadlineOf(Borrower borrower) {
+    Note.Open opening = borrower.opening();
+    return opening.timeoutNanos() > 0 && opening.settings().equals(borrower.state().settings)
+        ? (scheduler.nowNanos() + Math.max(opening.timeoutNanos(), TICK_NANOS)) | 1
+        : 0;
   }
 
   /** Those who may be held back for their logins get lines of their own. */
@@ -678,10 +687,13 @@ final class Pool {
     queue.review().forEach(this::shed);
     long bytes = 0;
     for (Borrower waiting : queue.all()) {
-      bytes += waiting.waitingBytes();
-      if (bytes > MAX_WAITING_BYTES) {
-        bytes -= waiting.waitingBytes();
+      long deadlineNanos = waiting.state().deadlineNanos;
+      if (deadlineNanos != 0 && nowNanos - deadlineNanos > 0) {
+        waiting.refuse(Cancel.error("statement timeout"));
+      } else if (bytes + waiting.waitingBytes() > MAX_WAITING_BYTES) {
         shed(waiting);
+      } else {
+        bytes += waiting.waitingBytes();
       }
     }
     for (ServerConnection each : List.copyOf(idle)) {

@@ -227,14 +227,18 @@ final class Queue<T extends Queue.Waiter> {
 
   /** Reads leave connections for writes, and one site's reads leave some for the others'. */
   private boolean mayStart(Line line, boolean isOverdue) {
+    int size = poolSize.getAsInt();
+    int left = size + beyondSize.getAsInt() - kind(Need.WRITE).running;
+    int ofTopic = writesByTopic.getOrDefault(line.topic, 0);
     if (line.need == Need.WRITE) {
-      int size = poolSize.getAsInt();
-      int left = size + beyondSize.getAsInt() - kind(Need.WRITE).running;
-      return left > size / RESERVED_PART
-          && writesByTopic.getOrDefault(line.topic, 0) < TAKEN_FOR_EACH_LEFT * left;
+      return left > size / RESERVED_PART && ofTopic < TAKEN_FOR_EACH_LEFT * left;
     }
     int fallbacks = kind(Need.FALLBACK).running;
     int reads = reads();
+    // A read that waits for a lock comes to count as a write, and the next would take its place.
+    if (ofTopic > 0 && ofTopic + reads >= TAKEN_FOR_EACH_LEFT * (left - reads)) {
+      return false;
+    }
     int ofSite = readsBySite.getOrDefault(line.site, 0);
     return reads < eighths(6)
         && ofSite < eighths(5)

@@ -41,9 +41,6 @@ final class Review {
   private Doings doings = Doings.ANYTHING;
   private long token;
 
-  /** Any transaction beside a migration may be, which is too little to end a session for. */
-  private boolean isOnlySuspected;
-
   /** If the connection ends first, there is no reply. */
   Review(
       Pool pool,
@@ -92,8 +89,10 @@ final class Review {
     askForPosition();
   }
 
+  /**
+   * Any transaction beside a migration may have run some, so it does not count as keeping state.
+   */
   private void suspectUnreadCode() {
-    isOnlySuspected = !transcript.foresees(Effect.RUNS_UNREAD_CODE);
     transcript.code.add(Code.of(Effect.RUNS_UNREAD_CODE));
   }
 
@@ -123,7 +122,7 @@ final class Review {
     }
     boolean routinesMayDiffer = hadOwnPlans || residue.hasOwnRoutines(graph);
     state.hidesState |= reach.has(Effect.HIDES_STATE);
-    if (reach.has(Effect.RUNS_UNREAD_CODE) && !isOnlySuspected) {
+    if (reach.has(Effect.KEEPS_UNREAD_STATE)) {
       state.onUnreadCode();
     }
     Set<String> written = reach.written();

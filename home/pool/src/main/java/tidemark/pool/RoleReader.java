@@ -26,6 +26,8 @@ final class RoleReader {
       """
       SELECT concat_ws(' ', pg_conf_load_time(), d.xmin,
           (SELECT sum(xmin::text::bigint + oid::bigint) FROM pg_extension),
+          (SELECT sum(xmin::text::bigint) FROM pg_database
+            WHERE datacl IS NOT NULL OR NOT datallowconn OR datconnlimit = 0),
           (SELECT sum(xmin::text::bigint) FROM pg_db_role_setting
             WHERE setrole = 0 AND setdatabase IN (0, d.oid))),
         current_setting('track_counts')::boolean
@@ -39,19 +41,10 @@ final class RoleReader {
 
   /**
    * The backend looks up its own role whenever it checks a right. Before PostgreSQL 16 it also
-   * looks up those whose rights that role inherits. {@code has_database_privilege} would look up
-   * every role, so the right to connect is worked out from the grants.
+   * looks up those whose rights that role inherits.
    */
   private static final String ROLES =
       """
-      WITH RECURSIVE let_in(oid) AS (
-        SELECT CASE grantee WHEN (SELECT oid FROM pg_roles WHERE rolname = 'pg_database_owner')
-            THEN datdba ELSE grantee END
-          FROM pg_database, aclexplode(coalesce(datacl, acldefault('d', datdba)))
-          WHERE datname = current_database() AND privilege_type = 'CONNECT'
-        UNION SELECT member FROM let_in JOIN pg_auth_members m ON roleid = let_in.oid
-          JOIN pg_roles r ON r.oid = member
-          WHERE coalesce((to_jsonb(m) ->> 'inherit_option')::boolean, rolinherit))
       SELECT rolname,
         concat_ws(' ', r.oid, rolcanlogin, rolconnlimit, rolsuper, rolinherit, rolbypassrls,
           r.oid = (SELECT datdba FROM pg_database WHERE datname = current_database()),
@@ -61,15 +54,31 @@ final class RoleReader {
           pg_stat_get_xact_numscans('pg_authid_oid_index'::regclass)],
         rolname = current_user OR (current_setting('server_version_num')::int < 160000
           AND NOT current_setting('is_superuser')::boolean AND pg_has_role(r.oid, 'USAGE')),
-        r.oid, coalesce(m.groups, '{}'), rolcanlogin AND (rolsuper OR rolconnlimit <> 0),
-        (rolsuper OR 0::oid IN (TABLE let_in) OR r.oid IN (TABLE let_in))
-          AND (SELECT datallowconn AND (rolsuper OR datconnlimit <> 0) FROM pg_database
-            WHERE datname = current_database())
+        r.oid, coalesce(m.groups, '{}'), rolcanlogin AND (rolsuper OR rolconnlimit <> 0)
       FROM pg_roles r
       LEFT JOIN (SELECT setrole, sum(xmin::text::bigint) AS stamp FROM pg_db_role_setting
         GROUP BY 1) s ON setrole = r.oid
       LEFT JOIN (SELECT member, sum(xmin::text::bigint + roleid::bigint) AS stamp,
         array_agg(roleid::bigint) AS groups FROM pg_auth_members GROUP BY 1) m ON member = r.oid
+      """;
+
+  /**
+   * Each database, and the roles that may connect to it; 0 stands for all. {@code
+   * has_database_privilege} would look up every role, so this is worked out from the grants.
+   */
+  private static final String ADMITTED =
+      """
+      WITH RECURSIVE let_in(datname, oid) AS (
+        SELECT datname, CASE grantee WHEN (SELECT oid FROM pg_roles WHERE rolname = 'pg_database_owner')
+            THEN datdba ELSE grantee END
+          FROM pg_database, aclexplode(coalesce(datacl, acldefault('d', datdba)))
+          WHERE privilege_type = 'CONNECT' AND datallowconn AND datconnlimit <> 0
+        UNION SELECT datname, member FROM let_in JOIN pg_auth_members m ON roleid = let_in.oid
+          JOIN pg_roles r ON r.oid = member
+          WHERE coalesce((to_jsonb(m) ->> 'inherit_option')::boolean, rolinherit))
+      SELECT datname, array_agg(oid::bigint) FROM (TABLE let_in
+        UNION SELECT datname, r.oid FROM pg_database, pg_roles r WHERE rolsuper AND datallowconn
+      ) AS admitted GROUP BY datname
       """;
 
   private static final String VERIFIERS =
@@ -97,10 +106,15 @@ final class RoleReader {
   /**
    * What the catalog says of a role's logins.
    *
-   * @param mayConnect to the mirrored database
+   * @param admitted the roles that may connect to each database, which all standings share
    */
-  record Standing(long id, boolean mayLogIn, boolean mayConnect) {
-    static final Standing UNKNOWN = new Standing(0, false, false);
+  record Standing(long id, boolean mayLogIn, Map<String, List<Long>> admitted) {
+    static final Standing UNKNOWN = new Standing(0, false, Map.of());
+
+    boolean mayLogInTo(String database) {
+      List<Long> roles = admitted.getOrDefault(database, List.of());
+      return mayLogIn && (roles.contains(0L) || roles.contains(id));
+    }
   }
 
   /**
@@ -122,7 +136,7 @@ final class RoleReader {
       long oid,
       List<Long> groups,
       Standing standing) {
-    static Role read(ResultSet row) throws SQLException {
+    static Role read(ResultSet row, Map<String, List<Long>> admitted) throws SQLException {
       Long[] scans = (Long[]) row.getArray(3).getArray();
       boolean isOurs = row.getBoolean(4);
       return new Role(
@@ -132,7 +146,7 @@ final class RoleReader {
           isOurs,
           row.getLong(5),
           List.of((Long[]) row.getArray(6).getArray()),
-          new Standing(row.getLong(5), row.getBoolean(7), row.getBoolean(8)));
+          new Standing(row.getLong(5), row.getBoolean(7), admitted));
     }
   }
 
@@ -151,7 +165,12 @@ final class RoleReader {
   Look look() throws SQLException {
     Server before = server;
     server = link.one(SERVER, Server::read);
-    List<Role> roles = link.list(ROLES, Role::read);
+    Map<String, List<Long>> admitted = new HashMap<>();
+    List<Role> roles = link.list(ROLES, row -> Role.read(row, admitted));
+    link.list(
+            ADMITTED,
+            row -> Map.entry(row.getString(1), List.of((Long[]) row.getArray(2).getArray())))
+        .forEach(database -> admitted.put(database.getKey(), database.getValue()));
     List<Map.Entry<String, String>> verifiers =
         server.showsVerifiers || server.functionOwner != 0
             ? link.list(

@@ -33,6 +33,9 @@ final class SessionState {
   /** What it has changed since. */
   Map<String, String> settings;
 
+  /** When its {@code statement_timeout} ends its present wait for a connection; 0 for never. */
+  long deadlineNanos;
+
   boolean hasTemporaries;
   boolean hasPrepared;
 

@@ -171,10 +171,10 @@ final class Transcript {
     return foreseen.has(effect);
   }
 
-  /** Whether it may read a custom setting that unread code set on a connection that is gone. */
-  boolean mayMissSetting(SessionState state) {
+  /** Whether it may read what unread code has left on a connection that is gone. */
+  boolean mayMissState(SessionState state) {
     return state.hidden == Note.Hidden.LOST
-        && (foresees(Effect.READS_ANY_SETTING)
+        && (foresees(Effect.READS_UNREAD_STATE)
             || code.readSettings().stream().anyMatch(name -> !isCarried(name, state)));
   }
 

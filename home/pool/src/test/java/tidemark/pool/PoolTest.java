@@ -97,6 +97,7 @@ class PoolTest {
               Map.of(),
               Note.Need.WRITE,
               Note.Readers.NONE,
+              0,
               0);
       state = new SessionState(open);
     }

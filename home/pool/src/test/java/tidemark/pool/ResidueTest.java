@@ -29,6 +29,7 @@ class ResidueTest {
                 Map.of(),
                 Note.Need.WRITE,
                 Note.Readers.NONE,
+                0,
                 0));
 
     assertEquals("", insertOn(leaders, session));

@@ -130,6 +130,7 @@ public sealed interface Note {
    * @param defaults its {@link Profile#defaults}
    * @param settings what it has changed since it started, or a login trigger has
    * @param token one that it was handed, and without which it must not read; or 0
+   * @param timeoutNanos its {@code statement_timeout}, or 0
    */
   record Open(
       PostgresLogin login,
@@ -139,7 +140,8 @@ public sealed interface Note {
       Map<String, String> settings,
       Need need,
       Readers readers,
-      long token)
+      long token,
+      long timeoutNanos)
       implements Note {}
 
   /**
@@ -275,6 +277,9 @@ public sealed interface Note {
     }
   }
 
+  /** Home ends the session. All that has run has been answered, and what is open is rolled back. */
+  record Ended(String why) implements Note {}
+
   /** The last word: the connection to PostgreSQL has ended. */
   record Lost() implements Note {}
 
@@ -302,6 +307,7 @@ public sealed interface Note {
         writeMap(open.defaults, out.int64(open.session).int8(open.hidden.ordinal()));
         writeMap(open.settings, out);
         out.int8(open.need.ordinal()).int8(open.readers.ordinal()).varLong(open.token);
+        out.varLong(open.timeoutNanos);
       }
       case Prepare prepare ->
           out.int8('p')
@@ -338,6 +344,7 @@ public sealed interface Note {
               .bytes(part.bytes())
               .bool(part.isFirst())
               .bool(part.isLast());
+      case Ended ended -> out.int8('E').string(ended.why);
       case Lost _ -> out.int8('l');
     }
   }
@@ -369,6 +376,7 @@ public sealed interface Note {
               readMap(in),
               in.oneOf(Need.values()),
               in.oneOf(Readers.values()),
+              in.varLong(),
               in.varLong());
       case 'p' -> new Prepare(in.varLong(), in.bytes(), in.oneOf(Prepare.Use.values()), in.int64());
       case 'f' -> new Forget(in.string());
@@ -394,6 +402,7 @@ public sealed interface Note {
       case 'i' -> new SyncIgnored();
       case 'x' -> new Refused(in.bytes(), in.varLong());
       case '+' -> new Piece(new FramedMessage((char) in.int8(), in.bytes(), in.bool(), in.bool()));
+      case 'E' -> new Ended(in.string());
       case 'l' -> new Lost();
       default -> throw ByteReader.malformed();
     };

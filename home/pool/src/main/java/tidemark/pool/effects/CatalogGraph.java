@@ -26,8 +26,14 @@ public final class CatalogGraph {
   /** PostgreSQL's own. Where it is called by name, its arguments are read instead. */
   static final String SET_CONFIG = "\0set_config";
 
+  /** Before the name of a function in PostgreSQL's own program, which an alias may have too. */
+  static final String SYMBOL = "\0symbol ";
+
   /** Operators, casts and domains can run their routines in any statement. */
   static final String ANYWHERE = "\0anywhere";
+
+  /** Stands for a relation. A computed name after a dot can call any routine that takes a row. */
+  static final String FIELDS = "\0fields";
 
   static final int MAX_SETTINGS = 2_000;
 
@@ -40,13 +46,16 @@ public final class CatalogGraph {
 
   final Map<Long, String> routineNames = new HashMap<>();
 
-  /** The user's routines that are marked immutable, and have a source. */
+  /** The user's routines that are marked immutable, and can be read. */
   final Set<String> immutables = new HashSet<>();
 
   final Set<String> relations = new HashSet<>();
 
   /** The relations that are no partition or view, which is what a site can have. */
   final Set<String> tables = new HashSet<>();
+
+  /** The names by which routines declare their variables. */
+  final Set<String> declaredTypes = new HashSet<>();
 
   private final Map<Name, Code> nodes = new HashMap<>();
   private final Map<Name, Reach> reaches = new HashMap<>();
@@ -119,6 +128,12 @@ public final class CatalogGraph {
     reach.add(anywhere);
     if (reach.has(Effect.NAMES_ANY_RELATION)) {
       reach.add(reaches.computeIfAbsent(new Name(Use.WRITE, Code.ANY_NAME), _ -> ofAllRelations()));
+    }
+    if (reach.has(Effect.RUNS_GIVEN_SQL) && reach.has(Effect.SPELLS_SET_CONFIG)) {
+      reach.effects.add(Effect.KEEPS_UNREAD_STATE);
+    }
+    if (reach.has(Effect.RUNS_GIVEN_SQL) && reach.has(Effect.SPELLS_CURRENT_SETTING)) {
+      reach.effects.add(Effect.READS_UNREAD_STATE);
     }
     if (reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE)) {
       reach.effects.add(Effect.CHANGES_MEANINGS);

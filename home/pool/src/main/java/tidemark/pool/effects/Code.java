@@ -58,15 +58,18 @@ public final class Code {
 
   final Set<NameParameter> nameParameters = new HashSet<>();
 
+  /** Of a routine's source alone: the names in its declarations that may be the user's types. */
+  final Set<String> typeNames = new HashSet<>();
+
   /** Whether it has a string that PostgreSQL may turn into the time as it parses. */
   boolean mayFixTime;
 
   /** Whether it begins with an insert, an update or a delete, and returns no rows. */
   boolean onlyWrites;
 
-  public static Code of(Effect effect) {
+  public static Code of(Effect... effects) {
     Code code = new Code();
-    code.effects.add(effect);
+    Collections.addAll(code.effects, effects);
     return code;
   }
 
@@ -110,7 +113,7 @@ public final class Code {
   public void add(Code other) {
     effects.addAll(other.effects);
     if (size() > MAX_NAMES) {
-      effects.add(Effect.RUNS_UNREAD_CODE);
+      addUnreadable();
       return;
     }
     names.addAll(other.names);
@@ -119,6 +122,11 @@ public final class Code {
     localSettings.addAll(other.localSettings);
     readSettings.addAll(other.readSettings);
     possibleSettings.addAll(other.possibleSettings);
+  }
+
+  /** Notes that a part of its text cannot be read, and so may set anything. */
+  void addUnreadable() {
+    Collections.addAll(effects, Effect.RUNS_UNREAD_CODE, Effect.KEEPS_UNREAD_STATE);
   }
 
   private int size() {
@@ -165,7 +173,7 @@ public final class Code {
   /** Notes that it reads a setting. */
   void read(String name) {
     if (name.contains(ANY_NAME)) {
-      effects.add(Effect.READS_ANY_SETTING);
+      effects.add(Effect.READS_UNREAD_STATE);
     } else if (name.contains(".")) {
       readSettings.add(fold(name));
     }

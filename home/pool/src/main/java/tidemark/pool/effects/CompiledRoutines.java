@@ -3,7 +3,7 @@ package tidemark.pool.effects;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** What the routines do that have no source to read: PostgreSQL's own, and those of extensions. */
+/** What the routines do whose code cannot be read: PostgreSQL's own, compiled and interpreted. */
 final class CompiledRoutines {
   /** These are volatile, but change nothing and leave nothing in the session. */
   private static final Pattern HARMLESS =
@@ -17,6 +17,12 @@ final class CompiledRoutines {
   private static final Pattern ACTS = Pattern.compile("pg_notify|lo_.*|loread|lowrite");
 
   private static final Pattern OF_TRANSACTION = Pattern.compile("current_setting|(pg|txid)_.*");
+
+  /** These are stable, but depend on more than the settings by which a statement is parsed. */
+  private static final Pattern OF_STATE =
+      Pattern.compile(
+          "(current|has|inet|pg|txid)_.*|.*_(description|user)|(statement|transaction)_timestamp"
+              + "|age|now|row_security_active|to_reg.*");
 
   private static final Pattern RUNS_SQL =
       Pattern.compile("(query|cursor|table|schema|database)_to_xml.*|ts_stat|ts_rewrite");
@@ -34,12 +40,30 @@ final class CompiledRoutines {
                   + " unaccent uuid-ossp vector")
               .split(" ", -1));
 
+  /** These may write or run SQL, but no later call depends on what an earlier one has kept. */
+  private static final Set<String> FORGETFUL_EXTENSIONS =
+      Set.of(
+          ("amcheck pageinspect pg_buffercache pg_cron pg_net pg_prewarm pg_trgm pgstattuple"
+                  + " postgis_raster postgis_topology timescaledb")
+              .split(" ", -1));
+
+  /** How Python, Tcl, Perl and JavaScript keep a value for a session, or have SQL do so. */
+  private static final Pattern KEEPS_VALUES =
+      Pattern.compile(
+          "\\b(GD|_SHARED|globalThis|set_config)\\b|(?im)^\\s*+global\\s|[\"'`{]set\\s");
+
+  /** Python's store for one routine, which mostly holds nothing but its plans. */
+  private static final Pattern OWN_STORE = Pattern.compile("\\bSD\\b");
+
   private CompiledRoutines() {}
 
   static Code ofBuiltIn(String name, boolean isVolatile) {
     Code code = effectsOfBuiltIn(name, isVolatile);
     if (isVolatile || OF_TRANSACTION.matcher(name).matches()) {
       code.effects.add(Effect.NEEDS_OWN_TRANSACTION);
+    }
+    if (isVolatile || OF_STATE.matcher(name).matches()) {
+      code.effects.add(Effect.READS_STATE);
     }
     return code;
   }
@@ -49,14 +73,13 @@ final class CompiledRoutines {
       case "nextval", "setval" -> Code.of(Effect.ADVANCES_SEQUENCES);
       case "currval", "lastval" -> Code.of(Effect.RECALLS_SEQUENCES);
       case "pg_prepared_statement" -> Code.of(Effect.LISTS_PREPARED);
-      case "current_setting", "now" -> Code.of(Effect.READS_STATE);
-      case CatalogGraph.SET_CONFIG -> Code.of(Effect.RUNS_UNREAD_CODE);
+      case CatalogGraph.SET_CONFIG -> Code.of(Effect.RUNS_UNREAD_CODE, Effect.KEEPS_UNREAD_STATE);
       default -> {
         if (HIDES_STATE.matcher(name).matches()) {
           yield Code.of(Effect.HIDES_STATE);
         }
         if (RUNS_SQL.matcher(name).matches()) {
-          yield Code.of(Effect.RUNS_UNREAD_CODE);
+          yield Code.of(Effect.RUNS_UNREAD_CODE, Effect.RUNS_GIVEN_SQL);
         }
         if (LOCKS.matcher(name).matches()) {
           yield Code.of(Effect.LOCKS);
@@ -76,17 +99,43 @@ final class CompiledRoutines {
     };
   }
 
-  /** The mark of compiled code is believed, unless it is known to run the SQL that it is given. */
-  static Code ofExtension(String name, String extension, boolean isVolatile) {
+  /**
+   * The mark of compiled code is believed, unless it is known to run the SQL that it is given. One
+   * that takes no arguments, such as a trigger's or a maker of ids, is given nothing to keep.
+   */
+  static Code ofExtension(String name, String extension, String volatility, boolean hasArguments) {
     if (HIDES_STATE.matcher(name).matches()) {
       return Code.of(Effect.HIDES_STATE);
     }
     if (extension.equals("dblink")) {
       return Code.of(Effect.WRITES_ANYTHING);
     }
-    boolean isUnknown = isVolatile && !STATELESS_EXTENSIONS.contains(extension);
-    return isUnknown || extension.equals("tablefunc")
-        ? Code.of(Effect.RUNS_UNREAD_CODE)
-        : new Code();
+    if (extension.equals("tablefunc")) {
+      return Code.of(Effect.RUNS_UNREAD_CODE, Effect.RUNS_GIVEN_SQL);
+    }
+    Code code = new Code();
+    if (STATELESS_EXTENSIONS.contains(extension) || volatility.equals("i")) {
+      return code;
+    }
+    if (volatility.equals("v")) {
+      code.effects.add(Effect.RUNS_UNREAD_CODE);
+    }
+    if (!FORGETFUL_EXTENSIONS.contains(extension)) {
+      code.effects.add(Effect.READS_UNREAD_STATE);
+      if (volatility.equals("v") && hasArguments) {
+        code.effects.add(Effect.KEEPS_UNREAD_STATE);
+      }
+    }
+    return code;
+  }
+
+  /** One in another language than SQL or PL/pgSQL. */
+  static Code ofInterpreted(String source) {
+    Code code = Code.of(Effect.RUNS_UNREAD_CODE, Effect.READS_UNREAD_STATE);
+    if (KEEPS_VALUES.matcher(source).find()
+        || (OWN_STORE.matcher(source).find() && !source.contains("plpy.prepare"))) {
+      code.effects.add(Effect.KEEPS_UNREAD_STATE);
+    }
+    return code;
   }
 }

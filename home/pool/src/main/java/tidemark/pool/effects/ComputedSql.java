@@ -1,8 +1,10 @@
 package tidemark.pool.effects;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
 
 /**
@@ -23,6 +25,45 @@ record ComputedSql(String text, boolean isWhole) {
 
   private static final Set<String> TRIGGER_NAMES =
       Set.of("tg_table_name", "tg_table_schema", "tg_relname");
+
+  /** These set nothing by themselves, and run no other command. */
+  private static final Pattern PLAIN_VERB =
+      Pattern.compile(
+          "(?i)[\\s(]*+(alter|analy[sz]e|cluster|comment|copy|create|delete|drop|explain|grant|insert"
+              + "|lock|merge|notify|refresh|reindex|revoke|select|table|truncate|update|values|with)\\b");
+
+  private static final Set<String> BEFORE_VARIABLE =
+      Set.of(";", "begin", "declare", "else", "loop", "then");
+  private static final Set<String> BEFORE_VALUE = Set.of("=", "default");
+
+  /**
+   * Whether a routine's source shows what kind of command an expression gives, and it is no {@code
+   * SET}, {@code SHOW} or the like. One level of variables is followed.
+   */
+  static boolean isPlainCommand(Lexemes expression, Lexemes source) {
+    if (hasPlainVerb(expression)) {
+      return true;
+    }
+    Lexeme variable = headOf(expression);
+    List<Lexemes> values = new ArrayList<>();
+    for (int at = 0; variable.isName() && at < source.size(); at++) {
+      if (source.at(at).equals(variable) && BEFORE_VARIABLE.contains(source.at(at - 1).keyword())) {
+        Lexemes statement = source.until(at, Set.of(";"));
+        values.add(statement.until(statement.until(0, BEFORE_VALUE).size() + 1, Set.of()));
+      }
+    }
+    values.removeIf(value -> value.size() == 0 || headOf(value).equals(variable));
+    return !values.isEmpty() && values.stream().allMatch(ComputedSql::hasPlainVerb);
+  }
+
+  private static Lexeme headOf(Lexemes expression) {
+    return expression.at(expression.at(0).is("format") ? 2 : 0);
+  }
+
+  private static boolean hasPlainVerb(Lexemes expression) {
+    Lexeme head = headOf(expression);
+    return head.isString() && PLAIN_VERB.matcher(head.text()).lookingAt();
+  }
 
   static ComputedSql of(Lexemes expression) {
     ComputedSql sql = joined(expression);

@@ -22,8 +22,8 @@ final class Declarations {
                   + " zone")
               .split(" ", -1));
 
-  /** Whether any may be a type of the user's, and so may be altered. */
-  boolean hasUsersTypes;
+  /** The last names of those that may be types of the user's, and so may be altered. */
+  final Set<String> usersTypes = new HashSet<>();
 
   /** The names of those types, or of their tables, that the search path has to find. */
   final Set<String> unqualified = new HashSet<>();
@@ -47,7 +47,7 @@ final class Declarations {
         int end = type.endOfName(at);
         boolean isOfOther = type.at(end + 1).is("%");
         if (end > at || isOfOther || !BUILT_IN.contains(type.at(at).keyword())) {
-          hasUsersTypes = true;
+          usersTypes.add(type.at(end).text());
           boolean isOfColumn = isOfOther && type.at(end + 2).is("type");
           if (end == at || (isOfColumn && end == at + 2)) {
             unqualified.add(type.at(at).text());

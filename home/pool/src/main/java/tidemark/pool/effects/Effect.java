@@ -39,6 +39,18 @@ public enum Effect {
   /** It runs code that cannot be read: another language's, or SQL that it computes. */
   RUNS_UNREAD_CODE,
 
+  /** That code may leave a custom setting of no known name, or state inside a library. */
+  KEEPS_UNREAD_STATE,
+
+  /** That code may run SQL of its caller's, though only as a part of a command of its own. */
+  RUNS_GIVEN_SQL,
+
+  /** It has a string which would set a setting of no known name, if that were run. */
+  SPELLS_SET_CONFIG,
+
+  /** It has a string which would read a setting, if that were run. */
+  SPELLS_CURRENT_SETTING,
+
   /** It may use any relation, as by computing a name. */
   NAMES_ANY_RELATION,
 
@@ -47,6 +59,9 @@ public enum Effect {
 
   /** It calls a routine of the user's, whose plans stay on the connection. */
   RUNS_ROUTINES,
+
+  /** It calls a routine that may catch an error, or that has a say in {@code lock_timeout}. */
+  NOTICES_TIMEOUT,
 
   /** It calls a routine whose variables keep, on the connection, the user's types as they were. */
   FIXES_TYPES,
@@ -57,8 +72,8 @@ public enum Effect {
   /** Its value depends on a table, a setting, the role or the clock. */
   READS_STATE,
 
-  /** It reads a setting whose name it computes. */
-  READS_ANY_SETTING,
+  /** It may read a setting whose name it computes, or state inside a library. */
+  READS_UNREAD_STATE,
 
   /** It could tell that it shares its transaction with others, or that this is rolled back. */
   NEEDS_OWN_TRANSACTION,

@@ -2,6 +2,7 @@ package tidemark.pool.effects;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ final class GraphReader {
                       "pg_class WHERE relkind = 'S' AND relpersistence <> 't'"),
                   hashOf(
                       "pg_constraint WHERE conrelid = 0",
+                      "pg_namespace WHERE nspname !~ '^pg_'",
                       "pg_type WHERE typtype IN ('d', 'e', 'r')",
                       "pg_attribute WHERE attrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')",
                       "pg_proc WHERE oid >= 16384",
@@ -67,10 +69,14 @@ final class GraphReader {
       SELECT p.oid, proname, provolatile, CASE WHEN p.oid < 16384 THEN '' ELSE lanname END, prosrc,
         concat(prosqlbody, proargdefaults), coalesce(proconfig, '{}'),
         coalesce((SELECT min(extname::text) FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
-          WHERE p.oid >= 16384 AND classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'), '')
+          WHERE p.oid >= 16384 AND classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'), ''),
+        pronargs > 0, prorettype IN ('trigger'::regtype, 'event_trigger'::regtype),
+        p.oid >= 16384 AND pronargs - pronargdefaults <= 1 AND EXISTS (SELECT FROM pg_type t
+          JOIN pg_type base ON base.oid IN (t.oid, t.typbasetype)
+          WHERE t.oid = proargtypes[0] AND base.typtype IN ('c', 'p'))
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang
       WHERE p.oid >= 16384 AND prokind <> 'a' OR p.oid < 16384 AND provolatile <> 'i'
-      UNION ALL SELECT oid, proname, 'v', 'aggregate', '', '', '{}', '' FROM pg_proc
+      UNION ALL SELECT oid, proname, 'v', 'aggregate', '', '', '{}', '', true, false, false FROM pg_proc
       WHERE oid >= 16384 AND prokind = 'a'
       """;
 
@@ -201,27 +207,36 @@ final class GraphReader {
     String name =
         row.getLong(1) == TreeScan.SET_CONFIG ? CatalogGraph.SET_CONFIG : row.getString(2);
     String volatility = row.getString(3);
-    boolean isVolatile = volatility.equals("v");
     String language = row.getString(4);
     graph.routineNames.put(row.getLong(1), name);
     Code code =
         switch (language) {
-          case "" -> CompiledRoutines.ofBuiltIn(name, isVolatile);
-          case "c", "internal" -> CompiledRoutines.ofExtension(name, row.getString(8), isVolatile);
-          case "sql", "plpgsql" -> TextScan.ofSource(row.getString(5), language.equals("plpgsql"));
+          case "" -> CompiledRoutines.ofBuiltIn(name, volatility.equals("v"));
+          case "c", "internal" ->
+              CompiledRoutines.ofExtension(name, row.getString(8), volatility, row.getBoolean(9));
+          case "sql", "plpgsql" ->
+              TextScan.ofSource(row.getString(5), language.equals("plpgsql"), row.getBoolean(10));
           case "aggregate" -> new Code();
-          default -> Code.of(Effect.RUNS_UNREAD_CODE);
+          default -> CompiledRoutines.ofInterpreted(row.getString(5));
         };
+    graph.declaredTypes.addAll(code.typeNames);
+    if (row.getBoolean(11)) {
+      graph.node(Use.READ, CatalogGraph.FIELDS).use(Use.CALL, name);
+    }
     if (!language.isEmpty()) {
       code.add(TreeScan.of(row.getString(6), relations));
     }
     if (language.endsWith("sql")) {
       code.effects.add(Effect.RUNS_ROUTINES);
-      if (volatility.equals("i")) {
-        graph.immutables.add(name);
-      }
     }
-    for (String setting : (String[]) row.getArray(7).getArray()) {
+    if (volatility.equals("i") && !language.equals("c")) {
+      graph.immutables.add(name);
+    }
+    String[] ownSettings = (String[]) row.getArray(7).getArray();
+    if (Code.fold(row.getString(5) + Arrays.toString(ownSettings)).contains("lock_timeout")) {
+      code.effects.add(Effect.NOTICES_TIMEOUT);
+    }
+    for (String setting : ownSettings) {
       // PostgreSQL undoes these as the routine returns, but a custom one stays known.
       String set = Code.fold(setting.substring(0, setting.indexOf('=')));
       if (set.contains(".")) {
@@ -230,6 +245,12 @@ final class GraphReader {
     }
     if (code.names.stream().anyMatch(it -> it.use() == Use.INSERT || it.use() == Use.CHANGE)) {
       code.effects.add(Effect.WRITES_INDIRECTLY);
+    }
+    if (language.equals("internal")) {
+      code.use(Use.CALL, CatalogGraph.SYMBOL + row.getString(5));
+    }
+    if (language.isEmpty() && !code.effects.isEmpty()) {
+      graph.node(Use.CALL, CatalogGraph.SYMBOL + row.getString(5)).use(Use.CALL, name);
     }
     if (!language.isEmpty() || !code.effects.isEmpty()) {
       graph.node(Use.CALL, name).add(code);

@@ -24,7 +24,10 @@ public final class Lookout implements AutoCloseable {
   public static final String SERVER =
       "extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text";
 
-  /** The literal gets a new value when a change to an operator has PostgreSQL parse it again. */
+  /**
+   * The literal gets a new value when a change to an operator or a schema has PostgreSQL parse it
+   * again.
+   */
   private static final String LOOK =
       """
       SELECT %s, pg_current_wal_insert_lsn()::text, concat('now'::timestamptz, hash_array_extended(ARRAY(
@@ -32,6 +35,7 @@ public final class Lookout implements AutoCloseable {
         UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid = 0
         UNION ALL SELECT xmin FROM pg_enum
+        UNION ALL SELECT xmin FROM pg_type WHERE typname = ANY (?::name[]) AND typtype <> 'c'
         UNION ALL SELECT xmin FROM pg_event_trigger), 0)), %s,
         pg_snapshot_xmin(pg_current_snapshot())::text::int8
       """
@@ -108,7 +112,8 @@ public final class Lookout implements AutoCloseable {
                     row.getString(4),
                     row.getString(5),
                     row.getLong(6) != row.getLong(8),
-                    row.getLong(9)));
+                    row.getLong(9)),
+            (Object) graph.declaredTypes.toArray(String[]::new));
     // One may have been made, run and dropped. A new graph says so, though it is like the last.
     routineStirs += seen.routinesStirred ? 1 : 0;
     blindSpots += seen.routinesStirred ? 1 : 0;

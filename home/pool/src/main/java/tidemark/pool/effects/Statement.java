@@ -36,7 +36,7 @@ public final class Statement {
                 && code.settings.stream().allMatch(Statement::isAscii)
                 && code.localSettings.stream().allMatch(Statement::isAscii));
     if (hasForeignNames || ((isForeign || !hasStandardStrings) && sql.indexOf('\\') >= 0)) {
-      code.effects.add(Effect.RUNS_UNREAD_CODE);
+      code.addUnreadable();
     }
     return new Statement(code);
   }

@@ -58,6 +58,12 @@ final class TextScan {
       Pattern.compile("(?U)(?<!\\w)[\\w&&\\D]\\w{0,62}+(?:\\.[\\w&&\\D]\\w{0,62}+){1,4}");
   private static final Pattern TIME_WORD = Pattern.compile("(?i)now|today|tomorrow|yesterday|\\\\");
 
+  /** A name that is written out is read back, like any that a string has. */
+  private static final Pattern SETS_ANY_NAME =
+      Pattern.compile("(?i)set_config\\s*+\\((?!\\s*+'++[\\w.]++'++\\s*+,)");
+
+  private static final Pattern READS_SETTING = Pattern.compile("(?i)current_setting\\s*+\\(");
+
   private final Code code;
   private final Lexemes tokens;
   private final boolean isProgram;
@@ -72,17 +78,17 @@ final class TextScan {
   private boolean isInDefinition;
   private boolean targetsEveryName;
 
+  /** No caller gives a trigger's routine any SQL, so it is taken to run only what it writes. */
+  private boolean isTrigger;
+
   private TextScan(String text, boolean isProgram, int depth, Code code) {
     this.code = code;
     this.isProgram = isProgram;
     this.depth = depth;
     boolean isReadable = depth <= MAX_DEPTH && text.length() <= Statement.MAX_CHARS;
-    if (!isReadable) {
-      code.effects.add(Effect.RUNS_UNREAD_CODE);
-    }
+    giveUpIf(!isReadable);
     // Only a backslash can make the lexer lose track of the quotes.
-    Consumer<SqlException> onMalformed =
-        _ -> addIf(text.indexOf('\\') >= 0, Effect.RUNS_UNREAD_CODE);
+    Consumer<SqlException> onMalformed = _ -> giveUpIf(text.indexOf('\\') >= 0);
     tokens = Lexemes.of(isReadable ? text : "", onMalformed);
     tokens.all().replaceAll(TextScan::withoutUnicodeEscapes);
   }
@@ -107,18 +113,24 @@ final class TextScan {
   }
 
   /** The body of a routine. */
-  static Code ofSource(String source, boolean isProgram) {
+  static Code ofSource(String source, boolean isProgram, boolean isTrigger) {
     Code code = new Code();
     TextScan scan = new TextScan(source, isProgram, 1, code);
+    scan.isTrigger = isTrigger;
     scan.run();
     code.forgoParameters();
     if (isProgram) {
       Declarations declared = new Declarations(scan.tokens);
-      scan.addIf(declared.hasUsersTypes, Effect.FIXES_TYPES);
+      scan.addIf(!declared.usersTypes.isEmpty(), Effect.FIXES_TYPES);
+      code.typeNames.addAll(declared.usersTypes);
       declared.unqualified.forEach(type -> code.use(Use.DECLARE, type));
     }
     // Which statements its callers have prepared is not known here.
-    scan.addIf(code.has(Effect.RUNS_PREPARED), Effect.RUNS_UNREAD_CODE);
+    scan.giveUpIf(code.has(Effect.RUNS_PREPARED));
+    if (isTrigger && code.has(Effect.RUNS_UNREAD_CODE)) {
+      scan.addIf(code.has(Effect.SPELLS_SET_CONFIG), Effect.KEEPS_UNREAD_STATE);
+      scan.addIf(code.has(Effect.SPELLS_CURRENT_SETTING), Effect.READS_UNREAD_STATE);
+    }
     return code;
   }
 
@@ -142,7 +154,7 @@ final class TextScan {
         isInDefinition = false;
       } else if (token.kind() == Lexer.Kind.SYMBOL) {
         // PostgreSQL may take it for white space, or for a part of a string.
-        addIf(!SYMBOL.matcher(token.text()).matches(), Effect.RUNS_UNREAD_CODE);
+        giveUpIf(!SYMBOL.matcher(token.text()).matches());
       }
     }
     for (Lexeme token : targetsEveryName ? tokens.all() : List.<Lexeme>of()) {
@@ -196,7 +208,7 @@ final class TextScan {
   private void takeSet(Lexemes statement) {
     SetCommand command = SetCommand.of(statement);
     if (command == null) {
-      code.effects.add(Effect.RUNS_UNREAD_CODE);
+      code.addUnreadable();
     } else if (command.setting() != null) {
       set(command.setting(), command.isLocal());
     }
@@ -222,15 +234,15 @@ final class TextScan {
         if (statement.at(at).is("language")) {
           String language = statement.at(at + 1).text();
           isSql = language.equals("sql");
-          addIf(isDo && !language.equals("plpgsql"), Effect.RUNS_UNREAD_CODE);
+          giveUpIf(isDo && !language.equals("plpgsql"));
         }
       }
       for (int at = 0; at < statement.size(); at++) {
         if (statement.at(at).isString()) {
           String body = statement.at(at).text();
-          takeNested(body, !isSql);
+          takeNested(body, !isSql, isDo);
           boolean goesOn = statement.at(at + 1).isString();
-          addIf(goesOn || body.equals(Code.ANY_NAME), Effect.RUNS_UNREAD_CODE);
+          giveUpIf(goesOn || body.equals(Code.ANY_NAME));
         }
       }
     }
@@ -243,10 +255,13 @@ final class TextScan {
     code.use(Use.CALL, CatalogGraph.ON_DEFINITION);
   }
 
-  private void takeNested(String text, boolean isNestedProgram) {
+  private void takeNested(String text, boolean isNestedProgram, boolean mayKeepState) {
     Code nested = new Code();
     new TextScan(text, isNestedProgram, depth + 1, nested).run();
     nested.forgoParameters();
+    if (!mayKeepState) {
+      nested.effects.remove(Effect.KEEPS_UNREAD_STATE);
+    }
     code.add(nested);
     addIf(text.indexOf('\\') >= 0 && !isNestedProgram, Effect.RUNS_UNREAD_CODE);
   }
@@ -321,6 +336,7 @@ final class TextScan {
       // It may follow EXPLAIN.
       case "create" -> define();
       case "execute" -> takeExecute(at);
+      case "exception" -> addIf(tokens.at(at + 1).is("when"), Effect.NOTICES_TIMEOUT);
       default -> addIf(OF_STATE.contains(keyword), Effect.READS_STATE);
     }
   }
@@ -389,21 +405,41 @@ final class TextScan {
       return;
     }
     if (isProgram) {
-      ComputedSql sql = ComputedSql.of(tokens.until(at + 1, AFTER_COMPUTED_SQL));
-      addIf(!sql.isWhole(), Effect.RUNS_UNREAD_CODE);
-      takeNested(sql.text(), false);
+      takeComputed(tokens.until(at + 1, AFTER_COMPUTED_SQL));
     } else {
       code.effects.add(Effect.RUNS_PREPARED);
     }
   }
 
+  private void takeComputed(Lexemes expression) {
+    ComputedSql sql = ComputedSql.of(expression);
+    boolean isPlain = ComputedSql.isPlainCommand(expression, tokens);
+    if (!sql.isWhole()) {
+      code.effects.add(Effect.RUNS_UNREAD_CODE);
+      addIf(!isTrigger, Effect.RUNS_GIVEN_SQL);
+      if (!isPlain && (!isTrigger || tokens.all().stream().anyMatch(TextScan::beginsSet))) {
+        code.addUnreadable();
+        code.effects.add(Effect.READS_UNREAD_STATE);
+      }
+    }
+    takeNested(sql.text(), false, !isPlain);
+  }
+
+  private static boolean beginsSet(Lexeme token) {
+    return token.isString() && token.text().regionMatches(true, 0, "set ", 0, 4);
+  }
+
   private void takeString(String value) {
     if (value.length() > MAX_SEARCHED_CHARS) {
       code.mayFixTime = true;
+      addIf(value.contains("set_config"), Effect.SPELLS_SET_CONFIG);
+      addIf(value.contains("current_setting"), Effect.SPELLS_CURRENT_SETTING);
       return;
     }
-    // A client's string may be run as SQL.
-    addIf(depth == 0 && value.contains("current_setting"), Effect.READS_ANY_SETTING);
+    if (value.indexOf('(') > 0) {
+      addIf(SETS_ANY_NAME.matcher(value).find(), Effect.SPELLS_SET_CONFIG);
+      addIf(READS_SETTING.matcher(value).find(), Effect.SPELLS_CURRENT_SETTING);
+    }
     code.mayFixTime |= TIME_WORD.matcher(value).find();
     if (value.indexOf('.') > 0) {
       notePossibleSettings(value, code);
@@ -415,6 +451,12 @@ final class TextScan {
         .matcher(text)
         .results()
         .forEach(found -> code.possibleSettings.add(Code.fold(found.group())));
+  }
+
+  private void giveUpIf(boolean condition) {
+    if (condition) {
+      code.addUnreadable();
+    }
   }
 
   private void addIf(boolean condition, Effect effect) {

@@ -67,6 +67,10 @@ record CatalogGraphTest(Path programs) {
         BEGIN ATOMIC DELETE FROM public.log; SELECT 1; END;
       CREATE FUNCTION put(text) RETURNS text STABLE LANGUAGE sql AS $$SELECT set_config($1, '', false)$$;
       CREATE FUNCTION tenant() RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT current_setting('a.b')$$;
+      CREATE FUNCTION is_admin() RETURNS bool IMMUTABLE RETURN pg_has_role('tidemark', 'USAGE');
+      CREATE FUNCTION alias(text) RETURNS text IMMUTABLE LANGUAGE internal AS 'show_config_by_name';
+      CREATE FUNCTION careful() RETURNS void LANGUAGE plpgsql AS 'BEGIN EXCEPTION WHEN OTHERS THEN END';
+      CREATE FUNCTION patient() RETURNS int SET lock_timeout = 0 RETURN 1;
       CREATE FUNCTION twice(int) RETURNS int IMMUTABLE LANGUAGE sql AS 'SELECT 2 * $1';
       CREATE FUNCTION run(text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE $1; END$$;
       CREATE FUNCTION note(text) RETURNS void LANGUAGE plpgsql
@@ -103,6 +107,7 @@ record CatalogGraphTest(Path programs) {
   private static final Set<Effect> UNSHOWN =
       Set.of(
           Effect.READS_STATE,
+          Effect.READS_UNREAD_STATE,
           Effect.NEEDS_OWN_TRANSACTION,
           Effect.RUNS_ROUTINES,
           Effect.CHANGES_SYNTAX,
@@ -185,6 +190,10 @@ record CatalogGraphTest(Path programs) {
           SELECT billing.reverse(2) | log writes_indirectly
           SELECT total(1) | app.sum
           SELECT tenant() | folds_state
+          SELECT is_admin() | folds_state
+          SELECT alias('a.b') | folds_state
+          SELECT careful() | notices_timeout
+          SELECT patient() | notices_timeout
           SELECT note('x') | log writes_indirectly
           SET LOCAL "App".user_id = 1; SET LOCAL statement_timeout = 5 | local:app.user_id sets_locally
           SELECT set_config('timezone', 'UTC', false) | changes_settings
@@ -227,6 +236,55 @@ record CatalogGraphTest(Path programs) {
           """)
   void aStatementReachesWhatTheCatalogHasItRun(String sql, String reach) throws SQLException {
     assertEquals(reach, reachOf(sql));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '^',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          void ^ BEGIN EXECUTE a; END ^ true
+          void ^ BEGIN EXECUTE 'SET ' || a; END ^ true
+          void ^ BEGIN a := a || ' LIMIT 1'; EXECUTE a; END ^ true
+          void ^ DECLARE s text := 'SELECT 1'; BEGIN IF true THEN s := a; END IF; EXECUTE s; END ^ true
+          void ^ BEGIN EXECUTE 'SELECT set_config(' || a || ', null, false)' || a; END ^ true
+          void ^ BEGIN EXECUTE 'SELECT * FROM log ORDER BY ' || a; END ^ false
+          void ^ BEGIN EXECUTE format('CREATE TABLE %s (a int)', a); END ^ false
+          void ^ DECLARE s text; BEGIN s := format('UPDATE %s', a); s := s || ' SET a = 1'; EXECUTE s; END ^ false
+          void ^ BEGIN PERFORM set_config(a, '', true); END ^ false
+          trigger ^ BEGIN EXECUTE TG_ARGV[0]; RETURN NEW; END ^ false
+          trigger ^ BEGIN EXECUTE 'SET ' || NEW.a; RETURN NEW; END ^ true
+          """)
+  void onlyCodeThatMayRunAnyCommandIsTakenToKeepState(String type, String body, boolean keeps)
+      throws SQLException {
+    admin.execute(
+        "CREATE FUNCTION probe(%s) RETURNS %s LANGUAGE plpgsql AS $$%s$$"
+            .formatted(type.equals("void") ? "a text" : "", type, body));
+    try {
+      Reach reach =
+          lookout.look().graph().reachOf(Statement.of("SELECT probe()", true, true).code());
+      assertEquals(keeps, reach.has(Effect.KEEPS_UNREAD_STATE));
+    } finally {
+      admin.execute("DROP FUNCTION probe");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '^',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          GD["user"] = a ^ true
+          $_SHARED{user} = $_[0]; ^ true
+          SD["n"] = SD.get("n", 0) + 1 ^ true
+          plpy.execute("SET " + a) ^ true
+          SD.setdefault("plan", plpy.prepare("UPDATE t SET a = 1")) ^ false
+          return set(a) ^ false
+          """)
+  void anInterpretersSourceShowsWhetherItKeepsState(String source, boolean keeps) {
+    assertEquals(keeps, CompiledRoutines.ofInterpreted(source).has(Effect.KEEPS_UNREAD_STATE));
   }
 
   @Test

@@ -167,13 +167,20 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
     }
   }
 
-  /** Takes the lock that the statement will, so that home cannot publish the table in between. */
+  /**
+   * Takes the lock that the statement will, so that home cannot publish the table in between. An
+   * owner may have given up the right to {@code LOCK} it, and then gives it the owner that it has.
+   */
   private static String locking(String tables) {
     return """
         FOR t IN SELECT oid FROM pg_catalog.pg_class WHERE oid %s
           AND relkind OPERATOR(pg_catalog.=) ANY ('{r,p}') AND pg_catalog.pg_has_role(relowner, 'USAGE')
           ORDER BY relispartition
-        LOOP EXECUTE pg_catalog.format('LOCK TABLE ONLY %%s', t); END LOOP;
+        LOOP EXECUTE (SELECT pg_catalog.format(
+            CASE WHEN pg_catalog.has_table_privilege(oid, 'UPDATE, DELETE, TRUNCATE')
+              THEN 'LOCK TABLE ONLY %%s' ELSE 'ALTER TABLE ONLY %%s OWNER TO %%s' END,
+            t, relowner::pg_catalog.regrole)
+          FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) t::pg_catalog.oid); END LOOP;
         """
         .formatted(tables);
   }

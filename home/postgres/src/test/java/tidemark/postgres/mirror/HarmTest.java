@@ -118,9 +118,24 @@ class HarmTest extends MirrorTest {
   }
 
   @Test
+  void anAppendOnlyTableThatIsJustBeingPublishedMayBecomeUnlogged() throws Exception {
+    setUp();
+    makeSmallTable();
+    app.run("REVOKE UPDATE, DELETE, TRUNCATE ON t FROM app");
+    if (Integer.parseInt(app.select("SHOW server_version_num")) >= 17_0000) {
+      app.run("REVOKE MAINTAIN ON t FROM app");
+    }
+    makeUnloggedWhileItIsPublished();
+  }
+
+  @Test
   void aTableThatIsJustBeingPublishedMayBecomeUnlogged() throws Exception {
     setUp();
     makeSmallTable();
+    makeUnloggedWhileItIsPublished();
+  }
+
+  private void makeUnloggedWhileItIsPublished() throws Exception {
     app.run("BEGIN", "ALTER PUBLICATION tidemark ADD TABLE t");
     CompletableFuture<Void> migration =
         inBackground(connect("app"), cleared("ALTER TABLE t SET UNLOGGED"));

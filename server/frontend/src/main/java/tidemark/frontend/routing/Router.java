@@ -146,12 +146,19 @@ public final class Router extends RoutedSession {
 
   @Override
   public void cancel() {
-    passage.cancel();
-    // A long statement may still be arriving.
-    if (waitingSinceNanos != 0 || (!isBusy() && !inbox.hasNoBytes())) {
+    boolean isRunning = passage.cancel() || isReplying();
+    if (waitingSinceNanos != 0 || (!isRunning && isStatementArriving())) {
       isCancelled = true;
       wake.run();
     }
+  }
+
+  private boolean isStatementArriving() {
+    if (inbox.fill()) {
+      wake.run();
+    }
+    return inbox.hasUncutBytes()
+        || !inbox.requests().stream().allMatch(WaitingMessage::onlyPrepares);
   }
 
   @Override
@@ -426,13 +433,12 @@ public final class Router extends RoutedSession {
         new Departure(cause, culprit, state.settings.readsAsWeDo, turnNanos(), routing.nowNanos());
     passage.send(
         group, why, isFallback, overdue > 0 ? 0 : PATIENCE_NANOS - earlierNanos - waitedNanos());
-    if (isCancelled) {
-      passage.cancel();
-    }
+    boolean isStillDue = isCancelled && !passage.cancel();
     if (isFallback && waitedNanos() > SITE_WAIT_NANOS) {
       overdue = inbox.requests().size();
     }
     finish(group);
+    isCancelled = isStillDue && passage.isInGroup();
   }
 
   /** A pipeline shares one allowance of time. */

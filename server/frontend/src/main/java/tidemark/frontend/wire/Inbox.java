@@ -119,7 +119,11 @@ public final class Inbox<R extends Request> {
 
   /** Whether the client's next byte starts the next request to be taken. */
   public boolean hasNoBytes() {
-    return isEmpty() && violation == null && splitter.isBetweenMessages();
+    return isEmpty() && violation == null && !hasUncutBytes();
+  }
+
+  public boolean hasUncutBytes() {
+    return !splitter.isBetweenMessages();
   }
 
   public boolean isFull() {

@@ -104,9 +104,11 @@ final class OwnStatements {
       return NONE;
     } else if (sql.contains("pg_conf_load_time()")) {
       return one(server.run(), true, false);
+    } else if (sql.startsWith("WITH RECURSIVE let_in")) {
+      return one(Postgres.DATABASE, new Long[] {0L});
     } else if (sql.contains("FROM pg_roles")) {
       return one(
-          Postgres.USER, "", new Long[] {0L, 0L, 0L}, true, Catalogs.ROLE, new Long[0], true, true);
+          Postgres.USER, "", new Long[] {0L, 0L, 0L}, true, Catalogs.ROLE, new Long[0], true);
     }
     return null;
   }

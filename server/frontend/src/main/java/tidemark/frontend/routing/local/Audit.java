@@ -112,7 +112,8 @@ final class Audit implements Pipe.Listener {
             question.settings.changed,
             Note.Need.FALLBACK,
             Note.Readers.NONE,
-            token);
+            token,
+            0);
     ByteWriter out = new ByteWriter().raw(open.message().bytes());
     question.messages.forEach(message -> out.raw(message.bytes()));
     pipe = routing.gateway.open(routing.loop, 0, this);

@@ -28,6 +28,7 @@ final class RoleChanges {
       throw Reasons.because("only PostgreSQL can check this change of role");
     }
     String id = Long.toString(Objects.requireNonNull(roles.get(wanted)).id());
+    state.rolesTaken = state.rolesTaken.with(wanted, id);
     state.changeSettings(settings -> settings.having(Profile.ROLE_ID, id), true);
   }
 }

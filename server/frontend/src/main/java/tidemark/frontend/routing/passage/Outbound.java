@@ -170,7 +170,9 @@ final class Outbound {
     if (!state.deferred.isEmpty()) {
       areSettingsInDoubt |= !state.settings.literals().equals(reporter.literals());
       reporter.onHandOver(state);
-      note(new Note.Replay(FramedMessage.fromText(state.handOver()), state.status));
+      Text first = textOf(group.getFirst());
+      boolean queriesNext = first != null && first.traits().isData && first.traits().keepsMeanings;
+      note(new Note.Replay(FramedMessage.fromText(state.handOver(queriesNext)), state.status));
       expectsTransaction = true;
     }
     if ((state.hasMetQuery || (state.status == 'I' && state.statementsRun > 0))

@@ -7,7 +7,9 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.frontend.gateway.Pipe;
+import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.state.RoutedSession;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
@@ -81,6 +83,10 @@ public final class Passage implements Pipe.Listener {
   private boolean owesToken;
   private boolean isInMessage;
   private boolean wasCancelled;
+
+  /** False while all that is unanswered is such as a client may send long before it goes on. */
+  private boolean isAnswerWanted;
+
   private boolean isInUpdate;
 
   private boolean groupHasFailed;
@@ -228,12 +234,16 @@ public final class Passage implements Pipe.Listener {
               state.settingsOutside().changed,
               need,
               client.admission.readers(),
-              onlyReads(requests) ? reckoning.ownChanges.expectedToken() : 0));
+              onlyReads(requests) ? reckoning.ownChanges.expectedToken() : 0,
+              state.settings.nanosOf("statement_timeout")));
       outbound.handOver(state.cursors);
     }
     if (!isBusy()) {
       pipe.expectAnswer(patienceNanos);
     }
+    isAnswerWanted =
+        (isAnswerWanted && !awaited.isEmpty())
+            || !requests.stream().allMatch(WaitingMessage::onlyPrepares);
     outbound.foresee(requests);
     for (WaitingMessage request : requests) {
       if (!isInGroup && !request.isOfCopy() && request.type != 'H') {
@@ -304,11 +314,14 @@ public final class Passage implements Pipe.Listener {
         : Note.Need.WRITE;
   }
 
-  public void cancel() {
-    if (pipe != null && !awaited.isEmpty()) {
-      wasCancelled = true;
-      pipe.interrupt();
+  /** Gives false if PostgreSQL is running nothing that the client can be waiting for. */
+  public boolean cancel() {
+    if (pipe == null || awaited.isEmpty() || !isAnswerWanted) {
+      return false;
     }
+    wasCancelled = true;
+    pipe.interrupt();
+    return true;
   }
 
   /** Rolls back whatever is open, and frees whatever is held. */
@@ -526,6 +539,10 @@ public final class Passage implements Pipe.Listener {
         isInGroup |= !owesReady();
       }
       case Note.Refused refused -> onRefused(refused, out);
+      case Note.Ended ended -> {
+        client.reporter.reportLabels(client.state, out);
+        client.end(FramedMessage.error("FATAL", new SqlException("57P01", ended.why())));
+      }
       case Note.Lost _ -> onFailure(true, out);
       default -> throw ByteReader.malformed();
     }
@@ -627,6 +644,11 @@ public final class Passage implements Pipe.Listener {
     forgetConnection();
     client.onGivingUp();
     recorder.drop();
+    if (error.is(SqlState.OVERLOADED) || error.is(SqlState.READ_REFUSED)) {
+      awaited.remarks().stream()
+          .filter(sent -> sent.text() != null && sent.text().kind() == Kind.READ)
+          .forEach(_ -> client.routing.refusedReads.increment());
+    }
     for (Awaited.Request<Outbound.Sent> first; (first = awaited.first()) != null; ) {
       if (!groupHasFailed) {
         groupHasFailed = true;

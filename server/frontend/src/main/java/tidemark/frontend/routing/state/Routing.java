@@ -22,6 +22,7 @@ public final class Routing extends LoopShare {
   public final Gateway gateway;
   public final LongAdder passedReads;
   public final LongAdder passedOthers;
+  public final LongAdder refusedReads;
   public final Audits audits;
   public final KeptAnswers kept;
   public final Verdicts verdicts = new Verdicts(formats);
@@ -50,6 +51,9 @@ public final class Routing extends LoopShare {
     String help = "Queries and Executes that were sent to PostgreSQL";
     passedReads = metrics.counter(name, help, "kind", "read");
     passedOthers = metrics.counter(name, help, "kind", "other");
+    refusedReads =
+        metrics.counter(
+            "tidemark_reads_refused_total", "Reads refused as not provably fresh, or shed");
     this.audits = audits;
     this.kept = kept;
   }

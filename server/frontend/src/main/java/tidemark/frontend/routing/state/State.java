@@ -101,6 +101,7 @@ public final class State {
   public @Nullable Outcomes outcomes;
   public @Nullable Savepoint savepoint;
   public boolean hasQueried;
+  public RolesTaken rolesTaken = RolesTaken.NONE;
 
   /** When the site began its transaction. */
   public long beganNanos;
@@ -140,6 +141,7 @@ public final class State {
     copy.outcomes = outcomes;
     copy.savepoint = savepoint;
     copy.hasQueried = hasQueried;
+    copy.rolesTaken = rolesTaken;
 
     copy.beganNanos = beganNanos;
     copy.statementsRun = statementsRun;
@@ -226,10 +228,15 @@ public final class State {
     return outcomes == null ? settings : outcomes.rolledBack;
   }
 
-  /** Leaves the transaction to PostgreSQL, and gives what brings it about there. */
-  public String handOver() {
+  /**
+   * Leaves the transaction to PostgreSQL, and gives what brings it about there.
+   *
+   * @param queriesNext whether the statement that follows takes a snapshot
+   */
+  public String handOver(boolean queriesNext) {
     // After a query, PostgreSQL refuses another isolation level.
     String sql = deferred + (hasQueried && status == 'T' ? "SELECT;" : "");
+    sql = rolesTaken.guarding(sql, status == 'T' && (hasQueried || queriesNext));
     forgetTransaction(false);
     return sql;
   }
@@ -241,6 +248,7 @@ public final class State {
     outcomes = null;
     savepoint = null;
     hasQueried = false;
+    rolesTaken = RolesTaken.NONE;
 
     deferred = "";
   }

@@ -55,6 +55,11 @@ public class WaitingMessage extends Request {
     return index < fetches.length ? fetches[index] : null;
   }
 
+  /** Whether it is a Parse, a Describe or a Close, which by itself runs nothing. */
+  public boolean onlyPrepares() {
+    return "PDC".indexOf(type) >= 0;
+  }
+
   public void keep(int index, Fetch<?> fetch) {
     if (index >= fetches.length) {
       fetches = Arrays.copyOf(fetches, 2 * index + 1);

@@ -24,7 +24,6 @@ import tidemark.core.ByteWriter;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** A cancel or a timeout stops a write wherever it has got to, and stops nothing else. */
@@ -134,8 +133,29 @@ class CancelsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCancelWhileNothingRunsStopsNothing(boolean hasBegunGroup) throws Exception {
+    if (hasBegunGroup) {
+      client.send(
+          parse("", "INSERT INTO file VALUES ('first')"),
+          bind("", ""),
+          execute("", 0),
+          FramedMessage.FLUSH);
+      client.until("C");
+    }
+    client.send(FramedMessage.about('C', 'S', "old"), parse("", "INSERT INTO file VALUES ('a')"));
+    // Nothing answers those, so a trip of another session's lets them arrive.
+    try (Session other = fronted.far()) {
+      other.read("SELECT random()");
+    }
+    client.cancel();
+    client.send(bind("", ""), execute("", 0), FramedMessage.SYNC);
+    answers(client);
+    assertEquals(hasBegunGroup ? "2" : "1", last(client, COUNT));
+  }
+
   @Test
-  @KnownBug(failsWith = "expected: <57014> but was: <53000>")
   void aTimeoutStopsAWriteThatWaitsForAConnection() throws Exception {
     try (RawClient one = new RawClient(fronted.port(Fronted.FAR), "app");
         RawClient other = new RawClient(fronted.port(Fronted.FAR), "app")) {

@@ -31,6 +31,11 @@ class CarriedStateTest {
             CREATE TABLE item (id serial PRIMARY KEY); GRANT SELECT ON item TO PUBLIC;
             CREATE FUNCTION run(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; END';
             CREATE FUNCTION answer(text, OUT value text) LANGUAGE plpgsql AS 'BEGIN EXECUTE $1 INTO value; END';
+            CREATE FUNCTION worth(text, OUT value text) LANGUAGE plpgsql AS $$BEGIN EXECUTE 'SELECT ' || $1 INTO value; END$$;
+            CREATE TABLE post (body text); CREATE TABLE post_audit (who text);
+            CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+              EXECUTE 'INSERT INTO ' || TG_ARGV[0] || ' (who) VALUES ($1)' USING current_user; RETURN NEW; END$$;
+            CREATE TRIGGER audit AFTER INSERT ON post FOR EACH ROW EXECUTE FUNCTION audit('post_audit');
             """);
     fronted.direct(
         "CREATE FUNCTION alike(text, text) RETURNS real AS '$libdir/pg_trgm', 'similarity' LANGUAGE c IMMUTABLE");
@@ -155,7 +160,7 @@ class CarriedStateTest {
 
   private static RawClient withLostSetting() throws IOException {
     RawClient client = connect();
-    runEach(client, "SET app.known = 1 / SELECT run('SET app' || '.hidden = 7')");
+    runEach(client, "SET app.known = 1 / SELECT run(concat('SET app', '.hidden = 7'))");
     assertEquals("7", ask(client, "SELECT current_setting('app' || '.hidden')"));
     takeConnection();
     return client;
@@ -167,13 +172,49 @@ class CarriedStateTest {
         "SELECT current_setting('app.hidden', true)",
         "SELECT current_setting('app' || '.hidden', true)",
         "SHOW app.hidden",
-        "SELECT answer('SELECT current_setting(''app.hidden'', true)')"
+        "SELECT answer('SELECT current_setting(''app.hidden'', true)')",
+        "SELECT answer(concat('SH', 'OW app', '.hidden'))",
+        "SELECT worth(concat('current_setting(''app', '.hidden'', true)'))",
+        "INSERT INTO post VALUES (current_setting('app.hidden', true))"
       })
   void aSessionEndsBeforeItCanMissASettingOfUnreadCodes(String read) throws Exception {
     try (RawClient client = withLostSetting()) {
       assertEquals("1", ask(client, "SELECT current_setting('app.known')" + ELSEWHERE));
       client.send(RawClient.query(read));
-      assertEnds(client, "a setting that was lost");
+      String reply = client.until("EZ").getLast();
+      assertTrue(reply.matches(".*FATAL.*57P01.*was lost.*"), reply);
+    }
+  }
+
+  @Test
+  void aSettingThatACallerSpellsOutCountsAsLostToo() throws Exception {
+    try (RawClient client = connect()) {
+      runEach(client, "SELECT worth('set_config(concat(''app'', ''.hidden''), ''7'', false)')");
+      takeConnection();
+      client.send(RawClient.query("SHOW app.hidden"));
+      assertEnds(client, "was lost");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO post VALUES ('set_config(name, current_setting(name), false)')",
+        "SELECT count(current_setting(name)) FROM pg_settings",
+        "SELECT current_setting('app.unset', true), worth('1')"
+      })
+  void ordinaryComputedSqlEndsNoSession(String sql) throws Exception {
+    try (RawClient client = connect()) {
+      runEach(client, "INSERT INTO post VALUES ('') / SELECT worth('1') / " + sql);
+      takeConnection();
+      runEach(client, sql);
+    }
+  }
+
+  @Test
+  void aValueEndsNoSessionThatHasLostASetting() throws Exception {
+    try (RawClient client = withLostSetting()) {
+      runEach(client, "INSERT INTO post VALUES ('current_setting(name)')");
     }
   }
 
@@ -200,7 +241,7 @@ class CarriedStateTest {
           RawClient.execute("", 0),
           FramedMessage.SYNC);
       assertEquals("1", RawClient.valuesIn(client.until("CE")));
-      assertEnds(client, "a setting that was lost");
+      assertEnds(client, "was lost");
     }
   }
 
@@ -216,11 +257,25 @@ class CarriedStateTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <true> but was: <false>")
   void unreadCodeFindsTheSettingThatUnreadCodeMade() throws Exception {
     try (RawClient client = withLostSetting()) {
       client.send(RawClient.query("SELECT answer('SHOW app' || '.hidden')"));
-      assertTrue(RawClient.valuesIn(client.until("EZ")).matches("7|57P01|08007"));
+      assertTrue(RawClient.valuesIn(client.until("EZ")).matches("7|57P01"));
+    }
+  }
+
+  @Test
+  void aSessionEndsBeforeItCanMissAnExtensionsState() throws Exception {
+    fronted.direct(
+        """
+        CREATE FUNCTION remember(real) RETURNS real AS '$libdir/pg_trgm', 'set_limit' LANGUAGE c;
+        CREATE FUNCTION recall() RETURNS real AS '$libdir/pg_trgm', 'show_limit' LANGUAGE c STABLE
+        """);
+    try (RawClient client = connect()) {
+      runEach(client, "SELECT remember(0.5)");
+      takeConnection();
+      client.send(RawClient.query("SELECT recall()"));
+      assertEnds(client, "was lost");
     }
   }
 

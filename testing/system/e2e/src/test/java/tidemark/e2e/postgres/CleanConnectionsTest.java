@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
@@ -176,6 +177,79 @@ class CleanConnectionsTest {
       fronted.direct(
           "ALTER TABLE price ALTER amount TYPE numeric(12, %d)".formatted(value.length() - 3));
       assertEquals(value, askOnce("app", "SELECT priced()"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          cost | CREATE DOMAIN mine.cost AS numeric(12, 2)
+          fee | ALTER DOMAIN mine.spare RENAME TO fee
+          blue.price | ALTER SCHEMA blue RENAME TO former; ALTER SCHEMA green RENAME TO blue
+          """)
+  void aRoutineHasTheTypeThatItsNameNowStandsFor(String type, String change) throws Exception {
+    fronted.direct(
+        """
+        DROP SCHEMA IF EXISTS mine, ours, blue, green, former CASCADE;
+        CREATE SCHEMA mine AUTHORIZATION app; CREATE SCHEMA ours AUTHORIZATION app;
+        CREATE SCHEMA blue AUTHORIZATION app; CREATE SCHEMA green AUTHORIZATION app;
+        CREATE DOMAIN ours.cost AS numeric(12, 0); CREATE DOMAIN ours.fee AS numeric(12, 0);
+        CREATE DOMAIN blue.price AS numeric(12, 0); CREATE DOMAIN green.price AS numeric(12, 2);
+        CREATE DOMAIN mine.spare AS numeric(12, 2);
+        CREATE FUNCTION ours.charged() RETURNS numeric LANGUAGE plpgsql SET search_path = mine, ours
+          AS 'DECLARE total %s := 10.35; BEGIN RETURN total; END'
+        """
+            .formatted(type));
+    String sql = "SELECT ours.charged() || ' ' || pg_backend_pid()";
+    Eventually.expect(
+        "two sessions on one backend", () -> askOnce("app", sql).equals(askOnce("app", sql)));
+    fronted.direct(change);
+    assertEquals("10.35", askOnce("app", "SELECT ours.charged()" + ELSEWHERE));
+  }
+
+  @Test
+  void aSettingStaysWithItsSessionWhenAComputedFieldMakesIt() throws Exception {
+    fronted.direct(
+        """
+        CREATE FUNCTION enter(item) RETURNS text RETURN set_config('app.field', 'mine', false);
+        CREATE FUNCTION field(r item, name text, OUT value text) LANGUAGE plpgsql
+          AS $$BEGIN EXECUTE format('SELECT ($1).%I', name) INTO value USING r; END$$
+        """);
+    String read = "SELECT current_setting('app.field', true) IS DISTINCT FROM 'mine'" + ELSEWHERE;
+    Eventually.expect(
+        "two sessions on one backend",
+        () -> {
+          String sql = "SELECT field(item, 'id') || pg_backend_pid() FROM item WHERE id = 1";
+          return askOnce("app", sql).equals(askOnce("app", sql));
+        });
+    try (RawClient client = connect("app")) {
+      assertEquals("mine", ask(client, "SELECT field(item, 'enter') FROM item WHERE id = 1"));
+      assertEquals("t", askOnce("app", read));
+      assertEquals("f", ask(client, read));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alias('app.who')", "named()"})
+  void aSessionGetsNoValueThatWasFoldedForAnother(String call) throws Exception {
+    fronted.direct(
+        """
+        CREATE OR REPLACE FUNCTION alias(text) RETURNS text IMMUTABLE LANGUAGE internal AS 'show_config_by_name';
+        CREATE OR REPLACE FUNCTION named() RETURNS text IMMUTABLE LANGUAGE sql
+          AS 'SELECT application_name FROM pg_stat_get_activity(pg_backend_pid())'
+        """);
+    String sql = "SELECT %s FROM item WHERE id = 1 ORDER BY random()".formatted(call);
+    try (RawClient ann = connect("app");
+        RawClient bob = connect("app")) {
+      ann.run("SET app.who = ann; SET application_name = ann");
+      bob.run("SET app.who = bob; SET application_name = bob");
+      prepare(ann, sql);
+      prepare(bob, sql);
+      for (int i = 0; i < 5; i++) {
+        assertEquals("ann bob", runPrepared(ann) + " " + runPrepared(bob));
+      }
     }
   }
 

@@ -42,6 +42,13 @@ class LockWaitsTest {
             CREATE TABLE stock (id int PRIMARY KEY, n int);
             CREATE TABLE note (id int PRIMARY KEY);
             INSERT INTO stock VALUES (1, 0), (2, 0), (3, 0), (4, 0);
+            CREATE TABLE seat (id int PRIMARY KEY, at timestamptz); INSERT INTO seat VALUES (1), (2);
+            CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
+              IF NEW.id < 0 THEN RAISE EXCEPTION 'no such seat'; END IF; NEW.at := now(); RETURN NEW; END$$;
+            CREATE TRIGGER stamp BEFORE UPDATE ON seat FOR EACH ROW EXECUTE FUNCTION stamp();
+            CREATE TABLE booking (id int PRIMARY KEY, failed bool); INSERT INTO booking VALUES (1);
+            CREATE FUNCTION book() RETURNS void LANGUAGE plpgsql AS $$BEGIN
+              UPDATE booking SET failed = false; EXCEPTION WHEN OTHERS THEN INSERT INTO booking VALUES (2, true); END$$;
             """);
     fronted.awaitLocal("SELECT count(*) FROM stock");
     while (SPARE.size() < POOL) {
@@ -96,6 +103,36 @@ class LockWaitsTest {
   }
 
   @Test
+  void otherRowsOfATableWithATriggerAreWrittenToo() throws Exception {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        Session holder = fronted.admin();
+        Session other = fronted.far()) {
+      holder.jdbc().setAutoCommit(false);
+      holder.read("SELECT id FROM seat WHERE id = 1 FOR UPDATE");
+      List<Future<String>> blocked = crowd(threads, "UPDATE seat SET at = NULL WHERE id = 1");
+      other.write("UPDATE seat SET at = NULL WHERE id = 2");
+      holder.jdbc().commit();
+      written(blocked);
+    }
+  }
+
+  @Test
+  void aRoutineThatCouldCatchATimeoutIsNotHurried() throws Exception {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        Session holder = fronted.admin();
+        Session other = fronted.far()) {
+      holder.jdbc().setAutoCommit(false);
+      holder.read("SELECT id FROM booking FOR UPDATE");
+      List<Future<String>> blocked = crowd(threads, "SELECT book()");
+      SQLException refusal = assertThrows(SQLException.class, () -> other.write("SELECT book()"));
+      assertEquals("53000", refusal.getSQLState());
+      holder.jdbc().commit();
+      written(blocked);
+      assertEquals("1", fronted.direct("SELECT count(*) FROM booking"));
+    }
+  }
+
+  @Test
   void aShortLockFailsNobody() throws Exception {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
         Session holder = fronted.admin();
@@ -118,7 +155,9 @@ class LockWaitsTest {
     Eventually.expect(
         "the pool to notice the waits",
         () -> fronted.cluster().metric("db-1", "tidemark_pool_lock_waits") >= POOL * 3 / 4);
-    assertTrue(Integer.parseInt(fronted.direct(WAITS)) < POOL);
+    // A hurried statement also waits for a moment, on the connection that is kept free.
+    Eventually.expect(
+        "a connection that does not wait", () -> Integer.parseInt(fronted.direct(WAITS)) < POOL);
     return outcomes;
   }
 

@@ -8,13 +8,11 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Session;
-import tidemark.testkit.KnownBug;
 
 class RefusedReadsTest {
   private static final String METRIC = "tidemark_reads_refused_total";
 
   @Test
-  @KnownBug(failsWith = "refusals counted")
   void aReadThatThePoolRefusesIsCounted(@TempDir Path dir) throws Exception {
     try (Fronted fronted = Fronted.start(dir, 20, 1, "CREATE TABLE item (id int PRIMARY KEY)");
         Session holder = fronted.far();

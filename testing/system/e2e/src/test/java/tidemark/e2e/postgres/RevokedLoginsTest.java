@@ -159,7 +159,11 @@ class RevokedLoginsTest {
         try {
           assertNotEquals("1000", session.read(READ));
         } catch (SQLException refusal) {
-          assertTrue(refusal.getSQLState().matches("28000|72000|53000|08..."), refusal::toString);
+          assertTrue(
+              refusal.getSQLState().matches("28000|72000|08...")
+                  || String.valueOf(refusal.getMessage())
+                      .contains("not confirmed this session's login"),
+              refusal::toString);
         }
       }
     }
@@ -249,6 +253,38 @@ class RevokedLoginsTest {
       session.read("SELECT pg_try_advisory_lock(8)");
       fronted.direct("REVOKE CONNECT ON DATABASE other FROM public");
       awaitEnd(session);
+    }
+  }
+
+  @Test
+  void aRevokedConnectOnAnotherDatabaseEndsASessionWhoseTokenHasExpired() throws Exception {
+    fronted.direct("CREATE DATABASE third");
+    fronted.direct(
+        """
+        CREATE ROLE t_gone LOGIN IN ROLE by_token; CREATE ROLE t_stays LOGIN IN ROLE by_token, guests;
+        GRANT CONNECT ON DATABASE third TO guests""");
+    directory.validTokens.add("brief");
+    int port = fronted.port(Fronted.FAR);
+    try (Session revoked = new Session(Fronted.connect(port, "third", "t_gone", "brief"));
+        Session kept = new Session(Fronted.connect(port, "third", "t_stays", "brief"))) {
+      revoked.read("SELECT random()");
+      kept.read("SELECT random()");
+      directory.validTokens.remove("brief");
+      for (String role : List.of("t_gone", "t_stays")) {
+        Eventually.expect(
+            "the token to be refused",
+            () -> {
+              try (var _ = Fronted.connect(port, "third", role, "brief")) {
+                return false;
+              } catch (SQLException _) {
+                return true;
+              }
+            });
+      }
+      fronted.direct("REVOKE CONNECT ON DATABASE third FROM public");
+      awaitEnd(revoked);
+      awaitNews("after_third");
+      assertTrue(kept.jdbc().isValid(30));
     }
   }
 

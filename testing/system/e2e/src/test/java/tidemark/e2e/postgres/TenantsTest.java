@@ -18,11 +18,11 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.testkit.KnownBug;
 
 /** However a session chooses its tenant, the site shows it the rows that PostgreSQL would. */
 class TenantsTest {
@@ -247,12 +247,21 @@ class TenantsTest {
     }
   }
 
-  @Test
-  @KnownBug(failsWith = "the second tenant's row")
-  void aLocalRoleKeepsItsRightsWhenItsTransactionLeavesTheSite() throws Exception {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT tenant FROM doc | SELECT id, random() FROM of_two
+          SHOW role | SELECT id, random() FROM of_two
+          SHOW role | LOCK of_two IN ACCESS SHARE MODE; TABLE of_two
+          SAVEPOINT s; SET LOCAL ROLE kept | ROLLBACK TO s; TABLE of_two
+          """)
+  void aLocalRoleKeepsItsRightsWhenItsTransactionLeavesTheSite(String inSite, String passed)
+      throws Exception {
     fronted.direct(
         """
-        CREATE ROLE one ROLE guest; CREATE ROLE two ROLE guest;
+        CREATE ROLE one ROLE guest; CREATE ROLE two ROLE guest; CREATE ROLE kept ROLE guest;
         CREATE TABLE of_two (id int PRIMARY KEY); INSERT INTO of_two VALUES (1);
         GRANT SELECT ON of_two TO two; ALTER TABLE of_two OWNER TO app;
         """);
@@ -261,16 +270,34 @@ class TenantsTest {
       Eventually.expect(
           "the site to follow the change of role",
           () ->
-              !ask(client, "ROLLBACK", "BEGIN", "SET LOCAL ROLE one", READ).isEmpty()
+              !ask(client, "ROLLBACK", READ, "BEGIN", "SET LOCAL ROLE one", inSite).isEmpty()
                   && isLocal(client)
                   && fronted
                       .direct(
                           "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle in transaction' AND usename = 'guest'")
                       .equals("0"));
       fronted.direct("ALTER ROLE one RENAME TO other; ALTER ROLE two RENAME TO one");
-      assertFalse(givesRows(client, "SELECT id, random() FROM of_two"), "the second tenant's row");
+      assertFalse(givesRows(client, passed), "the second tenant's row");
     } finally {
-      fronted.direct("DROP TABLE of_two; DROP ROLE IF EXISTS one, two, other");
+      fronted.direct("DROP TABLE of_two; DROP ROLE IF EXISTS one, two, other, kept");
+    }
+  }
+
+  @Test
+  void aLocalRoleLeavesTheIsolationLevelOpen() throws Exception {
+    fronted.direct("CREATE ROLE \"Odd 'one\" ROLE guest");
+    try (RawClient client = far()) {
+      client.run("SET tidemark.max_staleness = 0");
+      assertEquals(
+          List.of("Odd 'one repeatable read"),
+          ask(
+              client,
+              "BEGIN",
+              "SET LOCAL ROLE \"Odd 'one\"",
+              "LOCK doc IN ACCESS SHARE MODE",
+              "SET TRANSACTION ISOLATION LEVEL REPEATABLE READ",
+              "SELECT current_user || ' ' || current_setting('transaction_isolation')",
+              "COMMIT"));
     }
   }
 
