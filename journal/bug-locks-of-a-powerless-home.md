@@ -26,17 +26,17 @@ size, which is why the first fix nearly always passed.
 
 ## The fix
 
-The timeout is back, at 10 s. The socket's buffer is 64 KB, and a paused connection reads 256 KB every 3 s.
+The timeout is back, at 10 s. The socket's buffer is 64 KB, and a paused connection reads twice what its socket holds every 3 s. [A later fix](bug-slow-reader-loses-its-result.md) made that much less.
 
 Having the surviving home nodes end the dead one's backends would do nothing for a lone home node. They would also need each role's password, or the
 right to signal backends.
 
 ## What it costs
 
-A client that stops reading in the middle of a large result has home hold 85 KB more each second. At 96 MB, or 6 MB if the heap is short,
-home stops reading and PostgreSQL ends the connection. That takes about 20 minutes. The smaller buffer limits one connection to about 100 KB
+A client that stops reading in the middle of a large result has home hold more each second. At 96 MB, or 6 MB if the heap is short,
+home stops reading and PostgreSQL ends the connection. The smaller buffer limits one connection to about 100 KB
 for each round trip between home and PostgreSQL.
 
 ## Tests
 
-`SessionDetailsTest.postgresDoesNotTakeAClientThatStopsReadingForASilentHome` is again as it was when it failed.
+`SessionDetailsTest.postgresDoesNotTakeAClientThatStopsReadingForASilentHome`, which failed with the first fix.

@@ -176,8 +176,11 @@ final class Residue {
    * A superuser can take any role. A login that starts in another role does not show if it is one.
    */
   boolean mayBeOfSuperuser() {
-    return "on".equals(profile.reported().get("is_superuser"))
-        || !"none".equals(profile.settings().get("role"));
+    return "on".equals(profile.reported().get("is_superuser")) || startsInRole();
+  }
+
+  private boolean startsInRole() {
+    return !profile.settings().getOrDefault("role", "none").equals("none");
   }
 
   boolean hasFixedTypes() {
@@ -281,7 +284,7 @@ final class Residue {
     if (wanted.equals(settings)) {
       return Restoration.NONE;
     }
-    Restoration change = Restoration.between(settings, wanted);
+    Restoration change = Restoration.between(settings, wanted, startsInRole());
     Map<String, String> before = parsingSettings;
     setSettings(wanted);
     hasOwnPlans |= hasPlans && !before.equals(parsingSettings);

@@ -21,14 +21,20 @@ import tidemark.passthrough.wire.SettingSql;
 record Restoration(String sql, Map<String, String> roles) {
   static final Restoration NONE = new Restoration("", Map.of());
 
-  /** Changes a connection's settings from some to others. */
-  static Restoration between(Map<String, String> from, Map<String, String> to) {
+  /**
+   * Changes a connection's settings from some to others, with the rights of its login.
+   *
+   * @param startsInRole whether a reset gives it another role than that
+   */
+  static Restoration between(
+      Map<String, String> from, Map<String, String> to, boolean startsInRole) {
     Map<String, String> roles = new HashMap<>(to);
     roles.keySet().removeIf(name -> !isOfRoles(name));
     StringBuilder sql = new StringBuilder();
     if (!roles.isEmpty() || from.keySet().stream().anyMatch(Restoration::isOfRoles)) {
       sql.append(SessionSql.RESET_ROLES);
     }
+    sql.append(startsInRole ? "SET ROLE NONE;" : "");
     for (String name : from.keySet()) {
       if (!to.containsKey(name) && !isOfRoles(name)) {
         sql.append(setting(name, null));
@@ -40,7 +46,7 @@ record Restoration(String sql, Map<String, String> roles) {
             sql.append(setting(name, value.equals(Profile.AS_RESET) ? null : value));
           }
         });
-    return new Restoration(sql.toString(), roles);
+    return new Restoration(sql + (startsInRole ? "RESET ROLE;" : ""), roles);
   }
 
   private static boolean isOfRoles(String name) {

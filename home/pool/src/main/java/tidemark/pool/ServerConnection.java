@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.ByteWriter;
-import tidemark.core.Heap;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -36,13 +35,6 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
 
   /** Linux doubles it. */
   static final int RECEIVE_BYTES = 64 << 10;
-
-  // PostgreSQL takes a window that stays shut for ten seconds for a dead home, as Residue asks it
-  // to. So a paused connection goes on reading a little, for about 20 minutes. It takes twice what
-  // its socket can hold, since a window that opens by less may count as shut.
-  private static final long SIP_NANOS = 3 * Scheduler.SECONDS;
-  private static final int SIP_BYTES = 4 * RECEIVE_BYTES;
-  private static final int MAX_SIPPED_BYTES = 96 << 20;
 
   /** Whoever is using the connection. */
   interface Listener {
@@ -84,14 +76,13 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
 
   private final PoolThread scheduler;
   private final Splitter splitter = new Splitter("DdV", MAX_WHOLE_BYTES);
+  private final Sips sips;
   private Listener listener;
   private byte[] key = {};
   private @Nullable IntConsumer awaitsByte;
   private @Nullable ByteBuf unsent;
   private @Nullable OwnQuery ownQuery;
   private int unseenCloses;
-  private long sipsUntilBytes;
-  private boolean willSip;
   private boolean isPaused;
   private boolean isDelivering;
   private boolean hasEnded;
@@ -103,6 +94,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     this.login = login;
     madeNanos = scheduler.nowNanos();
     this.listener = listener;
+    sips = new Sips(scheduler, channel, splitter::queuedBytes);
     channel.pipeline().addLast(this);
   }
 
@@ -216,38 +208,18 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   void pause() {
     isPaused = true;
     channel.config().setAutoRead(false);
-    sipsUntilBytes = 0;
-    sipSoon();
-  }
-
-  private void sipSoon() {
-    if (!willSip) {
-      willSip = true;
-      scheduler.schedule(SIP_NANOS, this::sip);
-    }
-  }
-
-  private void sip() {
-    willSip = false;
-    if (isPaused && !isClosed && !hasEnded) {
-      int maxBytes = Heap.isShort() ? MAX_SIPPED_BYTES / 16 : MAX_SIPPED_BYTES;
-      sipsUntilBytes = Math.min(splitter.queuedBytes() + SIP_BYTES, maxBytes);
-      goOnSipping();
-      sipSoon();
-    }
-  }
-
-  private void goOnSipping() {
-    if (isPaused && splitter.queuedBytes() < sipsUntilBytes) {
-      channel.read();
-    }
+    sips.start();
   }
 
   void resume() {
     if (isPaused) {
       isPaused = false;
-      channel.config().setAutoRead(true);
       deliver();
+      // What has been sipped goes first, and may well pause it again.
+      if (!isPaused) {
+        sips.stop();
+        channel.config().setAutoRead(true);
+      }
     }
   }
 
@@ -294,7 +266,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     } else if (!isClosed) {
       splitter.add(bytes);
       scheduler.guarded(this::deliver);
-      goOnSipping();
+      sips.onRead(bytes.length);
     }
   }
 

@@ -29,8 +29,7 @@ final class SessionSql {
   static final String POSITION = "SELECT pg_catalog.pg_current_wal_insert_lsn();";
 
   /** That of the role whose rights the session has. */
-  static final String ROLE_ID =
-      "(SELECT oid::pg_catalog.text FROM pg_catalog.pg_roles WHERE rolname OPERATOR(pg_catalog.=) CURRENT_USER)";
+  static final String ROLE_ID = idOfRole("CURRENT_USER") + "::pg_catalog.text";
 
   static final String NOT_OF_TRANSACTION =
       "name OPERATOR(pg_catalog.!~) '^transaction_(isolation|read_only|deferrable)$'";
@@ -58,6 +57,11 @@ final class SessionSql {
       """;
 
   private SessionSql() {}
+
+  /** A role may have no right to read {@code pg_roles}. */
+  static String idOfRole(String name) {
+    return "pg_catalog.quote_ident(%s)::pg_catalog.regrole::pg_catalog.oid".formatted(name);
+  }
 
   /** Rows of a name, a value, and whether a login could not set it again by itself. */
   static String listedSettings(String user) {

@@ -388,7 +388,7 @@ public final class CacheNode implements Backend {
 
     @Override
     public void fail(SqlException error) {
-      entrance.onError(error);
+      entrance.onError(error, holdings != null && holdings.log.catalog().origin() != null);
       reply.fail(error);
     }
   }

@@ -109,11 +109,14 @@ final class Entrance {
     Objects.requireNonNull(reads.get(source)).increment();
   }
 
-  void onError(SqlException error) {
+  /**
+   * @param fallsBack whether PostgreSQL is asked for what the cache cannot prove fresh
+   */
+  void onError(SqlException error, boolean fallsBack) {
     if (error.state().equals(SqlState.OVERLOADED)) {
       shed.increment();
       refused.increment();
-    } else if (error.state().equals(SqlState.READ_REFUSED)) {
+    } else if (error.state().equals(SqlState.READ_REFUSED) && !fallsBack) {
       refused.increment();
     }
   }

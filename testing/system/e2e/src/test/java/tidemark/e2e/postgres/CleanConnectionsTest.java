@@ -310,6 +310,40 @@ class CleanConnectionsTest {
   }
 
   @Test
+  void aSettingThatOnlyTheLoginMaySetMovesThoughItStartsInAnotherRole() throws Exception {
+    fronted.direct(
+        """
+        CREATE ROLE deploy LOGIN IN ROLE visitor; ALTER ROLE deploy SET role = visitor;
+        GRANT SET ON PARAMETER session_replication_role TO deploy
+        """);
+    String read = "SELECT current_user || ' ' || current_setting('session_replication_role')";
+    try (RawClient client = connect("deploy")) {
+      client.run("SET ROLE NONE; SET session_replication_role = replica");
+      assertEquals("visitor origin", askOnce("deploy", read + ELSEWHERE));
+      assertEquals("deploy replica", ask(client, read + ELSEWHERE));
+      client.run("RESET ROLE");
+      assertEquals("visitor origin", askOnce("deploy", read + ELSEWHERE));
+      assertEquals("visitor replica", ask(client, read + ELSEWHERE));
+    }
+  }
+
+  @Test
+  void aRoleThatMayNotListRolesCanBeTaken() throws Exception {
+    fronted.direct(
+        """
+        CREATE ROLE "A tenant"; CREATE ROLE lodger LOGIN IN ROLE "A tenant";
+        GRANT SELECT ON pg_roles TO app, lodger; REVOKE SELECT ON pg_roles FROM PUBLIC
+        """);
+    try (RawClient client = connect("lodger")) {
+      assertEquals("", ask(client, "SET ROLE \"A tenant\""));
+      assertEquals("lodger", askOnce("lodger", "SELECT current_user" + ELSEWHERE));
+      assertEquals("A tenant", ask(client, "SELECT current_user" + ELSEWHERE));
+    } finally {
+      fronted.direct("GRANT SELECT ON pg_roles TO PUBLIC");
+    }
+  }
+
+  @Test
   void aSettingOfAnyNameStaysWithItsSession() throws Exception {
     String read = "SELECT coalesce(current_setting('transaction.who', true), 'none')" + ELSEWHERE;
     try (RawClient client = connect("app")) {

@@ -129,7 +129,7 @@ class SessionDetailsTest {
       client.run("SET tcp_user_timeout = 5000");
       client.send(
           RawClient.query("SELECT repeat('x', 9999), random() FROM generate_series(1, 4000)"));
-      Thread.sleep(7_000);
+      Thread.sleep(14_000);
       assertTrue(client.until("Z").contains("C SELECT 4000|"));
     }
   }

@@ -1,0 +1,84 @@
+package tidemark.pool;
+
+import static tidemark.pool.ServerConnection.RECEIVE_BYTES;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelOption;
+import java.util.function.LongSupplier;
+import tidemark.core.Heap;
+import tidemark.core.Scheduler;
+
+/**
+ * Has a paused connection go on reading a little. PostgreSQL takes a window that stays shut for ten
+ * seconds for a dead home, as {@link Residue} asks it to. A window that opens by less than the
+ * socket holds may count as shut, so the socket is made small until the reader has caught up.
+ */
+final class Sips {
+  private static final int SMALL_RECEIVE_BYTES = 2 << 10;
+  private static final long PERIOD_NANOS = 3 * Scheduler.SECONDS;
+  private static final int MAX_HELD_BYTES = 96 << 20;
+
+  private final Scheduler scheduler;
+  private final Channel channel;
+  private final LongSupplier heldBytes;
+  private int receiveBytes = RECEIVE_BYTES;
+  private long owedBytes;
+  private boolean isWanted;
+  private boolean willSip;
+
+  /** Whether the reader has caught up in this period, and so is not that slow. */
+  private boolean hasCaughtUp;
+
+  /**
+   * @param heldBytes what has been read and waits for the reader
+   */
+  Sips(Scheduler scheduler, Channel channel, LongSupplier heldBytes) {
+    this.scheduler = scheduler;
+    this.channel = channel;
+    this.heldBytes = heldBytes;
+  }
+
+  void start() {
+    isWanted = true;
+    if (!willSip) {
+      willSip = true;
+      hasCaughtUp = false;
+      scheduler.schedule(PERIOD_NANOS, this::sip);
+    }
+  }
+
+  /** The connection reads freely again. */
+  void stop() {
+    isWanted = false;
+    hasCaughtUp = true;
+    owedBytes = 0;
+    resize(RECEIVE_BYTES);
+  }
+
+  void onRead(int bytes) {
+    owedBytes = Math.max(0, owedBytes - bytes);
+    if (owedBytes > 0) {
+      channel.read();
+    }
+  }
+
+  private void sip() {
+    willSip = false;
+    if (isWanted && channel.isOpen()) {
+      if (heldBytes.getAsLong() < (Heap.isShort() ? MAX_HELD_BYTES / 16 : MAX_HELD_BYTES)) {
+        // Twice what the socket holds.
+        owedBytes = Math.max(owedBytes, 4L * receiveBytes);
+        resize(hasCaughtUp ? RECEIVE_BYTES : SMALL_RECEIVE_BYTES);
+        channel.read();
+      }
+      start();
+    }
+  }
+
+  private void resize(int bytes) {
+    if (bytes != receiveBytes && channel.isOpen()) {
+      receiveBytes = bytes;
+      channel.config().setOption(ChannelOption.SO_RCVBUF, bytes);
+    }
+  }
+}
