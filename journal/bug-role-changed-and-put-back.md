@@ -12,7 +12,7 @@
 | A restrictive policy, with `track_counts` off | 46 of 8,624 | 0 of 573, all from PostgreSQL |
 
 We had expected PostgreSQL never to give the secret. In the first three it did, 3 to 16 times in about 17,000 reads: a change of a role locks no table, so a statement can check its rights before the commit and take its
-snapshot after. But that needs a statement that straddles the commit. The site gave the secret for as long as the seal stood. By reading, an answer that was kept from PostgreSQL during such a moment would have outlived it too.
+snapshot after. But that needs a statement that straddles the commit. The site gave the secret for as long as the seal stood. An answer that was kept from PostgreSQL during such a moment [outlived it for good](bug-answer-outlived-what-came-and-went.md).
 
 **Cause.** Roles are hashed by value, since only a superuser sees their rows' versions, and a membership that has gone is in no snapshot. The policies' traces are counted by statistics, which `track_counts` turns off.
 
@@ -23,9 +23,10 @@ snapshot after. But that needs a statement that straddles the commit. The site g
 | **Count the pages that one connection reads to look every role up again, by `EXPLAIN`** | Chosen. It needs no statistics. |
 
 **Fix.** `RoleTraces` counts such look-ups on the connection that reads the catalog, and the count is part of the hash. A role that is new does not count. The heartbeats ask the same questions only to call for that look.
+A change of the memberships counts only if their index also has a dead entry of a role that exists: without that, each new member of a group ended all kept answers.
 The first version let the reading connection's own glance ask them too, which wiped out the trace. With `track_counts` off, tables with row-level security are passed through, and no answer of PostgreSQL's is kept beyond a seal,
 since a function that came and went cannot be seen either. A policy that came and went now also ends the kept answers of guarded tables.
 
-**Cost.** A new password, or any change of a membership, now ends all kept answers. Each heartbeat looks up every role's name in its process's cache.
+**Cost.** A new password, or a membership that is taken from a role which still exists, now ends all kept answers. Each heartbeat looks up every role's name in its process's cache.
 
 **Tests.** `SteadyMigrationsTest.norWhileARoleWasOtherwise` and `aTableWhosePoliciesCannotBeWatchedIsPassedThrough`, and three more changes in `CatalogChangesTest`.

@@ -334,7 +334,7 @@ public final class CatalogReader {
             JOIN pg_class i ON i.oid = indexrelid JOIN pg_am a ON a.oid = i.relam
             JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = indexrelid
             WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR amname <> 'btree')),
-          relnatts
+          relnatts, relhassubclass
         %s AND relkind IN ('r', 'p') AND c.oid = ANY (%s)
         """
             .formatted(
@@ -368,7 +368,8 @@ public final class CatalogReader {
               indexes.getOrDefault(oid, List.of()),
               row.getBoolean(15),
               new TreeSet<>(ids(row, 16)),
-              row.getInt(17));
+              row.getInt(17),
+              row.getBoolean(18));
         });
   }
 

@@ -12,25 +12,53 @@ import tidemark.postgres.connect.Link;
  * Shows that a role may have been altered and put back, or a membership granted and revoked,
  * between two looks of one connection.
  *
- * <p>A server process forgets a role's name at any change to that role, and who is a member of what
- * at any change to a membership. Asking again then reads pages, which {@code EXPLAIN} counts even
- * while {@code track_counts} is off.
+ * <p>A server process forgets a role's name at any change to that role. Asking again then reads
+ * pages, which {@code EXPLAIN} counts even while {@code track_counts} is off. It forgets all
+ * memberships at a change to any, and one that has gone leaves an entry in the catalog's index, as
+ * with {@link PolicyTraces}.
  */
 final class RoleTraces {
   /** Nothing else on the connection may look a role up by its name, but for a built-in one. */
-  static final String NAME_QUESTION = "to_regrole(quote_ident(rolname))";
+  private static final String NAME_QUESTION = "to_regrole(quote_ident(rolname))";
 
   /** No role has these ids, so nothing else asks this either. */
-  static final String MEMBERSHIP_QUESTION = "pg_has_role(1::oid, 2::oid, 'MEMBER')";
+  private static final String MEMBERSHIP_WIRE =
+      Wire.on("pg_auth_members_member_role_index", "pg_has_role(1::oid, 2::oid, 'MEMBER')");
+
+  /** Two wires for another connection, which trip whenever there may be a trace. */
+  static final String WIRES =
+      Wire.on(
+              "pg_authid_rolname_index",
+              "(SELECT count(%s) FROM pg_roles)".formatted(NAME_QUESTION))
+          + ", "
+          + MEMBERSHIP_WIRE;
+
+  private static final String ENTRIES_MET =
+      """
+      (pg_stat_get_xact_tuples_returned('pg_auth_members_member_role_index'::regclass)
+        + pg_stat_get_xact_tuples_returned('pg_auth_members_role_member_index'::regclass))
+      """;
+
+  /** The wire, and then the entries of existing roles that are no longer, or not yet, visible. */
+  private static final String MEMBERSHIPS =
+      """
+      SELECT %1$s, -%2$s - (SELECT count(*) FROM pg_auth_members
+        WHERE member = ANY (ARRAY(SELECT oid FROM pg_roles))) + %2$s
+      """
+          .formatted(MEMBERSHIP_WIRE, ENTRIES_MET);
+
+  /** A null puts the settings back. */
+  private static final String OTHER_SCANS =
+      "SELECT set_config('enable_seqscan', %1$s, true), set_config('enable_bitmapscan', %1$s, true)";
 
   private static final String IS_KNOWN = "oid IN (SELECT unnest(?::text::oid[]))";
 
   private static final String ASK_AGAIN =
       """
       EXPLAIN (ANALYZE, BUFFERS, TIMING off, FORMAT JSON)
-      SELECT count(%s), %s FROM pg_roles WHERE %s
+      SELECT count(%s) FROM pg_roles WHERE %s
       """
-          .formatted(NAME_QUESTION, MEMBERSHIP_QUESTION, IS_KNOWN);
+          .formatted(NAME_QUESTION, IS_KNOWN);
 
   private static final String ASK_AFTER_NEW =
       """
@@ -51,6 +79,10 @@ final class RoleTraces {
   Supplier<String> ask(Batch batch) {
     batch.each(ASK_AGAIN, row -> changes += hasLookedUp(row.getString(1)) ? 1 : 0, knownRoles);
     batch.each(ASK_AFTER_NEW, row -> knownRoles = row.getString(1), knownRoles);
+    batch.execute(OTHER_SCANS.formatted("'off'"));
+    batch.each(
+        MEMBERSHIPS, row -> changes += Wire.hasTripped(row, 1) && row.getLong(4) != 0 ? 1 : 0);
+    batch.execute(OTHER_SCANS.formatted("NULL"));
     return () -> changes + " ";
   }
 

@@ -99,6 +99,7 @@ public record ServerCatalog(
    * @param isLarge by PostgreSQL's estimate of its rows
    * @param indexedOtherwise the numbers of the columns in indexes other than plain B-trees
    * @param width how many columns it has ever had
+   * @param hasHadChildren or partitions. Then another can come and go without altering it.
    */
   public record Relation(
       long oid,
@@ -121,7 +122,8 @@ public record ServerCatalog(
       List<Btree> indexes,
       boolean isLarge,
       Set<Long> indexedOtherwise,
-      int width) {
+      int width,
+      boolean hasHadChildren) {
     Attribute column(int number) {
       return columns.stream().filter(column -> column.number == number).findAny().orElseThrow();
     }

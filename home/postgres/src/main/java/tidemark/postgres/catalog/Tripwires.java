@@ -59,19 +59,11 @@ public final class Tripwires {
 
   /** Three columns, of which the first and the last differ if a function has changed. */
   public static final String ROUTINE_WIRE =
-      wire("pg_proc_proname_args_nsp_index", "to_regproc('tidemark_tripwire')");
+      Wire.on("pg_proc_proname_args_nsp_index", "to_regproc('tidemark_tripwire')");
 
   /** The text is no constant, as the planner would then make the call. */
   private static final String TEXT_SEARCH_WIRE =
-      wire("pg_ts_config_map_index", "to_tsvector('pg_catalog.simple', left(current_user, 0))");
-
-  /** For what the hash of the small catalogs misses. See {@link RoleTraces}. */
-  private static final String ROLE_WIRES =
-      wire(
-              "pg_authid_rolname_index",
-              "(SELECT count(%s) FROM pg_roles)".formatted(RoleTraces.NAME_QUESTION))
-          + ", "
-          + wire("pg_auth_members_member_role_index", RoleTraces.MEMBERSHIP_QUESTION);
+      Wire.on("pg_ts_config_map_index", "to_tsvector('pg_catalog.simple', left(current_user, 0))");
 
   private static final String GLANCE =
       """
@@ -89,7 +81,7 @@ public final class Tripwires {
           .formatted(RELATION_WIRE, ROUTINE_WIRE, Fingerprint.SMALL_CATALOGS, TEXT_SEARCH_WIRE);
 
   /** A glance. It may follow other statements in one round trip. */
-  public static final String QUERY = GLANCE.formatted(ROLE_WIRES);
+  public static final String QUERY = GLANCE.formatted(RoleTraces.WIRES);
 
   /** On the reader's link, the roles' wires would wipe out its {@link RoleTraces}. */
   private static final String OWN_QUERY = GLANCE.formatted("0, 0, 0, 0, 0, 0");
@@ -135,15 +127,6 @@ public final class Tripwires {
     roleTraces = reader.roleTraces;
     this.onFullLook = onFullLook;
     own = new Wires(link);
-  }
-
-  private static String wire(String index, String question) {
-    String scans = "pg_stat_get_xact_numscans('%s'::regclass)".formatted(index);
-    return String.join(", ", scans, question, scans);
-  }
-
-  private static boolean hasTripped(ResultSet row, int wireColumn) throws SQLException {
-    return row.getLong(wireColumn) != row.getLong(wireColumn + 2);
   }
 
   /** Gives a snapshot, and the hash as it is then or later. */
@@ -251,9 +234,11 @@ public final class Tripwires {
       if (row.getLong(2) != row.getLong(1) || !row.getBoolean(3)) {
         stirred.add(Stir.RELATIONS);
       }
-      boolean routines = hasTripped(row, 4) || hasTripped(row, 8) || !row.getBoolean(3);
+      boolean routines = Wire.hasTripped(row, 4) || Wire.hasTripped(row, 8) || !row.getBoolean(3);
       boolean others =
-          !row.getString(7).equals(smallCatalogs) || hasTripped(row, 11) || hasTripped(row, 14);
+          !row.getString(7).equals(smallCatalogs)
+              || Wire.hasTripped(row, 11)
+              || Wire.hasTripped(row, 14);
       smallCatalogs = row.getString(7);
       statement.getMoreResults();
       String now = rowOf(statement).getString(1);

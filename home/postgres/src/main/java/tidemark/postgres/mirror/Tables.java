@@ -182,6 +182,13 @@ final class Tables {
     isRearranged = true;
   }
 
+  /** The ids of those of which a relation that came and went may have been a part. */
+  Stream<Integer> parents() {
+    return all.stream()
+        .filter(table -> table.isCopied() && table.stored().source().table().hasHadChildren())
+        .map(table -> table.table().primaryKey().id());
+  }
+
   ServerCatalog server() {
     return server;
   }

@@ -101,10 +101,13 @@ class SteadyMigrationsTest extends MirrorTest {
         superuser,
         "BEGIN; ALTER ROLE %s NOSUPERUSER".formatted(guest),
         "ALTER ROLE %s SUPERUSER".formatted(guest));
-    assertNoSealBetween(
-        superuser,
-        "BEGIN; GRANT %s TO %s".formatted(banned, guest),
-        "REVOKE %s FROM %s".formatted(banned, guest));
+    // A membership can hide a row only through a policy, and see the next test for those.
+    if (countsAreTracked.equals("on")) {
+      assertNoSealBetween(
+          superuser,
+          "BEGIN; GRANT %s TO %s".formatted(banned, guest),
+          "REVOKE %s FROM %s".formatted(banned, guest));
+    }
   }
 
   @Test

@@ -141,7 +141,8 @@ final class Catalogs {
             .toList(),
         /* isLarge= */ false,
         Set.of(),
-        table.width);
+        table.width,
+        /* hasHadChildren= */ isRoot);
   }
 
   private static Attribute describe(Table.Column column) {

@@ -39,6 +39,13 @@ class KeptAnswersTest {
       CREATE DOMAIN code AS text;
       CREATE COLLATION sorted FROM "C";
       CREATE TEXT SEARCH CONFIGURATION words (COPY = simple);
+      CREATE TABLE parted (id int PRIMARY KEY) PARTITION BY LIST (id);
+      CREATE TABLE part PARTITION OF parted FOR VALUES IN (1);
+      CREATE TABLE parent (id int PRIMARY KEY) WITH (autovacuum_enabled = false);
+      CREATE TABLE child () INHERITS (parent);
+      DROP TABLE child;
+      CREATE TABLE guarded (id int PRIMARY KEY);
+      ALTER TABLE guarded ENABLE ROW LEVEL SECURITY;
       -- Neither of these is in the way of an answer.
       CREATE INDEX n ON item (n);
       CREATE TYPE unused AS RANGE (subtype = float8);
@@ -51,7 +58,7 @@ class KeptAnswersTest {
   static void start(@TempDir Path dir) throws Exception {
     fronted = Fronted.start(dir, 2, 8, SCHEMA);
     fronted.trustEveryone();
-    fronted.awaitLocal("SELECT count(*) FROM item, job, other, altered");
+    fronted.awaitLocal("SELECT count(*) FROM item, job, other, altered, parted, parent, guarded");
   }
 
   @AfterAll
@@ -259,6 +266,35 @@ class KeptAnswersTest {
         catchUp(far);
         assertEquals(lasting, far.run(sql));
       }
+    }
+  }
+
+  /** Home cannot tell these from the same in two transactions, with a query in between. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          parted | CREATE TABLE brief PARTITION OF parted DEFAULT; DROP TABLE brief
+          parent | CREATE TABLE brief () INHERITS (parent); DROP TABLE brief
+          guarded | CREATE POLICY brief ON guarded USING (true); DROP POLICY brief ON guarded
+          item | GRANT pg_read_all_data TO app; REVOKE pg_read_all_data FROM app
+          item | ALTER ROLE app BYPASSRLS; ALTER ROLE app NOBYPASSRLS
+          """)
+  void anAnswerEndsWithWhatCameAndWent(String table, String change) throws Exception {
+    String sql = "SELECT same(count(*)) FROM " + table;
+    try (RawClient far = far()) {
+      Eventually.expect(
+          "a kept answer",
+          () -> {
+            catchUp(far);
+            far.run(sql);
+            return far.parameters.get("tidemark.source").equals("node");
+          });
+      fronted.direct(change);
+      catchUp(far);
+      far.run(sql);
+      assertEquals("postgres", far.parameters.get("tidemark.source"));
     }
   }
 

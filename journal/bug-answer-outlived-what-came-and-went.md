@@ -1,0 +1,25 @@
+# A kept answer outlived a short-lived right, policy or partition
+
+**Found by** a tester of the core.
+
+**How it showed.** A role was made a member of another, read a salary through a site, and lost the membership, all within one seal. The site went on giving it the salary, even with the token of the `REVOKE`. So it did
+after `BYPASSRLS`, `SUPERUSER` and a permissive policy, and a sum kept the rows of a partition or an inheriting child that had come and gone.
+
+**Cause.** Home works out which answers to end from two readings of the catalog, and each of these leaves the two equal. The tripwire of relations did trip, but it ended only answers with a name that can be hidden.
+
+| option | against it |
+|---|---|
+| End every kept answer whenever a wire trips | Each temporary table and each `ANALYZE` would end them all. |
+| Have the pool say under which catalog the query ran | Its looks have the same blind spot. |
+| **End what each kind of trace can bear on** | Chosen. |
+
+**Fix.** [A role's trace](bug-role-changed-and-put-back.md) ends all kept answers, and a policy's those of tables with row-level security. The wire of relations now also ends those of every table that has had a partition or a child.
+A first child alters its parent's own row, which the hash shows.
+
+With only the first two, the tester's script passed, which misled us for a while: the pool had come to keep no answer of the first query after a migration. Asking twice showed the bug again.
+
+**What is left.** By reading, a cast or a security label that is made and dropped within one seal still leaves no trace.
+
+**Cost.** The kept answers of a partitioned table end at any change to any relation, a temporary table or an `ANALYZE` included. Results that the site makes itself do not.
+
+**Test.** `KeptAnswersTest.anAnswerEndsWithWhatCameAndWent`.
