@@ -42,6 +42,7 @@ final class LogRepair {
   private final OptionalLong applied;
   private final long snapshotIndex;
   private final boolean hasOnlyCopy;
+  private long lastTerm;
 
   private LogRepair(DataDirectory directory, boolean hasOnlyCopy) throws IOException {
     this.hasOnlyCopy = hasOnlyCopy;
@@ -49,12 +50,18 @@ final class LogRepair {
     this.applied = AppliedMark.read(directory);
     List<TermIndex> snapshots = directory.listSnapshots();
     this.snapshotIndex = snapshots.isEmpty() ? -1 : snapshots.getLast().getIndex();
+    this.lastTerm = snapshots.isEmpty() ? 0 : snapshots.getLast().getTerm();
   }
 
-  /** The caller must hold the folder's lock, or it may cut a write that is under way. */
-  static void run(DataDirectory directory, boolean hasOnlyCopy) throws IOException {
+  /**
+   * Gives the term of the last entry. The caller must hold the folder's lock, or it may cut a write
+   * that is under way.
+   */
+  static long run(DataDirectory directory, boolean hasOnlyCopy) throws IOException {
     Transfers.recover(directory);
-    new LogRepair(directory, hasOnlyCopy).check();
+    LogRepair repair = new LogRepair(directory, hasOnlyCopy);
+    repair.check();
+    return repair.lastTerm;
   }
 
   private void check() throws IOException {
@@ -66,6 +73,7 @@ final class LogRepair {
       }
       SegmentFile file = new SegmentFile(segment.path, segment.first);
       next = file.nextIndex();
+      lastTerm = Math.max(lastTerm, file.lastTerm());
       boolean isLast = segment.equals(segments.getLast());
       boolean isShort = next <= segment.last;
       boolean isBroken = file.brokenBytes() > 0 && (segment.last == OPEN || isShort);

@@ -54,6 +54,10 @@ public final class Seeds {
     if (!Files.exists(directory.restored())) {
       List<String> members = members(directory);
       if (members.isEmpty() || members.equals(listed)) {
+        VoteFile vote = new VoteFile(directory);
+        if (vote.isLost()) {
+          whileLocked(directory, () -> vote.remake(listed.size() == 1 && !directory.isMirror()));
+        }
         ClusterIdentity stored = ClusterIdentity.read(directory);
         return stored != null ? stored : unnamed(directory);
       }

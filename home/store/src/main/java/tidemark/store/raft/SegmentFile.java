@@ -24,12 +24,13 @@ final class SegmentFile {
   private static final int INDEX_TAG = 2 << 3;
 
   /** What the start of an entry says of it. */
-  private record Claim(long index, long end) {}
+  private record Claim(long term, long index, long end) {}
 
   private final byte[] bytes;
   private final int zerosFrom;
   private int wholeBytes;
   private long nextIndex;
+  private long lastTerm;
 
   SegmentFile(Path file, long firstIndex) throws IOException {
     bytes = Files.readAllBytes(file);
@@ -46,6 +47,7 @@ final class SegmentFile {
           next.index == nextIndex && isWhole(wholeBytes, next);
           next = claimAt(wholeBytes)) {
         wholeBytes = (int) next.end;
+        lastTerm = next.term;
         nextIndex++;
       }
     }
@@ -59,6 +61,11 @@ final class SegmentFile {
   /** The index of the first entry that is broken or absent. */
   long nextIndex() {
     return nextIndex;
+  }
+
+  /** That of the last whole entry, or 0. */
+  long lastTerm() {
+    return lastTerm;
   }
 
   /** How much follows the whole entries, apart from zeros at the end. */
@@ -113,13 +120,14 @@ final class SegmentFile {
     try {
       long length = Integer.toUnsignedLong(in.readRawVarint32());
       end = at + in.getTotalBytesRead() + length + Integer.BYTES;
-      if (in.readTag() != TERM_TAG || in.readUInt64() <= 0) {
-        return new Claim(-1, end);
+      long term = in.readTag() == TERM_TAG ? in.readUInt64() : 0;
+      if (term <= 0) {
+        return new Claim(0, -1, end);
       }
       // Protobuf leaves out an index of 0.
-      return new Claim(in.readTag() == INDEX_TAG ? in.readUInt64() : 0, end);
+      return new Claim(term, in.readTag() == INDEX_TAG ? in.readUInt64() : 0, end);
     } catch (IOException malformed) {
-      return new Claim(-1, end);
+      return new Claim(0, -1, end);
     }
   }
 
