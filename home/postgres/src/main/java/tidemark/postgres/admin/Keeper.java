@@ -29,6 +29,8 @@ import tidemark.postgres.connect.PostgresUrl;
 public final class Keeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
   private static final long PERIOD_NANOS = Scheduler.SECONDS;
+  private static final String RESTORES =
+      "SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore'";
 
   private final PostgresUrl url;
   private final TableFilter filter;
@@ -43,6 +45,7 @@ public final class Keeper implements AutoCloseable {
   /** Since when PostgreSQL has been refusing updates on our account; null if it is not. */
   private @Nullable Long refusingNanos;
 
+  private long restoringUntilNanos = System.nanoTime();
   private boolean isSlotStuck;
   private volatile Set<Long> resting = Set.of();
   private volatile Slot.Usage usage = Slot.Usage.NONE;
@@ -100,7 +103,8 @@ public final class Keeper implements AutoCloseable {
       if (server.publication() == null && !Requirements.toFollow(link).isEmpty()) {
         steps = List.of();
       }
-      take(link, steps);
+      boolean holdsBack = !steps.isEmpty() && isRestoring(link);
+      take(link, holdsBack ? steps.stream().filter(Step::onlyUnpublishes).toList() : steps);
       endRefusals(link);
       Fingerprint known = server.fingerprint();
       while (!nudges.tryAcquire(PERIOD_NANOS, TimeUnit.NANOSECONDS)
@@ -110,6 +114,18 @@ public final class Keeper implements AutoCloseable {
         watch(slot);
       }
     }
+  }
+
+  /**
+   * A dump has the publication too, and its restore fails on what is already there. A parallel one
+   * is without a connection for a moment.
+   */
+  private boolean isRestoring(Link link) throws SQLException {
+    long nowNanos = System.nanoTime();
+    if (!link.list(RESTORES, _ -> true).isEmpty()) {
+      restoringUntilNanos = nowNanos + 2 * PERIOD_NANOS;
+    }
+    return nowNanos - restoringUntilNanos < 0;
   }
 
   private void watch(Slot slot) throws SQLException {

@@ -37,6 +37,9 @@ public final class Publisher {
       "SELECT FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid WHERE prpubid = p.oid AND "
           + ReplicaIdentity.IS_LACKING;
 
+  /** Such a table cannot be named, and so cannot be unpublished by itself. */
+  private static final String OUT_OF_REACH = " AND NOT has_schema_privilege(relnamespace, 'USAGE')";
+
   /** It needs no table's lock, but no table can be followed until it has been undone. */
   static final Step LAST_RESORT =
       new Step(
@@ -51,6 +54,10 @@ public final class Publisher {
   public record Step(String purpose, String sql, long table, boolean onlyPublishes) {
     Step(String purpose, String sql) {
       this(purpose, sql, 0, false);
+    }
+
+    boolean onlyUnpublishes() {
+      return table != 0 && !onlyPublishes;
     }
   }
 
@@ -97,11 +104,14 @@ public final class Publisher {
                 false));
       }
     }
+    String create = "CREATE PUBLICATION %s WITH (%s)".formatted(PUBLICATION, OPTIONS);
     if (publication == null) {
+      steps.add(new Step("create the publication " + PUBLICATION, create));
+    } else if (holds(link, "EXISTS (" + UNIDENTIFIED + OUT_OF_REACH + ")")) {
       steps.add(
           new Step(
-              "create the publication " + PUBLICATION,
-              "CREATE PUBLICATION %s WITH (%s)".formatted(PUBLICATION, OPTIONS)));
+              "make the publication anew, as a table has lost its key in a schema without USAGE",
+              "DROP PUBLICATION %s;%s".formatted(PUBLICATION, create)));
     } else if (!publication.isSound() && !holds(link, "EXISTS (" + UNIDENTIFIED + ")")) {
       boolean hasMore = server.database().serverVersion() >= 18_0000;
       steps.add(

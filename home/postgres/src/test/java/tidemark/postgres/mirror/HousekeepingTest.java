@@ -1,0 +1,39 @@
+package tidemark.postgres.mirror;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.api.Test;
+
+/** What an administrator does to the database while home runs. */
+class HousekeepingTest extends MirrorTest {
+  @Test
+  void aTableThatLosesItsKeyWhereHomeCannotNameItCostsNoOther() throws Exception {
+    app.run("CREATE TABLE old (id int PRIMARY KEY); INSERT INTO old VALUES (1)");
+    serveSmallTable();
+    Client administrator = connect("tidemark");
+    administrator.run(
+        "CREATE SCHEMA archive; ALTER TABLE old SET SCHEMA archive",
+        "ALTER TABLE archive.old DROP CONSTRAINT old_pkey");
+    awaitPublished("t");
+    administrator.run("UPDATE archive.old SET id = 2");
+    app.run("UPDATE t SET n = n + 1");
+    assertMirrored("SELECT * FROM t ORDER BY id");
+  }
+
+  @Test
+  void aRestoreMayMakeThePublicationItself() throws Exception {
+    serveSmallTable();
+    Client restore = connect("app");
+    restore.run("SET application_name = 'pg_restore'", "DROP PUBLICATION tidemark");
+    // Home looks once a second.
+    restore.run("SELECT pg_sleep(2.5)", "CREATE PUBLICATION tidemark", "SELECT pg_sleep(2.5)");
+    assertEquals("", published());
+    restore.close();
+    awaitPublished("t");
+    assertMirrored("SELECT * FROM t ORDER BY id");
+  }
+
+  private void awaitPublished(String tables) {
+    Wait.until(tables + " to be published", () -> published().equals(tables));
+  }
+}
