@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Properties;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.IDefaultValueProvider;
@@ -62,10 +63,12 @@ final class NodeDefaults implements IDefaultValueProvider {
   }
 
   private static Properties read(Path path, CommandSpec command) {
-    Properties settings = new Properties();
+    Properties settings = new Settings();
     try {
       settings.load(new StringReader(Files.readString(path).replaceFirst("^\uFEFF", "")));
-    } catch (IOException | IllegalArgumentException e) {
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.ParameterException(command.commandLine(), path + ": " + e.getMessage());
+    } catch (IOException e) {
       throw new CommandLine.ParameterException(
           command.commandLine(), "cannot read the config file " + path + ": " + e);
     }
@@ -74,8 +77,25 @@ final class NodeDefaults implements IDefaultValueProvider {
         throw new CommandLine.ParameterException(
             command.commandLine(), path + ": '" + key + "' is not a setting of this command");
       }
-      settings.setProperty(key, settings.getProperty(key).strip());
     }
     return settings;
+  }
+
+  /** Refuses the lines that would otherwise mean something else than they seem to. */
+  @SuppressWarnings("serial")
+  private static final class Settings extends Properties {
+    private static final Pattern COMMENT = Pattern.compile("(^|\\s)#");
+
+    @Override
+    public synchronized @Nullable Object put(Object key, Object value) {
+      if (containsKey(key)) {
+        throw new IllegalArgumentException("'%s' is set twice".formatted(key));
+      }
+      if (COMMENT.matcher(value.toString()).find()) {
+        throw new IllegalArgumentException(
+            "after '%s', a comment needs a line of its own".formatted(key));
+      }
+      return super.put(key, value.toString().strip());
+    }
   }
 }

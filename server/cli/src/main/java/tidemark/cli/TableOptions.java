@@ -2,7 +2,9 @@ package tidemark.cli;
 
 import java.util.List;
 import java.util.stream.Stream;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 import tidemark.postgres.catalog.TableFilter;
 
 /** The flags that choose which of PostgreSQL's tables are mirrored. */
@@ -11,6 +13,7 @@ public final class TableOptions {
       names = "--include",
       paramLabel = "TABLE",
       split = ",",
+      converter = Unquoted.class,
       description =
           "Mirror only these of PostgreSQL's tables, as in hotels,sales.*. Default: all that can be.")
   private List<String> included = List.of();
@@ -19,18 +22,35 @@ public final class TableOptions {
       names = "--exclude",
       paramLabel = "TABLE",
       split = ",",
+      converter = Unquoted.class,
       description = "Mirror none of these. Their reads go to PostgreSQL.")
   private List<String> excluded = List.of();
 
   public TableFilter filter() {
-    return new TableFilter(included, excluded);
+    return new TableFilter(named(included), named(excluded));
   }
 
   /** The same choice, for another command. */
   public List<String> flags() {
     return Stream.concat(
-            included.stream().map(table -> "--include=" + table),
+            named(included).stream().map(table -> "--include=" + table),
             excluded.stream().map(table -> "--exclude=" + table))
         .toList();
+  }
+
+  private static List<String> named(List<String> tables) {
+    return tables.stream().filter(table -> !table.isBlank()).toList();
+  }
+
+  /** A name in quotes would match no table, and so exclude none. */
+  static final class Unquoted implements ITypeConverter<String> {
+    @Override
+    public String convert(String table) {
+      if (table.contains("\"") || table.contains("'")) {
+        throw new TypeConversionException(
+            "write %s without quotes, and with its capitals".formatted(table));
+      }
+      return table;
+    }
   }
 }

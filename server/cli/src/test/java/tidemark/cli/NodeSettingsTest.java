@@ -114,6 +114,35 @@ class NodeSettingsTest {
     assertTrue(error.getMessage().contains("'memroy' is not a setting"), error.getMessage());
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          exclude = logs, cards # numbers | a comment needs a line of its own
+          exclude = logs;exclude = cards  | 'exclude' is set twice
+          exclude = "logs,cards"          | without quotes
+          include = 'logs'                | without quotes
+          """)
+  void aFileThatWouldMeanSomethingElseIsAnError(String lines, String explanation)
+      throws IOException {
+    Path file = Files.writeString(dir.resolve("node.conf"), lines.replace(';', '\n'));
+    CommandLine line =
+        new CommandLine(new DbCommand()).setDefaultValueProvider(new NodeDefaults(_ -> null));
+    Exception error =
+        assertThrows(
+            CommandLine.ParameterException.class,
+            () -> line.parseArgs("--name=db-1", "--data-dir=" + dir, "--config=" + file));
+    assertTrue(error.getMessage().contains(explanation), error.getMessage());
+  }
+
+  @Test
+  void anEmptyListOfTablesIsNone() {
+    TableOptions tables = CommandLine.populateCommand(new TableOptions(), "--include=");
+    assertEquals(List.of(), tables.flags());
+  }
+
   @Test
   void listensBeyondLoopbackOnlyWhenToldThatItMay() throws IOException {
     assertTrue(parse(CACHE, Map.of()).settings().bind().isLoopbackAddress());

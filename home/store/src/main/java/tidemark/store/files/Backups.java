@@ -89,7 +89,8 @@ public final class Backups {
   }
 
   private static void requireEmpty(Path directory) throws IOException {
-    if (!DataDirectory.list(OwnerOnly.folderUnlessPresent(directory)).isEmpty()) {
+    if (!DataDirectory.list(OwnerOnly.folderUnlessPresent(directory)).stream()
+        .allMatch(entry -> entry.endsWith("lost+found"))) {
       throw new IOException(directory + " is not empty");
     }
   }

@@ -68,6 +68,17 @@ class BackupTest {
   }
 
   @Test
+  void aNewFileSystemIsEmptyEnoughForARestore() throws IOException {
+    cluster.backUp("db-1", label, root.resolve("backup"));
+    cluster.stopAll();
+    Files.move(root.resolve("db-1"), root.resolve("old"));
+    Files.createDirectories(root.resolve("db-1/lost+found"));
+    DiskDatabase.restore(root.resolve("backup"), root.resolve("db-1"), 0);
+    cluster.startAll();
+    assertEquals("0", cluster.select("db-1", label, "SELECT count(*) FROM t"));
+  }
+
+  @Test
   void aBackupThatBreaksOffLeavesNothingOnEitherSide() throws IOException {
     ByteArrayOutputStream files = new ByteArrayOutputStream();
     try (Backup backup = cluster.running.get("db-1").backup(label)) {

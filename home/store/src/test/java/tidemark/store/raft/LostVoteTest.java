@@ -19,7 +19,8 @@ import tidemark.store.files.DataDirectory;
 class LostVoteTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
-  void replicasThatHaveAllLostThemGoOnInALaterTerm(int size, @TempDir Path root) throws IOException {
+  void replicasThatHaveAllLostThemGoOnInALaterTerm(int size, @TempDir Path root)
+      throws IOException {
     try (DiskCluster cluster = new DiskCluster(root, size)) {
       cluster.startAll();
       cluster.run("CREATE TABLE t (id int PRIMARY KEY)");
