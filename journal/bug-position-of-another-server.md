@@ -26,7 +26,6 @@ A tester of faults found three forms of it, each after an asynchronous failover 
 **Cost.** After a restart or a failover of PostgreSQL, replies wait for the first seal. While the mirror makes a new slot on a new server, they take up to 50 ms longer at the leader. Each takes 2.1 s at a home node that is cut off, or while the mirror can neither
 seal nor empty its catalog. In that time the site answers nothing inside transactions, and reads do not go in convoys.
 
-**What is left.** A tester of the fix showed that the last of these is too costly when it lasts, as after a restart with home's role lacking `REPLICATION`: every part of every reply waits 2.1 s. The tokens are then all
-equal, too, so a transaction that already has its snapshot takes a later write's for its own. A leader that cannot follow a new server should empty its catalog, and close a new timestamp for each proof.
+A tester of the fix showed that the last of these is too costly when it lasts, and that its tokens were all equal. [The next fix](bug-server-that-is-not-followed.md) widened the second way, and made them rise.
 
 **Tests.** `FailoverTokensTest.aPositionBecomesATokenOnlyWithItsOwnServersOffset` and `aSiteThatHasNotHeardOfTheNewServerShowsATokenThatHolds`.

@@ -1,16 +1,29 @@
-# While the mirror cannot follow a restarted server, replies are slow and one token fails (open)
+# While the mirror could not follow a restarted server, replies were slow and one token failed
 
 **Found by** a tester of the fix that makes tokens hold across a failover. The slowness came with that fix. The wrong answer was there before it, in every state.
 
-**How it shows.** PostgreSQL restarts while home's role lacks `REPLICATION` or cannot connect, or while two of three home nodes are down. Each reply then takes 2.1 s longer, and a message with three `SHOW`s of Tidemark's settings took 8.6 s. An open
-`REPEATABLE READ` transaction that is handed the token of a later write gives its older row, and no `40001`.
+**How it showed.** PostgreSQL restarted while home's role lacked `REPLICATION` or could not connect, or while two of three home nodes were down. Each reply then took 2.1 s longer, and a message with three `SHOW`s of Tidemark's settings took 8.6 s. An open
+`REPEATABLE READ` transaction that was handed the token of a later write gave its older row, and no `40001`.
 
-**Cause.** A position becomes a token only with its own server's offset, which a seal provides. With no seal, `Tokens` waits until the bound on staleness covers the write, and gives every write the same token. But that bound says nothing of an open
+**Cause.** A position becomes a token only with its own server's offset, which a seal provides. With no seal, `Tokens` waited until the bound on staleness covered the write, and gave every write the same token. But that bound says nothing of an open
 snapshot, and `HeldSnapshot` compares only the numbers.
 
-**Why the fix stays.** Without it, tokens after a failover covered nothing, in plain use.
+**Fix.** It has two halves.
 
-**What to try.** A leader that cannot follow a new server could empty its catalog, and close a new timestamp for each proof. That ends the wait and makes tokens rise. It does not help with two home nodes down. There a reply's token could be marked as
-saying nothing, so that a snapshot never admits it.
+- Tokens rise again. The mirror now raises the offset by whole steps of 2^32, so any node can foresee the next one (`Origin.nextOffset`), and uses it until the mirror has sealed. A site does so too for a `SHOW`, and holds back its replies only if home's token shows that it guessed too low.
+- A foreseen offset is no proof, since a node that is cut off may have missed a restart. So a reply still waits, but only until the leader has shown that no site can be reading (`Mirror.proveSilence`): it has given no proof of freshness for 2.1 s, none is awaited, and a majority confirms that it still leads.
+  Any later proof comes of a heartbeat that follows the write.
 
-**Test.** `UnfollowedServerTest`, which is expected to fail. The delay has none, since tests assert no speeds.
+| Other option | Against it |
+|---|---|
+| Have the leader empty its catalog | Every table would be compared again after each long outage of PostgreSQL. |
+| Ask only whether a stream is open | A stream that has much WAL to read again is open and silent for a long time. |
+| Mark a token as saying nothing | A client keeps its highest token, and so drops the mark. |
+| Let PostgreSQL show that nobody has sealed there, by the slot's position | A stream can seal and die before it moves the slot. The mirror would have to hold back its first proof on each server until it had read the slot back, and each reply would ask as the session's role. |
+| Keep the offset in PostgreSQL, in a comment on the publication | It would run the user's event triggers, and home's role need not own the publication. |
+
+**Cost.** In that state each reply waits for one round of Raft.
+
+**What is left.** A home node with no majority cannot tell two dead nodes from a cut, behind which they may be sealing on the new server. Its replies still wait 2.1 s each after a restart of PostgreSQL, and so do those to a follower's own clients. Only the last two options would end that.
+
+**Tests.** `UnfollowedServerTest`, `TokenMakingTest` and `OutagesTest.onlyAHomeThatHasProvedNothingForLongProvesThatNoSiteReads`.

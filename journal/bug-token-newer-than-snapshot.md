@@ -13,10 +13,9 @@ To fail one statement of a group that is passed through, the site has PostgreSQL
 be done after a `Flush`.
 
 A tester of that fix found that a client which sends its own newest token with each query, or the same WAL position, got `40001` at every try. So the token of such a transaction now stays at that of its first rows, which
-covers all that it can read later, and exactly that one may be handed back. It is read just after the snapshot, so a write that commits during the first query can have the same token and be missed. Refusing it would keep
-such clients from ever using these levels.
+covers all that it can read later, and exactly that one may be handed back, [if the log shows that the query misses nothing](bug-own-token-beyond-snapshot.md).
 
-**Cost.** The bound errs low, so a token that the snapshot does cover can fail if it is first handed in after the first query. The level is taken from the
-statements' words, and errs towards the higher ones.
+**Cost.** The bound errs low, so a token that the snapshot does cover can fail if it is first handed in after the first query. Where the
+statements' words leave the level in doubt, [PostgreSQL decides](bug-snapshot-taken-unseen.md).
 
 **Tests.** `PassedTokensTest.aTokenThatIsLaterThanTheSnapshotFailsTheNextRead`, and its opposite, `aTokenThatTheSnapshotCoversFailsNothing`.

@@ -121,7 +121,7 @@ public final class LogPoint {
   }
 
   /** Whether nothing at all, of any kind, has been committed since. */
-  boolean isQuietSince(long ts) {
+  public boolean isQuietSince(long ts) {
     return ts >= lastChangeTs && isKnownSince(ts);
   }
 

@@ -5,6 +5,7 @@ import java.util.UUID;
 import tidemark.log.LogPoint;
 import tidemark.log.Touch;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Origin;
 
 /**
  * A cache's log as one read finds it. It tells a session what it may know of the {@link LogPoint}.
@@ -30,6 +31,19 @@ public record LogSight(
       }
     }
     return point.isUntouchedSince(tables, ts);
+  }
+
+  /**
+   * Whether no table has been written since a timestamp. It cannot tell unless all are mirrored.
+   */
+  public boolean isQuietSince(long ts) {
+    Origin origin = catalog.origin();
+    return point.isQuietSince(ts)
+        && origin != null
+        && origin.definitions().mirrorsEveryTable()
+        && point.isUntouchedSince(
+            catalog.tables().stream().map(table -> table.primaryKey().id()).toList(), ts)
+        && point.isUntouchedSince(List.of(Touch.RELATIONS), ts);
   }
 
   /** PostgreSQL's time, if the log has had it since a timestamp; otherwise 0. */

@@ -110,6 +110,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether a message of ours is ending what a Query should have. */
   private boolean endsQuery;
 
+  private long floorTs;
   private long closedTsAtStart;
   private long blindSpotsAtStart;
   private boolean ran;
@@ -153,6 +154,14 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether PostgreSQL has answered a whole group, and home is finding out what came of it. */
   boolean isConcluding() {
     return groupHasEnded && awaited.isEmpty();
+  }
+
+  /**
+   * What was closed before PostgreSQL was given anything of the transaction, and so is in its
+   * snapshot.
+   */
+  long floorTs() {
+    return floorTs;
   }
 
   /** Whether the catalog fails to prove that it has changed no rows. */
@@ -383,6 +392,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private Transcript transcript() {
     if (transcript == null) {
       transcript = new Transcript(pool, connection);
+      floorTs = pool.timeline.closedTs();
     }
     return transcript;
   }
@@ -445,6 +455,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       }
       case Note.AskSoFar _ -> isAskedSoFar = true;
       case Note.Replay replay -> replay(replay);
+      case Note.Guard guard -> guard(guard);
       case Note.Presume presume -> weigh(presume);
       case Note.Prove _ when presumed.isEmpty() || awaited.skips() -> {}
       case Note.Prove _ when awaited.isEmpty() -> prove();
@@ -467,6 +478,21 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
           look -> {
             if (look == null || !transcript().wouldOnlyRead(sql, look.graph())) {
               object(new Note.Objection(sql, look != null));
+            }
+          });
+    }
+  }
+
+  private void guard(Note.Guard guard) {
+    if (guard.token() == 0) {
+      clearances.runUnseen(guard.sql());
+    } else if (pool.tokens.doubts(guard.token())) {
+      look(
+          look -> {
+            if (look != null
+                && pool.tokens.isAhead(
+                    guard.token(), look.server(), SessionSql.position(look.position()))) {
+              clearances.runUnseen(guard.sql());
             }
           });
     }

@@ -17,6 +17,7 @@ final class Interim {
       List.of(
           Effect.CHANGES_SETTINGS,
           Effect.SETS_LOCALLY,
+          Effect.SETS_STALENESS,
           Effect.CHANGES_MEANINGS,
           Effect.HOLDS,
           Effect.RUNS_UNREAD_CODE,

@@ -271,7 +271,11 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
 
   private void onRestored(
       ServerConnection lent, List<List<@Nullable String>> rows, boolean doubtsToken) {
-    if (doubtsToken && isAhead(lent, SessionSql.position(rows.getLast().getFirst()))) {
+    if (doubtsToken
+        && pool.tokens.isAhead(
+            opening().token(),
+            lent.residue().server,
+            SessionSql.position(rows.getLast().getFirst()))) {
       connection = null;
       pool.giveBack(lent, false);
       refuse(
@@ -281,12 +285,6 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     } else {
       start(lent);
     }
-  }
-
-  /** On a new server, a token of the old one's may be ahead until the mirror has sealed there. */
-  private boolean isAhead(ServerConnection lent, long position) {
-    long newest = pool.tokens.of(lent.residue().server, position);
-    return newest != 0 && opening().token() > newest;
   }
 
   private void refuseToRestore(SqlException error) {
@@ -324,7 +322,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     for (int i = 1; i < read.length(); i++) {
       input.next();
     }
-    tell(new Note.Seen(token).message());
+    tell(new Note.Seen(token, 0).message());
     answer.subList(0, answer.size() - 1).forEach(this::tell);
     tell(state().settled(token, Doings.NOTHING, null).message());
     tell(answer.getLast());

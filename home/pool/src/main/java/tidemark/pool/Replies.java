@@ -152,7 +152,9 @@ final class Replies {
   /** What is added from now on waits for a token that is read after the next {@link #flush}. */
   void expectRows() {
     if (gathering == null && source != null && pool.isMirrored(source.login)) {
-      gathering = hold(Note.Seen::new);
+      Exchange current = exchange.get();
+      long floorTs = current == null ? 0 : current.floorTs();
+      gathering = hold(token -> new Note.Seen(token, floorTs));
     }
   }
 

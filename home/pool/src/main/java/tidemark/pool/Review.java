@@ -187,6 +187,7 @@ final class Review {
         names.add(name);
       }
     }
+    transcript.setsStaleness |= reach.has(Effect.SETS_STALENESS);
     if (transcript.setsStaleness) {
       names.add(STALENESS);
     }

@@ -25,14 +25,20 @@ public interface Timeline {
    */
   long tokenOf(String serverStart, long position);
 
+  /** The token that a position will have if its server is the next that the mirror seals on. */
+  long foreseenToken(long position);
+
   /**
-   * Gives a token that covers every write so far, if this replica leads a mirror that serves
-   * nothing just now. Otherwise it fails. The reply comes on any thread.
+   * Succeeds if any token beyond the closed timestamp covers every write so far, since this replica
+   * leads a mirror from which no site can read just now. The reply comes on any thread.
    */
-  void proveEmpty(Reply<Long> reply);
+  void proveSilence(Reply<Long> reply);
 
   /** How far a server's log has come by now. Replies come in order, on any thread. */
   void readPosition(InetSocketAddress server, Reply<Long> reply);
+
+  /** Has a server's log grow to a position, unless it is there already. */
+  void padLog(String serverStart, long position);
 
   /** Has the mirror catch up with PostgreSQL now, and tell this site at once. */
   void hurry(String site);

@@ -12,11 +12,22 @@ final class Tokens {
   /** After this, the bound on staleness has every read reflect a write, whatever its token. */
   private static final long COVERED_NANOS = 2_100 * Scheduler.MILLIS;
 
+  /** The session has been ended by then. */
+  private static final long HOPELESS_NANOS = 10 * Scheduler.SECONDS;
+
+  /** A position that is lower than one from this long ago has not just been overtaken. */
+  private static final long OVERTAKEN_NANOS = Scheduler.SECONDS;
+
   private static final long RETRY_NANOS = 10 * Scheduler.MILLIS;
 
   private final Scheduler scheduler;
   private final Timeline timeline;
   private long highest;
+
+  // The furthest that a server's log is known to have come, and when that was last news.
+  private String furthestServer = "";
+  private long furthest;
+  private long furthestNanos;
 
   Tokens(Scheduler scheduler, Timeline timeline) {
     this.scheduler = scheduler;
@@ -34,20 +45,38 @@ final class Tokens {
     if (token == 0) {
       return 0;
     }
-    highest = Math.max(token, timeline.closedTs() + 1);
+    follow(server, position);
+    highest = Math.max(token + furthest - position, timeline.closedTs() + 1);
     return highest;
   }
 
   /**
+   * After one of its processes has crashed, a server has lost the end of its log, which tokens have
+   * covered.
+   */
+  private void follow(String server, long position) {
+    long nowNanos = scheduler.nowNanos();
+    if (!server.equals(furthestServer) || position >= furthest) {
+      furthestServer = server;
+      furthest = position;
+      furthestNanos = nowNanos;
+    } else if (nowNanos - furthestNanos > OVERTAKEN_NANOS) {
+      furthestNanos = nowNanos;
+      timeline.padLog(server, furthest);
+    }
+  }
+
+  /**
    * Gives one at once if it can. Otherwise it waits until the mirror has sealed on that server or
-   * has emptied its catalog, and at most until no token is needed.
+   * has proved that no site reads, or has sealed nothing for so long that no token is needed. It
+   * may give none.
    */
   void await(String server, long position, LongConsumer then) {
     long token = of(server, position);
     if (token != 0) {
       then.accept(token);
     } else {
-      new Wait(server, position, then).start();
+      new Wait(server, position, then).retry();
     }
   }
 
@@ -56,11 +85,20 @@ final class Tokens {
     return token > Math.max(highest, timeline.closedTs() + 1);
   }
 
+  /** On a new server, a token of the old one's may be ahead until the mirror has sealed there. */
+  boolean isAhead(long token, String server, long position) {
+    long newest = of(server, position);
+    return newest != 0 && token > newest;
+  }
+
   private final class Wait {
     private final String server;
     private final long position;
     private final LongConsumer then;
     private final long startNanos = scheduler.nowNanos();
+    private long closedTs = timeline.closedTs();
+    private long closedNanos = startNanos;
+    private boolean isAsking;
     private boolean isOver;
 
     Wait(String server, long position, LongConsumer then) {
@@ -69,26 +107,36 @@ final class Tokens {
       this.then = then;
     }
 
-    void start() {
-      timeline.proveEmpty(Reply.of(token -> scheduler.execute(() -> end(token)), _ -> {}));
-      scheduler.schedule(RETRY_NANOS, this::retry);
-    }
-
-    private void retry() {
-      long token = of(server, position);
-      if (token != 0) {
-        end(token);
-      } else if (scheduler.nowNanos() - startNanos > COVERED_NANOS) {
-        end(timeline.closedTs() + 1);
-      } else if (!isOver) {
+    void retry() {
+      long nowNanos = scheduler.nowNanos();
+      if (closedTs != timeline.closedTs()) {
+        closedTs = timeline.closedTs();
+        closedNanos = nowNanos;
+      }
+      // While the mirror seals on another server, no token covers the write.
+      if (knows(server) || nowNanos - closedNanos > COVERED_NANOS) {
+        end();
+      } else if (!isOver && nowNanos - startNanos < HOPELESS_NANOS) {
+        if (!isAsking) {
+          isAsking = true;
+          timeline.proveSilence(
+              Reply.of(
+                  _ -> scheduler.execute(this::end),
+                  _ -> scheduler.execute(() -> isAsking = false)));
+        }
         scheduler.schedule(RETRY_NANOS, this::retry);
       }
     }
 
-    private void end(long token) {
+    /**
+     * Any token covers the write by now, but only one that rises keeps it from an open snapshot.
+     */
+    private void end() {
       if (!isOver) {
         isOver = true;
-        then.accept(token);
+        long foreseen = timeline.foreseenToken(position);
+        long token = of(server, position);
+        then.accept(token != 0 ? token : foreseen);
       }
     }
   }

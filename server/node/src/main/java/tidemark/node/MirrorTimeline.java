@@ -3,19 +3,19 @@ package tidemark.node;
 import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
-import tidemark.core.SqlException;
-import tidemark.core.SqlState;
 import tidemark.log.Frame;
 import tidemark.origin.CommitLog;
 import tidemark.origin.Database;
 import tidemark.pool.Timeline;
 import tidemark.postgres.connect.Positions;
+import tidemark.postgres.mirror.Mirror;
 import tidemark.sql.catalog.Origin;
 
 /** Follows a mirror for the pool, which asks from a thread of its own. */
@@ -24,6 +24,7 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
 
   private final Scheduler scheduler;
   private final Database database;
+  private final Mirror mirror;
   private final Positions positions;
   private final Consumer<String> hurryFeed;
 
@@ -46,11 +47,13 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
       Positions positions,
       Scheduler scheduler,
       Database database,
+      Mirror mirror,
       String self,
       Consumer<String> hurryFeed) {
     this.scheduler = scheduler;
     this.positions = positions;
     this.database = database;
+    this.mirror = mirror;
     this.hurryFeed = hurryFeed;
     database.follow(this);
     catchUp();
@@ -126,25 +129,25 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   }
 
   @Override
-  public void proveEmpty(Reply<Long> reply) {
-    scheduler.execute(
-        () ->
-            database.prove(
-                Reply.of(
-                    ts -> {
-                      Origin stored = database.catalog().origin();
-                      if (stored != null && stored.definitions().schemas().isEmpty()) {
-                        reply.succeed(ts);
-                      } else {
-                        reply.fail(new SqlException(SqlState.READ_REFUSED, "it serves tables"));
-                      }
-                    },
-                    reply::fail)));
+  public long foreseenToken(long position) {
+    // In this order, a timestamp that has leapt already comes with its own offset.
+    long closed = closedTs;
+    return Math.max(closed + 1, Objects.requireNonNull(origin).foreseenToken(position, closed));
+  }
+
+  @Override
+  public void proveSilence(Reply<Long> reply) {
+    mirror.proveSilence(reply);
   }
 
   @Override
   public void readPosition(InetSocketAddress server, Reply<Long> reply) {
     positions.ask(server, reply);
+  }
+
+  @Override
+  public void padLog(String serverStart, long position) {
+    positions.padTo(serverStart, position);
   }
 
   @Override

@@ -195,6 +195,7 @@ public final class ReplicaRole {
                       new Positions(postgres.url()),
                       scheduler,
                       store.database(),
+                      Objects.requireNonNull(mirror),
                       settings.self().name(),
                       feed::hurry),
                   poolSize,

@@ -222,8 +222,12 @@ public sealed interface Note {
    */
   record Covered(long token) implements Note {}
 
-  /** Comes before rows or an error, and covers all that they may show. */
-  record Seen(long token) implements Note {}
+  /**
+   * Comes before rows or an error, and covers all that they may show.
+   *
+   * @param floorTs their snapshot has every commit up to this; 0 if that is not known
+   */
+  record Seen(long token, long floorTs) implements Note {}
 
   /**
    * The site takes the next statement to only read, by a catalog that may be behind. So home lets
@@ -232,6 +236,13 @@ public sealed interface Note {
    * @param opensTransaction whether it is a Query that begins one
    */
   record Presume(String sql, boolean opensTransaction) implements Note {}
+
+  /**
+   * Has SQL run unseen before the next Query or Execute, which is not run if that fails.
+   *
+   * @param token if not 0, it runs only if this is ahead of PostgreSQL's log
+   */
+  record Guard(String sql, long token) implements Note {}
 
   /** The next message may commit the statements that were presumed. */
   record Prove() implements Note {}
@@ -331,9 +342,10 @@ public sealed interface Note {
       case SoFar soFar ->
           out.int8('y').varLong(soFar.token).list(soFar.written, (name, to) -> to.string(name));
       case Covered covered -> out.int8('v').varLong(covered.token);
-      case Seen seen -> out.int8('V').varLong(seen.token);
+      case Seen seen -> out.int8('V').varLong(seen.token).varLong(seen.floorTs);
       case Presume presume -> out.int8('P').string(presume.sql).bool(presume.opensTransaction);
       case Prove _ -> out.int8('?');
+      case Guard guard -> out.int8('g').string(guard.sql).varLong(guard.token);
       case Objection objection -> out.int8('O').string(objection.sql).bool(objection.isLasting);
       case Heard _ -> out.int8('H');
       case SyncIgnored _ -> out.int8('i');
@@ -394,9 +406,10 @@ public sealed interface Note {
       case 'Y' -> new AskSoFar();
       case 'y' -> new SoFar(in.varLong(), Set.copyOf(in.list(ByteReader::string)));
       case 'v' -> new Covered(in.varLong());
-      case 'V' -> new Seen(in.varLong());
+      case 'V' -> new Seen(in.varLong(), in.varLong());
       case 'P' -> new Presume(in.string(), in.bool());
       case '?' -> new Prove();
+      case 'g' -> new Guard(in.string(), in.varLong());
       case 'O' -> new Objection(in.string(), in.bool());
       case 'H' -> new Heard();
       case 'i' -> new SyncIgnored();

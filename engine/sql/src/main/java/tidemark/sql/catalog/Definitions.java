@@ -50,6 +50,16 @@ public record Definitions(
         serverStart);
   }
 
+  public boolean mirrorsEveryTable() {
+    return schemas.values().stream()
+        .flatMap(schema -> schema.relations.values().stream())
+        .noneMatch(
+            entry ->
+                entry instanceof PassedThrough
+                    && !entry.equals(PassedThrough.INDEX)
+                    && !entry.equals(PassedThrough.OTHER));
+  }
+
   Definitions with(Map<String, Role> otherRoles, Map<String, Schema> otherSchemas) {
     return new Definitions(
         serverVersion,
@@ -109,6 +119,9 @@ public record Definitions(
 
     /** It hides a table of its name, but no query can read it. */
     public static final PassedThrough INDEX = new PassedThrough("it is an index");
+
+    public static final PassedThrough OTHER =
+        new PassedThrough("it is a partition, or is not a table or a plain view");
   }
 
   /**

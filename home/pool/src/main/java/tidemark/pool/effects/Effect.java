@@ -21,6 +21,9 @@ public enum Effect {
 
   /** It changes any setting, the role included, until its transaction ends. */
   SETS_LOCALLY,
+  /** A routine or a block sets {@code tidemark.max_staleness}, which the site cannot see. */
+  SETS_STALENESS,
+
   /** It takes a lock that a mere read does not, until its transaction ends. */
   LOCKS,
   /**

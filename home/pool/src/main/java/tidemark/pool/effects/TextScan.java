@@ -220,6 +220,9 @@ final class TextScan {
     if (!folded.startsWith("tidemark.")) {
       code.set(folded, isLocal);
     }
+    addIf(
+        depth > 0 && folded.equals("tidemark.max_staleness"),
+        isLocal ? Effect.SETS_LOCALLY : Effect.SETS_STALENESS);
   }
 
   /** What it defines may be run and gone again before the catalog is next read. */

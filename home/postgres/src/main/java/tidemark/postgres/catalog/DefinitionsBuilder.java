@@ -55,8 +55,7 @@ final class DefinitionsBuilder {
   }
 
   private void addRelations(List<TableVerdict> verdicts, List<Stored> served) {
-    Entry other = new PassedThrough("it is a partition, or is not a table or a plain view");
-    server.relations().forEach(name -> put(name, other));
+    server.relations().forEach(name -> put(name, PassedThrough.OTHER));
     server.indexes().forEach(name -> put(name, PassedThrough.INDEX));
     Set<Long> servedIds =
         served.stream().map(stored -> stored.source().table().oid()).collect(Collectors.toSet());

@@ -19,6 +19,14 @@ import tidemark.core.SqlException;
 public final class Positions {
   private record Question(InetSocketAddress server, Reply<Long> reply) {}
 
+  /** It writes 16 MB at most. */
+  private static final String PAD =
+      """
+      SELECT pg_logical_emit_message(false, 'tidemark padding', repeat(' ', least(gap, 1 << 24)::int)::bytea)
+      FROM (SELECT ?::int8 - (pg_current_wal_insert_lsn() - '0/0')::int8 AS gap OFFSET 0) log
+      WHERE gap > 0 AND extract(epoch FROM pg_postmaster_start_time())::text = ?
+      """;
+
   private final PostgresUrl url;
   private final Executor reader;
 
@@ -38,6 +46,18 @@ public final class Positions {
   public synchronized void ask(InetSocketAddress server, Reply<Long> reply) {
     waiting.add(new Question(server, reply));
     reader.execute(this::answer);
+  }
+
+  /** Has the log of the server that started at this time grow towards a position. */
+  public void padTo(String serverStart, long position) {
+    reader.execute(
+        () -> {
+          try (Link padder = Link.open(url)) {
+            padder.list(PAD, _ -> true, position, serverStart);
+          } catch (SQLException _) {
+            // It is asked again for as long as the log is short.
+          }
+        });
   }
 
   private synchronized List<Question> takeThoseOfOneServer() {

@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Requirements.Lack;
 import tidemark.postgres.admin.Slot;
@@ -56,6 +57,10 @@ final class Following implements Upstream.Follower {
   private final Feed feed;
   private final String streamName;
   private final Demands demands;
+
+  /** Those who wait to hear that no site can read without what PostgreSQL has confirmed. */
+  private final Demands silences;
+
   private final ScheduledExecutorService thread;
   private volatile @Nullable Link control;
   private volatile @Nullable Tables tables;
@@ -91,6 +96,7 @@ final class Following implements Upstream.Follower {
     this.feed = feed;
     machine = settings.url().machine();
     demands = new Demands(machine::nowNanos);
+    silences = new Demands(machine::nowNanos);
     thread = machine.newThreads("postgres-sealer", 1);
     wrongUntilNanos = machine.nowNanos();
     confirmedNanos = wrongUntilNanos;
@@ -109,8 +115,24 @@ final class Following implements Upstream.Follower {
     demands.add(isUrgent, reply);
   }
 
+  /** See {@link Mirror#proveSilence}. */
+  synchronized void proveSilence(Reply<Long> reply) {
+    if (isEmpty || demands.hasNoProofOut()) {
+      silences.restartClock();
+      silences.add(/* isUrgent= */ true, reply);
+    } else {
+      reply.fail(new SqlException(SqlState.READ_REFUSED, "sites may be reading"));
+    }
+  }
+
   @Override
   public synchronized void onTick(long nowNanos) {
+    if (silences.isHurried()) {
+      // Only a majority can show that no other replica has begun to lead.
+      long taken = silences.take();
+      intake.confirm(closedTs -> silences.answer(taken, closedTs));
+    }
+    silences.expire();
     if (isEmpty && nowNanos - confirmedNanos > EMPTY_PERIOD_NANOS) {
       confirmedNanos = nowNanos;
       long taken = demands.take();
@@ -123,6 +145,7 @@ final class Following implements Upstream.Follower {
   public void stop(SqlException why) {
     isStopped = true;
     demands.end(why);
+    silences.end(why);
     feed.close();
     thread.shutdownNow();
     Link link = control;

@@ -6,6 +6,9 @@ import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.postgres.admin.Requirements;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.Upstream;
@@ -101,6 +104,20 @@ public final class Mirror implements Upstream {
   public @Nullable Verification verify() {
     Following current = following;
     return current == null ? null : current.verify();
+  }
+
+  /**
+   * Succeeds if this replica leads, and has an empty catalog or has proved nothing for too long for
+   * any site to read. A read whose token lies beyond the closed timestamp then reflects all that
+   * PostgreSQL had confirmed before this call. Any thread may call it.
+   */
+  public void proveSilence(Reply<Long> reply) {
+    Following current = following;
+    if (current == null) {
+      reply.fail(new SqlException(SqlState.READ_REFUSED, "this replica does not lead"));
+    } else {
+      current.proveSilence(reply);
+    }
   }
 
   /** Null unless this replica leads. Any thread may call it. */

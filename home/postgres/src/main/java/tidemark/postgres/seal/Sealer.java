@@ -10,6 +10,7 @@ import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.seal.SealSource.Beat;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.StreamedCommit;
+import tidemark.sql.catalog.Origin;
 
 /**
  * Closes timestamps. The stream alone cannot: it is silent about schema changes, it delivers
@@ -34,9 +35,6 @@ public final class Sealer {
   private static final int MAX_ATTEMPTS = 2;
 
   private static final long MAX_ATTEMPTS_NANOS = 300 * Scheduler.MILLIS;
-
-  /** On a new server, timestamps also pass the old one's tokens that no seal covered. */
-  private static final long LEAP = 1L << 32;
 
   private final SealSource source;
   private final Target target;
@@ -194,7 +192,7 @@ public final class Sealer {
 
   private void close(StreamedCommit heartbeat, Beat beat) throws InterruptedException {
     if (isOnNewServer || heartbeat.endPosition() + walOffset <= target.closedTs()) {
-      walOffset = Math.max(walOffset, target.closedTs() + LEAP - heartbeat.endPosition());
+      walOffset = Origin.nextOffset(walOffset, heartbeat.endPosition(), target.closedTs());
       isOnNewServer = false;
     }
     Anchor anchor = heartbeat.anchor();

@@ -178,6 +178,10 @@ final class Home implements AutoCloseable {
     return Wait.forValue("a seal", () -> this.<Long>ask(Database::prove));
   }
 
+  long proveSilence() {
+    return ask((_, reply) -> running.get(leader()).mirror.proveSilence(reply));
+  }
+
   /** Does not wait, and says nothing if there is no proof. */
   void proveLater(Runnable onProved) {
     for (Running node : running.values()) {

@@ -11,7 +11,6 @@ import tidemark.frontend.routing.local.LocalRun;
 import tidemark.frontend.routing.local.Recall;
 import tidemark.frontend.routing.local.SessionStatements;
 import tidemark.frontend.routing.passage.Departure;
-import tidemark.frontend.routing.passage.Descriptions;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.state.LocalCursor;
 import tidemark.frontend.routing.state.PostgresSettings;
@@ -222,6 +221,10 @@ public final class Router extends RoutedSession {
       return false;
     }
     List<WaitingMessage> group = requests.subList(0, length);
+    if (passage.awaitsLog(group)) {
+      wakeSoon();
+      return false;
+    }
     if (!passage.isBusy()) {
       return tryHere(requests, group);
     }
@@ -328,7 +331,7 @@ public final class Router extends RoutedSession {
 
   /** A second try at a group whose query the site cannot run. Null if that fails too. */
   private @Nullable LocalRun recall(LocalRun failed, List<WaitingMessage> group) {
-    boolean wantsDescription = Descriptions.isAskedBy(group) && !state.skipsToSync;
+    boolean wantsDescription = passage.descriptions.isAskedBy(group) && !state.skipsToSync;
     if (failed.reads.hasFallenBack
         || admission.hasLapsed(routing.nowNanos())
         || failed.current == null

@@ -168,7 +168,7 @@ final class Deployment {
                   node,
                   url,
                   new MirrorTimeline(
-                      new Positions(url), node, replica, node.self().name(), feed::hurry),
+                      new Positions(url), node, replica, mirror, node.self().name(), feed::hurry),
                   setup.poolSize(),
                   /* requiresPassword= */ false,
                   metrics);

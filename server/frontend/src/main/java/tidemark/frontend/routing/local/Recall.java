@@ -223,7 +223,7 @@ public final class Recall {
     LogSight sight = routing.backend.sight(state.token, state.stalenessNanos());
     passage.descriptions.beginGroup();
     for (List<WaitingMessage> part : Descriptions.partsOf(group)) {
-      if (!Descriptions.isKept(part)) {
+      if (!passage.descriptions.isKept(part)) {
         run.run(part);
         if (run.hasFailed) {
           throw missing();

@@ -96,6 +96,9 @@ public final class SessionStatements implements SessionFunctions {
   }
 
   String show(@Nullable String name) {
+    if (State.TOKEN.equals(name) && passage.isTokenShort(state)) {
+      throw Reasons.because("its token is a position that does not name the site's server");
+    }
     if (Phrase.isOwn(name)) {
       String value = state.own(Objects.requireNonNull(name));
       if (value == null) {

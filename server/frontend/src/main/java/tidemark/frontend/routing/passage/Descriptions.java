@@ -12,6 +12,7 @@ import tidemark.frontend.routing.state.PostgresSettings;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.text.Harm;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
@@ -20,7 +21,7 @@ import tidemark.passthrough.wire.FramedMessage;
 
 /**
  * Spares a session the trip in which it has a statement described before it sends the values. Many
- * drivers make that trip for every write, and some for all their statements when they connect.
+ * drivers make that trip for every query, and some for all their statements when they connect.
  * PostgreSQL's description is kept among the {@link KeptAnswers}, and holds until the log tells of
  * any change to its catalog.
  */
@@ -45,9 +46,9 @@ public final class Descriptions {
     this.routing = routing;
   }
 
-  /** Whether a group only prepares statements, among them a query or a write. */
-  public static boolean isAskedBy(List<WaitingMessage> group) {
-    return partsOf(group).stream().anyMatch(Descriptions::isKept);
+  /** Whether a group only prepares statements, among them one that {@link #isKept}. */
+  public boolean isAskedBy(List<WaitingMessage> group) {
+    return partsOf(group).stream().anyMatch(this::isKept);
   }
 
   /**
@@ -71,10 +72,20 @@ public final class Descriptions {
     return parts;
   }
 
-  /** Whether a part is of a query or a write. */
-  public static boolean isKept(List<WaitingMessage> part) {
+  /**
+   * Whether a part is of a query that seems to only read, or of a write that it does not describe.
+   * A description may be as stale as a read, and a driver fits its values to the types in it, so a
+   * write could store one that was cut to a column's old type.
+   */
+  public boolean isKept(List<WaitingMessage> part) {
     Traits traits = part.getFirst().text().traits();
-    return traits.isData && !traits.namesOurs;
+    return traits.isData
+        && !traits.namesOurs
+        && (!hasColumns(part) || Harm.isUnlikely(part.getFirst().text(), routing.origin()));
+  }
+
+  private static boolean hasColumns(List<WaitingMessage> part) {
+    return part.size() > 1 || Outbound.keepsResultType(part.getFirst());
   }
 
   private static KeptAnswers.Question question(
@@ -108,9 +119,10 @@ public final class Descriptions {
       LogSight sight = routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos());
       if (sight != null) {
         for (List<WaitingMessage> part : partsOf(group)) {
-          boolean hasColumns = part.size() > 1 || Outbound.keepsResultType(part.getFirst());
+
           asked.add(
-              new Asked(question(part, known), isKept(part), hasColumns, sight, new ByteWriter()));
+              new Asked(
+                  question(part, known), isKept(part), hasColumns(part), sight, new ByteWriter()));
         }
       }
     }

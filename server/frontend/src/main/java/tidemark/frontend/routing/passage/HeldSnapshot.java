@@ -1,23 +1,29 @@
 package tidemark.frontend.routing.passage;
 
 import org.jspecify.annotations.Nullable;
+import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 
 /**
  * Knows which tokens the one snapshot of a transaction in PostgreSQL is sure to cover: those that
- * the site had before it sent the first statement that could take it. It goes by the statements'
- * words, and errs towards a snapshot that is older.
- *
- * <p>The token that came with the transaction's first rows covers all that it can read later. The
- * session keeps that one, and may hand it back with each query.
+ * the site had before it sent the first statement that could take it, and perhaps its {@link
+ * OwnToken}. It goes by the statements' words, and errs towards a snapshot that is older.
  */
 final class HeldSnapshot {
+  /** Whether a statement would read from a snapshot that lacks what the client has asked for. */
+  enum Lag {
+    NONE,
+    SURE,
+    /** Only PostgreSQL knows whether its transaction has one snapshot. */
+    ABOVE_READ_COMMITTED
+  }
+
   /** What was known just before some messages were sent. */
   private record Floor(long token, long nanos) {}
 
-  private boolean isOnePerTransaction;
-  private boolean isSoByDefault;
+  final OwnToken own;
   private Floor ofSending = new Floor(0, 0);
 
   /** Null while no snapshot can have been taken. */
@@ -26,23 +32,26 @@ final class HeldSnapshot {
   /** The first since PostgreSQL was last idle. */
   private @Nullable Floor oldest;
 
+  private boolean mayBeOne;
+  private boolean mayBeOneByDefault;
+
   // Of the first transaction since PostgreSQL was last idle.
   private boolean isSurelyOne;
   private boolean mayHaveEnded;
 
-  /** The token of its first rows; 0 until they have come. */
-  private long ownToken;
+  HeldSnapshot(Routing routing) {
+    own = new OwnToken(routing);
+  }
 
   /** Before a session with nothing under way in PostgreSQL sends its next group. */
-  void begin(State state) {
-    isSoByDefault = !state.settings.isolation.startsWith("read ");
-    isOnePerTransaction =
-        state.status == 'I' ? isSoByDefault : !state.isolation.startsWith("read ");
+  void begin(State state, boolean hasTemporaries) {
+    mayBeOneByDefault = !state.settings.isolation.startsWith("read ");
+    mayBeOne = state.status == 'I' ? mayBeOneByDefault : !state.isolation.startsWith("read ");
     taken = null;
     oldest = null;
-    isSurelyOne = isOnePerTransaction;
+    isSurelyOne = mayBeOne;
     mayHaveEnded = false;
-    ownToken = 0;
+    own.begin(hasTemporaries ? null : state.settings);
   }
 
   /** Once the tokens in the messages that are about to be sent have been taken. */
@@ -52,38 +61,53 @@ final class HeldSnapshot {
 
   /** PostgreSQL takes its snapshot as early as a Parse. */
   void onPrepared(Traits traits) {
-    if (taken == null && !traits.isInert) {
+    if (traits.takesSnapshot) {
+      onTaken();
+    }
+  }
+
+  /** Something is being sent that may take it, be that the client's or ours. */
+  void onTaken() {
+    if (taken == null) {
       taken = ofSending;
       oldest = oldest == null ? taken : oldest;
     }
   }
 
-  /** Gives false if it could read from a snapshot that lacks what the client has asked for. */
-  boolean admits(Traits traits, State state) {
-    isOnePerTransaction |= traits.raisesIsolation;
-    boolean isBehind =
-        isOnePerTransaction
-            && taken != null
-            && ((state.givenToken > taken.token && state.givenToken != ownToken)
-                || (state.staleness.sinceNanos() != 0
-                    && state.staleness.sinceNanos() - taken.nanos > 0));
-    if (isBehind && !traits.isInert && !traits.beginsWithEnd) {
-      return false;
+  /** Takes the next statement that is to run. */
+  Lag onRun(Text text, State state) {
+    Traits traits = text.traits();
+    if (traits.importsSnapshot) {
+      // It may be of any age.
+      taken = new Floor(0, 0);
+      oldest = taken;
+      mayHaveEnded = true;
     }
+    mayBeOne |= traits.raisesIsolation || traits.mayHideStatements;
+    // Any routine or trigger can change the default.
+    mayBeOneByDefault |= !traits.isInert || !traits.keepsMeanings;
     isSurelyOne = (isSurelyOne || traits.setsHighIsolation) && !traits.setsOtherIsolation;
-    mayHaveEnded |= traits.mayHideStatements;
-    if (traits.endsTransaction && !traits.mayHideStatements) {
-      onEnd();
+    Lag lag = Lag.NONE;
+    if (mayBeOne && !traits.isInert && !traits.beginsWithEnd && isBehind(text, state)) {
+      lag = isSurelyOne() ? Lag.SURE : Lag.ABOVE_READ_COMMITTED;
     }
-    onPrepared(traits);
-    return true;
+    if (lag != Lag.SURE) {
+      mayHaveEnded |= traits.mayHideStatements;
+      if (traits.endsTransaction && !traits.mayHideStatements) {
+        onEnd();
+      }
+      onPrepared(traits);
+      own.onRun(text, isSurelyOne());
+    }
+    return lag;
   }
 
-  /** A query or a write has been answered, and the session's token was read after it had begun. */
-  void onCovered(long token) {
-    if (ownToken == 0 && isSurelyOne()) {
-      ownToken = token;
-    }
+  private boolean isBehind(Text text, State state) {
+    long sinceNanos = state.staleness.sinceNanos();
+    return taken != null
+        && ((sinceNanos != 0 && (taken.nanos == 0 || sinceNanos - taken.nanos > 0))
+            || (state.givenToken > taken.token
+                && !(isSurelyOne() && own.allows(state.givenToken, text))));
   }
 
   boolean isSurelyOne() {
@@ -92,12 +116,12 @@ final class HeldSnapshot {
 
   /** Whether nothing that the transaction reads from now on needs a later token. */
   boolean keepsToken() {
-    return ownToken != 0 && isSurelyOne();
+    return own.isKnown() && isSurelyOne();
   }
 
   void onEnd() {
     mayHaveEnded = true;
-    isOnePerTransaction |= isSoByDefault;
+    mayBeOne |= mayBeOneByDefault;
     taken = null;
   }
 

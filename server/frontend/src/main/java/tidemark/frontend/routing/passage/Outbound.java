@@ -75,7 +75,7 @@ final class Outbound {
   private final Awaited<Sent> awaited;
   private final ParameterReporter reporter;
   final OwnSettings ownSettings;
-  final HeldSnapshot snapshot = new HeldSnapshot();
+  final HeldSnapshot snapshot;
   private final OwnChanges ownChanges;
   private final Map<String, RoutedStatement> portals = new HashMap<>();
 
@@ -97,6 +97,9 @@ final class Outbound {
   final MovedCursors movedCursors = new MovedCursors();
 
   private final ByteWriter bytes = new ByteWriter();
+
+  /** One that the reads at hand were handed, and that home has yet to check; or 0. */
+  long doubtedToken;
 
   /** Whether a transaction is open once all that was sent has run. */
   boolean expectsTransaction;
@@ -123,6 +126,7 @@ final class Outbound {
     this.routing = routing;
     this.namespace = namespace;
     this.awaited = awaited;
+    snapshot = new HeldSnapshot(routing);
     ownSettings = new OwnSettings(routing::origin);
   }
 
@@ -170,6 +174,9 @@ final class Outbound {
     if (!state.deferred.isEmpty()) {
       areSettingsInDoubt |= !state.settings.literals().equals(reporter.literals());
       reporter.onHandOver(state);
+      if (state.hasQueried) {
+        snapshot.onTaken();
+      }
       Text first = textOf(group.getFirst());
       boolean queriesNext = first != null && first.traits().isData && first.traits().keepsMeanings;
       note(new Note.Replay(FramedMessage.fromText(state.handOver(queriesNext)), state.status));
@@ -231,6 +238,13 @@ final class Outbound {
    * @param why it is not answered in the site
    */
   void send(WaitingMessage request, Departure why, State state) {
+    RoutedStatement named =
+        request.type == 'D' && !request.isOfPortal ? namespace.get(request.statement) : null;
+    Text parsed = named != null ? named.text : request.type == 'Q' ? null : textOf(request);
+    String update = parsed == null ? null : ownSettings.beforeParse(parsed.traits(), state);
+    if (update != null) {
+      runUnseen(update);
+    }
     switch (request.type) {
       case 'Q' -> query(request, why, state);
       case 'P' -> parse(request);
@@ -269,16 +283,28 @@ final class Outbound {
     changes.addAll(prepareFor(text));
     foresee(text);
     String sql = ownSettings.withUpdates(text.forPostgres(), text.traits(), state);
+    if (!sql.equals(text.forPostgres())) {
+      snapshot.onTaken();
+    }
     bytes.raw(
         (sql.equals(request.text().sql) ? request.message : FramedMessage.query(sql)).bytes());
     awaited.add('Q', running(text, changes, why));
   }
 
+  /** Gives what has to fail in its place, and has home make the checks that the site cannot. */
   private @Nullable Veto vetoOf(Text text, State state) {
     if (ownChanges.hasMalformedToken(text)) {
       return Veto.MALFORMED_TOKEN;
     }
-    return snapshot.admits(text.traits(), state) ? null : Veto.NEWER_TOKEN;
+    Traits traits = text.traits();
+    if (doubtedToken != 0 && traits.onlyReads && traits.reads) {
+      note(new Note.Guard(Veto.UNISSUED_TOKEN.sql(), doubtedToken));
+    }
+    HeldSnapshot.Lag lag = snapshot.onRun(text, state);
+    if (lag == HeldSnapshot.Lag.ABOVE_READ_COMMITTED) {
+      note(new Note.Guard(Veto.NEWER_TOKEN.sqlAboveReadCommitted(), 0));
+    }
+    return lag == HeldSnapshot.Lag.SURE ? Veto.NEWER_TOKEN : null;
   }
 
   private void parse(WaitingMessage request) {
@@ -411,6 +437,7 @@ final class Outbound {
   }
 
   private void sendUnseen(List<FramedMessage> messages, @Nullable RoutedStatement described) {
+    snapshot.onTaken();
     for (FramedMessage message : messages) {
       bytes.raw(message.bytes());
       awaited.add(

@@ -2,6 +2,7 @@ package tidemark.frontend.routing.passage;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.state.State;
@@ -20,7 +21,11 @@ final class OwnSettings {
 
   private final Supplier<@Nullable Origin> origins;
 
+  /** When the last position was handed in that a token of home's has covered. */
+  private long coveredNanos;
+
   // Of the group that is being sent.
+  private boolean areDefined;
   private boolean wereSet;
   private boolean hasRead;
   private boolean hasRun;
@@ -48,6 +53,7 @@ final class OwnSettings {
    */
   @Nullable String beginGroup(boolean areNamed, State state) {
     wereSet = areNamed && state.status != 'E';
+    areDefined = wereSet;
     hasRead = false;
     hasRun = false;
     hasWritten &= state.status != 'I';
@@ -71,17 +77,40 @@ final class OwnSettings {
     return sql.toString();
   }
 
+  /** Whether the session was handed a position that its token does not cover yet. */
+  boolean isTokenShort(State state) {
+    long handedNanos = state.staleness.sinceNanos();
+    return handedNanos != 0 && handedNanos != coveredNanos;
+  }
+
+  /** Home has given a token in answer to the last group that was sent. */
+  void onCovered(State state) {
+    coveredNanos = state.staleness.sinceNanos();
+  }
+
   /** Before the changes in the messages at hand are taken. */
   void noteStaleness(State state) {
     current = state.staleness;
     lasting = state.stalenessAfterCommit;
   }
 
+  /**
+   * Gives the update that has to run before a Parse, since PostgreSQL refuses to show an unknown
+   * name.
+   */
+  @Nullable String beforeParse(Traits statement, State state) {
+    if (areDefined || !statement.showsOurs) {
+      return null;
+    }
+    areDefined = true;
+    return update(state);
+  }
+
   /** Takes the next statement, and gives the update that has to run before it, if any. */
   @Nullable String before(Traits statement, State state) {
     wasHandedAny |= statement.givenToken != 0;
     hasRun |= statement.reads;
-    boolean isBehind = !wereSet || hasRun || hasEnded || wasHandedAny;
+    boolean isBehind = !wereSet || hasRun || hasEnded || wasHandedAny || isTokenShort(state);
     String update = statement.showsOurs && isBehind ? update(state) : null;
     wereSet &= !statement.rollsBack;
     hasRead |= statement.reads;
@@ -144,10 +173,10 @@ final class OwnSettings {
 
   /**
    * The WAL's end covers every commit, and every token that is handed in. The query gives a row
-   * only if it could make no token of that.
+   * only if the site has had to foresee the server's offset, and the row has that token.
    */
   private String update(State state) {
-    boolean needsLog = hasRun || hasCommitted || wasHandedAny;
+    boolean needsLog = hasRun || hasCommitted || wasHandedAny || isTokenShort(state);
     String token = needsLog ? newestToken(state) : "'" + state.token + "'";
     String snapshot = "'" + (hasRead ? "" : state.own(State.SNAPSHOT)) + "'";
     List<String> calls = new ArrayList<>();
@@ -164,18 +193,33 @@ final class OwnSettings {
               : hasEnded ? state.stalenessAfterRollback : state.staleness;
       calls.add(setting(State.STALENESS, "'" + staleness.text() + "'"));
     }
-    return "SELECT 1 AS \"%s\" WHERE pg_catalog.concat(%s) IS NULL%s"
+    return "SELECT %s AS \"%s\" WHERE pg_catalog.concat(%s) IS NULL%s"
         .formatted(
-            UPDATE, String.join(", ", calls), needsLog ? " OR NOT (" + isKnownServer() + ")" : "");
+            needsLog ? endOfLog() : "1",
+            UPDATE,
+            String.join(", ", calls),
+            needsLog ? " OR NOT (" + isKnownServer() + ")" : "");
   }
 
-  /** The token for the end of the WAL, or 0 if the site's offset is another server's. */
+  /** Whether a foreseen token, in an update's row, was made with a lower offset than home's. */
+  static boolean isTooLow(FramedMessage row, long homesToken) {
+    return homesToken - Long.parseLong(Objects.requireNonNull(row.values().getFirst()))
+        > Origin.LEAP / 2;
+  }
+
+  /**
+   * The token for the end of the WAL. On a server that the site does not know, it is the least that
+   * this may be.
+   */
   private String endOfLog() {
     Origin origin = origins.get();
     return """
-        CASE WHEN %s THEN pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(), '0/0') \
-        OPERATOR(pg_catalog.+) %d ELSE 0 END"""
-        .formatted(isKnownServer(), origin == null ? 0 : origin.token(0));
+        pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(), '0/0') \
+        OPERATOR(pg_catalog.+) CASE WHEN %s THEN %d ELSE %d END"""
+        .formatted(
+            isKnownServer(),
+            origin == null ? 0 : origin.token(0),
+            origin == null ? 0 : origin.foreseenToken(0, 0));
   }
 
   private String isKnownServer() {

@@ -64,9 +64,6 @@ public final class Passage implements Pipe.Listener {
   /** Until when the replies wait, since one of them shows a token that covers too little. */
   private @Nullable Long heldUntilNanos;
 
-  /** Whether the statement that is being answered has given a row. */
-  private boolean hasGivenRow;
-
   /** What has come for the next ReadyForQuery. */
   private Note.@Nullable SoFar news;
 
@@ -90,6 +87,9 @@ public final class Passage implements Pipe.Listener {
   private boolean isInUpdate;
 
   private boolean groupHasFailed;
+
+  /** Whether one has come for the group that is being answered. */
+  private boolean hasToken;
 
   public Passage(RoutedSession client) {
     this.client = client;
@@ -156,6 +156,11 @@ public final class Passage implements Pipe.Listener {
     return owesToken;
   }
 
+  /** Whether it was handed a position of which only home can make a token. */
+  public boolean isTokenShort(State state) {
+    return outbound.ownSettings.isTokenShort(state);
+  }
+
   public boolean isInMessage() {
     return isInMessage;
   }
@@ -203,7 +208,7 @@ public final class Passage implements Pipe.Listener {
     if (!isBusy() && !isInTransaction()) {
       reckoning.writes.clear();
       reckoning.presumptions.clear();
-      outbound.snapshot.begin(state);
+      outbound.snapshot.begin(state, hasTemporaries);
       reckoning.ownChanges.onNewTransaction();
       outbound.ownSettings.hasStaleness = false;
       recorder.begin(state, !isFallback && !hasTemporaries);
@@ -217,6 +222,8 @@ public final class Passage implements Pipe.Listener {
     }
     takeOwnChanges(requests, state);
     transaction.onNews(null);
+    long token = onlyReads(requests) ? reckoning.ownChanges.expectedToken() : 0;
+    outbound.doubtedToken = pipe == null ? 0 : token;
     if (pipe == null) {
       hold = hold.after(Hold.Event.OPENED);
       outcomes.onNewPipe();
@@ -234,7 +241,7 @@ public final class Passage implements Pipe.Listener {
               state.settingsOutside().changed,
               need,
               client.admission.readers(),
-              onlyReads(requests) ? reckoning.ownChanges.expectedToken() : 0,
+              token,
               state.settings.nanosOf("statement_timeout")));
       outbound.handOver(state.cursors);
     }
@@ -357,6 +364,9 @@ public final class Passage implements Pipe.Listener {
 
   /** Passes on the next reply, if one has come. */
   public boolean receive(Output out) {
+    if (keepsToken() && outbound.snapshot.own.awaitsLog()) {
+      client.wakeSoon();
+    }
     Pipe current = pipe;
     if (current == null || reckoning.awaitsNeighbours()) {
       return false;
@@ -423,7 +433,9 @@ public final class Passage implements Pipe.Listener {
       return;
     }
     if (sent != null && (sent.isOurs() || isInUpdate) && reply.type() == 'D') {
-      heldUntilNanos = client.routing.nowNanos() + COVERED_NANOS;
+      if (OwnSettings.isTooLow(reply, client.state.token)) {
+        heldUntilNanos = client.routing.nowNanos() + COVERED_NANOS;
+      }
       return;
     }
     if (sent != null && isUnseen(sent, reply)) {
@@ -454,7 +466,9 @@ public final class Passage implements Pipe.Listener {
         settleChanges(request, isDone);
       }
     }
-    followSnapshot(reply);
+    if (outbound.snapshot.isSurelyOne()) {
+      outbound.snapshot.own.onReply(reply, client.state.token);
+    }
     recorder.onReply(reply);
     descriptions.onReply(reply);
     switch (reply.type()) {
@@ -486,21 +500,24 @@ public final class Passage implements Pipe.Listener {
         out);
   }
 
-  private void followSnapshot(FramedMessage reply) {
-    if (reply.type() == 'C') {
-      String tag = FramedMessage.string(reply.body());
-      // Home gives a token even for a query that has found no row.
-      if (tag.startsWith("SELECT")
-          || (hasGivenRow && tag.matches("(INSERT|UPDATE|DELETE|MERGE) .*"))) {
-        outbound.snapshot.onCovered(client.state.token);
-      }
-    }
-    hasGivenRow = reply.type() == 'D';
-  }
-
   /** Whether its transaction has one snapshot, which the session's token covers already. */
   public boolean keepsToken() {
     return isInTransaction() && outbound.snapshot.keepsToken();
+  }
+
+  /** Whether a group may hand back that token, which the log is about to reach. */
+  public boolean awaitsLog(List<WaitingMessage> group) {
+    OwnToken own = outbound.snapshot.own;
+    return keepsToken()
+        && own.awaitsLog()
+        && traitsOf(group).stream()
+            .anyMatch(
+                traits ->
+                    !traits.isInert
+                        && !traits.onlyMutates
+                        && (own.is(client.state.givenToken)
+                            || traits.namesOurs
+                            || own.is(traits.givenToken)));
   }
 
   /** Whether it answers an update of {@link OwnSettings}, which has not failed. */
@@ -528,8 +545,12 @@ public final class Passage implements Pipe.Listener {
       }
       case Note.Settled settled -> settle(settled, out);
       case Note.Covered covered -> reckoning.onCovered(covered.token());
-      case Note.Seen _ when outbound.snapshot.keepsToken() -> {}
-      case Note.Seen seen -> reckoning.ownChanges.onIssued(seen.token());
+      case Note.Seen _ when outbound.snapshot.keepsToken() && !isTokenShort(client.state) -> {}
+      case Note.Seen seen -> {
+        reckoning.ownChanges.onIssued(seen.token());
+        outbound.snapshot.own.onFloor(seen.floorTs());
+        hasToken = true;
+      }
       case Note.Objection objection -> {
         reckoning.presumptions.onObjection(objection);
         Objects.requireNonNull(pipe).write(new Note.Heard().message().bytes());
@@ -551,6 +572,7 @@ public final class Passage implements Pipe.Listener {
   private void settle(Note.Settled settled, Output out) {
     hold = hold.after(settled.isPinned() ? Hold.Event.PINNED : Hold.Event.UNPINNED);
     hasTemporaries = settled.hasTemporaries();
+    hasToken |= settled.token() != 0;
     session = settled.session();
     hidden = settled.hidden();
     owesToken &= settled.token() == 0;
@@ -562,7 +584,7 @@ public final class Passage implements Pipe.Listener {
     if (last != null && last.remark().text() != null) {
       reckoning.noteRun(last.remark().text());
     }
-    reckoning.settle(settled, out);
+    reckoning.settle(settled, outbound.ownSettings.hasStaleness, out);
   }
 
   private void onReady(char status, Output out) {
@@ -582,6 +604,10 @@ public final class Passage implements Pipe.Listener {
     }
     transaction.onNews(status == 'T' && !isBusy() ? news : null);
     news = null;
+    if (hasToken && !isBusy()) {
+      outbound.ownSettings.onCovered(state);
+    }
+    hasToken = false;
     client.reporter.ready(state, out);
     if (!isBusy()) {
       outbound.expectsTransaction = isInTransaction();

@@ -147,7 +147,10 @@ final class Reckoning {
     }
   }
 
-  void settle(Note.Settled settled, Output out) {
+  /**
+   * @param hasSetStaleness whether a statement's own words have set the staleness bound
+   */
+  void settle(Note.Settled settled, boolean hasSetStaleness, Output out) {
     State state = client.state;
     ownChanges.onIssued(settled.token());
     state.settledTs = Math.max(state.settledTs, settled.token());
@@ -156,7 +159,7 @@ final class Reckoning {
       state.snapshot = settled.token();
     }
     if (settled.settings() != null) {
-      adopt(settled.settings(), state);
+      adopt(settled.settings(), hasSetStaleness, state);
     }
     client.reporter.reportLabels(state, out);
   }
@@ -189,7 +192,7 @@ final class Reckoning {
     return releasedNotice < lastNotice;
   }
 
-  private void adopt(Map<String, String> found, State state) {
+  private void adopt(Map<String, String> found, boolean hasSetStaleness, State state) {
     Map<String, String> changed = new HashMap<>(client.initial.settings.changed);
     // A reset undoes what a login trigger has set, but not the name that the client has given.
     changed.keySet().retainAll(List.of("application_name"));
@@ -201,7 +204,8 @@ final class Reckoning {
     }
     if (staleness != null) {
       State.Staleness bound = ownChanges.stalenessOf(staleness);
-      if (hasRolledBack) {
+      // A routine may have left the connection with an earlier session's bound.
+      if (hasRolledBack || !hasSetStaleness) {
         state.lowerStaleness(bound, false);
       } else {
         state.setStaleness(bound, false);

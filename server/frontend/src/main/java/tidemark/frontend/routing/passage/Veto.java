@@ -16,7 +16,11 @@ enum Veto {
   MALFORMED_TOKEN(
       "tidemark_token_is_malformed",
       SqlState.INVALID_PARAMETER_VALUE,
-      "malformed token: expected a decimal timestamp");
+      "malformed token: expected a decimal timestamp"),
+  UNISSUED_TOKEN(
+      "tidemark_token_was_never_issued",
+      SqlState.INVALID_PARAMETER_VALUE,
+      "the token is ahead of PostgreSQL's log");
 
   private static final String UNKNOWN_SETTING = "42704";
 
@@ -32,6 +36,15 @@ enum Veto {
 
   String sql() {
     return "SET " + setting + " TO on";
+  }
+
+  /** Fails only in a transaction that has one snapshot, and gives no row. */
+  String sqlAboveReadCommitted() {
+    return
+"""
+SELECT WHERE pg_catalog.current_setting(CASE WHEN pg_catalog.current_setting('transaction_isolation') \
+OPERATOR(pg_catalog.~~) 'read %%' THEN 'transaction_isolation' ELSE '%s' END) IS NULL"""
+        .formatted(setting);
   }
 
   /** The error that the client gets for one of PostgreSQL's. */

@@ -29,7 +29,7 @@ public final class KeptAnswers {
     QUERY,
     PARSE,
     STATEMENT_DESCRIPTION,
-    /** Of any query or write, for {@code Descriptions}. */
+    /** Of any query, for {@code Descriptions}. */
     PARSE_AND_DESCRIPTION,
     PARSE_ALONE,
     PORTAL_DESCRIPTION,

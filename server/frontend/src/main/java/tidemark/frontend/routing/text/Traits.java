@@ -67,6 +67,17 @@ public final class Traits {
   /** Whether every statement only concerns the session, or its transaction's course. */
   public boolean isInert = true;
 
+  /**
+   * Whether every statement begins with {@code INSERT}, {@code UPDATE}, {@code DELETE} or {@code
+   * MERGE}.
+   */
+  public boolean onlyMutates = true;
+
+  /** Whether PostgreSQL may take its transaction's snapshot for it, and whether another's. */
+  public boolean takesSnapshot;
+
+  public boolean importsSnapshot;
+
   /** Whether it has a statement that is there to change the database. */
   public boolean writes;
 
@@ -186,6 +197,8 @@ public final class Traits {
     traits.mayHideStatements |=
         sql.length() > Limits.STATEMENT_CHARS
             || ((traits.isMalformed || sql.contains("\\'")) && sql.indexOf(';') >= 0);
+    traits.takesSnapshot |= !traits.isInert;
+    traits.onlyMutates &= !traits.mayHideStatements;
     return traits;
   }
 
@@ -392,6 +405,11 @@ public final class Traits {
       traits.onlyReads &= isRead;
       boolean isInert = INERT.contains(verb) && !word(1).equals("prepared");
       traits.isInert &= isInert;
+      traits.onlyMutates &= MUTATIONS.contains(verb);
+      traits.takesSnapshot |=
+          verb.equals("discard") || verb.equals("deallocate") || verb.equals("close");
+      traits.importsSnapshot |=
+          verb.equals("set") && leading.contains("transaction") && leading.contains("snapshot");
       traits.hasNoWrite &= isRead || isInert;
       traits.rollsBack |= verb.equals("rollback") || verb.equals("abort");
       traits.writes |= QUERIES.contains(verb) ? mutates : !OF_SESSION.contains(verb);

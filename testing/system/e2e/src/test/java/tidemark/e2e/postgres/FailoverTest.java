@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.replication.LogSequenceNumber;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
@@ -123,13 +124,25 @@ class FailoverTest {
     assertTrue(atOnce > 0);
     try (Session far = connect(port)) {
       for (String token : List.of("0/1@1767225600.000000", "0/1")) {
-        far.read("SELECT tidemark.use_token('%s')".formatted(direct.read(TOKEN)));
+        String earlier = direct.read(TOKEN);
+        direct.read("UPDATE t SET n = n RETURNING n");
+        String later = direct.read(TOKEN);
+        far.read("SELECT tidemark.use_token('%s')".formatted(later));
         long placed = far.token();
-        assertTrue(placed > 1, "it must know its own server");
+        far.read("SELECT tidemark.use_token('%s')".formatted(earlier));
+        // Home would give the end of its log for both.
+        assertEquals(
+            positionIn(later) - positionIn(earlier),
+            placed - far.token(),
+            "it must know its own server");
         far.read("SELECT tidemark.use_token('%s')".formatted(token));
         assertTrue(far.token() >= placed, "the token that it gives back for " + token);
       }
     }
+  }
+
+  private static long positionIn(String token) {
+    return LogSequenceNumber.valueOf(token.replaceFirst("@.*", "")).asLong();
   }
 
   private static void awaitLocal(int port, String answer) throws InterruptedException {

@@ -252,23 +252,18 @@ class OutcomesTest {
     assertEquals("1", fronted.direct(RECEIPTS));
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aPipelineMeetsOneObjectionAtMost(boolean hasManySyncs) throws Exception {
-    String sql = "SELECT n AS \"%s\" FROM visiting".formatted(hasManySyncs);
+  @Test
+  void aPipelineMeetsOneObjectionAtMost() throws Exception {
+    String sql = "SELECT n FROM visiting";
     fronted.direct(
         "CREATE OR REPLACE VIEW visiting AS SELECT visit() AS n; GRANT SELECT ON visiting TO app");
     last(client, "SELECT random()");
     List<FramedMessage> pipeline = new ArrayList<>();
     for (int i = 0; i < 3; i++) {
       String gated = i == 1 ? sql + " WHERE NOT EXISTS (TABLE gate)" : sql;
-      pipeline.addAll(List.of(parse("", gated), bind("", ""), execute("", 0)));
-      if (hasManySyncs) {
-        pipeline.add(FramedMessage.SYNC);
-      }
+      pipeline.addAll(List.of(parse("", gated), bind("", ""), execute("", 0), FramedMessage.SYNC));
     }
-    pipeline.addAll(
-        List.of(parse("", "DELETE FROM gate"), bind("", ""), execute("", 0), FramedMessage.SYNC));
+
     try (Session admin = fronted.admin()) {
       admin.jdbc().createStatement().execute("BEGIN; LOCK gate");
       client.send(pipeline.toArray(FramedMessage[]::new));
@@ -343,9 +338,27 @@ class OutcomesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <\\[1]> but was: <\\[0A000]>")
-  void aStatementThatIsPreparedJustAfterAMigrationHasItsNewColumns() throws Exception {
-    String sql = "UPDATE other SET n = 1 RETURNING n";
+  void aWriteThatIsPreparedJustAfterAMigrationHasItsNewTypes() throws Exception {
+    String sql = "UPDATE other SET n = $1 RETURNING n";
+    FramedMessage describe = FramedMessage.about('D', 'S', "");
+    fronted.direct("ALTER TABLE other ALTER n TYPE int");
+    fronted.awaitLocal(OTHER);
+    last(client, "SELECT random()");
+    last(client, OTHER);
+    client.exchange(parse("", sql), describe, FramedMessage.SYNC);
+    fronted.cluster().fault("stall", "eu");
+    fronted.direct("ALTER TABLE other ALTER n TYPE bigint");
+    try (RawClient fresh = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      fresh.exchange(parse("", sql), describe, FramedMessage.SYNC);
+      fresh.send(bind("", "", "5000000000"), execute("", 0), FramedMessage.SYNC);
+      assertEquals(List.of("5000000000"), answers(fresh));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <\\[0]> but was: <\\[0A000]>")
+  void aQueryThatIsPreparedJustAfterAMigrationHasItsNewColumns() throws Exception {
+    String sql = OTHER + " AND random() < 2";
     FramedMessage describe = FramedMessage.about('D', 'S', "");
     Eventually.expect(
         "a description that the site has kept from before the migration",
@@ -362,7 +375,7 @@ class OutcomesTest {
           }
         });
     client.send(bind("", ""), execute("", 0), FramedMessage.SYNC);
-    assertEquals(List.of("1"), answers(client));
+    assertEquals(List.of("0"), answers(client));
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -199,17 +200,133 @@ class PassedTokensTest {
   @ValueSource(booleans = {true, false})
   void aTransactionMayHandBackItsOwnTokenOrRepeatAPosition(boolean isSimple) throws Exception {
     String position = fronted.direct("SELECT pg_current_wal_insert_lsn()");
-    for (boolean echoes : List.of(true, false)) {
-      ask(client, isSimple, "BEGIN ISOLATION LEVEL REPEATABLE READ");
-      List<String> first = List.of(fronted.direct(READ));
-      for (int i = 0; i < 3; i++) {
-        String token = echoes ? tokenOf(client) : position;
-        assertEquals(
-            first, ask(client, isSimple, "/* tidemark.token=%s */ %s".formatted(token, READ)));
-        fronted.direct(WRITE);
+    assertTrue(readsThrice(isSimple, () -> position), "a position that its first query had");
+    // Its first write can come too soon to be told from one that the token claims.
+    Eventually.expect("a try without 40001", () -> readsThrice(isSimple, () -> tokenOf(client)));
+  }
+
+  private boolean readsThrice(boolean isSimple, Supplier<String> token) throws Exception {
+    ask(client, isSimple, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    List<String> first = List.of(fronted.direct(READ));
+    for (int i = 0; i < 3; i++) {
+      List<String> answer =
+          ask(client, isSimple, "/* tidemark.token=%s */ %s".formatted(token.get(), READ));
+      if (answer.equals(List.of("40001"))) {
+        break;
       }
-      last(client, "COMMIT");
+      assertEquals(first, answer);
+      fronted.direct(WRITE);
     }
+    return last(client, "COMMIT").equals("COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {READ, PASSED, "COPY item TO STDOUT"})
+  void itsOwnTokenFailsAQueryThatWouldMissAWriteMadeDuringTheFirst(String query) throws Exception {
+    beginAround(WRITE);
+    assertEquals(
+        "40001", last(client, "/* tidemark.token=%s */ %s".formatted(tokenOf(client), query)));
+  }
+
+  private void awaitLog(String comment) throws InterruptedException {
+    Eventually.expect(
+        "the log to reach a token",
+        () -> {
+          last(guest, comment + READ);
+          return "node".equals(guest.parameters.get("tidemark.source"));
+        });
+  }
+
+  @Test
+  void butNeitherAQueryOfOtherTablesNorAWrite() throws Exception {
+    // What an earlier test wrote has to be sealed before the transaction begins.
+    String sealed = "/* tidemark.token=%s */ ".formatted(last(client, PASSED + "; " + SHOW));
+    awaitLog(sealed);
+    beginAround(NOTE);
+    String comment = "/* tidemark.token=%s */ ".formatted(tokenOf(client));
+    awaitLog(comment);
+    assertEquals(fronted.direct(READ), last(client, comment + READ));
+    assertEquals("INSERT 0 1", last(client, comment + NOTE));
+  }
+
+  /**
+   * Begins a transaction whose first query has its snapshot before a write, and its token after.
+   */
+  private void beginAround(String write) throws Exception {
+    last(client, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    try (Session writer = fronted.admin()) {
+      writer.jdbc().createStatement().execute("BEGIN; LOCK item; " + write);
+      client.send(query(READ));
+      Eventually.expect(
+          "the query to wait",
+          () -> fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("1"));
+      writer.jdbc().createStatement().execute("COMMIT");
+    }
+    Groups.answers(client);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN ISOLATION LEVEL REPEATABLE READ | " + NOTE + " | COMMIT AND CHAIN; " + SHOW,
+        "BEGIN ISOLATION LEVEL REPEATABLE READ | CLOSE ALL",
+        "DO 'BEGIN SET default_transaction_isolation = serial' \n 'izable; END'; COMMIT; BEGIN; "
+            + PASSED
+      })
+  void aSnapshotThatItsWordsDoNotShowFailsALaterTokenToo(String queries) throws Exception {
+    for (String sql : queries.split("\\|", -1)) {
+      last(client, sql);
+    }
+    last(guest, WRITE);
+    assertEquals(
+        "40001", last(client, "/* tidemark.token=%s */ %s".formatted(tokenOf(guest), READ)));
+  }
+
+  @Test
+  void soDoesOneThatWasImported() throws Exception {
+    try (RawClient exporter = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      String name =
+          last(exporter, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()");
+      last(guest, WRITE);
+      last(client, "SET tidemark.token = '%s'".formatted(tokenOf(guest)));
+      last(
+          client,
+          "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'".formatted(name));
+      assertEquals("40001", last(client, READ));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aLaterTokenFailsNothingAtALowerLevelThanTheDefault(boolean isSimple) throws Exception {
+    last(client, "SET default_transaction_isolation = 'serializable'");
+    last(client, "BEGIN ISOLATION LEVEL READ COMMITTED; " + NOTE);
+    String written = last(guest, WRITE);
+    assertEquals(
+        List.of(written),
+        ask(client, isSimple, "/* tidemark.token=%s */ %s".formatted(tokenOf(guest), PASSED)));
+    assertEquals("COMMIT", last(client, "COMMIT"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LISTEN news, true", "LISTEN news, false", "BEGIN; " + NOTE + ", true"})
+  void aTokenIsCheckedInASessionThatHoldsItsConnection(String holding, boolean isSimple)
+      throws Exception {
+    last(client, holding);
+    assertEquals(
+        List.of("22023"),
+        ask(client, isSimple, "/* tidemark.token=%s */ %s".formatted(NEVER_ISSUED, PASSED)));
+    last(client, "ROLLBACK");
+    last(client, "RESET tidemark.token");
+    assertEquals(List.of(fronted.direct(READ)), ask(client, isSimple, PASSED));
+  }
+
+  @Test
+  void aPositionThatIsHandedToAHeldTransactionIsCoveredByItsToken() throws Exception {
+    last(client, "BEGIN; " + NOTE);
+    stallAndWrite();
+    last(client, "SET tidemark.token = '0/1@1767225600.000000'");
+    requireCovers(last(client, SHOW));
   }
 
   @Test
@@ -309,6 +426,34 @@ class PassedTokensTest {
     for (String sql : queries.split("\\|", -1)) {
       last(client, sql.replace("NOTE", NOTE).replace("LOWER", "SET tidemark.max_staleness = 0"));
     }
+    assertEquals("0", last(client, "SHOW tidemark.max_staleness"));
+  }
+
+  @Test
+  void theTokenOfASnapshotThatBeganByFillingATableCoversItsRows() throws Exception {
+    last(client, "SELECT random()");
+    last(client, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    stallAndWrite();
+    last(client, "CREATE TEMP TABLE copied AS TABLE item");
+    last(client, READ);
+    requireCovers(tokenOf(client));
+  }
+
+  @Test
+  void aNewConnectionShowsTheTokenBehindTheEndOfAFailedTransaction() throws Exception {
+    fronted.direct("CREATE ROLE newcomer LOGIN");
+    try (RawClient fresh = new RawClient(fronted.port(Fronted.FAR), "newcomer")) {
+      assertEquals("42P01", last(fresh, "BEGIN; TABLE missing"));
+      assertTrue(ask(fresh, false, "ROLLBACK", SHOW).getLast().matches("\\d{6,}"));
+    }
+  }
+
+  @Test
+  void aRoutineMayLowerTheBound() throws Exception {
+    last(
+        client,
+        "CREATE PROCEDURE insist() LANGUAGE plpgsql AS 'BEGIN SET tidemark.max_staleness = 0; END'");
+    last(client, "CALL insist()");
     assertEquals("0", last(client, "SHOW tidemark.max_staleness"));
   }
 

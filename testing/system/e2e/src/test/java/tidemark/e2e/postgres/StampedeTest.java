@@ -112,8 +112,8 @@ class StampedeTest {
       List<Callable<String>> bad = new ArrayList<>();
       for (int i = 0; i < CONNECTIONS; i++) {
         Session session = fronted.far();
-        good.add(() -> describe(session, "UPDATE item SET n = ?"));
-        bad.add(() -> describe(session, "UPDATE item SET m = ?"));
+        good.add(() -> describe(session, "SELECT random() FROM item WHERE n = ?"));
+        bad.add(() -> describe(session, "SELECT random() FROM item WHERE m = ?"));
       }
       double before = fronted.cluster().metric("db-1", "tidemark_pool_loans_total");
       for (Future<String> type : threads.invokeAll(good)) {

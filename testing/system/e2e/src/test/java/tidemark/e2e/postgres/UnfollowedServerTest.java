@@ -1,14 +1,12 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static tidemark.e2e.postgres.Groups.last;
 
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
-import tidemark.testkit.KnownBug;
 
 /** PostgreSQL has restarted, and the mirror cannot follow it. */
 class UnfollowedServerTest {
@@ -17,7 +15,6 @@ class UnfollowedServerTest {
       "CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 0)";
 
   @Test
-  @KnownBug(failsWith = "a row from before its token")
   void aSnapshotThatIsOlderThanATokenGivesNoRow(@TempDir Path dir) throws Exception {
     try (Fronted fronted = Fronted.start(dir, 20, 8, SCHEMA)) {
       fronted.trustEveryone();
@@ -37,7 +34,23 @@ class UnfollowedServerTest {
         assertEquals("1", last(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; " + READ));
         assertEquals("UPDATE 1", last(writer, "UPDATE t SET n = 2"));
         String comment = "/* tidemark.token=" + writer.parameters.get("tidemark.token") + " */ ";
-        assertNotEquals("1", last(reader, comment + READ), "a row from before its token");
+        assertEquals("40001", last(reader, comment + READ));
+
+        last(reader, "ROLLBACK");
+        assertEquals("2", last(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; " + comment + READ));
+        String shown = last(writer, "BEGIN; UPDATE t SET n = 3; COMMIT; SHOW tidemark.token");
+        String later = "/* tidemark.token=" + shown + " */ ";
+        assertEquals("40001", last(reader, later + READ));
+        last(reader, "ROLLBACK");
+
+        // The mirror then chooses the offset that these tokens have foreseen.
+        fronted.direct("ALTER ROLE app REPLICATION");
+        fronted.awaitLocal(READ);
+        Eventually.expect(
+            "the site to answer",
+            () ->
+                last(reader, later + READ).equals("3")
+                    && !"postgres".equals(reader.parameters.get("tidemark.source")));
       }
     }
   }

@@ -1,0 +1,128 @@
+package tidemark.pool;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.testkit.World;
+
+/** In simulated time. */
+class TokenMakingTest {
+  private static final String SEALED = "sealed";
+  private static final long OFFSET = 1_000;
+  private static final long NEXT_OFFSET = 1_000_000;
+
+  private final World world = new World(1);
+  private final Tokens tokens = new Tokens(world.start("db-1", "home"), new Stalled());
+  private final List<Long> given = new ArrayList<>();
+  private boolean isSilent;
+  private long closedTs = OFFSET;
+  private long paddedTo;
+
+  @Test
+  void aReplyWaitsOnlyUntilTheLeaderHasProvedThatNoSiteReads() {
+    tokens.await("new", 16, given::add);
+    world.runFor(Scheduler.SECONDS);
+    assertEquals(List.of(), given);
+    isSilent = true;
+    tokens.await("new", 64, given::add);
+    world.runFor(20 * Scheduler.MILLIS);
+    assertEquals(List.of(NEXT_OFFSET + 16, NEXT_OFFSET + 64), given.stream().sorted().toList());
+  }
+
+  @Test
+  void withNoLeaderItWaitsOutTheBoundOnStaleness() {
+    tokens.await("new", 16, given::add);
+    world.runFor(2 * Scheduler.SECONDS);
+    assertEquals(List.of(), given);
+    world.runFor(Scheduler.SECONDS);
+    assertEquals(List.of(NEXT_OFFSET + 16), given);
+  }
+
+  @Test
+  void aTokenStaysGoodIfItsServerLosesTheEndOfItsLog() {
+    long issued = tokens.of(SEALED, 800);
+    assertTrue(tokens.of(SEALED, 400) >= issued);
+    assertFalse(tokens.isAhead(issued, SEALED, 400));
+    assertTrue(tokens.isAhead(issued + 1, SEALED, 400));
+    assertEquals(0, paddedTo);
+    world.runFor(2 * Scheduler.SECONDS);
+    tokens.of(SEALED, 480);
+    assertEquals(800, paddedTo);
+  }
+
+  @Test
+  void noneIsGivenWhileTheMirrorSealsOnAnotherServer() {
+    tokens.await("new", 16, given::add);
+    for (int i = 0; i < 15; i++) {
+      closedTs++;
+      world.runFor(Scheduler.SECONDS);
+    }
+    assertEquals(List.of(), given);
+  }
+
+  private final class Stalled implements Timeline {
+    @Override
+    public long closedTs() {
+      return closedTs;
+    }
+
+    @Override
+    public long tokenOf(String serverStart, long position) {
+      return serverStart.equals(SEALED) ? OFFSET + position + 1 : 0;
+    }
+
+    @Override
+    public long foreseenToken(long position) {
+      return NEXT_OFFSET + position;
+    }
+
+    @Override
+    public void proveSilence(Reply<Long> reply) {
+      if (isSilent) {
+        reply.succeed(OFFSET);
+      } else {
+        reply.fail(new SqlException("72000", "sites may be reading"));
+      }
+    }
+
+    @Override
+    public boolean leads() {
+      return true;
+    }
+
+    @Override
+    public long lagNanos() {
+      return 0;
+    }
+
+    @Override
+    public boolean canMakeTokens() {
+      return true;
+    }
+
+    @Override
+    public void readPosition(InetSocketAddress server, Reply<Long> reply) {}
+
+    @Override
+    public void hurry(String site) {}
+
+    @Override
+    public void padLog(String serverStart, long position) {
+      paddedTo = position;
+    }
+
+    @Override
+    public void expectWrites() {}
+
+    @Override
+    public void hurryTo(String site, long token) {}
+  }
+}
