@@ -14,6 +14,9 @@ until any relation changes. `regconfig` and `regdictionary` stay plain, since a 
 No answer that may show `typacl` is kept. We first added it to the hash of the large catalogs, which did nothing, as that
 is read only after a tripwire. Hashing it at every seal would scan `pg_type` each time.
 
-**Cost.** Queries of such columns go to PostgreSQL each time.
+That first fix passed a plain `regclass` column through too, which it need not: the tripwire on relations trips at any
+renaming. So such a column, or an array of it, now counts as reading the catalog, as the cast does.
+
+**Cost.** Queries of the other such columns go to PostgreSQL each time.
 
 **Test.** `LooseNamesTest.noAnswerOutlivesAChange`.

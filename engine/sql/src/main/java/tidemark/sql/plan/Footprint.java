@@ -69,7 +69,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
     Proof.IMPLIED_OPERATORS.forEach(walk::call);
     Mentions mentions = walk.visit(sql, Form.STATEMENT, path);
     walk.steadiness.require();
-    if (walk.readsCatalog) {
+    if (walk.readsCatalog || walk.steadiness.namesRelations()) {
       walk.tables.add(NEW_RELATIONS);
     }
     return new Footprint(
@@ -158,7 +158,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
     private void requireWatched(Mentions mentions) {
       for (Name name : mentions.names) {
         if (isPostgresOwn(name)
-            && !name.name().equals("pg_catalog")
+            && mentions.mayBeRelation(name)
             && !WatchedCatalog.hasRelation(name)
             && !columns.contains(name.name())
             && !definitions.plainTypes().containsValue(name.name())) {
@@ -182,8 +182,9 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
           && !mentions.isInFrom(field.qualifier())) {
         return true;
       }
-      if (SteadyFunctions.mayBeOtherOfOneArgument(name)) {
-        return columns.contains(name) && !mentions.mayBeOfValue(field);
+      if (SteadyFunctions.mayBeOtherOfARow(name)
+          || (SteadyFunctions.mayBeOtherOfOneArgument(name) && mentions.mayBeOfValue(field))) {
+        return false;
       }
       return columns.contains(name)
           || mentions.mayDefine(field)

@@ -34,6 +34,9 @@ final class Steadiness {
           24, 1008, 1033, 1034, 2202, 2203, 2204, 2205, 2206, 2207, 2208, 2209, 2210, 2211, 4089,
           4090, 4096, 4097, 4191, 4192);
 
+  /** {@code regclass} and its array, whose text changes only when some relation does. */
+  private static final Set<Integer> RELATION_NAMES = Set.of(2205, 2210);
+
   /** The words that begin a plain type in SQL, and are not its name in the catalog. */
   private static final String SPELLINGS =
       "int|integer|smallint|bigint|real|double|float|dec|decimal|boolean|character|record";
@@ -91,13 +94,27 @@ final class Steadiness {
         (name, types) -> {
           for (ServerType type : types) {
             if (!isSteady(type.oid(), definitions)
+                && !RELATION_NAMES.contains(type.oid())
                 && (changesZone || !TIMES.contains(type.oid()))
-                && texts.stream().anyMatch(text -> text.mayRead(name))) {
+                && mayRead(name)) {
               throw Refusal.because(
                   "it may read a column of type " + type.name() + ", which sites do not follow");
             }
           }
         });
+  }
+
+  /** Whether a column that it may read shows the name of a relation. */
+  boolean namesRelations() {
+    return columns.entrySet().stream()
+        .anyMatch(
+            column ->
+                column.getValue().stream().anyMatch(type -> RELATION_NAMES.contains(type.oid()))
+                    && mayRead(column.getKey()));
+  }
+
+  private boolean mayRead(String column) {
+    return texts.stream().anyMatch(text -> text.mayRead(column));
   }
 
   private void requireNoText(Conversions.Operand operand, boolean namesOnlyStoredColumns) {

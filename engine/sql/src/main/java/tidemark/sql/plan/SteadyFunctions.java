@@ -97,7 +97,16 @@ public final class SteadyFunctions {
               + "|obj_description|oidvectortypes|random_normal|regclass|row_security_active|setseed"
               + "|time|timestamp|timetz|uuidv7|xml");
 
+  private static final Pattern OTHERS_OF_A_ROW =
+      Pattern.compile(
+          "pg_(column_.*|collation_for|typeof|restore_.*)|record_(out|send)|any.*_out|.*_agg_strict");
+
   private SteadyFunctions() {}
+
+  /** Whether {@code x.name} may call a built-in function that is not steady, though x is a row. */
+  public static boolean mayBeOtherOfARow(String name) {
+    return OTHERS_OF_A_ROW.matcher(name).matches();
+  }
 
   /** Whether {@code x.name} may call a built-in function that is not steady. */
   public static boolean mayBeOtherOfOneArgument(String name) {

@@ -110,7 +110,9 @@ public final class Conversions {
         casts.add(new Cast(name, operand(i + 2, end - 1), true));
       }
     } else if (at(i - 1).is(".")
-        && (form != Form.STATEMENT || text.callsInFrom || !at(i - 2).isName())) {
+        && (form != Form.STATEMENT
+            || !at(i - 2).isName()
+            || text.mayBeOfValue(new Mentions.Name(at(i - 2).text(), name)))) {
       // PostgreSQL takes x.date for a cast, if x is no row.
       casts.add(new Cast(name, Operand.UNKNOWN, false));
     }

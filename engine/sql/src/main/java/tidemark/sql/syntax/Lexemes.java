@@ -52,6 +52,18 @@ public record Lexemes(List<Lexeme> all) {
     return names;
   }
 
+  /** Whether it only selects values as they are, and so can call no routine. */
+  public boolean selectsOnlyConstants() {
+    for (int i = 1; i < size(); i++) {
+      boolean isValue = !at(i).isName() && at(i).kind() != Lexer.Kind.SYMBOL;
+      boolean isLabel = at(i).isName() && (at(i - 1).is("as") || i == size() - 1);
+      if (!isValue && !isLabel && !at(i).keyword().matches("as|true|false|null|[,;]")) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public int size() {
     return all.size();
   }

@@ -16,7 +16,6 @@ import tidemark.sql.Names;
 
 /** The values of literals, names and token comments, from their source text. */
 public final class Literals {
-  private static final int VERTICAL_TAB = 0x0B;
 
   private static final String TOKEN_SETTING = "tidemark.token";
   private static final Pattern ESCAPE =
@@ -126,7 +125,6 @@ public final class Literals {
       case 'n' -> '\n';
       case 'r' -> '\r';
       case 't' -> '\t';
-      case 'v' -> VERTICAL_TAB;
       case 'u', 'U' -> throw new SqlException("22025", "invalid Unicode escape");
       default -> escaped;
     };

@@ -113,8 +113,6 @@ public final class Mentions {
   /** Whether it names a collation that not every database has. */
   public boolean namesCollation;
 
-  boolean callsInFrom;
-
   /** The text without the comments around it, and the token that any comment hands in. */
   public final String core;
 
@@ -127,6 +125,14 @@ public final class Mentions {
   private final Set<String> namesInFrom = new HashSet<>();
   private final Set<String> namesOfValues = new HashSet<>();
   private final Set<String> allNames = new HashSet<>();
+  private final Set<Name> possibleRelations = new HashSet<>();
+
+  /** The names that may stand for a single value before a dot, as a function's alias does. */
+  private final Set<String> singleValues = new HashSet<>();
+
+  /** Whether {@code FROM} has such a value under a name that the text need not show. */
+  private boolean hasUnnamedValue;
+
   private boolean hasStar;
 
   public Mentions(String sql, Form form) {
@@ -173,8 +179,14 @@ public final class Mentions {
   /** Whether what stands before a field's dot may be a single value, rather than a row. */
   public boolean mayBeOfValue(Name field) {
     return field.qualifier.isEmpty()
-        || callsInFrom
-        || (form != Form.STATEMENT && !isInFrom(field.qualifier));
+        || hasUnnamedValue
+        || singleValues.contains(field.qualifier)
+        || (form == Form.QUERIES && !isInFrom(field.qualifier));
+  }
+
+  /** Goes by the word in front alone, so it holds even where the clauses have been misread. */
+  public boolean mayBeRelation(Name name) {
+    return possibleRelations.contains(name);
   }
 
   /** Whether a name may be that of something in {@code FROM}, or its alias. */
@@ -250,9 +262,9 @@ public final class Mentions {
     String symbol = at(i).keyword();
     switch (symbol) {
       case "(", "[" -> {
+        takeSingleValue(i, level);
         if (level.isInFrom && !level.isInJoinCondition) {
           renames = true;
-          callsInFrom |= at(i - 1).isName() && !at(i - 1).keyword().matches("from|join|lateral");
           if (at(i - 1).is("as") || at(i - 2).is(")") || at(i - 2).is("as")) {
             conversions.takeColumnDefinitions(i + 1);
           }
@@ -287,6 +299,37 @@ public final class Mentions {
                 && !at(i - 1).is("(")
                 && (at(i - 1).is(".") || next.keyword().matches(",|from|into"));
       }
+    }
+  }
+
+  /** A call in {@code FROM} goes by its function's name or by the alias after its brackets. */
+  private void takeSingleValue(int bracket, Level level) {
+    Lexeme function = at(bracket - 1);
+    Lexeme before = at(bracket - 2);
+    boolean isAlias = before.is("as") || before.is(")");
+    boolean isSubquery = function.keyword().matches("from|join|lateral") && !before.is("rows");
+    if (function.isName() && !isSubquery && !isAlias) {
+      int next = partnerOf(bracket) + 1;
+      singleValues.add(function.text());
+      singleValues.add(at(at(next).is("as") ? next + 1 : next).text());
+      hasUnnamedValue |=
+          level.isInFrom && !level.isInJoinCondition && function.keyword().matches("cast|trim");
+    }
+  }
+
+  /** Notes what the words around a name, or around the dotted names that it is in, let it be. */
+  private void takePlace(int i, Name name) {
+    int start = i;
+    while (at(start - 1).is(".") && at(start - 2).isName()) {
+      start -= 2;
+    }
+    if (at(start - 1).is(".")) {
+      singleValues.add(name.name);
+    }
+    if (!at(i + 1).is(".")
+        && name.qualifier.matches("|pg_catalog|pg_t(oast|emp).*|information_schema")
+        && at(start - 1).keyword().matches("from|join|only|table|[,(]|::")) {
+      possibleRelations.add(name);
     }
   }
 
@@ -340,6 +383,7 @@ public final class Mentions {
       return;
     }
     names.add(name);
+    takePlace(i, name);
     if (level.expectsRelation && !isClause && !at(i + 1).is(".")) {
       if (isDotted || !isWithQuery(token.text(), i)) {
         relations.add(name);
@@ -356,6 +400,10 @@ public final class Mentions {
     boolean startsLoop = form == Form.PROGRAM && word.equals("loop");
     if (startsLoop) {
       level.withQueries.clear();
+    }
+    if (word.equals("values") && level.isInFrom && !(level.expectsRelation && at(i + 1).is("("))) {
+      // It is no reserved word, so here it is a name.
+      return false;
     }
     if (startsLoop || AFTER_FROM.contains(word) || (word.equals("with") && level.expectsRelation)) {
       level.isInFrom = false;

@@ -54,6 +54,7 @@ public final class LocalReads {
 
   private int pending;
   private long bytes;
+  private @Nullable WaitingMessage lastOfGroup;
   private boolean usesCatalog;
   private boolean hasProvedCatalog;
 
@@ -99,8 +100,21 @@ public final class LocalReads {
 
   /** The group is answered here only if this proves to be as fresh as a read. */
   Catalog freshCatalog() {
-    usesCatalog = true;
+    useCatalog();
     return requireCatalog();
+  }
+
+  void beginGroup(WaitingMessage last) {
+    lastOfGroup = last;
+  }
+
+  /** If the wait for the proof is over, the message that needs it fails, and not a later one. */
+  private void useCatalog() {
+    Fetch<?> proof = impatience == null || lastOfGroup == null ? null : lastOfGroup.fetch(0);
+    if (proof != null && proof.basis.equals(lastOfGroup)) {
+      var _ = outcomeOf(proof);
+    }
+    usesCatalog = true;
   }
 
   /** Throws the reason if the site may not answer. */
@@ -119,7 +133,9 @@ public final class LocalReads {
     if (!routing.audits.trusts(verdict.shape)) {
       throw Reasons.because("an audit found that PostgreSQL answers it differently");
     }
-    usesCatalog |= verdict.query.readsTables();
+    if (verdict.restsOnCatalog) {
+      useCatalog();
+    }
     return verdict;
   }
 

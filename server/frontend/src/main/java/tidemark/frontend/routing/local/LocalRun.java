@@ -96,6 +96,7 @@ public final class LocalRun extends Run<WaitingMessage> {
 
   /** Throws the reason if the group has to be passed through. */
   public void run(List<WaitingMessage> group) {
+    reads.beginGroup(group.getLast());
     for (WaitingMessage request : group) {
       try {
         do {

@@ -14,6 +14,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Shape;
 import tidemark.sql.plan.Query;
 import tidemark.sql.plan.Served;
+import tidemark.sql.syntax.Lexemes;
 
 /** That the site answers a query exactly as PostgreSQL would, for one catalog and one view. */
 public final class Verdict {
@@ -29,6 +30,9 @@ public final class Verdict {
 
   /** The {@link FramedMessage#resultType} of its rows. */
   public final long resultType;
+
+  /** Whether a migration or a grant could change its answer. */
+  public final boolean restsOnCatalog;
 
   /** The ids of the primary indexes of its tables; null if they are not known. */
   public @Nullable List<Integer> tables;
@@ -51,6 +55,7 @@ public final class Verdict {
     this.served = served;
     shape = served.shape();
     query = served.plan();
+    restsOnCatalog = query.readsTables() || !Lexemes.of(shape.sql()).selectsOnlyConstants();
     parameterOids = served.parameterOids();
     parameterTypes = List.copyOf(query.parameterTypes().subList(0, parameterOids.size()));
     Output description = new Output(256);
@@ -65,6 +70,7 @@ public final class Verdict {
     served = other.served;
     shape = other.shape;
     query = other.query;
+    restsOnCatalog = other.restsOnCatalog;
     parameterOids = other.parameterOids;
     parameterTypes = other.parameterTypes;
     resultType = other.resultType;

@@ -2,6 +2,7 @@ package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -33,6 +34,10 @@ class LooseNamesTest {
       CREATE FUNCTION setval(text, text) RETURNS text LANGUAGE sql AS 'SELECT $1';
       CREATE FUNCTION pg_try_advisory_xact_lock(text) RETURNS bool LANGUAGE sql AS 'SELECT true';
       CREATE FUNCTION reverse(int) RETURNS int LANGUAGE sql AS 'SELECT -$1';
+      CREATE FUNCTION next_of(s text) RETURNS bigint LANGUAGE sql
+        AS 'SELECT s.nextval FROM customer';
+      CREATE FUNCTION first_age() RETURNS int LANGUAGE plpgsql STABLE
+        AS 'DECLARE r record; BEGIN SELECT age INTO r FROM customer; RETURN r.age; END';
       CREATE TABLE one (id int PRIMARY KEY);
       CREATE TABLE two (id int PRIMARY KEY);
       CREATE TABLE three (id int PRIMARY KEY);
@@ -88,6 +93,16 @@ class LooseNamesTest {
         "SELECT s.nextval FROM customer, unnest(ARRAY['ticket']) s",
         "SELECT public.nextval FROM unnest(ARRAY['ticket']) public",
         "SELECT ('ticket'::text).nextval FROM customer",
+        "SELECT s.nextval FROM customer values, unnest(ARRAY['ticket']) s",
+        "SELECT s.nextval FROM customer, unnest(ARRAY['ticket']) AS s (a)",
+        "SELECT s.nextval FROM customer, ROWS FROM (unnest(ARRAY['ticket'])) s",
+        "SELECT unnest.nextval FROM customer, unnest(ARRAY['ticket'])",
+        "SELECT btrim.nextval FROM customer, trim('ticket')",
+        "SELECT text.nextval FROM customer values, CAST('ticket' AS text)",
+        "SELECT (s).t.nextval FROM customer, (SELECT 'ticket'::text AS t) s",
+        "SELECT c.pg_column_size AS pg_column_size FROM customer c",
+        "SELECT s.date FROM unnest(ARRAY['to' || 'day']) s",
+        "SELECT next_of('ticket')",
         "WITH pg_locks AS (SELECT 1 FROM pg_locks) SELECT count(*) > 0 FROM pg_locks",
         "SELECT (WITH pg_locks AS (SELECT 1) TABLE pg_locks), count(*) > 0 FROM pg_locks",
         "WITH a AS (TABLE pg_locks), pg_locks AS (SELECT 1) SELECT count(*) > 0 FROM a",
@@ -155,6 +170,46 @@ class LooseNamesTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT ceil(7) | CREATE FUNCTION ceil(int) RETURNS int LANGUAGE sql AS 'SELECT 0'
+          SELECT md5('a') | REVOKE EXECUTE ON FUNCTION md5(text) FROM PUBLIC
+          """)
+  void norAQueryOfNoTableWhileTheLogIsStalled(String sql, String change) throws Exception {
+    try (RawClient far = far();
+        RawClient direct = new RawClient(fronted.server().port(), "app")) {
+      catchUp(far);
+      List<String> before = far.run(sql);
+      fronted.cluster().fault("stall", "eu");
+      fronted.direct(change);
+      handToken(far);
+      assertNotEquals(before, direct.run(sql));
+      assertEquals(direct.run(sql), far.run(sql));
+    } finally {
+      fronted.cluster().fault("heal");
+    }
+  }
+
+  @Test
+  void aParseThatTimesOutAsItWaitsForTheLogIsNotAlsoConfirmed() throws Exception {
+    try (RawClient far = far()) {
+      catchUp(far);
+      fronted.cluster().fault("stall", "eu");
+      fronted.direct("UPDATE word SET w = w");
+      handToken(far);
+      far.run("SET statement_timeout = 1");
+      List<String> reply =
+          far.exchange(RawClient.parse("s", "SELECT id FROM word"), FramedMessage.SYNC);
+      assertEquals(2, reply.size(), reply::toString);
+    } finally {
+      fronted.cluster().fault("heal");
+    }
+  }
+
   @Test
   void aParameterOfTypeNameHasACollationOfItsOwn() throws Exception {
     try (RawClient far = far();
@@ -177,6 +232,14 @@ class LooseNamesTest {
       strings = {
         "SELECT reverse(id), c.age, c.sales AS sales FROM customer c",
         "SELECT reverse(s.check_out), s.ts_made FROM (SELECT 1 check_out, 2 ts_made) s, unnest(ARRAY[1])",
+        "SELECT reverse(id), c.age FROM customer c, unnest(ARRAY[1]) u",
+        "SELECT reverse(id), customer.age FROM customer JOIN generate_series(1, 2) g ON g = id",
+        "WITH s AS (SELECT reverse(id) AS time FROM customer) SELECT s.time FROM s",
+        "SELECT reverse(v.time) FROM (VALUES (1)) AS v (time), customer",
+        "SELECT first_age()",
+        "SELECT reverse(id) AS pg_rank FROM customer ORDER BY pg_rank",
+        "SELECT reverse(id), pg_s.pg_id FROM customer JOIN (SELECT 1 AS pg_id) pg_s ON id = pg_s.pg_id",
+        "SELECT plain FROM registry",
         "SELECT x.total FROM (SELECT reverse(id) AS total FROM customer) x",
         "WITH a AS (TABLE sale), b AS NOT MATERIALIZED (TABLE a) SELECT reverse(1), (SELECT count(*) FROM b)",
         "WITH customer AS (TABLE customer) SELECT reverse(id) FROM customer",
@@ -204,6 +267,36 @@ class LooseNamesTest {
             .toList());
   }
 
+  @Test
+  void soIsEveryOneThatTakesARow() throws Exception {
+    String names =
+        fronted.direct(
+            """
+            SELECT string_agg(DISTINCT proname, ' ') FROM pg_proc
+            WHERE oid < 16384 AND provolatile <> 'i' AND pronargs > 0 AND pronargs - pronargdefaults < 2
+              AND proargtypes[0]::regtype::text ~ '^(record|"any"|any(element|nonarray|compatible(nonarray)?))$'
+            """);
+    assertEquals(
+        List.of(),
+        Stream.of(names.split(" "))
+            .filter(name -> !SteadyFunctions.NAMES.contains(name))
+            .filter(name -> !SteadyFunctions.mayBeOtherOfARow(name))
+            .toList());
+  }
+
+  /** No field of a variable in PL/pgSQL can be a call, as that of a parameter in SQL can. */
+  @Test
+  void aVariableHasNoSuchFields() throws Exception {
+    try (RawClient direct = new RawClient(fronted.server().port(), "app")) {
+      for (String field : List.of("s.nextval", "b.s.nextval", "r.t.nextval", "b.r.t.nextval")) {
+        String program =
+            "DO $$<<b>> DECLARE s text = 'ticket'; r record; BEGIN SELECT s AS t INTO r; PERFORM ";
+        String reply = direct.run(program + field + "; END$$").toString();
+        assertTrue(reply.matches("(?s).*(42P01|0A000).*"), reply);
+      }
+    }
+  }
+
   /** Runs a query, and then waits until a later one's answer has been kept and can be used. */
   private static void offerToKeep(RawClient far, String sql) throws Exception {
     for (int round = 0; round < 2; round++) {
@@ -214,8 +307,12 @@ class LooseNamesTest {
   }
 
   private static void catchUp(RawClient far) throws Exception {
-    far.run("SET tidemark.token = '" + fronted.direct("SELECT pg_current_wal_insert_lsn()") + "'");
+    handToken(far);
     far.run("SELECT count(*) FROM customer");
+  }
+
+  private static void handToken(RawClient far) throws Exception {
+    far.run("SET tidemark.token = '" + fronted.direct("SELECT pg_current_wal_insert_lsn()") + "'");
   }
 
   private static RawClient far() throws Exception {
