@@ -275,6 +275,8 @@ public final class DiskDatabase implements AutoCloseable {
       if (isFull) {
         handOver();
       }
+    } else if (isFull && space.hasRoomForRefusals()) {
+      replica.refuseWrites(DISK_FULL);
     }
   }
 

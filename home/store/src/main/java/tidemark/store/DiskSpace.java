@@ -18,6 +18,9 @@ final class DiskSpace {
   /** They start again above this. */
   private static final long AMPLE_BYTES = LOW_BYTES + 2L * BALLAST_BYTES;
 
+  /** What a burst of recorded refusals may take. */
+  private static final long SPARE_BYTES = BALLAST_BYTES / 2;
+
   private final Path ballast;
   private final LongSupplier usableBytes;
   private boolean isLow;
@@ -25,6 +28,10 @@ final class DiskSpace {
   DiskSpace(Path directory, LongSupplier usableBytes) {
     this.ballast = directory.resolve("ballast");
     this.usableBytes = usableBytes;
+  }
+
+  boolean hasRoomForRefusals() {
+    return usableBytes.getAsLong() >= SPARE_BYTES;
   }
 
   /** Whether writes must be refused. */

@@ -1,5 +1,9 @@
 package tidemark.store;
 
+import tidemark.core.Reply;
+import java.util.function.Consumer;
+import java.util.Set;
+import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -111,6 +115,35 @@ class DiskDatabaseTest {
         String.valueOf(confirmed[0]), cluster.select("db-1", provedTs, "SELECT count(*) FROM t"));
     cluster.usableBytes = _ -> 1 << 30;
     DiskCluster.eventually(() -> cluster.write(insert()).error() == null ? true : null);
+  }
+
+  @Test
+  void everyRefusalIsAnOutcomeWhileThereIsRoomToRecordIt() throws IOException {
+    cluster.startAll();
+    cluster.run("CREATE TABLE t (id serial PRIMARY KEY)");
+    cluster.usableBytes = _ -> 100 << 20;
+    DiskCluster.eventually(() -> cluster.write(insert()).error());
+    for (int round = 0; round < 25; round++) {
+      List<String> answers = new ArrayList<>();
+      cluster.<Boolean>ask(
+          "db-1",
+          (database, done) -> {
+            Consumer<String> note =
+                answer -> {
+                  answers.add(answer);
+                  if (answers.size() == 5_000) {
+                    done.succeed(true);
+                  }
+                };
+            for (int i = 0; i < 5_000; i++) {
+              database.write(
+                  insert(),
+                  database.closedTs(),
+                  Reply.of(outcome -> note.accept(Sql.state(outcome)), _ -> note.accept("failed")));
+            }
+          });
+      assertEquals(Set.of("53000"), Set.copyOf(answers), "round " + round);
+    }
   }
 
   private static Write insert() {

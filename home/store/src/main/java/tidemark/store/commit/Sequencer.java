@@ -44,7 +44,7 @@ final class Sequencer {
   private static final Logger LOG = LoggerFactory.getLogger(Sequencer.class);
   private static final long STALL_NANOS = 4 * Scheduler.SECONDS;
 
-  /** Recording a refusal takes room too, of which a full disk has only what the ballast left. */
+  /** Recording a refusal takes room too, so after this many the disk must show that it has some. */
   private static final int MAX_RECORDED_REFUSALS = 100_000;
 
   /**
@@ -122,7 +122,9 @@ final class Sequencer {
     maybeOpen();
   }
 
-  /** While there is a refusal, new writes get it. Only as a recorded outcome does it settle one. */
+  /**
+   * While there is a refusal, new writes get it. Only as a recorded outcome does it settle one. Each call allows more of those.
+   */
   void refuseWrites(@Nullable SqlException error) {
     refusal = error;
     recordedRefusals = 0;
