@@ -13,6 +13,9 @@ waited or just before. It is then counted on a line of its own, and must end wit
 checker infers the lock from the fault and does not see it, because it reaches PostgreSQL only through the nodes that it
 is breaking.
 
+That first let a fault excuse a statement which was late before the fault began, so one could take 15 s after all. It no longer does, and the report
+names the quarter second that the client's own thread is allowed.
+
 **Test.** `JudgeTest.inFrontOfPostgresOnlyALostNodesLocksExcuseALateWrite`.
 
 ## Why 5 s cannot hold for a statement that was running

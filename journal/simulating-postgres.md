@@ -57,7 +57,9 @@ tables or drafts of large transactions.
 
 All six are mended. The last has new keepalives, which have been seen to work only in the model.
 
-## What it shows and is not mended
+## What it showed and was not mended then
+
+The first two [have been since](bug-stalled-statement-excused.md).
 
 - **Two faults can take a statement past 5 s.** A site learns at 4 s that home is alive, and then waits out a second silence
   in full. Or PostgreSQL's death takes 4 s to find, and the word of it is lost once. The check allows 10 s to a statement

@@ -24,6 +24,12 @@ import tidemark.passthrough.wire.Splitter;
 final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   private static final int MAX_WHOLE_BYTES = 80 << 20;
 
+  /** The notices that one statement is overdue come within this, and the next one's after it. */
+  private static final long NOTICES_NANOS = 2 * Scheduler.SECONDS;
+
+  /** For a quick statement that started just before the first notice. */
+  private static final long LAST_START_NANOS = 250 * Scheduler.MILLIS;
+
   private final Pool pool;
   private final Convoys convoys;
   private final LoginChecks checks;
@@ -53,6 +59,8 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
 
   private long consumedBytes;
   private long groupsRun;
+  private long noticeNanos;
+  private boolean wasAnsweredInTime;
   private boolean isWaiting;
   private boolean hasRun;
   private boolean isOver;
@@ -172,6 +180,26 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     if (isLate && exchange == null && (isWaiting || connection != null)) {
       refuse(Pool.notSent("it has waited too long, first for home and then for a connection"));
     }
+    long nowNanos = pool.scheduler.nowNanos();
+    if (nowNanos - noticeNanos > NOTICES_NANOS) {
+      noticeNanos = nowNanos;
+      wasAnsweredInTime = false;
+    }
+    wasAnsweredInTime |= nowNanos - noticeNanos < LAST_START_NANOS && isHoldingAnswer();
+  }
+
+  /** A statement that was still running at the first notice is waited for, and so is its token. */
+  @Override
+  public boolean isStalled() {
+    return (wasAnsweredInTime && isHoldingAnswer())
+        || (connection != null && pool.scheduler.isFallingSilent(connection.channel));
+  }
+
+  /** Whether PostgreSQL has done its part, and home waits for a look, a token or the standbys. */
+  private boolean isHoldingAnswer() {
+    return exchange == null
+        ? replies.isHolding()
+        : exchange.isConcluding() && (exchange.isBusy() || replies.isHolding());
   }
 
   @Override

@@ -1,5 +1,6 @@
 package tidemark.pool;
 
+import io.netty.channel.Channel;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -80,5 +81,10 @@ record PoolLoop(EventLoopScheduler loop) implements PoolThread {
           }
         });
     return connecting;
+  }
+
+  @Override
+  public boolean isFallingSilent(Channel channel) {
+    return channel instanceof EpollSocketChannel socket && SilenceWatch.isFallingSilent(socket);
   }
 }

@@ -1,5 +1,6 @@
 package tidemark.pool;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import java.net.InetAddress;
 import java.net.SocketAddress;
@@ -19,4 +20,9 @@ public interface PoolThread extends Scheduler {
   InetAddress resolve(String hostName) throws UnknownHostException;
 
   ChannelFuture connect(SocketAddress address);
+
+  /** Whether its server's machine has for a moment acknowledged nothing, and may be dead. */
+  default boolean isFallingSilent(Channel channel) {
+    return false;
+  }
 }

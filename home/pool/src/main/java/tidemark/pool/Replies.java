@@ -87,6 +87,10 @@ final class Replies {
     server = (InetSocketAddress) connection.channel.remoteAddress();
   }
 
+  boolean isHolding() {
+    return !held.isEmpty();
+  }
+
   /** Of all that it has been given, held or not. */
   long writtenBytes() {
     return writtenBytes;

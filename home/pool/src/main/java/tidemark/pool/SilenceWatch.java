@@ -13,6 +13,9 @@ import java.util.concurrent.TimeUnit;
 final class SilenceWatch implements Runnable {
   private static final long PERIOD_MILLIS = 200;
 
+  /** A keepalive leaves after a second, so this gives its answer a moment. */
+  private static final long DOUBT_MILLIS = 1_200;
+
   /** Of a window that is shut. Linux sends them further and further apart. */
   private static final int MAX_UNANSWERED_PROBES = 4;
 
@@ -36,6 +39,14 @@ final class SilenceWatch implements Runnable {
                 PERIOD_MILLIS,
                 TimeUnit.MILLISECONDS);
     channel.closeFuture().addListener(_ -> watch.cancel(false));
+  }
+
+  static boolean isFallingSilent(EpollSocketChannel channel) {
+    if (!channel.isActive()) {
+      return false;
+    }
+    EpollTcpInfo now = channel.tcpInfo();
+    return (now.retransmits() > 0 || now.probes() > 0) && now.lastAckRecv() >= DOUBT_MILLIS;
   }
 
   @Override

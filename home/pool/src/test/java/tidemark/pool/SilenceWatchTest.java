@@ -52,6 +52,9 @@ class SilenceWatchTest {
       assertTrue(accepted.take().config().setOption(MIN_TTL, 255));
       toSilent.writeAndFlush(Unpooled.wrappedBuffer(new byte[10])).sync();
 
+      while (!pool.isFallingSilent(toSilent)) {
+        assertFalse(toSilent.closeFuture().await(50, TimeUnit.MILLISECONDS), "it was never doubted");
+      }
       assertTrue(toSilent.closeFuture().await(60, TimeUnit.SECONDS), "it is still open");
       assertFalse(toSlow.closeFuture().await(4, TimeUnit.SECONDS));
       assertFalse(copy.isDone());

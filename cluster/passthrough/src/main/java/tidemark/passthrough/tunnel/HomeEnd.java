@@ -1,11 +1,11 @@
 package tidemark.passthrough.tunnel;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -104,10 +104,16 @@ public final class HomeEnd implements Network.Receiver {
       listed = Set.copyOf(ping.open());
       streams.keySet().stream().filter(this::isLeftOut).toList().forEach(this::end);
       closed.removeIf(this::isLeftOut);
-      ping.overdue().stream().map(streams::get).filter(Objects::nonNull).forEach(Stream::onOverdue);
+      List<Long> stalled = new ArrayList<>();
+      for (long id : ping.overdue()) {
+        Stream stream = streams.get(id);
+        if (stream != null && stream.onOverdue()) {
+          stalled.add(id);
+        }
+      }
       List<Long> grants = grant.apply(peer, ping.wishes());
       send(
-          new TunnelMessage.Pong(caller, ping.sentNanos(), epoch, isLeaving, grants), Lane.REQUEST);
+          new TunnelMessage.Pong(caller, ping.sentNanos(), epoch, isLeaving, stalled, grants), Lane.REQUEST);
     }
 
     private boolean isLeftOut(long stream) {

@@ -1,5 +1,6 @@
 package tidemark.passthrough.tunnel;
 
+import java.util.Set;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,7 +157,6 @@ public final class SiteEnd implements Network.Receiver {
     private final LongTransfers transfers = new LongTransfers();
     private final Map<Long, Stream> streams = new LinkedHashMap<>();
     private long epoch;
-    private long pingNanos;
     private long answeredPingNanos;
     private long heardNanos;
     private boolean isSuspect = true;
@@ -175,7 +175,7 @@ public final class SiteEnd implements Network.Receiver {
 
     void ping(List<Long> wishes) {
       List<Long> open = List.copyOf(streams.keySet());
-      pingNanos = scheduler.nowNanos();
+      long pingNanos = scheduler.nowNanos();
       List<Long> overdue =
           streams.values().stream()
               .filter(it -> it.isOverdueAt(pingNanos))
@@ -194,7 +194,8 @@ public final class SiteEnd implements Network.Receiver {
         List<Stream> overdue =
             streams.values().stream().filter(it -> it.isOverdueAt(nowNanos)).toList();
         overdue.forEach(stream -> stream.endIfHopeless(nowNanos, answeredPingNanos, isSilent()));
-        if (overdue.stream().anyMatch(stream -> !stream.isOverdueAt(pingNanos))) {
+        if (!overdue.isEmpty()) {
+          overdue.forEach(Stream::hurry);
           ping(List.of());
         }
         transfers.tick();
@@ -216,6 +217,8 @@ public final class SiteEnd implements Network.Receiver {
           epoch = pong.epoch();
           endAll();
         }
+        Set<Long> stalled = Set.copyOf(pong.stalled());
+        streams.values().forEach(it -> it.onPong(answeredPingNanos, stalled.contains(it.id)));
         onReachable.run();
       } else if (frame instanceof TunnelMessage.Segment segment && segment.epoch() == epoch) {
         Stream stream = streams.get(segment.stream());

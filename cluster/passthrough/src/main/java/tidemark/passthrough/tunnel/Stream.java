@@ -28,6 +28,10 @@ public final class Stream {
 
   private static final int MOST_SHORT = 64;
   private static final int TICKS_BEFORE_RESENDING = 7;
+
+  /** A long answer may be held up at home all the time, and still keep coming. */
+  private static final int FLOWING_TICKS = 7;
+
   private static final int FIRST_RESENT = 4;
   private static final int MOST_RESENT = 64;
   private static final byte[] NOTHING = {};
@@ -50,6 +54,11 @@ public final class Stream {
 
     /** The other end can wait no longer for what has yet to start. It may be told again. */
     default void onOverdue() {}
+
+    /** Whether nothing is running that could excuse the lack of an overdue answer. */
+    default boolean isStalled() {
+      return false;
+    }
 
     /** Whether an answer is still to come, though a part of it may have. */
     default boolean isWaiting() {
@@ -93,6 +102,8 @@ public final class Stream {
   private boolean isLong;
 
   private long dueNanos;
+  private boolean isStalledThere;
+  private int ticksSinceBytes;
   private boolean over;
 
   Stream(
@@ -146,11 +157,12 @@ public final class Stream {
 
   /**
    * Shortly before then, pings tell home that it is overdue. It ends early if none of those is
-   * answered, or if its replica falls silent. Later on it must be PostgreSQL that takes its time,
+   * answered, if the answer is that it has stalled, or if its replica falls silent. Later on it must be PostgreSQL that takes its time,
    * and a short silence is waited out.
    */
   public void expectAnswerAt(long nanos) {
     dueNanos = nanos;
+    isStalledThere = false;
   }
 
   /** Whether a ping of this time says so. */
@@ -161,16 +173,33 @@ public final class Stream {
         && nanos - dueNanos < SiteEnd.DOUBT_NANOS;
   }
 
-  void onOverdue() {
+  /** Says whether it has stalled. */
+  boolean onOverdue() {
     listener.onOverdue();
+    hurry();
+    return listener.isStalled();
+  }
+
+  /** A short message that was lost cannot wait for its usual repeat. */
+  void hurry() {
+    if (!over && !unacknowledged.isEmpty() && unacknowledgedBytes < SHORT_BYTES) {
+      resend();
+    }
+  }
+
+  /** Takes home's answer to a ping of this time. */
+  void onPong(long pingNanos, boolean isStalled) {
+    isStalledThere = isStalled && isOverdueAt(pingNanos);
   }
 
   /**
    * @param answeredNanos when the last ping was sent that has been answered
    */
   void endIfHopeless(long nowNanos, long answeredNanos, boolean isSilent) {
-    boolean isUnheard = nowNanos - dueNanos >= GRACE_NANOS && !isOverdueAt(answeredNanos);
-    if (!over && isOverdueAt(nowNanos) && nowNanos - dueNanos >= 0 && (isSilent || isUnheard)) {
+    boolean isExcused =
+        isOverdueAt(answeredNanos) && (!isStalledThere || ticksSinceBytes < FLOWING_TICKS);
+    boolean isLate = nowNanos - dueNanos >= GRACE_NANOS && !isExcused;
+    if (!over && isOverdueAt(nowNanos) && nowNanos - dueNanos >= 0 && (isSilent || isLate)) {
       carrier.onClose(this);
       end();
     }
@@ -206,6 +235,7 @@ public final class Stream {
     }
     for (byte[] next; !over && (next = early.remove(lastReceived + 1)) != null; ) {
       lastReceived++;
+      ticksSinceBytes = 0;
       if (next.length == 0) {
         listener.onInterrupt();
       } else {
@@ -223,6 +253,7 @@ public final class Stream {
     if (over) {
       return;
     }
+    ticksSinceBytes = Math.min(ticksSinceBytes + 1, FLOWING_TICKS);
     if (unacknowledged.isEmpty() && sentBytes - consumedThere < WINDOW_BYTES / 2) {
       idleTicks = 0;
       resent = FIRST_RESENT;

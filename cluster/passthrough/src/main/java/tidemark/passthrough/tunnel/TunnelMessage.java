@@ -27,8 +27,9 @@ sealed interface TunnelMessage {
    *
    * @param epoch names home's memory of the caller, and is never used again once that is lost
    * @param isLeaving whether it wants no more streams
+   * @param stalled those of the overdue streams for which PostgreSQL is running nothing
    */
-  record Pong(long caller, long sentNanos, long epoch, boolean isLeaving, List<Long> grants)
+  record Pong(long caller, long sentNanos, long epoch, boolean isLeaving, List<Long> stalled, List<Long> grants)
       implements TunnelMessage {}
 
   /**
@@ -62,6 +63,7 @@ sealed interface TunnelMessage {
               .varLong(pong.sentNanos)
               .int64(pong.epoch)
               .bool(pong.isLeaving)
+              .list(pong.stalled, (stream, to) -> to.varLong(stream))
               .list(pong.grants, (grant, to) -> to.varLong(grant));
       case Segment segment ->
           out.int8('s')
@@ -88,7 +90,7 @@ sealed interface TunnelMessage {
               in.list(ByteReader::varLong),
               in.list(ByteReader::varLong));
       case 'o' ->
-          new Pong(in.int64(), in.varLong(), in.int64(), in.bool(), in.list(ByteReader::varLong));
+          new Pong(in.int64(), in.varLong(), in.int64(), in.bool(), in.list(ByteReader::varLong), in.list(ByteReader::varLong));
       case 's' ->
           new Segment(
               in.int64(), in.varLong(), in.varLong(), in.varLong(), in.varLong(), in.bytes());

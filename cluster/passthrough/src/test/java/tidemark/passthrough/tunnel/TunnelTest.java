@@ -37,6 +37,7 @@ class TunnelTest {
     int interrupts;
     int segments;
     boolean isOverdue;
+    boolean isStalled;
 
     Stream stream() {
       return Objects.requireNonNull(stream);
@@ -62,6 +63,11 @@ class TunnelTest {
     @Override
     public boolean isWaiting() {
       return isWaiting;
+    }
+
+    @Override
+    public boolean isStalled() {
+      return isStalled;
     }
 
     @Override
@@ -178,6 +184,38 @@ class TunnelTest {
       assertTrue(far.hasEnded || hasHeard, "lost at " + lostNanos);
       assertFalse(far.hasEnded && lostNanos > 3_900 * MILLIS, "lost at " + lostNanos);
     }
+  }
+
+  /** Home may be lost at any time, or never. */
+  @Test
+  void aStreamForWhichHomeRunsNothingEndsWithinFiveSeconds() {
+    for (long lostNanos = 0; lostNanos <= 4_900 * MILLIS; lostNanos += 70 * MILLIS) {
+      Rig rig = new Rig(lostNanos, Weather.CALM);
+      End far = rig.open(new byte[] {1});
+      long startNanos = rig.node.nowNanos();
+      far.stream().expectAnswerAt(startNanos + 4 * SECONDS);
+      rig.await(() -> !rig.accepted.isEmpty());
+      rig.accepted.getFirst().isStalled = true;
+      rig.world.after(lostNanos, () -> rig.world.links().cutSite("eu"));
+      rig.await(() -> far.hasEnded);
+      assertTrue(rig.node.nowNanos() - startNanos < 4_800 * MILLIS, "lost at " + lostNanos);
+    }
+  }
+
+  @Test
+  void anAnswerThatKeepsComingIsWaitedForThoughHomeHoldsEachPart() {
+    Rig rig = new Rig(1, Weather.CALM);
+    End far = rig.open(new byte[] {1});
+    far.isWaiting = true;
+    far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
+    rig.await(() -> !rig.accepted.isEmpty());
+    End home = rig.accepted.getFirst();
+    home.isStalled = true;
+    for (int i = 0; i < 20; i++) {
+      home.stream().write(new byte[] {2});
+      rig.world.runFor(400 * MILLIS);
+    }
+    assertFalse(far.hasEnded);
   }
 
   @Test

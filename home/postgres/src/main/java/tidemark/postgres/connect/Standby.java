@@ -5,7 +5,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** Lets any thread have one host looked at now, for as long as that is a standby which answers. */
+/**
+ * Lets any thread have one host looked at now, for as long as it answers and can tell of a
+ * promotion. That is a standby, or the primary of one that cannot be asked.
+ */
 final class Standby {
   /** One that takes longer counts as out of reach, until it answers. */
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -15,7 +18,7 @@ final class Standby {
   private CompletableFuture<Boolean> asked = new CompletableFuture<>();
   private CompletableFuture<Boolean> nextLook = new CompletableFuture<>();
   private CompletableFuture<Boolean> thisLook = new CompletableFuture<>();
-  private boolean isStandby;
+  private boolean isWorthAsking;
   private boolean isLooking;
   private long beganNanos;
 
@@ -26,15 +29,27 @@ final class Standby {
 
   /** Completes once the {@link Succession} has had a look that began after this call. */
   synchronized CompletableFuture<Boolean> ask() {
-    if (!isStandby || (isLooking && machine.nowNanos() - beganNanos > PATIENCE_NANOS)) {
+    if (!isWorthAsking || isSilent()) {
       return CompletableFuture.completedFuture(false);
     }
     CompletableFuture<Boolean> look = nextLook;
     if (asked.complete(true)) {
-      Runnable giveUp = () -> look.complete(false);
-      var _ = timer.schedule(giveUp, 2 * PATIENCE_NANOS, TimeUnit.NANOSECONDS);
+      giveUpOnceSilent(look);
     }
     return look;
+  }
+
+  private boolean isSilent() {
+    return isLooking && machine.nowNanos() - beganNanos >= PATIENCE_NANOS;
+  }
+
+  private synchronized void giveUpOnceSilent(CompletableFuture<Boolean> look) {
+    if (isSilent()) {
+      look.complete(false);
+    } else if (!look.isDone()) {
+      long leftNanos = PATIENCE_NANOS - (isLooking ? machine.nowNanos() - beganNanos : 0);
+      var _ = timer.schedule(() -> giveUpOnceSilent(look), leftNanos, TimeUnit.NANOSECONDS);
+    }
   }
 
   synchronized void beginLook() {
@@ -45,11 +60,11 @@ final class Standby {
     asked = new CompletableFuture<>();
   }
 
-  synchronized void endLook(boolean foundStandby) {
+  synchronized void endLook(boolean canTell) {
     isLooking = false;
-    isStandby = foundStandby;
+    isWorthAsking = canTell;
     thisLook.complete(true);
-    if (!foundStandby) {
+    if (!canTell) {
       nextLook.complete(true);
     }
   }

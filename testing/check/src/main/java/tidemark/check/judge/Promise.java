@@ -17,8 +17,8 @@ public enum Promise {
   NEWS("a listener hears each commit once, and can read it"),
   STATE("a pinned session keeps its state, or is ended"),
   ERRORS("every error is a documented one"),
-  IN_TIME("a statement is answered within 5 s"),
-  IN_TIME_OF_LOCKS("or, behind a lost node's locks, 10 s after its loss"),
+  IN_TIME("a statement is answered within 5 s, and 0.25 s of slack"),
+  IN_TIME_OF_LOCKS("or, behind a lost node's locks, 10.25 s after its loss"),
   SERVICE("caches serve most reads, and all nodes recover");
 
   private final String wording;

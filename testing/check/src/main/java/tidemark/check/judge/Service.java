@@ -60,12 +60,13 @@ final class Service {
             ? write.longestWaitUs()
             : request.answeredUs() - request.sentUs();
     Supplier<String> evidence = () -> "it waited %d ms: %s".formatted(waitUs / 1000, request);
+    // A fault excuses nothing that was late before it began.
     List<Fault> stranding =
         faults.stream()
             .filter(
                 fault ->
                     fault.strandsLocks()
-                        && fault.beganUs() < request.answeredUs()
+                        && fault.beganUs() < request.answeredUs() - waitUs + ANSWER_LIMIT_US
                         && request.sentUs() < fault.beganUs() + LOCK_LIMIT_US)
             .toList();
     if (waitUs <= ANSWER_LIMIT_US || stranding.isEmpty()) {

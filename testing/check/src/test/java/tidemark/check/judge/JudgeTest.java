@@ -259,9 +259,14 @@ class JudgeTest {
   }
 
   private static List<Promise> brokenByAWriteThatWaits(long millis, String faultKind) {
+    return brokenByAWriteThatWaits(millis, faultKind, 0);
+  }
+
+  private static List<Promise> brokenByAWriteThatWaits(long millis, String faultKind, long faultMillis) {
     Story story = new Story().add(new Witnessed(9, List.of()));
     long nowUs = story.nowUs();
-    story.add(new Fault(faultKind, List.of("ap-1"), nowUs, nowUs + 1000, nowUs + 1000));
+    long faultUs = nowUs + faultMillis * 1000;
+    story.add(new Fault(faultKind, List.of("ap-1"), faultUs, faultUs + 1000, faultUs + 1000));
     Failure refusal = new Failure("72000", "");
     story.add(
         new Write(
@@ -285,6 +290,7 @@ class JudgeTest {
     assertEquals(List.of(Promise.IN_TIME), brokenByAWriteThatWaits(6_000, "stall-log"));
     assertEquals(List.of(), brokenByAWriteThatWaits(7_000, "cut-site"));
     assertEquals(List.of(Promise.IN_TIME_OF_LOCKS), brokenByAWriteThatWaits(11_000, "cut-site"));
+    assertEquals(List.of(Promise.IN_TIME), brokenByAWriteThatWaits(11_000, "cut-site", 6_000));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package tidemark.simulator.postgres;
 
+import tidemark.core.Scheduler;
 import static tidemark.core.Scheduler.MILLIS;
 import static tidemark.passthrough.wire.FramedMessage.put;
 import static tidemark.passthrough.wire.FramedMessage.string;
@@ -27,6 +28,8 @@ public final class Backend implements Server.Worker {
   private static final long CONNECT_TIMEOUT_NANOS = 1_500 * MILLIS;
   private static final long STATEMENT_NANOS = 30_000;
   private static final int CANCEL_REQUEST = 80877102;
+
+  private static final long UNANSWERED_NANOS = 1_200 * Scheduler.MILLIS;
 
   /** The pool's end. It is called on the pool's node. */
   public interface Peer {
@@ -60,6 +63,7 @@ public final class Backend implements Server.Worker {
   private boolean isIdle;
   private boolean skips;
   private boolean isOver;
+  private long silentSinceNanos;
 
   private Backend(Server server, SimNode client, Peer peer) {
     this.server = server;
@@ -109,8 +113,14 @@ public final class Backend implements Server.Worker {
     }
   }
 
+  /** Whether the pool's kernel would by now have a packet that its dead machine has not answered. */
+  public boolean isFallingSilent() {
+    return silentSinceNanos != 0 && postgres.world.nowNanos() - silentSinceNanos >= UNANSWERED_NANOS;
+  }
+
   private void close(long delayNanos) {
     isOver = true;
+    silentSinceNanos = delayNanos == 0 ? 0 : postgres.world.nowNanos();
     server.processes.remove(this);
     client.schedule(delayNanos + postgres.shape.oneWayNanos(), peer::onClosed);
   }

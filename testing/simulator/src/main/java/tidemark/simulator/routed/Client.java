@@ -17,7 +17,7 @@ final class Client {
 
   /** What all the clients of a run share. */
   record Context(
-      World world, History history, Diary diary, FaultCount faults, boolean poolMayFill) {
+      World world, History history, Diary diary, FaultMark faults, boolean poolMayFill) {
     /** Whether anything that has happened so far can explain an error. */
     boolean explains(String state) {
       return switch (state) {
@@ -87,32 +87,18 @@ final class Client {
         });
   }
 
-  /** A second fault can strike just as a site has learnt that the first has spared a statement. */
   private void watch(Object request, long nanos) {
     int before = replies;
-    int endedFaults = context.faults.ended;
     SimNode node = line.door.node;
     int resumes = node.resumeCount();
-    Runnable fail =
+    context.world.after(
+        nanos,
         () -> {
           if (replies == before) {
             Promise.ANSWER_IN_TIME.require(
                 !node.isRunning() || node.resumeCount() > resumes,
                 () -> name + " has no answer to " + request);
             line.close();
-          }
-        };
-    context.world.after(
-        nanos,
-        () -> {
-          if (replies == before
-              && node.isRunning()
-              && node.resumeCount() == resumes
-              && context.faults.begun - endedFaults > 1) {
-            context.diary.note("requests late after several faults", () -> name + " " + request);
-            context.world.after(nanos, fail);
-          } else {
-            fail.run();
           }
         });
   }

@@ -50,7 +50,7 @@ public final class RoutedRun {
     deployment = new Deployment(world, setup, postgres, baton, diary);
     context =
         new Client.Context(
-            world, postgres.history(), diary, new FaultCount(), setup.clients() > setup.poolSize());
+            world, postgres.history(), diary, new FaultMark(), setup.clients() > setup.poolSize());
   }
 
   /** Gives counts of what happened. */

@@ -1,5 +1,6 @@
 package tidemark.simulator.routed;
 
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.DuplexChannel;
@@ -68,6 +69,13 @@ record SimulatedPoolThread(SimNode node, Machine machine, Postgres postgres) imp
     Socket socket = new Socket(node, address);
     Backend.connect(postgres, ((InetSocketAddress) address).getPort(), node, socket);
     return socket.connected;
+  }
+
+  @Override
+  public boolean isFallingSilent(Channel channel) {
+    return channel instanceof Socket socket
+        && socket.backend != null
+        && socket.backend.isFallingSilent();
   }
 
   private static final class Socket extends NodeChannel implements DuplexChannel, Backend.Peer {

@@ -46,7 +46,7 @@ final class Troubles {
   private final Deployment deployment;
   private final Users users;
   private final Diary diary;
-  private final FaultCount count;
+  private final FaultMark mark;
   private final RandomGenerator random;
   private final List<Kind> kinds = new ArrayList<>();
   private final Set<Runnable> repairs = new LinkedHashSet<>();
@@ -60,7 +60,7 @@ final class Troubles {
     this.deployment = deployment;
     this.users = users;
     diary = context.diary();
-    count = context.faults();
+    mark = context.faults();
     random = world.newRandom();
     for (int i = random.nextInt(1, 5); i > 0; i--) {
       kinds.add(any(List.of(Kind.values())));
@@ -91,7 +91,7 @@ final class Troubles {
   }
 
   private void strike(Kind kind) {
-    count.hasStruck = true;
+    mark.hasStruck = true;
     switch (kind) {
       case CONNECTIONS_BREAK -> postgres.breakConnections(random.nextInt(1, 4));
       case STRIKE_AT_COMMIT -> postgres.setAtCommit(this::maybeStrikeAtCommit);
@@ -156,7 +156,6 @@ final class Troubles {
                   : List.of(Fate.STOPPED, Fate.SILENT));
       diary.note("primaries " + fate, () -> "");
       postgres.stop(fate);
-      long foundDeadNanos = world.nowNanos() + (fate == Fate.SILENT ? Postgres.KEEPALIVE_NANOS : 0);
       boolean keepsSlot = (!promotes && lostCommits == 0) || random.nextBoolean();
       undoAfter(
           random.nextLong(fate == Fate.STILL_RUNNING ? 50 * MILLIS : 2 * SECONDS),
@@ -164,9 +163,6 @@ final class Troubles {
             diary.note("primaries started", () -> "without " + lostCommits + " commits");
             postgres.start(promotes, lostCommits, keepsSlot);
             world.after(duration(), postgres::rebuildStandby);
-            // The fault lasts until the old connections have been found dead.
-            count.ended--;
-            world.after(foundDeadNanos - world.nowNanos(), () -> count.ended++);
           });
     }
   }
@@ -196,14 +192,12 @@ final class Troubles {
 
   private void undoAfter(long nanos, Runnable undo) {
     repairs.add(undo);
-    count.begun++;
     world.after(nanos, () -> repair(undo));
   }
 
   private void repair(Runnable undo) {
     if (repairs.remove(undo)) {
       diary.note("repairs", () -> "");
-      count.ended++;
       undo.run();
     }
   }

@@ -1,0 +1,6 @@
+package tidemark.simulator.routed;
+
+/** Whether there has been any fault, even one that was over at once. */
+final class FaultMark {
+  boolean hasStruck;
+}
