@@ -99,6 +99,11 @@ final class Dialler {
             .thenAccept(isPrimary -> scheduler.execute(() -> then.accept(isPrimary)));
   }
 
+  /** Says whether a new connection may be used, now that its server is known. */
+  boolean identify(ServerConnection connection, String server) {
+    return url.succession().identify(connection.channel, server, scheduler.nowNanos());
+  }
+
   /** Asks PostgreSQL to cancel what a connection is running, and says when it has or cannot. */
   void cancel(ServerConnection target, Runnable then) {
     scheduler
@@ -200,7 +205,7 @@ final class Dialler {
 
     void start() {
       if (!url.succession().allows(host)) {
-        tryNextHost(unreachable("it is not the primary of the latest timeline"));
+        tryNextHost(unreachable(url.succession().objection()));
         return;
       }
       scheduler.schedule(LOGIN_NANOS, () -> tryNextHost(unreachable("it did not answer")));

@@ -11,6 +11,7 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
+import tidemark.core.SqlException;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 import tidemark.pool.effects.CatalogGraph;
@@ -115,6 +116,18 @@ final class Profiles {
 
   /** Also gives the connection its {@link Residue}. If that ends first, there is no reply. */
   void read(ServerConnection connection, Reply<Profile> reply) {
+    Consumer<Profile> identify =
+        profile -> {
+          if (pool.dialler.identify(connection, connection.residue().server)) {
+            reply.succeed(profile);
+          } else {
+            reply.fail(new SqlException("57P03", "another server has taken PostgreSQL's place"));
+          }
+        };
+    readProfile(connection, Reply.of(identify, reply::fail));
+  }
+
+  private void readProfile(ServerConnection connection, Reply<Profile> reply) {
     Map<String, String> reported = Map.copyOf(connection.reported);
     pool.watchOf(connection)
         .look(

@@ -53,7 +53,8 @@ class SilenceWatchTest {
       toSilent.writeAndFlush(Unpooled.wrappedBuffer(new byte[10])).sync();
 
       while (!pool.isFallingSilent(toSilent)) {
-        assertFalse(toSilent.closeFuture().await(50, TimeUnit.MILLISECONDS), "it was never doubted");
+        assertFalse(
+            toSilent.closeFuture().await(50, TimeUnit.MILLISECONDS), "it was never doubted");
       }
       assertTrue(toSilent.closeFuture().await(60, TimeUnit.SECONDS), "it is still open");
       assertFalse(toSlow.closeFuture().await(4, TimeUnit.SECONDS));

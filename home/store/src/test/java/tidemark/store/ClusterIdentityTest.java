@@ -348,7 +348,7 @@ class ClusterIdentityTest {
     setAside("db-3");
     cluster.upstreams.put("db-3", new Silent("shop", List.of("pg:5432"), "1"));
     cluster.start("db-3");
-    assertWaiting("it is given pg:5432/shop to mirror, but db-1 is given no PostgreSQL", "db-3");
+    assertWaiting("started at 1) to mirror, but db-1 is given no PostgreSQL", "db-3");
   }
 
   @Test
@@ -359,6 +359,7 @@ class ClusterIdentityTest {
     for (Silent wrong :
         List.of(
             new Silent("test", List.of("pg:5432"), "1"),
+            new Silent("shop", List.of("pg:5432"), "2"),
             new Silent("shop", List.of("staging:5432"), "2"))) {
       cluster.stop("db-3");
       cluster.upstreams.put("db-3", wrong);

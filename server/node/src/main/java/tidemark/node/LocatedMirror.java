@@ -1,8 +1,6 @@
 package tidemark.node;
 
-import java.sql.SQLException;
 import java.util.List;
-import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.store.intake.Intake;
@@ -27,10 +25,6 @@ record LocatedMirror(Mirror mirror, PostgresUrl url) implements RemoteUpstream {
 
   @Override
   public String server() {
-    try (Link link = Link.open(url)) {
-      return link.serverStart();
-    } catch (SQLException _) {
-      return "";
-    }
+    return url.succession().reachedServer();
   }
 }

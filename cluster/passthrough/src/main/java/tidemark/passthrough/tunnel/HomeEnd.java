@@ -113,7 +113,8 @@ public final class HomeEnd implements Network.Receiver {
       }
       List<Long> grants = grant.apply(peer, ping.wishes());
       send(
-          new TunnelMessage.Pong(caller, ping.sentNanos(), epoch, isLeaving, stalled, grants), Lane.REQUEST);
+          new TunnelMessage.Pong(caller, ping.sentNanos(), epoch, isLeaving, stalled, grants),
+          Lane.REQUEST);
     }
 
     private boolean isLeftOut(long stream) {

@@ -157,8 +157,8 @@ public final class Stream {
 
   /**
    * Shortly before then, pings tell home that it is overdue. It ends early if none of those is
-   * answered, if the answer is that it has stalled, or if its replica falls silent. Later on it must be PostgreSQL that takes its time,
-   * and a short silence is waited out.
+   * answered, if the answer is that it has stalled, or if its replica falls silent. Later on it
+   * must be PostgreSQL that takes its time, and a short silence is waited out.
    */
   public void expectAnswerAt(long nanos) {
     dueNanos = nanos;

@@ -29,7 +29,13 @@ sealed interface TunnelMessage {
    * @param isLeaving whether it wants no more streams
    * @param stalled those of the overdue streams for which PostgreSQL is running nothing
    */
-  record Pong(long caller, long sentNanos, long epoch, boolean isLeaving, List<Long> stalled, List<Long> grants)
+  record Pong(
+      long caller,
+      long sentNanos,
+      long epoch,
+      boolean isLeaving,
+      List<Long> stalled,
+      List<Long> grants)
       implements TunnelMessage {}
 
   /**
@@ -90,7 +96,13 @@ sealed interface TunnelMessage {
               in.list(ByteReader::varLong),
               in.list(ByteReader::varLong));
       case 'o' ->
-          new Pong(in.int64(), in.varLong(), in.int64(), in.bool(), in.list(ByteReader::varLong), in.list(ByteReader::varLong));
+          new Pong(
+              in.int64(),
+              in.varLong(),
+              in.int64(),
+              in.bool(),
+              in.list(ByteReader::varLong),
+              in.list(ByteReader::varLong));
       case 's' ->
           new Segment(
               in.int64(), in.varLong(), in.varLong(), in.varLong(), in.varLong(), in.bytes());

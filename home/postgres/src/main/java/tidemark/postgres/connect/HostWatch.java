@@ -11,7 +11,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.postgres.connect.PostgresUrl.Host;
 
-/** Keeps a URL's {@link Succession} current, over a connection to each of its several hosts. */
+/**
+ * Keeps a URL's {@link Succession} current, over a connection to each of its hosts if it has
+ * several, and by a new one every second.
+ */
 public final class HostWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HostWatch.class);
 
@@ -19,13 +22,22 @@ public final class HostWatch implements AutoCloseable {
   private static final Duration STANDBY_PERIOD = Duration.ofMillis(20);
 
   private static final Duration PERIOD = Duration.ofMillis(250);
+
+  /** For this long after an address has moved, its old server may still be used. */
+  private static final Duration REDIAL_PERIOD = Duration.ofSeconds(1);
+
   private static final Duration FIRST_LOOK = Duration.ofSeconds(3);
 
-  /** The control file's timeline would trail a promotion by a checkpoint. */
-  private static final String TIMELINE =
+  /**
+   * The control file's timeline would trail a promotion by a checkpoint. Any role sees that a WAL
+   * sender exists, and that one for a standby has no database.
+   */
+  private static final String LOOK =
       """
       SELECT CASE WHEN pg_is_in_recovery() THEN 0
-        ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END
+        ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END,
+        CASE WHEN pg_is_in_recovery() THEN 0 ELSE (SELECT count(*) FROM pg_stat_get_wal_senders() s,
+          pg_stat_get_activity(s.pid) a WHERE a.datid IS NULL) END
       """;
 
   private static final Duration CHORE_PERIOD = Duration.ofSeconds(1);
@@ -35,9 +47,13 @@ public final class HostWatch implements AutoCloseable {
     void run(Link standby) throws SQLException;
   }
 
+  /** A standby has the timeline 0. */
+  private record Look(long timeline, int followers) {}
+
   private final PostgresUrl url;
   private final ScheduledExecutorService threads;
   private final AtomicInteger unseen;
+  private final CompletableFuture<Boolean> hasDialled = new CompletableFuture<>();
   private final CompletableFuture<Boolean> allSeen = new CompletableFuture<>();
 
   public HostWatch(PostgresUrl url) {
@@ -50,13 +66,33 @@ public final class HostWatch implements AutoCloseable {
     List<Host> hosts = url.hosts().size() > 1 ? url.hosts() : List.of();
     unseen = new AtomicInteger(hosts.size());
     // One is left for timeouts.
-    threads = url.machine().newThreads("postgres-watch", hosts.size() + 1);
+    threads = url.machine().newThreads("postgres-watch", hosts.size() + 2);
     hosts.forEach(host -> threads.execute(() -> watch(host, chores.get())));
     try {
       url.machine().await(allSeen, hosts.isEmpty() ? Duration.ZERO : FIRST_LOOK);
+      threads.execute(this::redial);
+      url.machine().await(hasDialled, REDIAL_PERIOD);
     } catch (InterruptedException e) {
       close();
       throw new IllegalStateException(e);
+    }
+  }
+
+  /** Only a new connection shows where a name or an address leads now. */
+  private void redial() {
+    try {
+      while (true) {
+        try (Link link = Link.open(url)) {
+          url.succession().onReached(link.primary());
+        } catch (SQLException e) {
+          LOG.debug("Cannot reach {}", url, e);
+          url.succession().onReached("");
+        }
+        hasDialled.complete(true);
+        url.machine().sleep(REDIAL_PERIOD);
+      }
+    } catch (InterruptedException _) {
+      // The watch is closed.
     }
   }
 
@@ -67,16 +103,22 @@ public final class HostWatch implements AutoCloseable {
     url.succession().watchWith(standby);
     try {
       while (true) {
+        boolean isLetIn = false;
         try (Link link = Link.openUnguarded(url, host)) {
+          isLetIn = true;
           long system = system(link);
           // The name of a host that has been replaced may come to stand for another server.
           for (boolean isWorthKeeping = true; isWorthKeeping; isFirst = false) {
             standby.beginLook();
-            long timeline = link.one(TIMELINE, row -> row.getLong(1));
+            Look look = link.one(LOOK, row -> new Look(row.getLong(1), (int) row.getLong(2)));
+            long timeline = look.timeline;
             if (timeline != 0) {
-              url.succession().onPrimary(host, new Succession.Reign(system, timeline));
+              url.succession()
+                  .onPrimary(host, new Succession.Reign(system, timeline), look.followers);
+            } else {
+              url.succession().onLook(host, Succession.Role.STANDBY);
             }
-            standby.endLook(timeline == 0);
+            standby.endLook(timeline == 0 || url.succession().hasHiddenHost());
             noteLook(isFirst);
             if (timeline == 0 && url.machine().nowNanos() - choreNanos > CHORE_PERIOD.toNanos()) {
               choreNanos = url.machine().nowNanos();
@@ -87,6 +129,7 @@ public final class HostWatch implements AutoCloseable {
           }
         } catch (SQLException e) {
           LOG.debug("Cannot watch {}", host, e);
+          url.succession().onLook(host, !isLetIn && isRefusal(e) ? Succession.Role.HIDDEN : null);
           standby.endLook(false);
           noteLook(isFirst);
           isFirst = false;
@@ -96,6 +139,12 @@ public final class HostWatch implements AutoCloseable {
     } catch (InterruptedException _) {
       standby.endLook(false);
     }
+  }
+
+  /** Whether it is the word of a server that is neither starting nor stopping. */
+  private static boolean isRefusal(SQLException failure) {
+    String state = failure.getSQLState();
+    return state != null && !state.startsWith("08") && !state.startsWith("57");
   }
 
   private static void attempt(Chore chore, Link link, Host host) {

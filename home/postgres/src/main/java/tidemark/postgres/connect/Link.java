@@ -26,6 +26,9 @@ public final class Link implements AutoCloseable {
 
   private static final int SILENCE_SECONDS = 15;
 
+  private static final String PRIMARY =
+      "SELECT extract(epoch FROM pg_postmaster_start_time())::text, pg_is_in_recovery()";
+
   /**
    * These override the role's own settings. The timeouts free our locks if this process stalls, and
    * with {@code row_security} off a policy fails a copy instead of shortening it.
@@ -57,6 +60,7 @@ public final class Link implements AutoCloseable {
   private final PostgresUrl url;
   private final List<Link> siblings = new CopyOnWriteArrayList<>();
   private volatile boolean isWaiting;
+  private String primary = "";
 
   private Link(Connection connection, PostgresUrl url) {
     this.connection = connection;
@@ -69,12 +73,28 @@ public final class Link implements AutoCloseable {
 
   /** Another connection to the same run of the same server, which is closed with this one. */
   public Link openSibling() throws SQLException {
-    Link sibling = open(url);
+    Link sibling = openBeside();
     siblings.add(sibling);
-    if (!sibling.serverStart().equals(serverStart())) {
-      throw new SQLException("another server has taken its place");
-    }
     return sibling;
+  }
+
+  /** The same for any thread, and the caller closes it. */
+  public Link openBeside() throws SQLException {
+    Link other = open(url);
+    if (!other.primary.equals(primary)) {
+      other.close();
+      throw displaced();
+    }
+    return other;
+  }
+
+  private static SQLException displaced() {
+    return new SQLException("another server has taken its place", "08006");
+  }
+
+  /** The {@link #serverStart} of its server; empty if that was a standby. */
+  String primary() {
+    return primary;
   }
 
   /** Tells one run of a server from any other. */
@@ -107,12 +127,13 @@ public final class Link implements AutoCloseable {
       properties.setProperty("targetServerType", "primary");
       properties.setProperty("hostRecheckSeconds", "0");
     }
-    SQLException failure = new SQLException("no host is the primary of the latest timeline");
+    SQLException failure = new SQLException(url.succession().objection());
     for (Host host : url.hosts()) {
       try {
         if (url.succession().allows(host)) {
           Link link = connect(url, host, name, settings, properties);
           url.succession().enter(link, host, link::close);
+          link.identify();
           return link;
         }
       } catch (SQLException e) {
@@ -121,6 +142,19 @@ public final class Link implements AutoCloseable {
       }
     }
     throw failure;
+  }
+
+  private void identify() throws SQLException {
+    try {
+      primary = one(PRIMARY, row -> row.getBoolean(2) ? "" : row.getString(1));
+      if (!primary.isEmpty()
+          && !url.succession().identify(this, primary, url.machine().nowNanos())) {
+        throw displaced();
+      }
+    } catch (SQLException e) {
+      close();
+      throw e;
+    }
   }
 
   private static boolean isUnreachable(SQLException failure) {

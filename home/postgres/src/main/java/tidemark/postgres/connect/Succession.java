@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.postgres.connect.PostgresUrl.Host;
@@ -14,7 +16,13 @@ import tidemark.postgres.connect.PostgresUrl.Host;
 /**
  * Which of a URL's hosts may be used. A primary that has been replaced does not know it, and goes
  * on answering reads with its old rows. Only its successor's later timeline gives it away. Until a
- * {@link HostWatch} has found a primary, every host may be tried. Thread-safe.
+ * {@link HostWatch} has found a primary, every host may be tried.
+ *
+ * <p>A host that runs but turns the watch away could be that successor. So a primary is then used
+ * only while enough standbys stream from it for that host to be among them.
+ *
+ * <p>A host's name or address may also be moved to another server, while connections to the old one
+ * live on. Those are closed once a new connection has shown that. Thread-safe.
  */
 public final class Succession {
   private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
@@ -26,10 +34,42 @@ public final class Succession {
     }
   }
 
-  private record Use(Host host, Runnable end) {}
+  /** What is to outlast a restart about a host that has been a primary. */
+  record Past(Reign reign, @Nullable Host successor) {}
+
+  /** Names are cached, so for a while a moved one may lead to either server. */
+  private static final long DISPLACED_NANOS = TimeUnit.SECONDS.toNanos(60);
+
+  /** The server is empty until it is known. */
+  private record Use(Host host, String server, Runnable end) {}
 
   /** As each host was when it was last seen as a primary, so that an outage revives nobody. */
   private final Map<Host, Reign> reigns = new HashMap<>();
+
+  /** What a look has found a host to be. One that is down or silent has none. */
+  enum Role {
+    PRIMARY,
+    STANDBY,
+    /** Its server has refused the login. */
+    HIDDEN
+  }
+
+  /** In the order in which they came within reach. */
+  private final Map<Host, Role> roles = new LinkedHashMap<>();
+
+  /** Who has replaced a host in its last reign. The successor's own reign may stop showing that. */
+  private final Map<Host, Host> successors = new HashMap<>();
+
+  /** The run of a primary to which each host last led. */
+  private final Map<Host, String> servers = new HashMap<>();
+
+  /** Runs to which their host no longer leads, and since when. */
+  private final Map<String, Long> displaced = new HashMap<>();
+
+  private volatile String reachedServer = "";
+
+  /** How many standbys streamed from each host when it was last seen as a primary. */
+  private final Map<Host, Integer> followers = new HashMap<>();
 
   private final Map<Object, Use> uses = new LinkedHashMap<>();
 
@@ -38,12 +78,36 @@ public final class Succession {
   private volatile Runnable onChange = () -> {};
 
   /** Takes up what an earlier process knew, before any host is used. */
-  synchronized void recall(Map<Host, Reign> earlier) {
-    reigns.putAll(earlier);
+  synchronized void recall(Host host, Past past) {
+    reigns.put(host, past.reign);
+    successors.compute(host, (_, _) -> past.successor);
+    noteSuccessors();
   }
 
-  synchronized Map<Host, Reign> reigns() {
-    return Map.copyOf(reigns);
+  synchronized Map<Host, Past> pasts() {
+    Map<Host, Past> pasts = new HashMap<>();
+    reigns.forEach((host, reign) -> pasts.put(host, new Past(reign, successors.get(host))));
+    return pasts;
+  }
+
+  private void noteSuccessors() {
+    reigns.forEach(
+        (host, own) ->
+            reigns.forEach(
+                (other, later) -> {
+                  if (later.follows(own)) {
+                    successors.put(host, other);
+                  }
+                }));
+  }
+
+  /** The run of a server to which the watch's last new connection led; empty if that failed. */
+  public String reachedServer() {
+    return reachedServer;
+  }
+
+  void onReached(String server) {
+    reachedServer = server;
   }
 
   void onChange(Runnable listener) {
@@ -62,10 +126,55 @@ public final class Succession {
   }
 
   public synchronized boolean allows(Host host) {
+    return isLatest(host) && rival(host) == null;
+  }
+
+  private boolean isLatest(Host host) {
     Reign own = reigns.get(host);
-    return own == null
-        ? reigns.isEmpty()
-        : reigns.values().stream().noneMatch(other -> other.follows(own));
+    if (own == null || successors.containsKey(host)) {
+      return reigns.isEmpty();
+    }
+    // Of two primaries that nothing else tells apart, the one that was there first is kept.
+    return roles.keySet().stream()
+        .filter(each -> roles.get(each) == Role.PRIMARY && own.equals(reigns.get(each)))
+        .filter(each -> !successors.containsKey(each))
+        .findFirst()
+        .map(host::equals)
+        .orElse(true);
+  }
+
+  /** A hidden host that may have taken over from this one; null if there is none. */
+  private @Nullable Host rival(Host host) {
+    Host hidden = null;
+    int expected = 0;
+    for (Map.Entry<Host, Role> other : roles.entrySet()) {
+      boolean isPredecessor = successors.containsKey(other.getKey());
+      if (other.getValue() == Role.STANDBY) {
+        expected++;
+      } else if (other.getValue() == Role.HIDDEN
+          && !other.getKey().equals(host)
+          && !isPredecessor) {
+        expected++;
+        hidden = other.getKey();
+      }
+    }
+    return followers.getOrDefault(host, expected) < expected ? hidden : null;
+  }
+
+  synchronized boolean hasHiddenHost() {
+    return roles.containsValue(Role.HIDDEN);
+  }
+
+  /** Why no host may be used, for when none may. */
+  public synchronized String objection() {
+    for (Host host : reigns.keySet()) {
+      Host rival = isLatest(host) ? rival(host) : null;
+      if (rival != null) {
+        return "%s may have taken over from %s, since it refuses Tidemark's login and a standby has stopped streaming. Let that login in, or take it out of the URL"
+            .formatted(rival, host);
+      }
+    }
+    return "no host is the primary of the latest timeline";
   }
 
   /**
@@ -75,29 +184,78 @@ public final class Succession {
   public void enter(Object connection, Host host, Runnable end) {
     synchronized (this) {
       if (allows(host)) {
-        uses.put(connection, new Use(host, end));
+        uses.put(connection, new Use(host, "", end));
         return;
       }
     }
     end.run();
   }
 
+  /**
+   * Notes which run of a primary a connection has reached, and ends those of its host that are on
+   * another.
+   *
+   * @return false if the connection must not be used, since its host has moved on from there
+   */
+  public boolean identify(Object connection, String server, long nowNanos) {
+    List<Use> ended = new ArrayList<>();
+    synchronized (this) {
+      Use own = uses.get(connection);
+      displaced.values().removeIf(since -> nowNanos - since > DISPLACED_NANOS);
+      if (own == null || displaced.containsKey(server)) {
+        return false;
+      }
+      uses.put(connection, new Use(own.host, server, own.end));
+      String earlier = servers.put(own.host, server);
+      if (earlier != null && !earlier.equals(server)) {
+        LOG.info("{} has restarted, or now leads to another server", own.host);
+        displaced.put(earlier, nowNanos);
+        uses.values().removeIf(use -> use.server.equals(earlier) && ended.add(use));
+      }
+    }
+    ended.forEach(use -> use.end.run());
+    return true;
+  }
+
   public synchronized void leave(Object connection) {
     uses.remove(connection);
   }
 
-  void onPrimary(Host host, Reign reign) {
+  void onPrimary(Host host, Reign reign, int streamingStandbys) {
+    boolean isNew;
+    synchronized (this) {
+      followers.put(host, streamingStandbys);
+      isNew = !reign.equals(reigns.put(host, reign));
+      if (isNew) {
+        begin(host, reign);
+      }
+    }
+    onLook(host, Role.PRIMARY);
+    if (isNew) {
+      onChange.run();
+    }
+  }
+
+  private void begin(Host host, Reign reign) {
+    successors.remove(host);
+    // A standby that has not heard of the last promotion takes the same timeline for its own.
+    if (roles.get(host) == Role.STANDBY) {
+      reigns.keySet().stream()
+          .filter(other -> !other.equals(host) && reign.equals(reigns.get(other)))
+          .forEach(other -> successors.put(other, host));
+    }
+    noteSuccessors();
+    successors.forEach((old, next) -> LOG.warn("Not using {}, as {} has replaced it", old, next));
+  }
+
+  void onLook(Host host, @Nullable Role role) {
     List<Use> ended = new ArrayList<>();
     synchronized (this) {
-      if (reign.equals(reigns.put(host, reign))) {
-        return;
+      roles.compute(host, (_, _) -> role);
+      if (role != Role.STANDBY) {
+        uses.values().removeIf(use -> !allows(use.host) && ended.add(use));
       }
-      reigns.keySet().stream()
-          .filter(each -> !allows(each))
-          .forEach(each -> LOG.warn("Not using {}, as another host has a later timeline", each));
-      uses.values().removeIf(use -> !allows(use.host) && ended.add(use));
     }
     ended.forEach(use -> use.end.run());
-    onChange.run();
   }
 }

@@ -3,24 +3,27 @@ package tidemark.postgres.connect;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.postgres.connect.PostgresUrl.Host;
+import tidemark.postgres.connect.Succession.Past;
 import tidemark.postgres.connect.Succession.Reign;
 import tidemark.store.files.DataDirectory;
 
 /**
  * Keeps a URL's {@link Succession} across restarts, so that a primary that was replaced is not used
- * again while its successor is down. Each line has a host, its system's id and its timeline.
+ * again while its successor is down. Each line has a host, its system's id, its timeline, and the
+ * host that has replaced it if one has.
  */
 public final class TimelineFile {
   private static final Logger LOG = LoggerFactory.getLogger(TimelineFile.class);
-  private static final Pattern LINE = Pattern.compile("(\\S+) (-?\\d{1,19}) (\\d{1,10})");
+  private static final Pattern LINE =
+      Pattern.compile("(\\S+) (-?\\d{1,19}) (\\d{1,10})(?: (\\S+))?");
 
   private final Path file;
   private final PostgresUrl url;
@@ -32,12 +35,11 @@ public final class TimelineFile {
     file = dataDir.resolve("TIMELINES");
     this.url = url;
     if (url.hosts().size() > 1 && Files.exists(file)) {
-      url.succession().recall(read());
+      read();
     }
   }
 
-  private Map<Host, Reign> read() throws IOException {
-    Map<Host, Reign> reigns = new HashMap<>();
+  private void read() throws IOException {
     for (String text : Files.readAllLines(file)) {
       Matcher line = LINE.matcher(text);
       if (!line.matches()) {
@@ -45,11 +47,19 @@ public final class TimelineFile {
             file + " is damaged. Make sure that no former primary is running, and delete it");
       }
       Reign reign = new Reign(Long.parseLong(line.group(2)), Long.parseLong(line.group(3)));
-      url.hosts().stream()
-          .filter(host -> host.toString().equals(line.group(1)))
-          .forEach(host -> reigns.put(host, reign));
+      Past past = new Past(reign, listed(line.group(4)).orElse(null));
+      listed(line.group(1)).ifPresent(host -> url.succession().recall(host, past));
     }
-    return reigns;
+  }
+
+  private Optional<Host> listed(@Nullable String name) {
+    return url.hosts().stream().filter(host -> host.toString().equals(name)).findFirst();
+  }
+
+  private static String line(Host host, Past past) {
+    String successor = past.successor() == null ? "" : " " + past.successor();
+    return "%s %s %s%s\n"
+        .formatted(host, past.reign().system(), past.reign().timeline(), successor);
   }
 
   /** Writes it now and at each change. The folder must be this process's by then. */
@@ -60,12 +70,8 @@ public final class TimelineFile {
 
   private synchronized void write() {
     String text =
-        url.succession().reigns().entrySet().stream()
-            .map(
-                each ->
-                    "%s %s %s\n"
-                        .formatted(
-                            each.getKey(), each.getValue().system(), each.getValue().timeline()))
+        url.succession().pasts().entrySet().stream()
+            .map(each -> line(each.getKey(), each.getValue()))
             .collect(Collectors.joining());
     try {
       if (!text.isEmpty() || Files.exists(file)) {

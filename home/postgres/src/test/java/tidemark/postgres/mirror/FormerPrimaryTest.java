@@ -7,11 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.postgres.admin.Installation;
 import tidemark.postgres.admin.StandbySlot;
+import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
@@ -21,6 +23,8 @@ import tidemark.testkit.Postgres;
 
 /** A server that is no longer the primary. */
 class FormerPrimaryTest extends MirrorTest {
+  private static final String SENDERS = "SELECT count(*) FROM pg_stat_replication";
+  private static final String ALL = "SELECT * FROM t ORDER BY id";
   private static final String SLOTS = "SELECT count(*) FROM pg_replication_slots";
 
   @Test
@@ -44,6 +48,45 @@ class FormerPrimaryTest extends MirrorTest {
     PostgresUrl withoutSuccessor = url();
     new TimelineFile(folder, withoutSuccessor).keep();
     Link.open(withoutSuccessor).close();
+  }
+
+  @Test
+  void isNotUsedOnceAStandbyThatTurnsUsAwayHasLeftIt() throws Exception {
+    discardServerAfterwards();
+    Postgres standby = closing(server.startStandby());
+    standby.stop();
+    Files.writeString(standby.data().resolve("pg_hba.conf"), "host all all 127.0.0.1/32 reject\n");
+    standby.resume();
+    Wait.until("the standby", () -> "1".equals(app.select(SENDERS)));
+    PostgresUrl url = url(standby);
+    closing(new HostWatch(url));
+    Link link = closing(Link.open(url));
+
+    standby.promote();
+    Wait.until("the standby to leave", () -> "0".equals(app.select(SENDERS)));
+    Wait.until("the doubt", () -> !url.succession().confirm(url.hosts().getFirst()).get());
+    assertThrows(SQLException.class, link::serverStart);
+    String why = assertThrows(SQLException.class, () -> Link.open(url)).getMessage();
+    assertTrue(why.contains(standby.port() + " may have taken over"), why);
+  }
+
+  @Test
+  void isLeftOnceItsAddressLeadsToItsSuccessor() throws Exception {
+    discardServerAfterwards();
+    makeSmallTable();
+    Postgres standby = closing(server.startStandby());
+    MovingAddress address = closing(new MovingAddress(server.port()));
+    PostgresUrl url = url().at(List.of(new PostgresUrl.Host("127.0.0.1", address.port())));
+    closing(new HostWatch(url));
+    startHome(1, new MirrorSettings(url, TableFilter.ALL, LIMITS));
+    assertMirrored(ALL);
+
+    standby.promote();
+    address.moveTo(standby.port());
+    closing(new Client(standby.port(), database, "app")).run("UPDATE t SET n = 1");
+    Wait.until("the new primary's rows", () -> "1,1;2,1;3,1".equals(home.select(ALL)));
+    address.moveTo(server.port());
+    assertThrows(SQLException.class, () -> Link.open(url), "a cached name leads back");
   }
 
   @Test

@@ -123,7 +123,8 @@ final class Sequencer {
   }
 
   /**
-   * While there is a refusal, new writes get it. Only as a recorded outcome does it settle one. Each call allows more of those.
+   * While there is a refusal, new writes get it. Only as a recorded outcome does it settle one.
+   * Each call allows more of those.
    */
   void refuseWrites(@Nullable SqlException error) {
     refusal = error;

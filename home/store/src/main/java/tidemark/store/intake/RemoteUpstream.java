@@ -13,6 +13,6 @@ public interface RemoteUpstream extends Upstream {
   /** Where its servers are, as this replica was told. */
   List<String> hosts();
 
-  /** Asks which run of which server those lead to. It blocks, and is empty if none answers. */
+  /** Which run of which server those led to a moment ago; empty if none answered. */
   String server();
 }

@@ -15,8 +15,6 @@ public record Question(String from, String to, UUID run, UUID pass, Purpose purp
   /** Why it is asked. */
   public enum Purpose {
     STANDING,
-    /** The answer should also name the server that the replica's PostgreSQL URL leads to. */
-    SERVER,
     /** The asker was sent a snapshot that it could not read, so a new one should be made. */
     SNAPSHOT,
     /** The asker only wants to know how far the replica has got, and will not wait long. */

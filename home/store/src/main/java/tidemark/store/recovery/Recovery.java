@@ -7,14 +7,11 @@ import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.server.protocol.TermIndex;
-import org.apache.ratis.thirdparty.com.google.common.base.Suppliers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,8 +42,7 @@ public final class Recovery {
   private final String self;
   private final List<String> members;
   private final Answerer others;
-  private final Source source;
-  private final Supplier<String> server;
+  private final @Nullable RemoteUpstream upstream;
   private final LongSupplier ownAboveTs;
   private final LongSupplier appliedIndex;
   private final Sightings sightings;
@@ -81,11 +77,7 @@ public final class Recovery {
     this.ownAboveTs = ownAboveTs;
     this.appliedIndex = appliedIndex;
     sightings = new Sightings(directory);
-    source = Source.of(upstream);
-    server =
-        upstream == null
-            ? () -> ""
-            : Suppliers.memoizeWithExpiration(upstream::server, 1, TimeUnit.SECONDS);
+    this.upstream = upstream;
     this.isJoining = directory.isJoining();
     if (members.size() == 1) {
       // It elects itself at once, and has nobody to ask.
@@ -93,26 +85,21 @@ public final class Recovery {
     }
   }
 
-  private synchronized Standing standing(Reach reach, Source told) {
+  private synchronized Standing standing(Reach reach) {
     return new Standing(
         identity,
         members,
         isJoining,
         reach,
         promised,
-        told,
+        Source.of(upstream),
         ownAboveTs.getAsLong(),
         appliedIndex.getAsLong(),
         sightings.all());
   }
 
-  /** It may block, if it is asked for the server. */
-  public Answer answer(Question question, Reach own) {
-    Source told = question.purpose() == Purpose.SERVER ? source.at(server.get()) : source;
-    synchronized (this) {
-      return new Answer(
-          standing(own, told), members.contains(question.from()) && passes.answer(question));
-    }
+  public synchronized Answer answer(Question question, Reach own) {
+    return new Answer(standing(own), members.contains(question.from()) && passes.answer(question));
   }
 
   private Answer ask(String name, Purpose purpose) throws IOException {
@@ -134,24 +121,19 @@ public final class Recovery {
   /** Asks the others where they stand. It is to be repeated until {@link #isCaughtUp}. */
   public void callRoll(Reach own) throws IOException {
     SortedMap<String, Standing> present = new TreeMap<>();
-    Source ownSource = source;
     SortedMap<String, String> absent = new TreeMap<>();
     for (String name : otherNames()) {
       try {
         Answer answer = ask(name, Purpose.STANDING);
-        if (answer.standing().source().needsServerToCompare(source)) {
-          ownSource = source.at(server.get());
-          answer = ask(name, Purpose.SERVER);
-        }
         present.put(name, answer.standing());
-        if (answer.vouches() && answer.standing().source().agreesWith(ownSource)) {
+        if (answer.vouches() && answer.standing().source().agreesWith(Source.of(upstream))) {
           limit(answer.standing().reach());
         }
       } catch (IOException e) {
         absent.put(name, String.valueOf(e.getMessage()));
       }
     }
-    present.put(self, standing(own, ownSource));
+    present.put(self, standing(own));
     conclude(new Roll(self, present, absent));
   }
 
@@ -183,8 +165,7 @@ public final class Recovery {
    * since it gets every commit again from PostgreSQL.
    */
   public void witness() {
-    for (String name :
-        isCaughtUp && source.equals(Source.BUILT_IN) ? otherNames() : List.<String>of()) {
+    for (String name : isCaughtUp && upstream == null ? otherNames() : List.<String>of()) {
       try {
         Standing other = ask(name, Purpose.SIGHTING).standing();
         if (Objects.equals(other.identity().cluster(), identity.cluster())) {

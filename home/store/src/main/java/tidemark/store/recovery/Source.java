@@ -11,35 +11,32 @@ import tidemark.store.intake.RemoteUpstream;
  * Where a replica would take its commits from, if it led.
  *
  * @param hosts those of the PostgreSQL that it mirrors; none for the built-in database
- * @param server what they lead to; empty unless it was asked for, and could be reached
+ * @param server what they lead to; empty unless it could be reached
  */
 record Source(String database, List<String> hosts, String server) {
   static final Source BUILT_IN = new Source("", List.of(), "");
 
   static Source of(@Nullable RemoteUpstream upstream) {
-    return upstream == null ? BUILT_IN : new Source(upstream.database(), upstream.hosts(), "");
+    return upstream == null
+        ? BUILT_IN
+        : new Source(upstream.database(), upstream.hosts(), upstream.server());
   }
 
-  Source at(String foundServer) {
-    return new Source(database, hosts, foundServer);
-  }
-
-  /** Two machines may know one server by different names. Then only the server can tell. */
-  boolean needsServerToCompare(Source other) {
-    return !hosts.isEmpty()
-        && !other.hosts.isEmpty()
-        && database.equals(other.database)
-        && Collections.disjoint(hosts, other.hosts);
-  }
-
+  /**
+   * Two machines may know one server by different names, or two by the same. So names count only
+   * while a server cannot be asked.
+   */
   boolean agreesWith(Source other) {
-    return needsServerToCompare(other)
-        ? !server.isEmpty() && server.equals(other.server)
-        : database.equals(other.database) && hosts.isEmpty() == other.hosts.isEmpty();
+    boolean isSameServer =
+        (server.isEmpty() || other.server.isEmpty())
+            ? hosts.equals(other.hosts) || !Collections.disjoint(hosts, other.hosts)
+            : server.equals(other.server);
+    return isSameServer && database.equals(other.database);
   }
 
   String describe() {
-    return hosts.isEmpty() ? "no PostgreSQL" : String.join(",", hosts) + "/" + database;
+    String which = server.isEmpty() ? "" : " (the server that started at " + server + ")";
+    return hosts.isEmpty() ? "no PostgreSQL" : String.join(",", hosts) + "/" + database + which;
   }
 
   void writeTo(ByteWriter out) {

@@ -262,7 +262,8 @@ class JudgeTest {
     return brokenByAWriteThatWaits(millis, faultKind, 0);
   }
 
-  private static List<Promise> brokenByAWriteThatWaits(long millis, String faultKind, long faultMillis) {
+  private static List<Promise> brokenByAWriteThatWaits(
+      long millis, String faultKind, long faultMillis) {
     Story story = new Story().add(new Witnessed(9, List.of()));
     long nowUs = story.nowUs();
     long faultUs = nowUs + faultMillis * 1000;

@@ -1,6 +1,5 @@
 package tidemark.simulator.postgres;
 
-import tidemark.core.Scheduler;
 import static tidemark.core.Scheduler.MILLIS;
 import static tidemark.passthrough.wire.FramedMessage.put;
 import static tidemark.passthrough.wire.FramedMessage.string;
@@ -17,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Splitter;
@@ -113,9 +113,12 @@ public final class Backend implements Server.Worker {
     }
   }
 
-  /** Whether the pool's kernel would by now have a packet that its dead machine has not answered. */
+  /**
+   * Whether the pool's kernel would by now have a packet that its dead machine has not answered.
+   */
   public boolean isFallingSilent() {
-    return silentSinceNanos != 0 && postgres.world.nowNanos() - silentSinceNanos >= UNANSWERED_NANOS;
+    return silentSinceNanos != 0
+        && postgres.world.nowNanos() - silentSinceNanos >= UNANSWERED_NANOS;
   }
 
   private void close(long delayNanos) {

@@ -16,8 +16,7 @@ final class Client {
   private static final long DEADLINE_NANOS = 5 * Scheduler.SECONDS;
 
   /** What all the clients of a run share. */
-  record Context(
-      World world, History history, Diary diary, FaultMark faults, boolean poolMayFill) {
+  record Context(World world, History history, Diary diary, FaultMark faults, boolean poolMayFill) {
     /** Whether anything that has happened so far can explain an error. */
     boolean explains(String state) {
       return switch (state) {

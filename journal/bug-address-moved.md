@@ -1,0 +1,23 @@
+# An address moved to another server, and home used both
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** The URL had one address, which was pointed at a promoted standby while the old primary lived on. New connections of the pool
+went to the new server, and the mirror stayed on the old. Sessions did not see their own writes, and `status` said that nothing was wrong.
+
+**Cause.** We took a host for a server. Only URLs with several hosts were watched, and only over connections that stayed open.
+
+**Fix.** Every connection of home's own or of the pool asks which run of which server it has reached. One that finds another primary than
+the host last led to closes all connections to that one, so the mirror starts again on the new server. For a minute the old server is refused,
+since a cached name may lead back to it. An idle pool would never dial, so each home node also opens a connection every second.
+
+The roll call now compares those servers too, and not only when two URLs share no host. So a home node whose `localhost` is another PostgreSQL
+than the others' takes no part. It used to ask PostgreSQL during the roll call, which a silent server would have held up.
+
+**What is left.** For up to a second after the move, a home node that has not dialled since can confirm a write on the old server. Only a
+new connection for each write would close that, and any direct client with an open connection has the same gap for ever.
+
+**Cost.** One login a second from each home node, which `log_connections` shows. An address that is moved back within a minute to a
+server that has not restarted is refused until that minute is over.
+
+**Tests.** `FormerPrimaryTest.isLeftOnceItsAddressLeadsToItsSuccessor`, `SuccessionTest`, and `ClusterIdentityTest.mirrorsMustLeadToOneDatabaseEvenAfterAnOrderlyStop`.

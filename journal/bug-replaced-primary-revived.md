@@ -1,0 +1,18 @@
+# Home went back to a primary whose successor's timeline was no later
+
+**Found by** a tester of the operator's tools, in two ways.
+
+**How it showed.** Two standbys were promoted in turn, and the second had not heard of the first, so both took timeline 2. When the first came
+back, home confirmed writes there. In another run the successor went through `pg_upgrade`, which gives it a new system id, and home returned to the primary before it.
+
+**Cause.** Who had been replaced was worked out afresh from the timelines each time, and never recorded.
+
+**Fix.** `TIMELINES` also names each host's successor, until that host is promoted again or the URL drops the successor. A standby that is seen to become
+primary replaces any host of the same timeline. If two primaries have one timeline and no promotion was seen, the one that was there first is used.
+
+My first idea was to let the later of two equal timelines always win for good. But a disk that is moved between two hosts keeps its timeline,
+and could then never have moved back.
+
+**What is left.** A home node that saw neither promotion cannot tell which of two equal timelines is the later.
+
+**Test.** `SuccessionTest`.
