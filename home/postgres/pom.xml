@@ -21,6 +21,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>tidemark</groupId>
+      <artifactId>tidemark-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>org.postgresql</groupId>
       <artifactId>postgresql</artifactId>
     </dependency>
@@ -33,12 +38,6 @@
     <dependency>
       <groupId>tidemark</groupId>
       <artifactId>tidemark-testkit</artifactId>
-      <version>${project.version}</version>
-      <scope>test</scope>
-    </dependency>
-    <dependency>
-      <groupId>tidemark</groupId>
-      <artifactId>tidemark-transport</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

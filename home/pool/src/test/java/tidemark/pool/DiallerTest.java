@@ -16,6 +16,9 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import tidemark.postgres.connect.Link;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
@@ -79,9 +82,21 @@ class DiallerTest {
     Files.writeString(server.data().resolve("authority.crt"), authority.getCertificatePEM());
     Files.writeString(folder.resolve("home.crt"), own.getCertificatePEM());
     Files.writeString(folder.resolve("home.key"), own.getPrivateKeyPEM());
+    Files.writeString(
+        folder.resolve("edited.key"), "\uFEFF" + own.getPrivateKeyPEM().replace("\n", "\r\n"));
+    X509Bundle rsa = new CertificateBuilder().subject("CN=home").rsa2048().buildIssuedBy(authority);
+    Files.writeString(folder.resolve("rsa.crt"), rsa.getCertificatePEM());
+    try (JcaPEMWriter pkcs1 = new JcaPEMWriter(Files.newBufferedWriter(folder.resolve("rsa.key")))) {
+      pkcs1.writeObject(rsa.getKeyPair().getPrivate());
+    }
     Path key = Files.writeString(server.data().resolve("server.key"), own.getPrivateKeyPEM());
     Files.setOwner(key, Files.getOwner(server.data()));
-    Files.setPosixFilePermissions(key, PosixFilePermissions.fromString("rw-------"));
+    for (Path each : List.of(key, folder.resolve("home.key"), folder.resolve("edited.key"), folder.resolve("rsa.key"))) {
+    Files.setPosixFilePermissions(each, PosixFilePermissions.fromString("rw-------"));
+    }
+    Files.setPosixFilePermissions(
+        Files.writeString(folder.resolve("open.key"), own.getPrivateKeyPEM()),
+        PosixFilePermissions.fromString("rw-r--r--"));
     server.resume();
     scheduler = new EventLoopScheduler("test");
   }
@@ -124,6 +139,31 @@ class DiallerTest {
       String role, String password, String host, String parameters, String outcome)
       throws Exception {
     assertEquals(outcome, logIn(dialler(host, server.port(), parameters), role, password));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "home.crt, home.key, require, in",
+    "home.crt, edited.key, verify-full&sslrootcert=$/right, in",
+    "rsa.crt, rsa.key, verify-ca&sslrootcert=$/right, in",
+    "rsa.crt, rsa.key, verify-ca&sslrootcert=$/wrong, SSL error",
+    "rsa.crt, rsa.key, require&sslrootcert=system, SSL error",
+    "rsa.crt, home.key, require, cannot use sslcert and sslkey: the key does not fit",
+    "home.crt, open.key, require, cannot use sslcert and sslkey: private key file",
+    "lost.crt, home.key, require, cannot use sslcert and sslkey: there is no file"
+  })
+  void homesOwnConnectionsTakeAKeyAsPeopleSaveIt(
+      String certificate, String key, String mode, String outcome) {
+    String url =
+        "postgresql://certified:sécret@127.0.0.1:%d/postgres?sslcert=$/%s&sslkey=$/%s&sslmode=%s"
+            .formatted(server.port(), certificate, key, mode);
+    String found = "in";
+    try {
+      Link.open(PostgresUrl.parse(url.replace("$", folder.toString()), _ -> null)).close();
+    } catch (SQLException e) {
+      found = Link.describe(e);
+    }
+    assertTrue(found.startsWith(outcome), found);
   }
 
   /** Each is changed, or left alone, by another step of PostgreSQL's preparation. */

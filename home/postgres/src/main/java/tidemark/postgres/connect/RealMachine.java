@@ -43,7 +43,11 @@ final class RealMachine implements Machine {
 
   @Override
   public Connection connect(String jdbcUrl, Properties properties) throws SQLException {
-    return Objects.requireNonNull(new Driver().connect(jdbcUrl, properties));
+    try {
+      return Objects.requireNonNull(new Driver().connect(jdbcUrl, PemSockets.in(properties)));
+    } catch (SQLException e) {
+      throw PemSockets.explained(e);
+    }
   }
 
   @Override

@@ -74,7 +74,7 @@ class ArchitectureTest {
     "feed, core sql log origin net protocol",
     "home, core sql log results origin net protocol",
     "store, core sql log results origin",
-    "postgres, core sql log origin store",
+    "postgres, core sql log origin store transport.tls",
     "rows, core sql log origin",
     "disk, core sql log results origin rows",
     "cache, core sql log results origin net protocol rows disk",
