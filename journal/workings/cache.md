@@ -121,9 +121,9 @@ its threads share.
 | Workers | As many again | Run the queries that would keep a loop busy for more than a millisecond. |
 
 When there are as many loops as the process has cores, each loop keeps to one of them, and while
-requests come close together it polls for 40 µs before it sleeps. The JVM's garbage collector and
-compiler, the workers and the disk's threads run at a lower priority, so they mostly use what the loops
-leave; the compiler and the workers do so only after the first 20 s. On a machine that has other work, give the cache its own cores, or fewer `--threads`.
+requests come close together it polls for 40 µs before it sleeps. The JVM's garbage collector,
+the workers and the disk's threads run at a lower priority, so they mostly use what the loops
+leave; the workers do so only after the first 20 s. On a machine that has other work, give the cache its own cores, or fewer `--threads`.
 
 Connections are divided into groups, called lanes, of which there are four for each loop. Twenty times a
 second the node compares how busy its loops are, and moves lanes from busy loops to idle ones.

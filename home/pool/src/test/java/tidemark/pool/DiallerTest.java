@@ -1,6 +1,7 @@
 package tidemark.pool;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
@@ -16,9 +17,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
-import tidemark.postgres.connect.Link;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -36,6 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.testkit.Postgres;
 import tidemark.transport.loop.EventLoopScheduler;
@@ -86,13 +86,19 @@ class DiallerTest {
         folder.resolve("edited.key"), "\uFEFF" + own.getPrivateKeyPEM().replace("\n", "\r\n"));
     X509Bundle rsa = new CertificateBuilder().subject("CN=home").rsa2048().buildIssuedBy(authority);
     Files.writeString(folder.resolve("rsa.crt"), rsa.getCertificatePEM());
-    try (JcaPEMWriter pkcs1 = new JcaPEMWriter(Files.newBufferedWriter(folder.resolve("rsa.key")))) {
+    try (JcaPEMWriter pkcs1 =
+        new JcaPEMWriter(Files.newBufferedWriter(folder.resolve("rsa.key")))) {
       pkcs1.writeObject(rsa.getKeyPair().getPrivate());
     }
     Path key = Files.writeString(server.data().resolve("server.key"), own.getPrivateKeyPEM());
     Files.setOwner(key, Files.getOwner(server.data()));
-    for (Path each : List.of(key, folder.resolve("home.key"), folder.resolve("edited.key"), folder.resolve("rsa.key"))) {
-    Files.setPosixFilePermissions(each, PosixFilePermissions.fromString("rw-------"));
+    for (Path each :
+        List.of(
+            key,
+            folder.resolve("home.key"),
+            folder.resolve("edited.key"),
+            folder.resolve("rsa.key"))) {
+      Files.setPosixFilePermissions(each, PosixFilePermissions.fromString("rw-------"));
     }
     Files.setPosixFilePermissions(
         Files.writeString(folder.resolve("open.key"), own.getPrivateKeyPEM()),

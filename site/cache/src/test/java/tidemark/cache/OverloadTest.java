@@ -17,6 +17,7 @@ import tidemark.home.HomeLimits;
 import tidemark.origin.Backend;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
+import tidemark.results.Source;
 
 /** More reads than home allows a site, or than a node's thread can do. */
 class OverloadTest {
@@ -73,6 +74,35 @@ class OverloadTest {
     assertEquals("53000", last.getLast().error.state());
     assertEquals("[]", text(scene.await(first.getLast())));
     assertEquals("[]", text(scene.await(earlyInATurn)));
+  }
+
+  /** Proofs of freshness wait behind whatever it runs, and without them every read is refused. */
+  @Test
+  void aThreadThatIsLateLeavesAllButTheShortestRunsToWorkers() {
+    scene = Scene.withRows(1, 1 << 26);
+    scene.loadHotels();
+    for (int i = 0; i < 100; i++) {
+      scene.read(0, Scene.cheapest(i % 10, i / 10), 0);
+      scene.pass(50);
+    }
+    assertEquals("[[6000]]", text(scene.read(0, "SELECT count(*) FROM nights", 0)));
+    String search = "SELECT count(*) FROM nights WHERE hotel < 10 AND price > ";
+    assertEquals("[[600]]", text(handOver(search + 0).value));
+    scene.process(0).pause();
+    scene.pass(200);
+    Pending<ReadResult> costly = handOver(search + 100);
+    assertNull(costly.value);
+    assertEquals("[[101]]", text(handOver(price(1, 7)).value));
+    scene.process(0).resume();
+    assertEquals("[[540]]", text(scene.await(costly)));
+    assertEquals(Source.NODE, costly.value.source());
+  }
+
+  /** As a loop does with a read that it has not answered. */
+  private Pending<ReadResult> handOver(String sql) {
+    Pending<ReadResult> answer = new Pending<>();
+    scene.cache(0).read(new Read(Scene.call(sql), 0, Read.MAX_STALENESS_NANOS, 0), 0, answer);
+    return answer;
   }
 
   @Test

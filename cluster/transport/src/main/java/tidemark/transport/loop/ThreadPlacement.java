@@ -33,10 +33,12 @@ public final class ThreadPlacement {
 
   private static final int WORKER_NICE = 5;
 
-  /** The collector must not fall behind, or the loops would stall for want of memory. */
+  /**
+   * The collector must not fall behind, or the loops would stall for want of memory. The compiler
+   * is not lowered at all: loops that are busy with slow code would keep it from making that fast.
+   */
   private static final Map<String, Integer> NICE_BY_PREFIX =
-      Map.of(
-          "query", WORKER_NICE, "ZWorker", 5, "C2 Compiler", 10, "rocksdb", 10, "heap-claim", 10);
+      Map.of("query", WORKER_NICE, "ZWorker", 5, "rocksdb", 10, "heap-claim", 10);
 
   private final int loops;
 
@@ -63,12 +65,10 @@ public final class ThreadPlacement {
     }
   }
 
-  /** Until rows are unpacked and code is compiled, the loops have only slow work to do. */
+  /** Until rows are unpacked, the loops have only slow work to do. */
   private static boolean isNeededToStart(String name) {
     return System.nanoTime() - START_ENDS_NANOS < 0
-        && (name.startsWith("query")
-            || name.startsWith("disk-loader")
-            || name.startsWith("C2 Compiler"));
+        && (name.startsWith("query") || name.startsWith("disk-loader"));
   }
 
   private void watch() {

@@ -38,6 +38,7 @@ public final class Holdings {
   private static final double WARM_PART = 0.995;
   private static final int EVICTION_PAGES = 4_000;
   private static final int BUSY_PAGES_PER_STEP = 16;
+  private static final int MAX_BUSY_STEPS = 16;
 
   /** What a node does once it has its rows, while a warm neighbour can still take the clients. */
   public interface Preparation {
@@ -300,8 +301,11 @@ public final class Holdings {
       hadAll = hasAll && disk.indexes().stream().allMatch(plan::isInMemory);
       needsDisk = !trailsMemory && !hadAll && !disk.indexes().isEmpty();
     }
-    boolean pagesAreStale = rows.catchUpBusyPages(BUSY_PAGES_PER_STEP);
-    fetchAhead.step(1 + (nowNanos - stepDueNanos) / BUSY_STEP_NANOS);
+    long dueSteps = 1 + (nowNanos - stepDueNanos) / BUSY_STEP_NANOS;
+    // Stale pages slow their readers, whose load is what makes this late.
+    boolean pagesAreStale =
+        rows.catchUpBusyPages(BUSY_PAGES_PER_STEP * Math.clamp(dueSteps, 1, MAX_BUSY_STEPS));
+    fetchAhead.step(dueSteps);
     shareMemory(settings, disk);
     boolean busy =
         pagesAreStale || fetchAhead.isBusy() || rows.bytes() >= settings.crowdedRowBytes();

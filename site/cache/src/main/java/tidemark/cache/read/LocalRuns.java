@@ -45,13 +45,18 @@ final class LocalRuns {
       new Semaphore((int) (Runtime.getRuntime().maxMemory() / 8 / HeldSnapshot.MAX_BYTES) + 1);
 
   private final Scheduler scheduler;
+  private final BooleanSupplier isPressed;
   private final Activity activity;
   private final Popularity popularity = new Popularity();
   private final LongAdder recomputes;
   private final LongAdder patches;
 
-  LocalRuns(Scheduler scheduler, Activity activity, Metrics metrics) {
+  /**
+   * @param isPressed whether its thread has more urgent work than any but the shortest run
+   */
+  LocalRuns(Scheduler scheduler, BooleanSupplier isPressed, Activity activity, Metrics metrics) {
     this.scheduler = scheduler;
+    this.isPressed = isPressed;
     this.activity = activity;
     this.recomputes = metrics.counter("tidemark_recomputes_total", "Queries run over held rows");
     this.patches = metrics.counter("tidemark_patches_total", "Kept results patched from held rows");
@@ -84,7 +89,12 @@ final class LocalRuns {
 
   /** Runs the query for as long as an event loop can spare. */
   Attempt runBriefly(Lookup lookup, Demand demand, BooleanSupplier wantsGaps) {
-    return run(lookup, demand, wantsGaps, Patience.ofLoop(scheduler), lookup.held().hotBlocks());
+    return run(lookup, demand, wantsGaps, briefly(), lookup.held().hotBlocks());
+  }
+
+  private LongPredicate briefly() {
+    Patience patience = Patience.ofLoop(scheduler);
+    return work -> !isPressed.getAsBoolean() && patience.test(work);
   }
 
   /** The frontier must have reached the read's floor. */
@@ -173,8 +183,7 @@ final class LocalRuns {
       return null;
     }
     long ts = frontier.ts();
-    Patience patience =
-        stored.mayBlock() ? Patience.ofWorker(scheduler) : Patience.ofLoop(scheduler);
+    LongPredicate patience = stored.mayBlock() ? Patience.ofWorker(scheduler) : briefly();
     HeldSnapshot snapshot =
         held.rows.snapshot(frontier.point(), ts, () -> false, patience).backedBy(stored);
     ProvenResult patched;

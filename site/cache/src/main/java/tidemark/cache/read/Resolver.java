@@ -47,11 +47,15 @@ public final class Resolver {
   public Resolver(CacheParts parts, Activity activity, Metrics metrics) {
     this.logWait = parts.logWait();
     this.forwarder = new Forwarder(parts);
-    this.newRuns = () -> new LocalRuns(parts.scheduler(), activity, metrics);
+    this.newRuns = () -> new LocalRuns(parts.scheduler(), () -> false, activity, metrics);
     this.refills = new Refills(parts, forwarder, this::resolve);
     this.delay = new ThreadDelay(parts.scheduler());
     this.holdsRows = parts.settings().holdRows();
-    this.localRuns = newRuns.get();
+    // Proofs and the log queue behind these runs, and each loop can hand over a thread's worth.
+    ThreadDelay backlog = new ThreadDelay(parts.scheduler());
+    this.localRuns =
+        new LocalRuns(
+            parts.scheduler(), () -> backlog.nanos() > ThreadDelay.LATE_NANOS, activity, metrics);
     WorkerAttempts attempts = new WorkerAttempts(parts.scheduler(), newRuns.get(), heavyShapes);
     this.heavyRuns =
         new WorkerRuns(parts.scheduler(), parts.workers(), attempts::inMemory, this::resolve);
