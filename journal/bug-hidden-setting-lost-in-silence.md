@@ -45,7 +45,7 @@ An application that calls code of the first row, or such a C function, loses a s
 ## What is left
 
 The table judges by signs, and code can be written to show none: a trigger that runs a `SET` which it finds in a row, a `set_config` that arrives in a parameter of a computed `SELECT`, or a Python module's own variable.
-Such state is still lost in silence with the connection. The only sure ways are the first two above.
+Such state is still lost in silence with the connection. The only sure ways are the first two above. `CarriedStateTest.aSettingThatATriggerFoundInARowIsNotLostInSilence` is expected to fail.
 
 ## Tests
 

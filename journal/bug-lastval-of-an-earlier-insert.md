@@ -16,15 +16,21 @@ that it left earlier then counts as another session's, and is wiped before use. 
 
 ## What is left
 
-`lastval()` and `currval()` then fail with `55000`, as they do when a full pool has handed the connection on. I looked again for a way to carry them:
+`lastval()` and `currval()` then fail with `55000`, as they do when a full pool has handed the connection on. They never give a wrong value. Once a role has called either, its
+connection is kept for it for a second after each insert, so that a driver's own call finds it.
 
-| way | against it |
+To carry them, home would have to read them before the connection goes, and plant them on the next. I tried each half on PostgreSQL 18.
+
+| way | what came of it |
 |---|---|
-| Pin a session that has advanced a sequence | Every client that inserts would hold a connection, as nothing says that it will never ask. |
-| `setval` on the new connection | It moves the sequence, so others would get ids twice. |
-| A temporary sequence that starts at the value | It serves only `lastval()`, needs the right to make temporary objects, and keeps the connection from all other sessions. |
+| Read `lastval()` at each hand-over, in a block that catches its error | An insert and a hand-over took 216 µs in place of 120. |
+| Read each `currval()` too | 2.2 ms with 300 sequences, since only an error says that one has none. |
+| Plant a temporary sequence that starts at the value | `lastval()` was right, but `currval()` still failed. So did `lastval()` once that sequence was dropped or rolled back, so the connection would stay private. It fails in a read-only session. |
+| `ALTER SEQUENCE ... RESTART`, `nextval` and `ROLLBACK` | Both were right, and the sequence was unmoved. But only its owner may, and it waited for an open insert while a bystander's insert waited 1.8 s behind it. |
+| `setval` on the new connection | Not tried: it moves the sequence, so others would get ids twice. |
+| Pin a session that has advanced a sequence | Not tried: every client that inserts would hold a connection, as nothing says that it will never ask. |
 
-None was built. `CarriedStateTest.lastvalOutlastsAFullPool` is expected to fail.
+So the one way that plants both stalls other writers, and the other mends half the fault at a cost to every insert. I built neither. `CarriedStateTest.lastvalOutlastsAFullPool` is expected to fail.
 
 ## Tests
 

@@ -84,6 +84,7 @@ final class Convoys {
 
   private boolean isAlike(Pool.Borrower one, Pool.Borrower other) {
     return pool.external.areAlike(one.opening().login(), other.opening().login())
+        && pool.mayShare(one, other.opening().login())
         && one.state().defaults.equals(other.state().defaults)
         && one.state().settings.equals(other.state().settings)
         && !pool.tokens.doubts(one.opening().token());

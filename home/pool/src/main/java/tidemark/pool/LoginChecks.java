@@ -36,6 +36,7 @@ final class LoginChecks {
    * @param server differs after a failover
    * @param mark where the watch on roles stood when it was tried
    */
+  @SuppressWarnings("ArrayRecordComponent")
   private record Passed(
       Profile profile,
       String server,
@@ -44,7 +45,8 @@ final class LoginChecks {
       long mark,
       Note.Watch watch,
       String verifier,
-      long role) {}
+      long role,
+      byte[] ticket) {}
 
   private final Pool pool;
   private final RoleWatch roles;
@@ -104,7 +106,8 @@ final class LoginChecks {
         check.mark,
         check.watch,
         check.verifier,
-        check.role);
+        check.role,
+        check.ticket);
   }
 
   private long ageOf(Passed check) {
@@ -182,7 +185,8 @@ final class LoginChecks {
               mark,
               watch,
               verifier,
-              standing.id());
+              standing.id(),
+              watch.mayExpire() ? pool.tickets.issue(login) : new byte[0]);
       // Each token is a login of its own, and only the newest is needed for long.
       Passed before =
           passed.remove(Objects.requireNonNullElse(pool.external.newestFor(login), login));

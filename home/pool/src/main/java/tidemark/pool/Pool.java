@@ -80,6 +80,7 @@ final class Pool {
   final Tokens tokens;
   final Watches watches;
   final ExternalLogins external = new ExternalLogins();
+  final Tickets tickets;
   final Profiles profiles = new Profiles(this);
   final Statements statements = new Statements();
   final Queue<Borrower> queue;
@@ -123,6 +124,7 @@ final class Pool {
   Pool(
       PoolThread scheduler,
       Dialler dialler,
+      Tickets tickets,
       Timeline timeline,
       ReadLimit readLimit,
       DelayProbe probe,
@@ -131,6 +133,7 @@ final class Pool {
       Metrics metrics) {
     this.scheduler = scheduler;
     this.dialler = dialler;
+    this.tickets = tickets;
     this.timeline = timeline;
     tokens = new Tokens(scheduler, timeline);
     this.readLimit = readLimit;
@@ -594,7 +597,20 @@ final class Pool {
     return false;
   }
 
+  /** Whether a borrower may have a connection of a login that is like its own. */
+  boolean mayShare(Borrower borrower, PostgresLogin login) {
+    Note.Open opening = borrower.opening();
+    return login.equals(opening.login()) || tickets.wasTaken(opening.login(), opening.ticket());
+  }
+
   private void lend(ServerConnection connection, Borrower borrower) {
+    if (!mayShare(borrower, connection.login)) {
+      giveBack(connection, false);
+      borrower.refuse(
+          new SqlException(
+              "28000", "home cannot tell that PostgreSQL took the password: connect again"));
+      return;
+    }
     lent.put(connection, start(Queue.Line.of(borrower)));
     queue.onServed(borrower.need());
     loans.increment();

@@ -7,6 +7,7 @@ import tidemark.core.Scheduler;
 import tidemark.net.Network;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.EventLoopScheduler;
+import tidemark.transport.tls.Credentials;
 
 /** A home node's pool, on a thread of its own, so that a long {@code COPY} holds up no log. */
 public final class PoolServer implements AutoCloseable {
@@ -22,14 +23,15 @@ public final class PoolServer implements AutoCloseable {
   /**
    * @param network gives the network for a thread
    * @param size the most connections; 0 for half of PostgreSQL's {@code max_connections}
-   * @param requiresPassword whether to refuse roles that PostgreSQL lets in without one
+   * @param credentials with certificates, roles that PostgreSQL lets in without a password are
+   *     refused
    */
   public PoolServer(
       Function<EventLoopScheduler, Network> network,
       PostgresUrl url,
       Timeline timeline,
       int size,
-      boolean requiresPassword,
+      Credentials credentials,
       Metrics metrics) {
     service =
         own.call(
@@ -40,7 +42,7 @@ public final class PoolServer implements AutoCloseable {
                     url,
                     timeline,
                     size,
-                    requiresPassword,
+                    credentials,
                     metrics));
   }
 

@@ -7,6 +7,7 @@ import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.HomeEnd;
 import tidemark.passthrough.tunnel.Stream;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.transport.tls.Credentials;
 
 /** The pool, and all that serves the sites' streams from it. Make it on the pool's thread. */
 public final class PoolService {
@@ -17,7 +18,8 @@ public final class PoolService {
 
   /**
    * @param size the most connections; 0 for half of PostgreSQL's {@code max_connections}
-   * @param requiresPassword whether to refuse roles that PostgreSQL lets in without one
+   * @param credentials with certificates, roles that PostgreSQL lets in without a password are
+   *     refused
    */
   public PoolService(
       PoolThread thread,
@@ -25,12 +27,22 @@ public final class PoolService {
       PostgresUrl url,
       Timeline timeline,
       int size,
-      boolean requiresPassword,
+      Credentials credentials,
       Metrics metrics) {
     probe = new DelayProbe(thread, url);
     ReadLimit readLimit = new ReadLimit(thread, probe::measure, timeline::lagNanos);
-    Dialler dialler = new Dialler(thread, url, requiresPassword);
-    pool = new Pool(thread, dialler, timeline, readLimit, probe, url, size, metrics);
+    Dialler dialler = new Dialler(thread, url, credentials.isSecure());
+    pool =
+        new Pool(
+            thread,
+            dialler,
+            new Tickets(credentials),
+            timeline,
+            readLimit,
+            probe,
+            url,
+            size,
+            metrics);
     roles = new RoleWatch(thread, url, pool::hasConnections, pool::onRolesAltered);
     LoginChecks checks = new LoginChecks(pool, roles);
     Convoys convoys = new Convoys(pool, readLimit, metrics);

@@ -44,8 +44,7 @@ final class Profiles {
       SELECT %1$s, %2$s, NULL, '30'; SET LOCAL statement_timeout = 0;
       WITH given (name) AS (SELECT pg_catalog.split_part(item, '=', 1)
         FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS item
-        WHERE setrole OPERATOR(pg_catalog.=) ANY (SELECT 0 UNION SELECT oid FROM pg_catalog.pg_roles
-            WHERE rolname OPERATOR(pg_catalog.=) SESSION_USER)
+        WHERE setrole OPERATOR(pg_catalog.=) ANY (SELECT 0 UNION SELECT %16$s)
           AND setdatabase OPERATOR(pg_catalog.=) ANY (SELECT 0 UNION SELECT oid
             FROM pg_catalog.pg_database WHERE datname OPERATOR(pg_catalog.=) CURRENT_CATALOG))
       SELECT %3$s, %4$s, origin, %5$s FROM (
@@ -98,7 +97,8 @@ final class Profiles {
               CAN_CHECK_CLIENT,
               Profile.ROLE_ID,
               SessionSql.ROLE_ID,
-              GUARDS_SET_CONFIG);
+              GUARDS_SET_CONFIG,
+              SessionSql.idOfRole("SESSION_USER"));
 
   private static final Pattern CUSTOM_NAME = Pattern.compile("(?U)\\w++(?:\\.\\w++)++");
 

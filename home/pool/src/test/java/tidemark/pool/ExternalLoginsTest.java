@@ -9,7 +9,6 @@ import static tidemark.core.Scheduler.SECONDS;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.passthrough.wire.PostgresLogin;
-import tidemark.testkit.KnownBug;
 
 class ExternalLoginsTest {
   private final ExternalLogins logins = new ExternalLogins();
@@ -33,13 +32,5 @@ class ExternalLoginsTest {
     logins.onAccepted(with("old"), true);
     logins.onExpired(with("old"), SECONDS);
     assertFalse(logins.expectsToken(with("old"), SECONDS));
-  }
-
-  @Test
-  @KnownBug(failsWith = "a node's word is taken for the login")
-  void aTokenThatPostgresNeverTookGetsNoConnection() {
-    logins.onAccepted(with("good"), true);
-    assertFalse(
-        logins.areAlike(with("good"), with("made up")), "a node's word is taken for the login");
   }
 }

@@ -5,12 +5,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.SocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
@@ -21,14 +24,20 @@ import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.transport.tls.CertificateAuthority;
+import tidemark.transport.tls.Credentials;
+import tidemark.transport.tls.NodeRole;
 
-/** A migration has made every idle connection private, and new ones are slow to come. */
+/** Who gets the idle connections, while new ones are slow to come. */
 class PoolTest {
   private static final int IDLE = 40;
   private static final int WAITING = 2_000;
   private static final PostgresLogin LOGIN = new PostgresLogin("app", "shop", "", Map.of());
   private static final PostgresUrl URL = PostgresUrl.parse("postgresql://app@127.0.0.1:1/shop");
 
+  private static final CertificateAuthority AUTHORITY = CertificateAuthority.create("shop");
+
+  private final List<String> refusals = new ArrayList<>();
   private final Turns thread = new Turns();
   private final List<Long> served = new ArrayList<>();
   private final Pool pool = newPool();
@@ -48,8 +57,40 @@ class PoolTest {
     thread.finishTurn();
 
     assertEquals(List.of(7L), served);
+    assertEquals(List.of(), refusals);
     // A search for each arrival would ask six million times.
     assertTrue(questions < 12 * WAITING, questions + " questions");
+  }
+
+  @Test
+  void onlyATicketOfAHomeNodesGetsAConnectionThatAnotherTokenOpened() {
+    PostgresLogin expired = new PostgresLogin("app", "shop", "expired", Map.of());
+    PostgresLogin madeUp = new PostgresLogin("app", "shop", "made up", Map.of());
+    byte[] good = ticketsOf("db-2", NodeRole.REPLICA).issue(expired);
+    pool.external.onAccepted(LOGIN, true);
+    pool.giveBack(new ServerConnection(thread, new EmbeddedChannel(), LOGIN, new Silent()), false);
+
+    pool.borrow(new Writer(1, madeUp, new byte[0]));
+    pool.borrow(new Writer(2, madeUp, good));
+    pool.borrow(new Writer(3, madeUp, ticketsOf("eu-1", NodeRole.CACHE).issue(madeUp)));
+    pool.borrow(new Writer(4, expired, good));
+    thread.finishTurn();
+
+    assertEquals(List.of(4L), served);
+    assertEquals(List.of("28000", "28000", "28000"), refusals);
+  }
+
+  private static Tickets ticketsOf(String node, NodeRole role) {
+    try {
+      return new Tickets(
+          Credentials.of(
+              node,
+              Set.of("db-1", "db-2"),
+              AUTHORITY.own().certificate(),
+              AUTHORITY.issueNode(node, role)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Pool newPool() {
@@ -62,7 +103,16 @@ class PoolTest {
     ReadLimit limit = new ReadLimit(thread, _ -> {}, () -> 0);
     Dialler dialler = new Dialler(thread, URL, false);
     DelayProbe probe = new DelayProbe(thread, URL);
-    return new Pool(thread, dialler, timeline, limit, probe, URL, 50, Metrics.NONE);
+    return new Pool(
+        thread,
+        dialler,
+        ticketsOf("db-1", NodeRole.REPLICA),
+        timeline,
+        limit,
+        probe,
+        URL,
+        50,
+        Metrics.NONE);
   }
 
   private ServerConnection privateTo(long owner) {
@@ -88,9 +138,14 @@ class PoolTest {
     private final SessionState state;
 
     Writer(long session) {
+      this(session, LOGIN, new byte[0]);
+    }
+
+    Writer(long session, PostgresLogin login, byte[] ticket) {
       open =
           new Note.Open(
-              LOGIN,
+              login,
+              ticket,
               session,
               Note.Hidden.NOTHING,
               Map.of(),
@@ -150,7 +205,8 @@ class PoolTest {
 
     @Override
     public void refuse(SqlException reason) {
-      throw reason;
+      pool.withdraw(this);
+      refusals.add(reason.state());
     }
   }
 

@@ -23,6 +23,7 @@ class ResidueTest {
         new SessionState(
             new Note.Open(
                 new PostgresLogin("app", "shop", "", Map.of()),
+                new byte[0],
                 1,
                 Note.Hidden.NOTHING,
                 Map.of(),

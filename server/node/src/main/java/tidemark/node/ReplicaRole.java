@@ -199,7 +199,7 @@ public final class ReplicaRole {
                       settings.self().name(),
                       feed::hurry),
                   poolSize,
-                  settings.secrets() != null,
+                  wiring.network().credentials(),
                   wiring.metrics());
     }
 

@@ -28,6 +28,7 @@ public sealed interface Note {
    * @param mark where {@link RoleNews} stood by then
    * @param verifier as in {@link PasswordWanted}
    * @param role the role's id, or 0 if it is not known
+   * @param ticket home's signed word for all this, if the password may expire; else empty
    */
   record Admitted(
       Profile profile,
@@ -36,7 +37,8 @@ public sealed interface Note {
       long mark,
       Watch watch,
       String verifier,
-      long role)
+      long role,
+      byte[] ticket)
       implements Note {}
 
   /** How a site can tell that a login is still good. */
@@ -126,6 +128,7 @@ public sealed interface Note {
   /**
    * All that home needs to give a session any connection of its login.
    *
+   * @param ticket as in {@link Admitted}
    * @param session lets it have the connection that it had last, as it left it
    * @param defaults its {@link Profile#defaults}
    * @param settings what it has changed since it started, or a login trigger has
@@ -134,6 +137,7 @@ public sealed interface Note {
    */
   record Open(
       PostgresLogin login,
+      byte[] ticket,
       long session,
       Hidden hidden,
       Map<String, String> defaults,
@@ -306,7 +310,7 @@ public sealed interface Note {
         admitted.profile.writeTo(out.int8('a'));
         out.varLong(admitted.ageNanos).bool(admitted.neededPassword);
         out.int64(admitted.mark).int8(admitted.watch.ordinal()).string(admitted.verifier);
-        out.varLong(admitted.role);
+        out.varLong(admitted.role).bytes(admitted.ticket);
       }
       case NoNewSessions barred ->
           out.int8('X').bytes(barred.refusal.error).int64(barred.mark).varLong(barred.role);
@@ -315,6 +319,7 @@ public sealed interface Note {
       case PasswordWanted wanted -> out.int8('w').string(wanted.verifier);
       case Open open -> {
         open.login.writeTo(out.int8('o'));
+        out.bytes(open.ticket);
         writeMap(open.defaults, out.int64(open.session).int8(open.hidden.ordinal()));
         writeMap(open.settings, out);
         out.int8(open.need.ordinal()).int8(open.readers.ordinal()).varLong(open.token);
@@ -374,7 +379,8 @@ public sealed interface Note {
               in.int64(),
               in.oneOf(Watch.values()),
               in.string(),
-              in.varLong());
+              in.varLong(),
+              in.bytes());
       case 'X' -> new NoNewSessions(new Refused(in.bytes(), 0), in.int64(), in.varLong());
       case 'N' -> new AskRoles(in.int64());
       case 'R' -> new Roles(RoleNews.readFrom(in));
@@ -382,6 +388,7 @@ public sealed interface Note {
       case 'o' ->
           new Open(
               PostgresLogin.readFrom(in),
+              in.bytes(),
               in.int64(),
               in.oneOf(Hidden.values()),
               readMap(in),

@@ -6,12 +6,18 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.cert.CertPath;
 import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import javax.net.ssl.KeyManager;
@@ -19,12 +25,17 @@ import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.net.Peer;
 
 /** How a node proves who it is, and checks who its peers are. Safe for any thread. */
 public final class Credentials {
   private static final String PROTOCOL = "tidemark";
+
+  /** Begins nothing that TLS has the same key sign. */
+  private static final byte[] CLAIM = "tidemark claim".getBytes(StandardCharsets.US_ASCII);
 
   private record Identity(
       PrivateKey key,
@@ -115,6 +126,50 @@ public final class Credentials {
   public String replicaOf(X509Certificate[] chain) throws CertificateException {
     current().trust().checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
     return roster.requireReplica(chain[0]);
+  }
+
+  /** A signature, with the certificate that checks it. Empty if there are no certificates. */
+  public byte[] sign(byte[] claim) {
+    Identity own = identity;
+    if (own == null) {
+      return new byte[0];
+    }
+    try {
+      Signature signature = Pem.signatureFor(own.key());
+      signature.initSign(own.key());
+      signature.update(CLAIM);
+      signature.update(claim);
+      CertPath chain =
+          CertificateFactory.getInstance("X.509").generateCertPath(List.of(own.chain()));
+      return new ByteWriter().bytes(chain.getEncoded()).bytes(signature.sign()).toBytes();
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("cannot sign with the node's key", e);
+    }
+  }
+
+  /**
+   * Whether one of the replicas gave this for the claim. Without certificates, anyone may be one.
+   */
+  public boolean isSignedByReplica(byte[] claim, byte[] signed) {
+    if (!isSecure()) {
+      return true;
+    }
+    try {
+      ByteReader in = new ByteReader(signed);
+      X509Certificate[] chain =
+          CertificateFactory.getInstance("X.509")
+              .generateCertPath(new ByteArrayInputStream(in.bytes()))
+              .getCertificates()
+              .toArray(X509Certificate[]::new);
+      replicaOf(chain);
+      Signature signature = Pem.signatureFor(chain[0].getPublicKey());
+      signature.initVerify(chain[0].getPublicKey());
+      signature.update(CLAIM);
+      signature.update(claim);
+      return signature.verify(in.bytes());
+    } catch (GeneralSecurityException | RuntimeException forged) {
+      return false;
+    }
   }
 
   /** Throws 28000 unless the other end of a finished handshake is this node. */

@@ -3,6 +3,7 @@ package tidemark.transport.tls;
 import java.io.IOException;
 import java.io.StringReader;
 import java.security.GeneralSecurityException;
+import java.security.Key;
 import java.security.PrivateKey;
 import java.security.Signature;
 import java.security.cert.CertificateException;
@@ -55,13 +56,7 @@ public record Pem(String certificate, String privateKey) {
 
   private static void requireMatch(PrivateKey key, X509Certificate certificate) throws IOException {
     try {
-      Signature signature =
-          Signature.getInstance(
-              switch (key.getAlgorithm()) {
-                case "EC" -> "SHA256withECDSA";
-                case "RSA", "RSASSA-PSS" -> "SHA256withRSA";
-                default -> key.getAlgorithm();
-              });
+      Signature signature = signatureFor(key);
       signature.initSign(key);
       byte[] signed = signature.sign();
       signature.initVerify(certificate.getPublicKey());
@@ -71,6 +66,15 @@ public record Pem(String certificate, String privateKey) {
     } catch (GeneralSecurityException e) {
       throw new IOException("the key does not fit the certificate: " + e.getMessage(), e);
     }
+  }
+
+  static Signature signatureFor(Key key) throws GeneralSecurityException {
+    return Signature.getInstance(
+        switch (key.getAlgorithm()) {
+          case "EC" -> "SHA256withECDSA";
+          case "RSA", "RSASSA-PSS" -> "SHA256withRSA";
+          default -> key.getAlgorithm();
+        });
   }
 
   private static List<Object> blocks(String text) throws IOException {

@@ -162,6 +162,7 @@ final class Admissions {
   final class Known {
     final PostgresLogin login;
     volatile @Nullable Profile profile;
+    volatile byte[] ticket = {};
     final Set<LoginShare> sessions = ConcurrentHashMap.newKeySet();
     final Occupancy occupancy = new Occupancy();
     private final List<Waiter> waiters = new ArrayList<>();
@@ -389,6 +390,7 @@ final class Admissions {
       mark = answer.mark();
       neededPassword = answer.neededPassword();
       verifier = answer.verifier();
+      ticket = answer.ticket();
       takesNewSessions = true;
       endDoubt();
       if (!answer.profile().equals(profile)) {

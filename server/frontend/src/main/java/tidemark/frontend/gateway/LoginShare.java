@@ -39,6 +39,11 @@ public final class LoginShare {
     return known.login;
   }
 
+  /** See {@link Note.Admitted#ticket}. */
+  public byte[] ticket() {
+    return known.ticket;
+  }
+
   public SharedToken sharedToken() {
     return sharedToken;
   }

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Reply;
+import tidemark.core.SqlException;
 import tidemark.net.Ration;
 import tidemark.passthrough.tunnel.HomeEnd;
 import tidemark.passthrough.tunnel.Stream;
@@ -20,6 +21,7 @@ import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Note.Need;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 
@@ -42,13 +44,17 @@ class GatewayTest {
   private final List<LoginShare> sessions = new ArrayList<>();
   private final List<String> refusals = new ArrayList<>();
   private long grant = Ration.UNLIMITED;
+  private Note answer = admitted(Note.Watch.BY_TRYING);
 
-  private record Admitting(Stream stream) implements Stream.Listener {
+  private static Note admitted(Note.Watch watch) {
+    Profile profile = new Profile(true, Map.of(), Map.of(), Map.of(), Map.of());
+    return new Note.Admitted(profile, 0, false, 0, watch, "", 0, new byte[0]);
+  }
+
+  private record Admitting(Stream stream, Note answer) implements Stream.Listener {
     @Override
     public void onBytes(byte[] bytes) {
-      Profile profile = new Profile(true, Map.of(), Map.of(), Map.of(), Map.of());
-      stream.write(
-          new Note.Admitted(profile, 0, false, 0, Note.Watch.BY_TRYING, "", 0).message().bytes());
+      stream.write(answer.message().bytes());
     }
 
     @Override
@@ -67,7 +73,7 @@ class GatewayTest {
             home,
             world.newRandom(),
             (_, wishes) -> Collections.nCopies(wishes.size(), grant),
-            (_, stream) -> new Admitting(stream));
+            (_, stream) -> new Admitting(stream, answer));
     PostgresLogin login = new PostgresLogin("app", "shop", "", Map.of());
     for (int i = 0; i < 100; i++) {
       gateway.logIn(login, node, () -> {}, Reply.of(sessions::add, _ -> {}));
@@ -110,6 +116,20 @@ class GatewayTest {
             world.newRandom());
     known.set(Gateway.Mode.POSTGRES);
     assertEquals(Gateway.Mode.POSTGRES, fresh.mode());
+  }
+
+  @Test
+  @KnownBug(failsWith = "sessions of the token")
+  void aTokenThatHasJustBeenWithdrawnAdmitsNoNewSession() {
+    PostgresLogin login = new PostgresLogin("web", "shop", "token", Map.of());
+    sessions.clear();
+    for (Note next :
+        List.of(admitted(Note.Watch.ROLE_ONLY), Note.Refused.of(new SqlException("28000", "")))) {
+      answer = next;
+      gateway.logIn(login, node, () -> {}, Reply.of(sessions::add, _ -> {}));
+      world.runFor(SECONDS);
+    }
+    assertEquals(1, sessions.size(), "sessions of the token");
   }
 
   @Test

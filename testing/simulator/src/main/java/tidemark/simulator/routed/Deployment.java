@@ -57,6 +57,7 @@ import tidemark.testkit.Links;
 import tidemark.testkit.RecordedMetrics;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
+import tidemark.transport.tls.Credentials;
 
 /** The home nodes and the caches of one far site, wired as a real node wires them. */
 final class Deployment {
@@ -170,7 +171,7 @@ final class Deployment {
                   new MirrorTimeline(
                       new Positions(url), node, replica, mirror, node.self().name(), feed::hurry),
                   setup.poolSize(),
-                  /* requiresPassword= */ false,
+                  Credentials.insecure(),
                   metrics);
         };
     url.machine()

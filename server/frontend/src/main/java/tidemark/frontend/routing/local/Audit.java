@@ -8,6 +8,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.Reply;
+import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.gateway.Pipe;
 import tidemark.frontend.routing.state.Audits.Outcome;
 import tidemark.frontend.routing.state.PostgresSettings;
@@ -22,7 +23,6 @@ import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
-import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Splitter;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
@@ -43,7 +43,7 @@ final class Audit implements Pipe.Listener {
 
   /** What the client asked, and in what form it was answered. */
   record Question(
-      PostgresLogin login,
+      LoginShare admission,
       PostgresSettings settings,
       List<FramedMessage> messages,
       Verdict verdict,
@@ -105,7 +105,8 @@ final class Audit implements Pipe.Listener {
     long session = routing.random.nextLong();
     Note open =
         new Note.Open(
-            question.login,
+            question.admission.login(),
+            question.admission.ticket(),
             session,
             Note.Hidden.NOTHING,
             question.settings.profile.defaults(),

@@ -154,12 +154,7 @@ final class LocalQueries {
     byte[] all = verdict.served.withSettings(arguments, state.settings::get);
     Audit.Question question =
         new Audit.Question(
-            admission.login(),
-            state.settings,
-            messages,
-            verdict,
-            all,
-            run.format(planned, formats));
+            admission, state.settings, messages, verdict, all, run.format(planned, formats));
     long label = state.snapshot;
     run.onCommit.add(() -> Audit.start(routing, question, rows, label));
   }

@@ -235,6 +235,7 @@ public final class Passage implements Pipe.Listener {
       outbound.note(
           new Note.Open(
               client.admission.login(),
+              client.admission.ticket(),
               session,
               hidden,
               state.settings.profile.defaults(),

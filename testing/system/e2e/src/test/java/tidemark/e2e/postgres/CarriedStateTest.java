@@ -280,6 +280,23 @@ class CarriedStateTest {
   }
 
   @Test
+  @KnownBug(failsWith = "expected: <true> but was: <false>")
+  void aSettingThatATriggerFoundInARowIsNotLostInSilence() throws Exception {
+    fronted.direct(
+        """
+        CREATE TABLE job (command text); GRANT ALL ON job TO app;
+        CREATE FUNCTION obey() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE NEW.command; RETURN NEW; END';
+        CREATE TRIGGER obey AFTER INSERT ON job FOR EACH ROW EXECUTE FUNCTION obey()
+        """);
+    try (RawClient client = connect()) {
+      runEach(client, "INSERT INTO job VALUES (concat('SET app', '.hidden = 7'))");
+      takeConnection();
+      client.send(RawClient.query("SHOW app.hidden"));
+      assertTrue(RawClient.valuesIn(client.until("EZ")).matches("7|57P01"));
+    }
+  }
+
+  @Test
   @KnownBug(failsWith = "but was: <55000>")
   void lastvalOutlastsAFullPool() throws Exception {
     try (RawClient client = connect()) {

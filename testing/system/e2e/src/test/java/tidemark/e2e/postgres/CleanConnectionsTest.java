@@ -18,6 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
 
 /** Roles and tenants take turns on one connection, and none gets another's rights or code. */
 class CleanConnectionsTest {
@@ -138,6 +139,34 @@ class CleanConnectionsTest {
           visitor.run("COMMIT");
         }
       }
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <42501> but was: <ran>")
+  void aRoleRunsNoRoutineThatDeclaresATypeWhichItMayNotUse() throws Exception {
+    fronted.direct(
+        "CREATE FUNCTION shaped() RETURNS text LANGUAGE plpgsql AS $$DECLARE p payroll.pay; BEGIN RETURN 'ran'; END$$");
+    String request = "SET LOCAL ROLE %s; SELECT shaped()" + ELSEWHERE;
+    String answer = "";
+    // The traces of that migration can cost a connection for a while.
+    for (int i = 0; i < 100 && !answer.equals("ran"); i++) {
+      askOnce("web", request.formatted("staff"));
+      answer = askOnce("web", request.formatted("visitor"));
+    }
+    assertEquals("42501", answer);
+  }
+
+  @Test
+  @KnownBug(failsWith = "permission denied for function current_setting")
+  void aRoleThatMayNotCallCurrentSettingLogsIn() throws Exception {
+    String right = "EXECUTE ON FUNCTION current_setting(text), current_setting(text, bool)";
+    fronted.direct(
+        "CREATE ROLE barred LOGIN; GRANT %s TO app; REVOKE %<s FROM PUBLIC".formatted(right));
+    try {
+      assertEquals("1", askOnce("barred", "SELECT 1" + ELSEWHERE));
+    } finally {
+      fronted.direct("GRANT " + right + " TO PUBLIC");
     }
   }
 
@@ -332,7 +361,7 @@ class CleanConnectionsTest {
     fronted.direct(
         """
         CREATE ROLE "A tenant"; CREATE ROLE lodger LOGIN IN ROLE "A tenant";
-        GRANT SELECT ON pg_roles TO app, lodger; REVOKE SELECT ON pg_roles FROM PUBLIC
+        GRANT SELECT ON pg_roles TO app; REVOKE SELECT ON pg_roles FROM PUBLIC
         """);
     try (RawClient client = connect("lodger")) {
       assertEquals("", ask(client, "SET ROLE \"A tenant\""));

@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,30 @@ class StrictLoginsTest {
     assertEquals("bob", roleAfter("bob", "new", ""));
     Eventually.expect("the new verifier", () -> roleAfter("bob", "new", BOUND) != null);
     assertThrows(SQLException.class, () -> roleAfter("bob", "old", BOUND));
+  }
+
+  @Test
+  void aSessionWhoseTokenHasExpiredSharesTheConnectionsOfANewerOne() throws Exception {
+    direct("CREATE ROLE cloud LOGIN");
+    try (Directory directory = new Directory()) {
+      directory.validTokens.addAll(List.of("old", "new"));
+      Path rules = server.data().resolve("pg_hba.conf");
+      Files.writeString(
+          rules,
+          "host all cloud 127.0.0.1/32 %s\n%s"
+              .formatted(directory.method(), Files.readString(rules)));
+      direct("SELECT pg_reload_conf()");
+      Eventually.expect("the rule to be read", () -> roleAfter("cloud", "old", "") != null);
+      try (Session old = home.connect("postgres", "cloud", "old", "")) {
+        directory.validTokens.remove("old");
+        assertEquals("cloud", roleAfter("cloud", "new", ""));
+        direct(
+            "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE usename = 'cloud'");
+        Eventually.expect(
+            "a new connection", () -> old.jdbc().isClosed() || old.read("SELECT random()") != null);
+        assertEquals("cloud", old.read("SELECT current_user WHERE random() < 2"));
+      }
+    }
   }
 
   @Test
