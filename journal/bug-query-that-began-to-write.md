@@ -17,6 +17,9 @@ hears, so the transaction is rolled back, and its `72000` is true.
 
 Deleting the presumption would have been simpler, but every read that is on its way when a site is cut off would then get `08007`, on which pools evict their connections. Running the query read-only would have been cheaper, but a function can swallow that error. Failing it if it has a transaction id misses `NOTIFY`, and fails `txid_current()`.
 
+A tester's script, which we ran again, found a hang in this fix. While home's role could not connect, a lone query's rows waited for the token at its end, its end for the objection, and that behind the rows. Rows now get a token of their own then
+(`PassedTokensTest.rowsHaveTheirTokenWhileHomesRoleCannotConnect`).
+
 **Cost.** A query that is passed through waits for one more look, and a lone `Query` for two more round trips, all inside the home site. Its `now()` is a moment before its `statement_timestamp()`. Convoys
 pay nothing. While home's role cannot connect, a query also takes a second trip from the site. More texts get `08007` when they are lost.
 

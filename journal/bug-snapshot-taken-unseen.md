@@ -9,6 +9,9 @@
 
 **Fix.** All of these now count as taking the snapshot. Where the level is not sure and a token may be later, PostgreSQL decides: home first runs a query that fails only above `READ COMMITTED` (`Note.Guard`).
 
+A tester of the core found the opposite mistake: a `SET TRANSACTION` that PostgreSQL had refused still counted, so the token of a `READ COMMITTED` transaction stopped rising. A level now counts only if it is asked for before any query, and no error follows
+(`aLevelThatWasRefusedKeepsNoToken`).
+
 **Cost.** That query, in those cases only. A session that has been handed any token gets `40001` in a transaction that imports a snapshot.
 
 **Tests.** In `PassedTokensTest`: `aSnapshotThatItsWordsDoNotShowFailsALaterTokenToo`, `soDoesOneThatWasImported` and `aLaterTokenFailsNothingAtALowerLevelThanTheDefault`.

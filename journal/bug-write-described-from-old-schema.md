@@ -10,6 +10,9 @@
 
 **Cost.** A driver that describes before it binds pays a round trip each time that it prepares a write. For one that does so for every run, a write takes two.
 
+A tester of the core then found that the description of a relation which is not mirrored stayed for good, since a change to its columns alone moves nothing that descriptions depended on. They now end at any change to any relation, which a temporary
+table or an `ANALYZE` is too (`OutcomesTest.theDescriptionOfARelationThatIsNotMirroredFollowsItsMigration`).
+
 **What is left.** A query's description may still be 2 s old, unless the session has the migration's token. If it is then passed through, it fails with `0A000`, as in PostgreSQL if it had been prepared that much earlier. The only mend is to pass every description through, and drivers that describe
 each query would then have no read answered without a round trip. We count that as worse.
 

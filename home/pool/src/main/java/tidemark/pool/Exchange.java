@@ -153,7 +153,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** Whether PostgreSQL has answered a whole group, and home is finding out what came of it. */
   boolean isConcluding() {
-    return groupHasEnded && awaited.isEmpty();
+    // An objection waits behind the rows, and the end of the transaction waits for that.
+    return groupHasEnded && awaited.isEmpty() && !hasObjected;
   }
 
   /**

@@ -54,6 +54,9 @@ final class OwnStatements {
       return NONE;
     } else if (sql.startsWith("SET ") || sql.startsWith("RESET ")) {
       return NONE;
+    } else if (sql.contains("'tidemark padding'")) {
+      // No server of the model goes back without a restart.
+      return NONE;
     } else if (sql.contains("pg_sleep")) {
       return one(waitedNanos);
     }

@@ -18,6 +18,7 @@ import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.sql.plan.Footprint;
 
 /**
  * Spares a session the trip in which it has a statement described before it sends the values. Many
@@ -27,6 +28,9 @@ import tidemark.passthrough.wire.FramedMessage;
  */
 public final class Descriptions {
   private static final ByteBuffer NO_VALUES = ByteBuffer.allocate(0);
+
+  /** Only this tells of a change to the columns of a relation that is not mirrored. */
+  private static final List<Integer> ANY_RELATION = List.of(Footprint.NEW_RELATIONS);
 
   private record Asked(
       KeptAnswers.Question question,
@@ -147,7 +151,7 @@ public final class Descriptions {
       routing.kept.put(
           current.question,
           new KeptAnswers.Answer(
-              current.replies.toBytes(), 0, List.of(), sight.history(), sinceTs, sinceTs),
+              current.replies.toBytes(), 0, ANY_RELATION, sight.history(), sinceTs, sinceTs),
           sight);
       routing.kept.flights.onAnswered(current.question);
     } else if (!isWhole && reply.type() != '1' && reply.type() != 't') {

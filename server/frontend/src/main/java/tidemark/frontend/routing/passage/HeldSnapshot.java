@@ -36,6 +36,7 @@ final class HeldSnapshot {
   private boolean mayBeOneByDefault;
 
   // Of the first transaction since PostgreSQL was last idle.
+  private boolean beganAsOne;
   private boolean isSurelyOne;
   private boolean mayHaveEnded;
 
@@ -50,6 +51,7 @@ final class HeldSnapshot {
     taken = null;
     oldest = null;
     isSurelyOne = mayBeOne;
+    beganAsOne = mayBeOne;
     mayHaveEnded = false;
     own.begin(hasTemporaries ? null : state.settings);
   }
@@ -86,7 +88,8 @@ final class HeldSnapshot {
     mayBeOne |= traits.raisesIsolation || traits.mayHideStatements;
     // Any routine or trigger can change the default.
     mayBeOneByDefault |= !traits.isInert || !traits.keepsMeanings;
-    isSurelyOne = (isSurelyOne || traits.setsHighIsolation) && !traits.setsOtherIsolation;
+    isSurelyOne =
+        (isSurelyOne || (traits.setsHighIsolation && taken == null)) && !traits.setsOtherIsolation;
     Lag lag = Lag.NONE;
     if (mayBeOne && !traits.isInert && !traits.beginsWithEnd && isBehind(text, state)) {
       lag = isSurelyOne() ? Lag.SURE : Lag.ABOVE_READ_COMMITTED;
@@ -119,14 +122,23 @@ final class HeldSnapshot {
     return own.isKnown() && isSurelyOne();
   }
 
+  /** PostgreSQL is outside a transaction, as it is too if a {@code BEGIN} was skipped. */
+  void onIdle() {
+    mayHaveEnded = true;
+  }
+
   void onEnd() {
     mayHaveEnded = true;
     mayBeOne |= mayBeOneByDefault;
     taken = null;
   }
 
-  /** The error may have had an end skipped, and a savepoint can bring that transaction back. */
+  /**
+   * The error may have had an end or a level skipped, and a savepoint can bring that transaction
+   * back.
+   */
   void onFailed() {
     taken = oldest;
+    isSurelyOne &= beganAsOne || own.isKnown();
   }
 }

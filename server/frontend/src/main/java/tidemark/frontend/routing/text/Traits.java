@@ -378,7 +378,9 @@ public final class Traits {
           boolean isHigh =
               (word(0).matches("begin|start")
                       || (word(0).equals("set") && word(1).equals("transaction")))
-                  && (leading.contains("repeatable") || leading.contains("serializable"));
+                  && (leading.contains("repeatable") || leading.contains("serializable"))
+                  // After a query it fails, unless that was of another transaction.
+                  && traits.isInert;
           traits.setsHighIsolation |= isHigh;
           traits.setsOtherIsolation |=
               !isHigh && ISOLATION.matcher(sql).region(statementStart, end).find();

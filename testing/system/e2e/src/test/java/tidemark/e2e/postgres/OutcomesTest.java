@@ -393,6 +393,27 @@ class OutcomesTest {
   }
 
   @Test
+  void theDescriptionOfARelationThatIsNotMirroredFollowsItsMigration() throws Exception {
+    last(client, "CREATE MATERIALIZED VIEW summary AS SELECT 1 AS before");
+    FramedMessage[] describe = {
+      parse("", "TABLE summary"), FramedMessage.about('D', 'S', ""), FramedMessage.SYNC
+    };
+    String loans = "tidemark_pool_loans_total";
+    Eventually.expect(
+        "a description to be kept",
+        () -> {
+          double earlier = fronted.cluster().metric("db-1", loans);
+          client.exchange(describe);
+          return fronted.cluster().metric("db-1", loans) == earlier;
+        });
+    last(client, "ALTER MATERIALIZED VIEW summary RENAME before TO after");
+    fronted.awaitLocal(OTHER);
+    last(client, OTHER);
+    List<String> lines = client.exchange(describe);
+    assertTrue(lines.toString().contains("after"), lines::toString);
+  }
+
+  @Test
   void aLossAfterARollbackThatWasAnsweredLeavesNoDoubt() throws Exception {
     last(client, "BEGIN; INSERT INTO receipt DEFAULT VALUES");
     client.send(parse("", "ROLLBACK"), bind("", ""), execute("", 0), FramedMessage.FLUSH);

@@ -449,6 +449,16 @@ class PassedTokensTest {
   }
 
   @Test
+  void aLevelThatWasRefusedKeepsNoToken() throws Exception {
+    last(client, "BEGIN; SAVEPOINT s");
+    assertEquals("25001", last(client, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE"));
+    last(client, "ROLLBACK TO s; " + PASSED);
+    stallAndWrite();
+    last(client, PASSED);
+    requireCovers(tokenOf(client));
+  }
+
+  @Test
   void aRoutineMayLowerTheBound() throws Exception {
     last(
         client,
@@ -470,6 +480,8 @@ class PassedTokensTest {
       fronted.direct(WRITE);
       assertEquals(fronted.direct(READ), last(guest, PASSED));
       assertTrue(Long.parseLong(tokenOf(guest)) > token);
+      last(guest, "COMMIT");
+      assertEquals(fronted.direct(READ), last(guest, PASSED), "one that home objects to");
     } finally {
       fronted.direct("ALTER ROLE app LOGIN");
     }
