@@ -25,6 +25,8 @@ Shop.routes.draw do
   post '/read', to: 'items#read'
   post '/stream', to: 'items#stream'
   post '/live', to: 'live#read'
+  post '/crowd', to: 'live#crowd'
+  post '/again', to: 'items#again'
   post '/write/:ending', to: 'items#write'
 end
 
@@ -49,6 +51,16 @@ class ItemsController < ActionController::Base
     self.response_body = Enumerator.new { |body| body << Item.find(1).name }
   end
 
+  # Between two loans of a connection, another visitor's request replaces its token.
+  #: () -> void
+  def again
+    pool = Item.connection_pool
+    pool.release_connection
+    pool.with_connection { |db| db.select_value('SELECT 1') }
+    Thread.new { pool.with_connection { |db| db.execute("SELECT tidemark.use_token('')") } }.join
+    read
+  end
+
   #: () -> void
   def write
     return write_past_active_record if params[:ending] == 'raw'
@@ -71,11 +83,20 @@ class ItemsController < ActionController::Base
   end
 end
 
+POOL_SIZE = 5
+EVERYONE = Concurrent::CyclicBarrier.new(POOL_SIZE)
+
 class LiveController < ItemsController
   include ActionController::Live
 
   #: () -> void
   def read = ActiveRecord::Base.connected_to(role: :far) { super }
+
+  #: () -> void
+  def crowd
+    EVERYONE.wait(30)
+    render plain: Item.find(1).name
+  end
 end
 
 sites = { writing: ENV.fetch('PGPORT'), far: ENV.fetch('FAR_PORT') }
@@ -142,10 +163,14 @@ end
   visitor.expect_far_away("late #{n}")
 end
 
-%w[/stream /live].product([1, 2, 3]).each do |path, n|
+%w[/stream /live /again].product([1, 2, 3]).each do |path, n|
   visitor = Visitor.new
   visitor.ask(:far, path)
   visitor.receive(visitor.ask(:writing, '/write/plain', name: "#{path} #{n}"))
   visitor.expect_far_away("#{path} #{n}", path)
 end
+
+statuses = Array.new(POOL_SIZE) { Thread.new { Visitor.new.ask(:writing, '/crowd').status } }.map(&:value)
+raise "live actions at once gave #{statuses}" unless statuses.all?(200)
+
 puts 'passed'

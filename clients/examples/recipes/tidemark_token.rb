@@ -27,14 +27,17 @@ module TidemarkToken
 
     #: (Hash[String, untyped]) -> [Integer, Hash[String, untyped], untyped]
     def call(env)
-      return @app.call(env) if Carrier.current
+      return @app.call(env) if env.key?(PREFIX)
 
       given = Rack::Request.new(env).cookies.select { |name, _| name.start_with?(PREFIX) }
       first = given.values.map { |value| verifier.verified(value.to_s.scrub).to_i }.max.to_i
-      carrier = Carrier.new(first)
+      carrier = env[PREFIX] = Carrier.new(first)
       status, headers, body = carrier.carry { @app.call(env) }
       replace_cookies(given.keys, carrier.token, headers) if carrier.token > first
-      [status, headers, body]
+      # A streamed body is read after the action has returned.
+      [status, headers, Rack::BodyProxy.new(body) { carrier.finish }]
+    ensure
+      carrier&.finish unless status
     end
 
     private
@@ -72,23 +75,32 @@ module TidemarkToken
     #: [T] () { () -> T } -> T
     def carry
       Thread.current[:tidemark_token] = self
-      connect
+      held&.then { |adapter| check_out(adapter) }
       yield
     ensure
-      Thread.current[:tidemark_token] = nil
-      # A statement may have gone round Active Record, as COPY does.
-      @own_driver&.then { |driver| note_token(driver) unless driver.finished? }
+      held&.then { |adapter| check_in(adapter) }
     end
 
-    # A streamed body is read after the action has returned, on the thread's connection.
     #: () -> void
-    def connect
-      adapter = ActiveRecord::Base.connection
-      adapter.execute('SHOW tidemark.token')
-      Statements.with_driver({ connection: adapter }) { |driver| hand_over(@own_driver = driver) }
-    rescue ActiveRecord::ActiveRecordError, PG::Error
-      # If the request needs the database, its own statement will report this.
+    def finish
+      Thread.current[:tidemark_token] = nil if Carrier.current.equal?(self)
     end
+
+    # Another visitor may have had it since, and a statement may go round Active Record, as COPY does.
+    #: (ActiveRecord::ConnectionAdapters::AbstractAdapter) -> void
+    def check_out(adapter)
+      return unless Statements.ours?(adapter)
+
+      Statements.with_driver(adapter) { |driver| @logins.delete(driver) }
+      # This connects, if Active Record has put that off.
+      adapter.execute('SHOW tidemark.token')
+      Statements.with_driver(adapter) { |driver| hand_over(driver) }
+    rescue ActiveRecord::ActiveRecordError, PG::Error
+      # The request's own statement will report this.
+    end
+
+    #: (ActiveRecord::ConnectionAdapters::AbstractAdapter) -> void
+    def check_in(adapter) = Statements.with_driver(adapter) { |driver| note_token(driver) }
 
     #: (PG::Connection) -> void
     def hand_over(driver)
@@ -105,20 +117,32 @@ module TidemarkToken
     def note_token(driver)
       @token = [token, driver.parameter_status('tidemark.token').to_i].max if @logins.key?(driver)
     end
+
+    private
+
+    # It takes none itself, since the action may need the pool's last one in another thread.
+    #: () -> ActiveRecord::ConnectionAdapters::AbstractAdapter?
+    def held
+      ActiveRecord::Base.connection_pool.active_connection?
+    rescue ActiveRecord::ConnectionNotEstablished
+      nil
+    end
   end
 
-  # Hears of each of Active Record's statements before and after it runs.
+  # Hears of each of Active Record's statements before and after it runs, and of each loan of a connection.
   module Statements
     #: (String, String, Hash[Symbol, untyped]) -> void
-    def self.start(_name, _id, payload) = with_driver(payload) { |driver| Carrier.current.hand_over(driver) }
+    def self.start(_name, _id, event) = with_driver(event[:connection]) { |driver| Carrier.current.hand_over(driver) }
 
     #: (String, String, Hash[Symbol, untyped]) -> void
-    def self.finish(_name, _id, payload) = with_driver(payload) { |driver| Carrier.current.note_token(driver) }
+    def self.finish(_name, _id, event) = with_driver(event[:connection]) { |driver| Carrier.current.note_token(driver) }
 
-    #: (Hash[Symbol, untyped]) { (PG::Connection) -> void } -> void
-    def self.with_driver(payload)
-      adapter = payload[:connection]
-      return unless Carrier.current && adapter&.pool.equal?(ActiveRecord::Base.connection_pool)
+    #: (ActiveRecord::ConnectionAdapters::AbstractAdapter?) -> bool
+    def self.ours?(adapter) = adapter&.pool.equal?(ActiveRecord::Base.connection_pool)
+
+    #: (ActiveRecord::ConnectionAdapters::AbstractAdapter?) { (PG::Connection) -> void } -> void
+    def self.with_driver(adapter)
+      return unless Carrier.current && ours?(adapter)
 
       # The method raw_connection would begin the transactions that Active Record has put off.
       driver = adapter.instance_variable_get(:@raw_connection) || adapter.instance_variable_get(:@connection)
@@ -126,6 +150,11 @@ module TidemarkToken
     end
 
     ActiveSupport::Notifications.subscribe('sql.active_record', self)
+    ActiveSupport.on_load(:active_record) do
+      adapters = ActiveRecord::ConnectionAdapters::AbstractAdapter
+      adapters.set_callback(:checkout, :after) { |adapter| Carrier.current&.check_out(adapter) }
+      adapters.set_callback(:checkin, :before) { |adapter| Carrier.current&.check_in(adapter) }
+    end
   end
 
   # Puts the middleware outside those that make error pages, or that use the database themselves.
