@@ -1,5 +1,8 @@
 package tidemark.store;
 
+import tidemark.store.files.DataDirectory;
+import jdk.jfr.consumer.RecordingFile;
+import jdk.jfr.Recording;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -144,6 +147,27 @@ class DiskDatabaseTest {
           });
       assertEquals(Set.of("53000"), Set.copyOf(answers), "round " + round);
     }
+  }
+
+  @Test
+  void aLoneReplicaSyncsItsMarkForEachCommit(@TempDir Path scratch) throws IOException {
+    cluster.startAll();
+    cluster.run("CREATE TABLE t (id serial PRIMARY KEY)");
+    Path events = scratch.resolve("syncs.jfr");
+    try (Recording recording = new Recording()) {
+      recording.enable("jdk.FileForce").withoutThreshold();
+      recording.start();
+      for (int i = 0; i < 100; i++) {
+        assertNull(cluster.write(insert()).error());
+      }
+      recording.dump(events);
+    }
+    String mark = new DataDirectory(cluster.directory("db-1")).group().resolve("applied").toString();
+    long syncs =
+        RecordingFile.readAllEvents(events).stream()
+            .filter(event -> event.hasField("path") && mark.equals(event.getString("path")))
+            .count();
+    assertTrue(syncs >= 100, syncs + " syncs");
   }
 
   private static Write insert() {

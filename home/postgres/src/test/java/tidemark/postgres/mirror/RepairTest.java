@@ -114,7 +114,9 @@ class RepairTest extends MirrorTest {
                 return true;
               });
       home.awaitServed("SELECT count(*) FROM t");
-      assertTrue(home.count("postgres_compared_rows") - compared >= 29_000);
+      long read = home.count("postgres_compared_rows") - compared;
+      // Each row once, and perhaps a part of them again for the check that goes on at leisure.
+      assertTrue(read >= 29_000 && read < 60_000, read + " rows were compared");
       isOver.set(true);
       writing.join();
       assertEquals(

@@ -44,8 +44,11 @@ class BackupCommandTest {
   private Programs.Outcome backUp(DevCluster cluster, String replica, String name)
       throws IOException, InterruptedException {
     String data = cluster.node(replica).dataDir();
-    return Programs.run(
-        Programs.tidemark("backup", "--data-dir=" + data, "--to=" + backups.resolve(name)));
+    ProcessBuilder backup =
+        Programs.tidemark("backup", "--data-dir=" + data, "--to=" + backups.resolve(name));
+    // As where programs may not run from the temporary folder.
+    backup.command().add(1, "-Djava.io.tmpdir=" + dir.resolve("absent"));
+    return Programs.run(backup);
   }
 
   private static void assertPrivate(Path folder) throws IOException {
