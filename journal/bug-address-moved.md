@@ -9,7 +9,7 @@ went to the new server, and the mirror stayed on the old. Sessions did not see t
 
 **Fix.** Every connection of home's own or of the pool asks which run of which server it has reached. One that finds another primary than
 the host last led to closes all connections to that one, so the mirror starts again on the new server. For a minute the old server is refused,
-since a cached name may lead back to it. An idle pool would never dial, so each home node also opens a connection every second.
+since a cached name may lead back to it. Copies and repairs read only from the server that is followed. An idle pool would never dial, so each home node also opens a connection every second.
 
 The roll call now compares those servers too, and not only when two URLs share no host. So a home node whose `localhost` is another PostgreSQL
 than the others' takes no part. It used to ask PostgreSQL during the roll call, which a silent server would have held up.

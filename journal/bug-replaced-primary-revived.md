@@ -13,6 +13,9 @@ primary replaces any host of the same timeline. If two primaries have one timeli
 My first idea was to let the later of two equal timelines always win for good. But a disk that is moved between two hosts keeps its timeline,
 and could then never have moved back.
 
+The same tester found that `postgres setup` and `remove` took the first primary in the URL, and so acted on a former one. They now look at every host first,
+and refuse two primaries that they cannot tell apart. And when home kept away from a primary, its errors gave only the last host's reason, such as "it is a standby". They now say who replaced it.
+
 **What is left.** A home node that saw neither promotion cannot tell which of two equal timelines is the later.
 
-**Test.** `SuccessionTest`.
+**Tests.** `SuccessionTest`, `FormerPrimaryTest` and `FailoverTest`.

@@ -14,7 +14,7 @@ a short message that may have been lost. A silent standby is waited for 1 s, whe
 
 Having home end such a statement itself was simpler, but its last word can be lost, or home can be paused before it is due.
 
-The simulator's client now allows 5 s whatever the faults. Without the fix, 3 of 400 seeds failed that. With all but the repeats, 1 of 1,200 did.
+The simulator's client now allows 5 s whatever the faults. Without the fix, 3 of 400 seeds failed that. With all but the repeats, 1 of 1,200 did. With all of it, none of another 1,000 was late.
 
 **Cost.** A write that has committed, and whose answer is still held at 4.6 s, gets `08007` where it would have been confirmed late.
 

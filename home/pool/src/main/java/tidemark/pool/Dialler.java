@@ -205,7 +205,7 @@ final class Dialler {
 
     void start() {
       if (!url.succession().allows(host)) {
-        tryNextHost(unreachable(url.succession().objection()));
+        tryNextHost(unreachable("it is not the primary of the latest timeline"));
         return;
       }
       scheduler.schedule(LOGIN_NANOS, () -> tryNextHost(unreachable("it did not answer")));
@@ -375,7 +375,11 @@ final class Dialler {
 
     private void tryNextHost(SqlException cause) {
       if (hostsLeft == 0) {
-        fail(cause);
+        String objection = url.succession().objection();
+        fail(
+            objection == null
+                ? cause
+                : new SqlException(cause.state(), cause.getMessage() + ". " + objection));
       } else if (giveUp()) {
         new Attempt(
                 login, more, (hostIndex + 1) % url.hosts().size(), hostsLeft - 1, onExchange, reply)

@@ -1,8 +1,5 @@
 package tidemark.store;
 
-import tidemark.store.files.DataDirectory;
-import jdk.jfr.consumer.RecordingFile;
-import jdk.jfr.Recording;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -18,6 +15,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,6 +25,7 @@ import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.origin.Database;
 import tidemark.origin.Write;
+import tidemark.store.files.DataDirectory;
 
 /** One real replica. */
 class DiskDatabaseTest {
@@ -162,7 +162,8 @@ class DiskDatabaseTest {
       }
       recording.dump(events);
     }
-    String mark = new DataDirectory(cluster.directory("db-1")).group().resolve("applied").toString();
+    String mark =
+        new DataDirectory(cluster.directory("db-1")).group().resolve("applied").toString();
     long syncs =
         RecordingFile.readAllEvents(events).stream()
             .filter(event -> event.hasField("path") && mark.equals(event.getString("path")))

@@ -17,6 +17,7 @@ import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.TableVerdict;
+import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -128,6 +129,14 @@ public final class PostgresCommand {
   }
 
   private static Link connect(PostgresUrl url) {
+    if (url.hosts().size() > 1) {
+      // One look at each host, or else a former primary might be taken.
+      new HostWatch(url).close();
+      List<PostgresUrl.Host> primaries = url.succession().primaries();
+      if (primaries.size() > 1) {
+        throw new UserError("%s are all primaries: give a URL with the right one", primaries);
+      }
+    }
     try {
       return Link.open(url);
     } catch (SQLException e) {

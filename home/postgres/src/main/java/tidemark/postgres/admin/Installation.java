@@ -129,7 +129,7 @@ public final class Installation {
   public static boolean removeFromStandbys(PostgresUrl url, Consumer<String> report) {
     boolean isClean = true;
     for (PostgresUrl.Host host : url.hosts()) {
-      try (Link link = Link.open(url.at(List.of(host)))) {
+      try (Link link = Link.openUnguarded(url, host)) {
         Slot slot = Slot.of(link);
         if (slot.state() != null && !slot.isSynchronized()) {
           slot.drop();

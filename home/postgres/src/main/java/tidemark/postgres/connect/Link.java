@@ -115,7 +115,7 @@ public final class Link implements AutoCloseable {
   }
 
   /** To one host, be it a standby or a primary that has been replaced. */
-  static Link openUnguarded(PostgresUrl url, Host host) throws SQLException {
+  public static Link openUnguarded(PostgresUrl url, Host host) throws SQLException {
     return connect(url, host, "tidemark", List.of(), new Properties());
   }
 
@@ -127,7 +127,7 @@ public final class Link implements AutoCloseable {
       properties.setProperty("targetServerType", "primary");
       properties.setProperty("hostRecheckSeconds", "0");
     }
-    SQLException failure = new SQLException(url.succession().objection());
+    SQLException failure = new SQLException("no host is the primary of the latest timeline");
     for (Host host : url.hosts()) {
       try {
         if (url.succession().allows(host)) {
@@ -140,6 +140,10 @@ public final class Link implements AutoCloseable {
         // What a server has said tells more than that another is down.
         failure = failure.getSQLState() == null || isUnreachable(failure) ? e : failure;
       }
+    }
+    String objection = url.succession().objection();
+    if (objection != null && (failure.getSQLState() == null || isUnreachable(failure))) {
+      throw new SQLException(objection, "08001", failure);
     }
     throw failure;
   }

@@ -135,9 +135,8 @@ public final class Succession {
       return reigns.isEmpty();
     }
     // Of two primaries that nothing else tells apart, the one that was there first is kept.
-    return roles.keySet().stream()
-        .filter(each -> roles.get(each) == Role.PRIMARY && own.equals(reigns.get(each)))
-        .filter(each -> !successors.containsKey(each))
+    return primaries().stream()
+        .filter(each -> own.equals(reigns.get(each)))
         .findFirst()
         .map(host::equals)
         .orElse(true);
@@ -165,16 +164,30 @@ public final class Succession {
     return roles.containsValue(Role.HIDDEN);
   }
 
-  /** Why no host may be used, for when none may. */
-  public synchronized String objection() {
-    for (Host host : reigns.keySet()) {
-      Host rival = isLatest(host) ? rival(host) : null;
-      if (rival != null) {
+  /** Why a primary that runs is not used; null if there is no such one. */
+  public synchronized @Nullable String objection() {
+    String why = null;
+    for (Host host : withRole(Role.PRIMARY)) {
+      Host rival = rival(host);
+      if (successors.containsKey(host)) {
+        why =
+            "%s is not used, since %s has replaced it. To go back to it, restart home with a URL that does not list the latter"
+                .formatted(host, successors.get(host));
+      } else if (rival != null) {
         return "%s may have taken over from %s, since it refuses Tidemark's login and a standby has stopped streaming. Let that login in, or take it out of the URL"
             .formatted(rival, host);
       }
     }
-    return "no host is the primary of the latest timeline";
+    return why;
+  }
+
+  /** Those that run as primaries, and are not known to have been replaced. */
+  public synchronized List<Host> primaries() {
+    return withRole(Role.PRIMARY).stream().filter(host -> !successors.containsKey(host)).toList();
+  }
+
+  private List<Host> withRole(Role role) {
+    return roles.keySet().stream().filter(host -> roles.get(host) == role).toList();
   }
 
   /**

@@ -54,6 +54,7 @@ final class Copier implements AutoCloseable {
   /** For the steps whose few rows wait for their seal without a worker. */
   final Semaphore parked = new Semaphore(256);
 
+  private final Link followed;
   private final Intake intake;
   private final Demands demands;
   private final LongAdder copiedRows;
@@ -68,9 +69,10 @@ final class Copier implements AutoCloseable {
   private boolean wasUsed;
   private boolean isClosed;
 
-  Copier(PostgresUrl url, Intake intake, Demands demands, LongAdder copiedRows) {
+  /** It reads only from the server of the link that is followed. */
+  Copier(PostgresUrl url, Link followed, Intake intake, Demands demands, LongAdder copiedRows) {
     this.url = url;
-
+    this.followed = followed;
     this.intake = intake;
     this.demands = demands;
     this.copiedRows = copiedRows;
@@ -195,7 +197,7 @@ final class Copier implements AutoCloseable {
     synchronized (this) {
       link = idle.poll();
     }
-    link = link == null ? Link.open(url) : link;
+    link = link == null ? followed.openBeside() : link;
     synchronized (this) {
       busy.add(link);
       wasUsed = true;

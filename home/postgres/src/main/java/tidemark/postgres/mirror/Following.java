@@ -256,7 +256,7 @@ final class Following implements Upstream.Follower {
     }
     int fruitlessBefore = fruitlessStreams;
     try (Feed.Stream stream = feed.open(link, slot, anchor == null ? 0 : anchor.position());
-        Copier copier = new Copier(settings.url(), intake, demands, counters.copiedRows());
+        Copier copier = new Copier(settings.url(), link, intake, demands, counters.copiedRows());
         Foreworks foreworks =
             new Foreworks(stream::pollPreview, intake, settings.limits(), counters.drafts())) {
       Tables current =

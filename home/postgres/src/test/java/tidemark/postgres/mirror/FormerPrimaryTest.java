@@ -43,7 +43,8 @@ class FormerPrimaryTest extends MirrorTest {
     PostgresUrl after = url(standby);
     new TimelineFile(folder, after).keep();
     closing(new HostWatch(after));
-    assertThrows(SQLException.class, () -> Link.open(after));
+    String why = assertThrows(SQLException.class, () -> Link.open(after)).getMessage();
+    assertTrue(why.contains(standby.port() + " has replaced it"), why);
 
     PostgresUrl withoutSuccessor = url();
     new TimelineFile(folder, withoutSuccessor).keep();

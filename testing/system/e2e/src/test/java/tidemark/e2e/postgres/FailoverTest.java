@@ -13,6 +13,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.postgresql.replication.LogSequenceNumber;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
+import tidemark.harness.Programs;
 import tidemark.harness.Session;
 import tidemark.testkit.Postgres;
 
@@ -54,6 +55,9 @@ class FailoverTest {
           assertEquals("3", second.read(READ));
           awaitLocal(port, "3");
           readWithTokensThatNameTheirServer(second, port);
+          List<String> remove = List.of("postgres", "remove", url.replace("--postgres=", ""));
+          String refusal = Programs.run(Programs.tidemark(remove)).output();
+          assertTrue(refusal.contains("still following"), refusal);
         }
       }
     }
