@@ -401,7 +401,7 @@ public final class Replica implements Database {
             try {
               back.succeed(work.apply(held));
             } catch (RuntimeException | StackOverflowError e) {
-              back.fail(StoreErrors.of(e));
+              back.fail(SqlException.of(e));
             } finally {
               held.release();
             }

@@ -132,7 +132,7 @@ public final class Reads {
                 ? () -> rest.add(new RowStream.Page(last, true))
                 : () -> answer.succeed(new Snapshots.FirstPage(moment.fill(last, List.of()), null));
           } catch (RuntimeException | StackOverflowError e) {
-            SqlException error = StoreErrors.of(e);
+            SqlException error = SqlException.of(e);
             return hasBegun.get() ? () -> rest.fail(error) : () -> answer.fail(error);
           }
         });
@@ -186,7 +186,7 @@ public final class Reads {
                 }
                 outcome = timed(call.shape(), costNanos, reply, () -> work.apply(run, answer));
               } catch (RuntimeException | StackOverflowError e) {
-                SqlException error = StoreErrors.of(e);
+                SqlException error = SqlException.of(e);
                 outcome = () -> answer.fail(error);
               } finally {
                 views.older.release();

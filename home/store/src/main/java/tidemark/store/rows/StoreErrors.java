@@ -37,8 +37,4 @@ public final class StoreErrors {
   public static SqlException timedOut() {
     return new SqlException("57014", "canceling statement due to the database's time limit");
   }
-
-  public static SqlException of(Throwable failure) {
-    return SqlException.of(failure);
-  }
 }

@@ -120,7 +120,7 @@ public final class PartRun implements Workspace {
     } catch (Interrupted e) {
       return false;
     } catch (RuntimeException | StackOverflowError e) {
-      error = StoreErrors.of(e);
+      error = SqlException.of(e);
       // The storage closed under the statement, which is no answer to it.
       return !error.state().equals(Database.UNAVAILABLE);
     }

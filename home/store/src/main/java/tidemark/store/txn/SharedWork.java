@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Phaser;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
 import tidemark.store.rows.StoreErrors;
 
 /**
@@ -74,7 +75,7 @@ final class SharedWork<T, R> {
     } catch (RuntimeException e) {
       fail(item, e);
     } catch (StackOverflowError e) {
-      fail(item, StoreErrors.of(e));
+      fail(item, SqlException.of(e));
     } finally {
       inHand.arriveAndDeregister();
     }
