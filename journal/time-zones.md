@@ -28,5 +28,4 @@ and a zone is used in too many places to hand them down.
 All 599 names that the server lists then printed and read 1,776 times from 1840 to 2200 as it does, and all but five
 stayed in the site. Two of those are no places, and the driver prints warnings for `EST`, `MST` and `HST`.
 
-This is evidence, not proof: a change that only the server knows, and that is undone within four weeks, may be missed.
-Rules that are updated while the server runs are noticed within an hour.
+This is evidence, not proof. [Two gaps in it](bug-zones-behind-the-server.md) were later shown, and narrowed.

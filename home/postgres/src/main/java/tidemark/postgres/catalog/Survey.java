@@ -29,7 +29,7 @@ import tidemark.sql.catalog.TableStatistics.Spread;
 public final class Survey {
   private static final Logger LOG = LoggerFactory.getLogger(Survey.class);
   private static final long PERIOD_NANOS = 15 * Scheduler.SECONDS;
-  private static final long ZONES_PERIOD_NANOS = 3_600 * Scheduler.SECONDS;
+  private static final long GLANCE_PERIOD_NANOS = 60 * Scheduler.SECONDS;
 
   private final PostgresUrl url;
   private final AtomicBoolean hasNews = new AtomicBoolean();
@@ -40,11 +40,11 @@ public final class Survey {
 
   private volatile boolean isReading;
   private long readNanos;
-  private long zonesReadNanos;
+  private long glancedNanos;
 
   public Survey(PostgresUrl url) {
     this.url = url;
-    zonesReadNanos = url.machine().nowNanos() - ZoneReader.age().toNanos();
+    glancedNanos = url.machine().nowNanos();
     readNanos = url.machine().nowNanos() - PERIOD_NANOS;
   }
 
@@ -68,16 +68,16 @@ public final class Survey {
   public boolean poll(ServerCatalog server) {
     long nowNanos = url.machine().nowNanos();
     if (nowNanos - readNanos >= PERIOD_NANOS && !isReading) {
-      boolean readsZones = nowNanos - zonesReadNanos >= ZONES_PERIOD_NANOS;
-      zonesReadNanos = readsZones ? nowNanos : zonesReadNanos;
+      boolean glances = nowNanos - glancedNanos >= GLANCE_PERIOD_NANOS;
+      glancedNanos = glances ? nowNanos : glancedNanos;
       readNanos = nowNanos;
       isReading = true;
-      url.machine().start("postgres-survey", () -> read(server, readsZones));
+      url.machine().start("postgres-survey", () -> read(server, glances));
     }
     return hasNews.get() && hasNews.getAndSet(false);
   }
 
-  private void read(ServerCatalog server, boolean readsZones) {
+  private void read(ServerCatalog server, boolean glances) {
     long[] tables =
         server.tables().values().stream()
             .filter(table -> table.isIncluded() && table.parent() == 0)
@@ -85,6 +85,7 @@ public final class Survey {
             .toArray();
     try (Link link = Link.open(url)) {
       counted = StatisticsReader.read(link, tables, counted);
+      boolean readsZones = glances && ZoneReader.isOutdated(link);
       if (readsZones) {
         ZoneReader.readAgain(link);
       }

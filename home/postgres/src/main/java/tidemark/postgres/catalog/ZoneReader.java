@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -24,18 +25,17 @@ import tidemark.postgres.connect.Link;
 
 /**
  * Finds where PostgreSQL's rules of time zones differ from Tidemark's, since it gives no version of
- * them. It looks at both sides of every change of offset that Tidemark knows, and every four weeks
- * in between for changes that only the server knows.
+ * them. It looks at both sides of every change of offset that Tidemark knows, and in between for
+ * changes that only the server knows.
  */
 final class ZoneReader {
-  private static final String PROBES =
-      """
-      span (first, next, seconds) AS (SELECT * FROM unnest(?::int8[], ?::int8[], ?::int8[])),
-      probe (seconds, at) AS (
-        SELECT seconds, unnest(ARRAY[first, next - 1]) FROM span
-        UNION ALL
-        SELECT seconds, generate_series(greatest(first, %d), least(next - 1, %s), 2419200) FROM span)
-      """;
+  /** Half a week. The shortest offset in any zone's history lasted for four days. */
+  static final long FINE_STEP_SECONDS = 302_400;
+
+  /** Four weeks, for the first answer of a server's run, which the mirror waits for. */
+  static final long QUICK_STEP_SECONDS = 8 * FINE_STEP_SECONDS;
+
+  private static final Duration LONGEST_TRUST = Duration.ofHours(1);
 
   private static final String USE = "SELECT set_config('timezone', ?, true)";
   private static final int ZONES_PER_TRIP = 20;
@@ -44,18 +44,26 @@ final class ZoneReader {
 
   /** Between the year 1910 and 15 years from now. Later changes follow a yearly rule. */
   private static final String DISAGREES =
-      "WITH %s SELECT FROM probe WHERE %s <> seconds LIMIT 1"
-          .formatted(
-              PROBES.formatted(-1_893_456_000L, "extract(epoch FROM now() + '15 years')::int8"),
-              OFFSET.formatted("at"));
+      """
+      WITH span (first, next, seconds) AS (SELECT * FROM unnest(?::int8[], ?::int8[], ?::int8[])),
+      probe (seconds, at) AS (
+        SELECT seconds, unnest(ARRAY[first, next - 1]) FROM span
+        UNION ALL
+        SELECT seconds, generate_series(greatest(first, -1893456000),
+          least(next - 1, extract(epoch FROM now() + '15 years')::int8), ?) FROM span)
+      SELECT FROM probe WHERE %s <> seconds LIMIT 1
+      """
+          .formatted(OFFSET.formatted("at"));
 
   /** Halves each stretch over which the offset changes, until it is one second long. */
   private static final String CHANGES =
       """
-      WITH RECURSIVE %s,
-      seen AS (
+      WITH RECURSIVE seen AS (
         SELECT lag(at) OVER w low, lag(own) OVER w before, at high, own after
-        FROM (SELECT at, %s own FROM probe OFFSET 0) probed WINDOW w AS (ORDER BY at)),
+        FROM (SELECT at, %s own FROM (
+          SELECT generate_series(%d, %d, ?) at UNION ALL SELECT unnest(?::int8[]) - 1
+          UNION ALL SELECT unnest(?::int8[])) probe OFFSET 0) probed
+        WINDOW w AS (ORDER BY at)),
       stretch AS (
         SELECT * FROM seen WHERE before IS DISTINCT FROM after
         UNION ALL
@@ -66,17 +74,31 @@ final class ZoneReader {
       SELECT high, after FROM stretch WHERE low IS NULL OR high - low = 1 ORDER BY high
       """
           .formatted(
-              PROBES.formatted(FIRST_SECOND, END_SECOND),
               OFFSET.formatted("at"),
+              FIRST_SECOND,
+              END_SECOND,
               OFFSET.formatted("(low + high) / 2"));
 
-  private record Answer(String serverRun, DifferingZones zones, Instant time) {
-    Answer(String serverRun, DifferingZones zones) {
-      this(serverRun, zones, Instant.now());
+  /**
+   * A hash of every zone's offset in each week of the years around now, which is where an update
+   * nearly always differs.
+   */
+  private static final String GLANCE =
+      """
+      SELECT sum(hashtext(name)::int8 * timestamp_hash(at AT TIME ZONE name))::text
+      FROM pg_timezone_names, generate_series(date_trunc('year', now(), 'UTC') - interval '8760 h',
+        date_trunc('year', now(), 'UTC') + interval '17520 h', '168 h') at
+      """;
+
+  private record Answer(
+      String serverRun, String glance, DifferingZones zones, long step, Instant time) {
+    /** The glance comes first, so that an update which overtakes the rest shows in the next. */
+    static Answer of(Link link, String serverRun, long step) throws SQLException {
+      return new Answer(serverRun, ZoneReader.glance(link), ask(link, step), step, Instant.now());
     }
   }
 
-  /** Asking takes a second or two. */
+  /** Asking takes a second or two, and finely three times as long. */
   private static volatile @Nullable Answer latest;
 
   private ZoneReader() {}
@@ -92,7 +114,7 @@ final class ZoneReader {
   private static synchronized DifferingZones askOnce(Link link, String run) throws SQLException {
     Answer answer = latest;
     if (answer == null || !answer.serverRun.equals(run)) {
-      answer = new Answer(run, ask(link));
+      answer = Answer.of(link, run, QUICK_STEP_SECONDS);
       latest = answer;
     }
     return answer.zones;
@@ -100,13 +122,23 @@ final class ZoneReader {
 
   /** The rules may be updated while the server runs, but a session keeps those that it has used. */
   static void readAgain(Link fresh) throws SQLException {
-    latest = new Answer(fresh.serverStart(), ask(fresh));
+    latest = Answer.of(fresh, fresh.serverStart(), FINE_STEP_SECONDS);
   }
 
-  /** That of the latest answer; zero if there is none. */
-  static Duration age() {
+  /**
+   * Whether the latest answer is a quick or an old one, or a new session's rules are plainly
+   * others.
+   */
+  static boolean isOutdated(Link fresh) throws SQLException {
     Answer answer = latest;
-    return answer == null ? Duration.ZERO : Duration.between(answer.time, Instant.now());
+    return answer != null
+        && (answer.step != FINE_STEP_SECONDS
+            || answer.time.plus(LONGEST_TRUST).isBefore(Instant.now())
+            || !answer.glance.equals(glance(fresh)));
+  }
+
+  private static String glance(Link link) throws SQLException {
+    return link.one(GLANCE, row -> row.getString(1));
   }
 
   static DifferingZones latest(DifferingZones otherwise) {
@@ -114,7 +146,7 @@ final class ZoneReader {
     return answer == null ? otherwise : answer.zones;
   }
 
-  private static DifferingZones ask(Link link) throws SQLException {
+  private static DifferingZones ask(Link link, long step) throws SQLException {
     link.execute("BEGIN READ ONLY");
     Set<String> unknown = new HashSet<>(TimeZones.names());
     Map<String, List<Offset>> theirs = new HashMap<>();
@@ -122,43 +154,52 @@ final class ZoneReader {
     String names = "SELECT name FROM pg_timezone_names WHERE name NOT IN ('EST', 'MST', 'HST')";
     List<String> shared = link.list(names, row -> row.getString(1));
     shared.removeIf(name -> !unknown.remove(name));
-    for (String name : disagreeing(link, shared)) {
+    for (String name : disagreeing(link, shared, DifferingZones::shipped, step)) {
       if (TimeZones.parse(name) instanceof ZoneOffset) {
         unknown.add(name);
       } else {
-        Batch batch = new Batch();
-        batch.execute(USE, name);
-        theirs.put(
-            name,
-            batch.list(CHANGES, row -> new Offset(row.getLong(1), row.getInt(2)), spans(name)));
-        batch.run(link);
+        theirs.put(name, offsets(link, name, DifferingZones.shipped(name), step));
       }
     }
     link.execute("COMMIT");
     return DifferingZones.of(unknown, theirs);
   }
 
-  private static List<String> disagreeing(Link link, List<String> zones) throws SQLException {
+  /** The server's. Like the next, it is for use within a transaction. */
+  static List<Offset> offsets(Link link, String zone, List<Offset> ours, long step)
+      throws SQLException {
+    long[] known = ours.stream().skip(1).mapToLong(Offset::fromSecond).toArray();
+    Batch batch = new Batch();
+    batch.execute(USE, zone);
+    List<Offset> offsets =
+        batch.list(CHANGES, row -> new Offset(row.getLong(1), row.getInt(2)), step, known, known);
+    batch.run(link);
+    return offsets;
+  }
+
+  static List<String> disagreeing(
+      Link link, List<String> zones, Function<String, List<Offset>> ours, long step)
+      throws SQLException {
     List<String> found = new ArrayList<>();
     for (List<String> some :
         zones.stream().gather(Gatherers.windowFixed(ZONES_PER_TRIP)).toList()) {
       Batch batch = new Batch();
       for (String zone : some) {
         batch.execute(USE, zone);
-        batch.each(DISAGREES, _ -> found.add(zone), spans(zone));
+        batch.each(DISAGREES, _ -> found.add(zone), spans(ours.apply(zone), step));
       }
       batch.run(link);
     }
     return found;
   }
 
-  private static Object[] spans(String zone) {
-    List<Offset> offsets = DifferingZones.shipped(zone);
+  private static Object[] spans(List<Offset> offsets, long step) {
     long[] firsts = offsets.stream().mapToLong(Offset::fromSecond).toArray();
     return new Object[] {
       firsts,
       LongStream.concat(LongStream.of(firsts).skip(1), LongStream.of(END_SECOND)).toArray(),
-      offsets.stream().mapToLong(Offset::seconds).toArray()
+      offsets.stream().mapToLong(Offset::seconds).toArray(),
+      step
     };
   }
 }

@@ -357,7 +357,9 @@ final class Job extends OpenTransaction implements PartRun.Observer, BulkRewrite
       return work.get();
     } catch (RuntimeException | StackOverflowError e) {
       SqlException error =
-          e instanceof PartRun.Interrupted && isOver ? SqlException.cancelled() : SqlException.of(e);
+          e instanceof PartRun.Interrupted && isOver
+              ? SqlException.cancelled()
+              : SqlException.of(e);
       return () -> ledger.abort(part, List.of(), error);
     }
   }

@@ -8,7 +8,6 @@ import java.util.concurrent.Phaser;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.store.rows.StoreErrors;
 
 /**
  * Maps a list on the calling thread, with whatever help an executor gives meanwhile. The caller

@@ -1,0 +1,22 @@
+package tidemark.postgres.catalog;
+
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.util.Comparator;
+import org.junit.jupiter.api.Test;
+import tidemark.core.collation.Sample;
+import tidemark.testkit.KnownBug;
+
+class CollationEvidenceTest {
+  @Test
+  @KnownBug(failsWith = "the two orders pass for one")
+  void aLocaleWithARuleForOneLongerWordIsToldApart() {
+    Comparator<String> edited =
+        Comparator.<String, Boolean>comparing(text -> text.startsWith("qxz"))
+            .thenComparing(Comparator.naturalOrder());
+    assertNotEquals(
+        Sample.hash(Sample.TEXTS.stream().sorted().toList()),
+        Sample.hash(Sample.TEXTS.stream().sorted(edited).toList()),
+        "the two orders pass for one");
+  }
+}

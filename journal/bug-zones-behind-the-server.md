@@ -1,0 +1,29 @@
+# A site missed a short change of offset, and an update of the zone files
+
+**Found by** reading, when sites were first made to [follow the server's zones](time-zones.md).
+
+**How it showed.** We gave a PostgreSQL its own zone files. With one week of +05 added to Dubai, a site was an hour off
+in that week. With Dubai's file changed while the server ran, the site still gave the old time 100 s later, both by
+running the query and from a kept answer, where a new session of PostgreSQL gave the new one.
+
+**Cause.** The server gives no version of its rules and no list of their changes, so home samples them. It sampled
+every four weeks, and once an hour.
+
+**Fix.** Home samples every three and a half days. In the files of 2025b and 2026c the shortest offset that is undone
+again lasts four days (Freetown, 1939), and the next shortest a week. Each minute it also hashes every zone's offset in each
+week of three years, and reads all again if that differs. The second case then came right after 66 s.
+
+| option | |
+|---|---|
+| Sample finely from the start | It took 4 to 6 s where the coarse pass takes 2, on a busy machine, and the mirror waits for it after each restart of PostgreSQL. So the fine pass follows at the first glance. |
+| Glance with every seal | A glance took 65 to 135 ms. |
+| Read the server's files | It takes a superuser, and managed services have none. |
+| Pass every zone but UTC through | The answers could not be kept either, and JDBC sends the machine's zone. |
+
+**Still open.** An update takes a minute to show, or an hour if it changes only other years. In the first minute a short
+change can be missed. A pooled connection keeps the rules that it has used, as any session of PostgreSQL does, and an
+answer of such a one can be kept. On stock servers of 15 and 18 the fine pass found nothing that the coarse one had not.
+
+**Cost.** PostgreSQL spends a tenth of a second each minute, and 4 to 6 s each hour in the place of 2.
+
+**Test.** `ZoneReaderTest`, with `evenByTheFirstAnswer` as an expected failure. It cannot change the machine's files, so it changes our side.
