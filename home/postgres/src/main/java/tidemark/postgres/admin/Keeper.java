@@ -47,8 +47,11 @@ public final class Keeper implements AutoCloseable {
 
   private long restoringUntilNanos = System.nanoTime();
   private boolean isSlotStuck;
+  private volatile @Nullable Denial denial;
   private volatile Set<Long> resting = Set.of();
   private volatile Slot.Usage usage = Slot.Usage.NONE;
+
+  private record Denial(Step step, String reason) {}
 
   public Keeper(PostgresUrl url, TableFilter filter) {
     this.url = url;
@@ -62,6 +65,12 @@ public final class Keeper implements AutoCloseable {
   /** As it was when PostgreSQL last answered, which is about once a second. */
   public Slot.Usage usage() {
     return usage;
+  }
+
+  /** What it lacks the right to do, and PostgreSQL's reason; or null. */
+  public @Nullable String denied() {
+    Denial last = denial;
+    return last == null ? null : "%s (%s)".formatted(last.step.purpose(), last.reason);
   }
 
   /** The catalog has changed. */
@@ -167,6 +176,10 @@ public final class Keeper implements AutoCloseable {
   /** A locked table costs seconds, so after one it looks again for anything more urgent. */
   private void take(Link link, List<Step> steps) throws SQLException, InterruptedException {
     failed.retainAll(Set.copyOf(steps));
+    Denial last = denial;
+    if (last != null && !failed.contains(last.step)) {
+      denial = null;
+    }
     List<Step> ordered = new ArrayList<>(steps);
     ordered.removeAll(failed);
     ordered.addAll(failed);
@@ -200,6 +213,9 @@ public final class Keeper implements AutoCloseable {
         LOG.warn("Cannot {} yet: {}", step.purpose(), Link.describe(e));
       }
       failed.add(step);
+      if (denial == null && "42501".equals(e.getSQLState())) {
+        denial = new Denial(step, Link.describe(e));
+      }
     }
   }
 

@@ -47,6 +47,9 @@ public interface Feed {
   /** Any thread may call it. */
   Slot.Usage usage();
 
+  /** What home lacks the right to do to the publication, or null. Any thread may call it. */
+  @Nullable String denied();
+
   /** Any thread may call it. */
   void close();
 }

@@ -166,6 +166,7 @@ final class Following implements Upstream.Follower {
             why,
             demands.lagNanos() / Scheduler.MILLIS,
             wasWrong(),
+            feed.denied(),
             feed.usage(),
             current == null ? List.of() : current.status());
   }

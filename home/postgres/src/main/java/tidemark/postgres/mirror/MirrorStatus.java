@@ -14,11 +14,13 @@ import tidemark.postgres.admin.Slot;
  * @param lagMillis the age of the newest heartbeat that has been sealed
  * @param wasWrong whether a served table has been found to differ from PostgreSQL's in the last
  *     hour
+ * @param denied what home lacks the right to do to the publication, or null
  */
 public record MirrorStatus(
     @Nullable String trouble,
     long lagMillis,
     boolean wasWrong,
+    @Nullable String denied,
     Slot.Usage slot,
     List<TableStatus> tables) {
   public enum State {
@@ -32,6 +34,7 @@ public record MirrorStatus(
 
   public void writeTo(ByteWriter out) {
     out.string(Objects.requireNonNullElse(trouble, "")).varLong(lagMillis).bool(wasWrong);
+    out.string(Objects.requireNonNullElse(denied, ""));
     out.int64(slot.lagBytes()).int64(slot.retainedBytes()).int64(slot.limitBytes());
     out.list(
         tables,
@@ -39,14 +42,18 @@ public record MirrorStatus(
   }
 
   public static MirrorStatus readFrom(ByteReader in) {
-    String trouble = in.string();
     return new MirrorStatus(
-        trouble.isEmpty() ? null : trouble,
+        nullIfEmpty(in.string()),
         in.varLong(),
         in.bool(),
+        nullIfEmpty(in.string()),
         new Slot.Usage(in.int64(), in.int64(), in.int64()),
         in.list(
             from -> new TableStatus(from.string(), State.valueOf(from.string()), from.string())));
+  }
+
+  private static @Nullable String nullIfEmpty(String text) {
+    return text.isEmpty() ? null : text;
   }
 
   public long count(State state) {

@@ -60,6 +60,11 @@ final class ServerFeed implements Feed {
   }
 
   @Override
+  public @Nullable String denied() {
+    return keeper.denied();
+  }
+
+  @Override
   public void close() {
     keeper.close();
   }

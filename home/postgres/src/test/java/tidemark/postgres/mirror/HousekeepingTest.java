@@ -21,6 +21,20 @@ class HousekeepingTest extends MirrorTest {
   }
 
   @Test
+  void statusSaysWhyATableThatHasLostItsKeyStaysPublished() throws Exception {
+    serveSmallTable();
+    Client administrator = connect("tidemark");
+    administrator.run(
+        "ALTER PUBLICATION tidemark OWNER TO tidemark", "ALTER TABLE t DROP CONSTRAINT t_pkey");
+    Wait.until(
+        "the reason",
+        () -> String.valueOf(home.status().denied()).contains("must be owner of publication"));
+    administrator.run("ALTER PUBLICATION tidemark OWNER TO app");
+    awaitPublished("");
+    Wait.until("the reason to go", () -> home.status().denied() == null);
+  }
+
+  @Test
   void aRestoreMayMakeThePublicationItself() throws Exception {
     serveSmallTable();
     Client restore = connect("app");

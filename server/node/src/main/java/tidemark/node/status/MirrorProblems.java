@@ -37,6 +37,13 @@ final class MirrorProblems {
           "In the last hour, rows of the mirror were found to differ from PostgreSQL's.",
           "Sites may have given wrong answers. The repair is automatic, and the leader's log names the table.");
     }
+    if (mirror.denied() != null) {
+      problems.add(
+          "mirror denied",
+          WARNING,
+          "Home's role may not " + mirror.denied() + ".",
+          "PostgreSQL refuses the updates of a table that has lost its key while it is published. Give the role that right, or run `tidemark postgres setup` as a superuser.");
+    }
     problems.findSlotTrouble(mirror.slot());
     problems.findTables(mirror.tables());
     return problems.found;

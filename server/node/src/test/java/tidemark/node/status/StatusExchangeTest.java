@@ -165,7 +165,7 @@ class StatusExchangeTest {
   @Test
   void eachTroubleOfTheMirrorIsPutInWords() {
     home.mirror =
-        new MirrorStatus(null, 40, false, new Slot.Usage(9, 4L << 30, 8L << 30), List.of());
+        new MirrorStatus(null, 40, false, null, new Slot.Usage(9, 4L << 30, 8L << 30), List.of());
     world.runFor(2 * SECOND);
     assertEquals(List.of(), home.problems());
 
@@ -174,6 +174,7 @@ class StatusExchangeTest {
             null,
             61_000,
             false,
+            "unpublish e (must be owner)",
             new Slot.Usage(3L << 30, 9L << 30, 10L << 30),
             List.of(
                 new TableStatus("a", MirrorStatus.State.COPYING, ""),
@@ -184,6 +185,7 @@ class StatusExchangeTest {
     assertEquals(
         List.of(
             "Home is 61 s behind PostgreSQL.",
+            "Home's role may not unpublish e (must be owner).",
             "The replication slot is 3.0 GB of WAL behind.",
             "The replication slot retains 9.0 GB of WAL, of the 10.0 GB allowed.",
             "2 tables are being copied: a and b.",

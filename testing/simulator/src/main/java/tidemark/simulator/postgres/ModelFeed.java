@@ -4,6 +4,7 @@ import static tidemark.core.Scheduler.MILLIS;
 
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidemark.postgres.admin.Requirements.Lack;
 import tidemark.postgres.admin.Slot;
 import tidemark.postgres.catalog.ServerCatalog;
@@ -78,6 +79,11 @@ public final class ModelFeed implements Feed {
   @Override
   public Slot.Usage usage() {
     return Slot.Usage.NONE;
+  }
+
+  @Override
+  public @Nullable String denied() {
+    return null;
   }
 
   @Override
