@@ -26,6 +26,11 @@ final class Client {
         default -> false;
       };
     }
+
+    /** Whether home may have failed to prove that a plain query only reads. */
+    boolean explainsDoubt() {
+      return faults.mayHaveBlindedHome || history.hasMigrated();
+    }
   }
 
   final Ledger ledger;
@@ -44,7 +49,7 @@ final class Client {
   Client(Context context, Deployment.Door door, String name, Consumer<Client> onLogin) {
     this.context = context;
     this.name = name + "@" + door.node.self().name();
-    ledger = new Ledger(context.history, door, context::explains);
+    ledger = new Ledger(context, door);
     line =
         new Line(
             context.world,

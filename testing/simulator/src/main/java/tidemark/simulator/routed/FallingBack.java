@@ -88,6 +88,7 @@ public final class FallingBack {
       leader.resume();
     } else {
       run.context.faults().hasStruck = true;
+      run.context.faults().mayHaveBlindedHome = true;
       run.postgres.stallStream(STALL_NANOS);
       run.world.runFor(STALL_NANOS);
     }

@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +35,7 @@ final class Ledger {
 
   private final History history;
   private final Deployment.Door door;
-  private final Predicate<String> hasCause;
+  private final Client.Context context;
 
   /** The moment that the session's token covers, as far as the client can tell. */
   private int tokenMoment;
@@ -54,14 +53,17 @@ final class Ledger {
   private final List<Integer> writes = new ArrayList<>();
   private final List<SetTenant> sets = new ArrayList<>();
 
+  /** Whether it has more than plain queries and its own beginning and end. */
+  private boolean mayAct;
+
   /** At {@code REPEATABLE READ}, whether a moment fits all its reads so far. Otherwise null. */
   private @Nullable IntPredicate snapshot;
 
   private @Nullable Floors snapshotFloors;
 
-  Ledger(History history, Deployment.Door door, Predicate<String> hasCause) {
-    this.hasCause = hasCause;
-    this.history = history;
+  Ledger(Client.Context context, Deployment.Door door) {
+    this.context = context;
+    history = context.history();
     this.door = door;
   }
 
@@ -84,6 +86,7 @@ final class Ledger {
   void judge(List<Step> steps, Floors floors, boolean mayCommit, Line.Reply reply) {
     int notified = tokenMoment;
     tokenMoment = floors.token;
+    mayAct |= mayAct(steps);
     for (int i = 0; i < reply.results().size(); i++) {
       take(steps.get(i), reply.results().get(i), floors);
     }
@@ -96,6 +99,19 @@ final class Ledger {
     } else if (reply.status() == 'I') {
       commit();
     }
+    mayAct &= reply.status() != 'I';
+  }
+
+  private static boolean mayAct(List<Step> steps) {
+    return steps.stream()
+        .anyMatch(
+            step ->
+                switch (step.meaning()) {
+                  case Write _, Lock _ -> true;
+                  case Plain.SHOW_LOCK -> true;
+                  case SetTenant _ -> step.sql().startsWith("SELECT");
+                  default -> false;
+                });
   }
 
   private void take(Step step, Line.Result result, Floors floors) {
@@ -156,7 +172,7 @@ final class Ledger {
     }
     String state = error == null ? "08007" : error.state();
     Promise.ERROR_HAS_CAUSE.require(
-        hasCause.test(state), () -> unanswered + " fails with " + state + ": " + error);
+        context.explains(state), () -> unanswered + " fails with " + state + ": " + error);
     snapshot = null;
     if (!state.equals("08007")) {
       rollBack();
@@ -165,6 +181,9 @@ final class Ledger {
     Promise.ERROR_HAS_CAUSE.require(
         error == null || mayCommit || unanswered.isEmpty(),
         () -> unanswered + " cannot have committed, but gets " + error);
+    Promise.ERROR_HAS_CAUSE.require(
+        error == null || mayAct || context.explainsDoubt(),
+        () -> unanswered + " can only have read, but gets " + error);
     sets.forEach(
         set ->
             tenants.addAll(

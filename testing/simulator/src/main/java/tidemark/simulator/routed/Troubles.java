@@ -40,6 +40,20 @@ final class Troubles {
   /** By when PostgreSQL's keepalives have found that a machine is dead. */
   private static final long KEEPALIVE_NANOS = 10 * SECONDS;
 
+  /** Under these a home node that runs still reads PostgreSQL's catalog in time. */
+  private static final Set<Kind> SPARING_LOOKS =
+      Set.of(
+          Kind.STRIKE_AT_COMMIT,
+          Kind.SLOT_IS_LOST,
+          Kind.STREAM_STALLS,
+          Kind.STREAM_CANNOT_GO_ON,
+          Kind.HOME_DIES,
+          Kind.HOME_LOSES_POWER,
+          Kind.CACHE_DIES,
+          Kind.SITE_IS_CUT,
+          Kind.HOME_IS_CUT,
+          Kind.BAD_WEATHER);
+
   private final World world;
   private final Setup setup;
   private final Postgres postgres;
@@ -92,6 +106,7 @@ final class Troubles {
 
   private void strike(Kind kind) {
     mark.hasStruck = true;
+    mark.mayHaveBlindedHome |= !SPARING_LOOKS.contains(kind);
     switch (kind) {
       case CONNECTIONS_BREAK -> postgres.breakConnections(random.nextInt(1, 4));
       case STRIKE_AT_COMMIT -> postgres.setAtCommit(this::maybeStrikeAtCommit);
