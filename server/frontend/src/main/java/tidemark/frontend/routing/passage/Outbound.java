@@ -94,6 +94,9 @@ final class Outbound {
   /** Whether PostgreSQL would still refuse any statement of ours, as the transaction has failed. */
   private boolean hasFailed;
 
+  /** A transaction with savepoints that the site has handed over, until PostgreSQL replies. */
+  @Nullable State beforeHandOver;
+
   final MovedCursors movedCursors = new MovedCursors();
 
   private final ByteWriter bytes = new ByteWriter();
@@ -177,6 +180,7 @@ final class Outbound {
       if (state.hasQueried) {
         snapshot.onTaken();
       }
+      beforeHandOver = state.savepoint == null ? null : state.copy();
       Text first = textOf(group.getFirst());
       boolean queriesNext = first != null && first.traits().isData && first.traits().keepsMeanings;
       note(new Note.Replay(FramedMessage.fromText(state.handOver(queriesNext)), state.status));

@@ -410,6 +410,7 @@ public final class Passage implements Pipe.Listener {
   }
 
   private void take(FramedMessage reply, Output out) {
+    outbound.beforeHandOver = null;
     reckoning.cover(reply, out);
     if (reply.type() == 'E' && reply.isFatal()) {
       onFatal(reply, out);
@@ -671,6 +672,10 @@ public final class Passage implements Pipe.Listener {
     forgetConnection();
     client.onGivingUp();
     recorder.drop();
+    if (outbound.beforeHandOver != null) {
+      state.takeBack(outbound.beforeHandOver);
+      outbound.beforeHandOver = null;
+    }
     if (error.is(SqlState.OVERLOADED) || error.is(SqlState.READ_REFUSED)) {
       awaited.remarks().stream()
           .filter(sent -> sent.text() != null && sent.text().kind() == Kind.READ)

@@ -220,7 +220,10 @@ public final class State {
     beganNanos = status == 'I' || beganNanos == 0 ? clock.getAsLong() : beganNanos;
     status = 'E';
     portals = null;
-    deferred = (isOpenAtHome ? "" : savepoint != null ? deferred : "BEGIN;") + FAIL;
+    // The error undoes what was set since the savepoint.
+    settings = savepoint == null ? settings : savepoint.before.settings;
+    String before = isOpenAtHome ? "" : savepoint != null ? deferred : "BEGIN;";
+    deferred = before.endsWith(FAIL) ? before : before + FAIL;
   }
 
   /** The settings with which its transaction began, if that is still the site's. */
@@ -239,6 +242,16 @@ public final class State {
     sql = rolesTaken.guarding(sql, status == 'T' && (hasQueried || queriesNext));
     forgetTransaction(false);
     return sql;
+  }
+
+  /** Undoes a {@link #handOver} that has come to nothing, from a copy that was made before it. */
+  public void takeBack(State before) {
+    settings = before.settings;
+    outcomes = before.outcomes;
+    savepoint = before.savepoint;
+    hasQueried = before.hasQueried;
+    rolesTaken = before.rolesTaken;
+    deferred = before.deferred;
   }
 
   private void forgetTransaction(boolean committed) {

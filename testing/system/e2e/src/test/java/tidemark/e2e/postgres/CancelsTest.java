@@ -1,6 +1,7 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static tidemark.e2e.postgres.Groups.answers;
 import static tidemark.e2e.postgres.Groups.last;
 import static tidemark.e2e.postgres.RawClient.bind;
@@ -153,6 +154,34 @@ class CancelsTest {
     client.send(bind("", ""), execute("", 0), FramedMessage.SYNC);
     answers(client);
     assertEquals(hasBegunGroup ? "2" : "1", last(client, COUNT));
+  }
+
+  @Test
+  void aSavepointOfTheSitesOutlastsAStatementThatGotNoConnection() throws Exception {
+    for (String sql :
+        List.of(
+            "BEGIN",
+            "SET LOCAL statement_timeout = 400",
+            "SET LOCAL TimeZone = 'Asia/Tokyo'",
+            "SAVEPOINT a",
+            "SET LOCAL TimeZone = 'Europe/Paris'")) {
+      last(client, sql);
+    }
+    try (RawClient one = new RawClient(fronted.port(Fronted.FAR), "app");
+        RawClient other = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      for (RawClient each : List.of(one, other)) {
+        assertEquals("INSERT 0 1", last(each, "BEGIN; INSERT INTO file VALUES ('held')"));
+      }
+      assertEquals("57014", last(client, "INSERT INTO file VALUES ('refused')"));
+      assertEquals("57014", last(client, "ROLLBACK TO a"));
+    }
+    Eventually.expect("a connection", () -> !last(client, "ROLLBACK TO a").equals("57014"));
+    assertEquals('T', client.status);
+    assertEquals("Asia/Tokyo", client.parameters.get("TimeZone"));
+    last(client, "SET LOCAL statement_timeout = 0");
+    last(client, "INSERT INTO file VALUES (current_setting('TimeZone')); COMMIT");
+    assertEquals("Asia/Tokyo", fronted.direct("SELECT string_agg(body, ' ') FROM file"));
+    assertNotEquals("Asia/Tokyo", client.parameters.get("TimeZone"));
   }
 
   @Test
