@@ -33,7 +33,7 @@ right to signal backends.
 
 ## What it costs
 
-A client that stops reading in the middle of a large result has home hold more each second. At 96 MB, or 6 MB if the heap is short,
+A client that stops reading in the middle of a large result has home hold more each second. Once their budget is spent,
 home stops reading and PostgreSQL ends the connection. The smaller buffer limits one connection to about 100 KB
 for each round trip between home and PostgreSQL.
 

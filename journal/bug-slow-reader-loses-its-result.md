@@ -17,6 +17,11 @@ All ran at full speed again afterwards.
 | Take it off for statements that only read | A read's lock holds up a migration too, and all that queues behind it. Most loans would need one more round trip. |
 | Spool the surplus to disk | A stalled client could fill home's disk. |
 
-**What is left.** A client that takes less than about 3 KB a second still falls behind. It is disconnected once it is 96 MB behind, which takes hours.
+**What is left.** A client that takes less than about 3 KB a second still falls behind. It is disconnected once the budget below is spent, which takes one such client hours.
+
+## A crowd of them filled home's heap
+
+The same tester paused 150 clients in a `COPY TO`. Home grew to 3.3 GB in under four minutes, and an ordinary bulk update then ended it with `OutOfMemoryError`. The 96 MB were for each connection, and outside every budget.
+Each may now hold 1 MB, and beyond that all share a thirty-second of the heap, or 96 MB if that is less. `SipsTest.stalledReadersShareOneBudget` shows it.
 
 **Tests.** `SipsTest` runs a reader of 4 KB a second for a day of simulated time. `SessionDetailsTest.postgresDoesNotTakeAClientThatStopsReadingForASilentHome` now stalls for long enough to need the small sips on a real socket.

@@ -229,6 +229,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
    */
   void close(Runnable then) {
     isClosed = true;
+    sips.stop();
     channel.config().setAutoRead(true);
     flush();
     channel.closeFuture().addListener(_ -> scheduler.execute(then));

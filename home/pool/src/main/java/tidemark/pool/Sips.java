@@ -4,6 +4,7 @@ import static tidemark.pool.ServerConnection.RECEIVE_BYTES;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import tidemark.core.Heap;
 import tidemark.core.Scheduler;
@@ -16,13 +17,21 @@ import tidemark.core.Scheduler;
 final class Sips {
   private static final int SMALL_RECEIVE_BYTES = 2 << 10;
   private static final long PERIOD_NANOS = 3 * Scheduler.SECONDS;
-  private static final int MAX_HELD_BYTES = 96 << 20;
+
+  /** A reader that keeps up with the sips is never further behind, and so needs no budget. */
+  private static final int OWN_BYTES = 1 << 20;
+
+  /** What all of this process's connections may hold together, beyond that. */
+  static final long BUDGET_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 32, 96 << 20);
+
+  private static final AtomicLong SPENT_BYTES = new AtomicLong();
 
   private final Scheduler scheduler;
   private final Channel channel;
   private final LongSupplier heldBytes;
   private int receiveBytes = RECEIVE_BYTES;
   private long owedBytes;
+  private long spentBytes;
   private boolean isWanted;
   private boolean willSip;
 
@@ -47,11 +56,12 @@ final class Sips {
     }
   }
 
-  /** The connection reads freely again. */
+  /** The connection reads freely again, or has been given up. */
   void stop() {
     isWanted = false;
     hasCaughtUp = true;
     owedBytes = 0;
+    spend(0);
     resize(RECEIVE_BYTES);
   }
 
@@ -65,7 +75,8 @@ final class Sips {
   private void sip() {
     willSip = false;
     if (isWanted && channel.isOpen()) {
-      if (heldBytes.getAsLong() < (Heap.isShort() ? MAX_HELD_BYTES / 16 : MAX_HELD_BYTES)) {
+      long totalBytes = spend(Math.max(0, heldBytes.getAsLong() - OWN_BYTES));
+      if (spentBytes == 0 || (totalBytes < BUDGET_BYTES && !Heap.isShort())) {
         // Twice what the socket holds.
         owedBytes = Math.max(owedBytes, 4L * receiveBytes);
         resize(hasCaughtUp ? RECEIVE_BYTES : SMALL_RECEIVE_BYTES);
@@ -73,6 +84,13 @@ final class Sips {
       }
       start();
     }
+  }
+
+  /** Gives what all have spent. */
+  private long spend(long bytes) {
+    long moreBytes = bytes - spentBytes;
+    spentBytes = bytes;
+    return SPENT_BYTES.addAndGet(moreBytes);
   }
 
   private void resize(int bytes) {

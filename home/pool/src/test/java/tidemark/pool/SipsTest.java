@@ -44,6 +44,21 @@ class SipsTest {
     assertEquals(List.of(256L, 256L, 8L), List.of(sip() >> 10, sip() >> 10, sip() >> 10));
   }
 
+  @Test
+  void stalledReadersShareOneBudget() {
+    Sips other = new Sips(newScheduler(), newChannel(), () -> 2 * Sips.BUDGET_BYTES);
+    other.start();
+    assertEquals(0, sip());
+    timers.clear();
+    sips.start();
+    while (sip() > 0) {
+      assertTrue(heldBytes < 2 << 20);
+    }
+    other.stop();
+    assertTrue(sip() > 0);
+    sips.stop();
+  }
+
   private long sip() {
     long before = heldBytes;
     wantsRead = false;
