@@ -602,6 +602,7 @@ public final class Passage implements Pipe.Listener {
     groupHasFailed = false;
     wasCancelled = false;
     if (status == 'I') {
+      outbound.snapshot.onIdle();
       reckoning.endTransaction();
     }
     transaction.onNews(status == 'T' && !isBusy() ? news : null);
