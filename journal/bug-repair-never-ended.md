@@ -9,7 +9,7 @@
 **Fix.** A repair now goes on when partitions come, go or get a new file, and notes which. Its sweep looks up every stored row that it has not seen, so all that it can get wrong is to lack rows of those partitions.
 That is just the doubt of a newly attached one, so they are then read again, by themselves. Rows that it read from a truncated partition may be stored under that partition's old number, so no purge starts meanwhile.
 
-**What is left.** A first copy, and the self-check, still start again at such a change.
+[A first copy](bug-first-copy-never-ended.md) had the same fault.
 
 **Cost.** None.
 

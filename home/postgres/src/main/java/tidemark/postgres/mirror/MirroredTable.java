@@ -462,8 +462,16 @@ final class MirroredTable {
     }
   }
 
+  /** It then joins the catalog with no rows, and in doubt. */
+  void skipCopy() {
+    merge().onRead();
+  }
+
   /** Throws {@code SqlException} if it cannot be followed. */
   void serve() {
+    if (!merge().hasBegun()) {
+      doubt = Doubt.lostTrack("its partitions change too often for a copy");
+    }
     Postponed later = postponed;
     if (later != null) {
       later.notCopied().forEach(images -> writer.apply(images, null));

@@ -67,6 +67,9 @@ final class Tables {
   private static final long FIRST_RETRY_NANOS = Scheduler.SECONDS;
   private static final long LAST_RETRY_NANOS = 600 * Scheduler.SECONDS;
 
+  /** A copy starts again at any change of a partition, and a slower comparison does not. */
+  private static final int MAX_BROKEN_COPIES = 2;
+
   /** As in a {@link Seal}. */
   record Batch(
       List<Delta> deltas,
@@ -93,6 +96,9 @@ final class Tables {
 
   /** By table. One that has been altered is tried again at once. */
   private final Map<Long, Setback> setbacks = new ConcurrentHashMap<>();
+
+  /** By partitioned table, how many copies have been given up since the last that ended. */
+  private final Map<Long, Integer> brokenCopies = new HashMap<>();
 
   private final BulkBudget bulkBudget;
   private final Comparisons comparisons;
@@ -219,6 +225,7 @@ final class Tables {
               Followable source = sources.get(each.getKey());
               return source == null || !Objects.equals(source.shape(), each.getValue().shape);
             });
+    brokenCopies.keySet().retainAll(sources.keySet());
     byLeaf.clear();
     for (MirroredTable table : all) {
       Followable source = sources.get(table.oid());
@@ -437,7 +444,10 @@ final class Tables {
       table.serve();
       changed.add(table);
       isRearranged = true;
-      LOG.info("Serving {}: {}", table.name(), table.progress());
+      brokenCopies.remove(table.oid());
+      if (table.isServed()) {
+        LOG.info("Serving {}: {}", table.name(), table.progress());
+      }
     } catch (SqlException e) {
       setBack(table, e);
     }
@@ -498,7 +508,11 @@ final class Tables {
     for (Followable source : due) {
       MirroredTable table = MirroredTable.toCopy(intake, source, unread.of(source), maxBytes);
       add(table);
-      copier.copy(table);
+      if (brokenCopies.getOrDefault(table.oid(), 0) < MAX_BROKEN_COPIES) {
+        copier.copy(table);
+      } else {
+        table.skipCopy();
+      }
     }
   }
 
@@ -539,11 +553,14 @@ final class Tables {
             pauseNanos,
             copier.nowNanos() + pauseNanos));
     drop(table, cause.getMessage());
+    brokenCopies.remove(table.oid());
   }
 
   private void drop(MirroredTable table, String why) {
     if (table.isCopied()) {
       LOG.info("No longer serving this copy of {}: {}", table.name(), why);
+    } else if (table.stored().source().table().isPartitioned()) {
+      brokenCopies.merge(table.oid(), 1, Integer::sum);
     }
     table.abandon();
     all.remove(table);

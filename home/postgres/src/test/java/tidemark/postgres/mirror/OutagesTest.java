@@ -174,6 +174,31 @@ class OutagesTest extends MirrorTest {
     assertEquals(0, home.count("postgres_wrong_rows"));
   }
 
+  /** As the last test shows, a comparison goes on through such changes. */
+  @Test
+  void aTableWhoseCopiesItsPartitionsCutShortIsFilledByAComparison() throws Exception {
+    app.run(
+        "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY RANGE (id)",
+        "CREATE TABLE large PARTITION OF t FOR VALUES FROM (100) TO (MAXVALUE)",
+        "CREATE TABLE small PARTITION OF t FOR VALUES FROM (0) TO (10)",
+        "CREATE INDEX ON t (n)",
+        "INSERT INTO t SELECT g, g FROM generate_series(100, 10099) g");
+    setUp();
+    Client writer = connect("app");
+    writer.run("BEGIN", "LOCK large IN ROW EXCLUSIVE MODE");
+    startHome();
+    for (int i = 0; i < 3; i++) {
+      Wait.until("a reading", () -> String.valueOf(home.status()).contains(EarlierWriters.WAITING));
+      app.run("TRUNCATE small; INSERT INTO t VALUES (1, %d)".formatted(i));
+      home.prove();
+    }
+    writer.run("UPDATE t SET n = 0 WHERE id = 100", "DELETE FROM t WHERE id = 101", "COMMIT");
+    assertMirrored(ALL);
+    assertEquals(0, home.count("postgres_copied_rows"), "it was left to a copy, which starts again");
+    assertTrue(home.verify().contains("public.t:0"));
+    assertEquals(0, home.count("postgres_wrong_rows"));
+  }
+
   /** The pool needs the catalog to make tokens, and so to pass anything through. */
   @Test
   void aHomeThatCannotSealStartsAllTheSameAndProvesNothing() throws Exception {
