@@ -8,8 +8,8 @@ said `a`, and PostgreSQL `b`.
 **Cause.** Home distrusts new labels in the rows of transactions that are older than its knowledge of them. Which labels were new was kept only in memory.
 
 **Fix.** A slot keeps the catalog as each transaction that it has yet to deliver saw it. So a label that can have changed after such a row was written is no older than the slot's `catalog_xmin`, and a new connection
-takes those labels for new. Storing the list would have been more exact, but it is one more stored format.
+takes those labels for new, in the rows of transactions that are older than the last seal. At first it did so for all that it had missed, which took a table out for a moment after a plain restart. Storing the list would have been more exact, but it is one more stored format.
 
-**Cost.** One query for each connection, if any table has an enum. After a reconnect soon after a new label, rows that have it may be looked up once more.
+**Cost.** One query for each connection, if any table has an enum.
 
 **Test.** `WrongRowsTest.norWhenHomeHasConnectedAgainBeforeItsCommit`.

@@ -13,7 +13,7 @@
 | Go by the stream's new description of a table | It comes only for a table that is written, and after each `ANALYZE` too. |
 | **Count the dead entries in the index of policies, [as the pool does](what-a-reply-waits-for.md#code-that-came-and-went)** | Chosen. |
 
-**Fix.** `PolicyTraces` is part of the hash, so such a policy makes the seal start again with a later heartbeat. If the seal cannot wait, it withholds the tables with row-level security. A bare count
+**Fix.** `TableTraces` is part of the hash, so such a policy makes the seal start again with a later heartbeat. If the seal cannot wait, it withholds the tables with row-level security. A bare count
 could stay equal, if an old entry is removed as a new one comes, or if the entry was there before its commit. So the oldest snapshot, and those who hold a guarded table's lock, count too while there is any such entry.
 
 Roles, and a server with `track_counts` off, [had the same bug](bug-role-changed-and-put-back.md).

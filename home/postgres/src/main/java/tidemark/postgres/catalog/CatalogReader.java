@@ -165,7 +165,7 @@ public final class CatalogReader {
 
   private ServerCatalog readInSnapshot() throws SQLException {
     Batch batch = new Batch();
-    Supplier<String> traces = PolicyTraces.ask(batch);
+    List<String> tracesBefore = TableTraces.ask(batch);
     batch.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     Map<Long, Listed> listed =
         batch.byId(
@@ -184,7 +184,7 @@ public final class CatalogReader {
     described.removeIf(oid -> !isDescribed(oid, listed));
     versions.keySet().retainAll(listed.keySet());
     versions.replaceAll((oid, version) -> described.contains(oid) ? version : ~version);
-    return readChanged(versions, described, traces);
+    return readChanged(versions, described, tracesBefore);
   }
 
   /** The filter goes by the root of a partition. */
@@ -200,7 +200,8 @@ public final class CatalogReader {
    * @param described the relations whose columns and indexes are wanted
    */
   private ServerCatalog readChanged(
-      Map<Long, Long> versions, Set<Long> described, Supplier<String> traces) throws SQLException {
+      Map<Long, Long> versions, Set<Long> described, List<String> tracesBefore)
+      throws SQLException {
     Set<Long> changed = new TreeSet<>(versions.keySet());
     changed.removeIf(oid -> Objects.equals(versions.get(oid), known.versions.get(oid)));
     Predicate<Long> isOutdated = oid -> changed.contains(oid) || !versions.containsKey(oid);
@@ -239,6 +240,7 @@ public final class CatalogReader {
     Supplier<List<Name>> indexes = names.list(batch, ordered.formatted("IN"), row -> name(row, 1));
     RoutineReader routines = new RoutineReader(batch, code);
     batch.execute("COMMIT");
+    List<String> tracesAfter = TableTraces.ask(batch);
     batch.run(link);
 
     tables.putAll(changedTables);
@@ -263,7 +265,11 @@ public final class CatalogReader {
         routines.plainTypes(),
         readsZones ? ZoneReader.read(link, database.get().serverStart()) : DifferingZones.NONE,
         publication.isEmpty() ? null : publication.getFirst(),
-        new Fingerprint(describedIds, roleChanges.get() + traces.get() + sighting.get().hash()),
+        new Fingerprint(
+            describedIds,
+            roleChanges.get()
+                + TableTraces.between(tracesBefore, tracesAfter)
+                + sighting.get().hash()),
         roleChanges.get() + ground.get() + " " + RoutineReader.withoutTables(code.version()),
         sighting.get().snapshot(),
         StoredQueries.NONE);

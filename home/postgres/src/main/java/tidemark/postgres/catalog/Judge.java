@@ -56,8 +56,8 @@ final class Judge {
       require(server.database().encoding().equals("UTF8"), "the database's encoding is not UTF8");
       require(!server.labelled().contains(table.oid()), "it has a security label");
       require(
-          !table.hasRowSecurity() || server.database().tracksCounts(),
-          "it has row-level security, whose policies home cannot watch while track_counts is off");
+          !(table.hasRowSecurity() || table.hasHadChildren()) || server.database().tracksCounts(),
+          "home cannot watch its policies or partitions while track_counts is off");
       require(!table.inherits(), "it has a parent or a child by inheritance");
 
       List<Carried> columns = columns(table);

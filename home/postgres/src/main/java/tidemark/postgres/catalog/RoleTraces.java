@@ -15,7 +15,7 @@ import tidemark.postgres.connect.Link;
  * <p>A server process forgets a role's name at any change to that role. Asking again then reads
  * pages, which {@code EXPLAIN} counts even while {@code track_counts} is off. It forgets all
  * memberships at a change to any, and one that has gone leaves an entry in the catalog's index, as
- * with {@link PolicyTraces}.
+ * with {@link TableTraces}.
  */
 final class RoleTraces {
   /** Nothing else on the connection may look a role up by its name, but for a built-in one. */

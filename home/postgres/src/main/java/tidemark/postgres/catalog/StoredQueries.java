@@ -74,7 +74,7 @@ public record StoredQueries(Map<Long, String> views, Map<Long, String> policies,
       link.execute("ROLLBACK");
       return UNREAD;
     }
-    return fingerprint.hash().equals(PolicyTraces.in(fingerprint) + fingerprint.look(link).hash())
+    return fingerprint.hash().equals(TableTraces.in(fingerprint) + fingerprint.look(link).hash())
         ? new StoredQueries(
             byId(texts, true),
             byId(texts, false),

@@ -153,12 +153,14 @@ public final class Tripwires {
         batch.list(
             "SELECT DISTINCT typname FROM " + Fingerprint.OWN_TYPES + " ORDER BY 1",
             row -> row.getString(1));
-    Supplier<String> traces = PolicyTraces.ask(batch);
+    List<String> tracesBefore = TableTraces.ask(batch);
     Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch, known.relations());
     Supplier<String> roles = roleTraces.ask(batch);
+    List<String> tracesAfter = TableTraces.ask(batch);
     batch.run(link);
     typeNames = names;
-    String hash = roles.get() + traces.get() + sighting.get().hash();
+    String hash =
+        roles.get() + TableTraces.between(tracesBefore, tracesAfter) + sighting.get().hash();
     current = hash.equals(known.hash()) ? known : null;
     return new Fingerprint.Sighting(snapshot, hash);
   }

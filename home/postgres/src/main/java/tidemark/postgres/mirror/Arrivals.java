@@ -88,8 +88,6 @@ final class Arrivals {
   /** Null unless a transaction that was open when an enum gained labels may yet commit. */
   private @Nullable NewLabels newLabels;
 
-  private @Nullable Footing withoutRecentLabels;
-
   /** Gives the memory that this adds. */
   long add(int xid, Change change, boolean isListed) {
     long before = bytes;
@@ -151,17 +149,14 @@ final class Arrivals {
     return isTooMuch;
   }
 
-  /** Takes the footing without its {@link RecentLabels}, ahead of a connection's first seal. */
-  void distrustLabelsSince(@Nullable Footing footing) {
-    withoutRecentLabels = footing;
+  /** Takes the footing without its {@link RecentLabels}, and the last seal's heartbeat. */
+  void resumeLabels(Footing footing, int heartbeatXid) {
+    newLabels = new NewLabels(footing, heartbeatXid);
   }
 
   /** Takes what the seal of a heartbeat has found in the catalog. */
   void noteLabels(Succession succession, int heartbeatXid) {
-    if (withoutRecentLabels != null) {
-      newLabels = new NewLabels(withoutRecentLabels, heartbeatXid);
-      withoutRecentLabels = null;
-    } else if (succession.isAlteration()
+    if (succession.isAlteration()
         && new Labels(succession.after()).differFrom(succession.before())) {
       newLabels =
           new NewLabels(newLabels == null ? succession.before() : newLabels.since, heartbeatXid);

@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import tidemark.postgres.catalog.PolicyTraces;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.catalog.ServerCatalog.Role;
+import tidemark.postgres.catalog.TableTraces;
 
 /**
  * Judges a catalog that was read after its seal's heartbeat, against the one that was read before
@@ -28,11 +28,12 @@ final class LateCatalog {
         || later.views().stream().anyMatch(view -> uncovered.contains(view.name().name()))) {
       return later.tables().keySet();
     }
+    Set<Long> traced = TableTraces.tablesBetween(earlier, later);
     return later.tables().values().stream()
         .filter(
             table ->
                 table != earlier.tables().get(table.oid())
-                    || PolicyTraces.mayHaveHadOthers(table, earlier, later)
+                    || traced.contains(table.oid())
                     || uncovered.contains(table.name().name()))
         .map(Relation::oid)
         .collect(Collectors.toSet());

@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import tidemark.log.Touch;
-import tidemark.postgres.catalog.PolicyTraces;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.catalog.ServerCatalog.Role;
+import tidemark.postgres.catalog.TableTraces;
 import tidemark.postgres.catalog.Translation;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Footprint;
@@ -43,9 +43,9 @@ final class Redefinitions {
     isWide |=
         droppedRoles.size() > MAX_DROPPED_ROLES
             || later.roles().values().stream().map(Role::name).anyMatch(droppedRoles::contains);
+    altered.addAll(TableTraces.tablesBetween(earlier, later));
     for (Relation table : later.tables().values()) {
-      if (table != earlier.tables().get(table.oid())
-          || PolicyTraces.mayHaveHadOthers(table, earlier, later)) {
+      if (table != earlier.tables().get(table.oid())) {
         for (Relation each = table; each != null; each = later.tables().get(each.parent())) {
           altered.add(each.oid());
         }

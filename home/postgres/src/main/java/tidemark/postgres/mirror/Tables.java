@@ -27,6 +27,7 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.postgres.catalog.Followable;
+import tidemark.postgres.catalog.Footing;
 import tidemark.postgres.catalog.Judgements;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Succession;
@@ -36,6 +37,8 @@ import tidemark.postgres.catalog.Translation;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.mirror.MirrorStatus.State;
 import tidemark.postgres.mirror.MirrorStatus.TableStatus;
+import tidemark.postgres.seal.ResumePoint;
+import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.Change;
 import tidemark.postgres.stream.StreamedCommit;
 import tidemark.sql.catalog.Catalog;
@@ -148,6 +151,7 @@ final class Tables {
     verdicts = judgements.on(server);
     Map<Long, Followable> sources = followable();
     UnreadIndexes unread = new UnreadIndexes(link, sources.values());
+    Anchor anchor = ResumePoint.decode(intake.position()).anchor();
     RecentLabels recentLabels = new RecentLabels(link);
     Set<Integer> vouched = Translation.servedIn(intake.catalog());
     for (Kept kept : Kept.decode(intake.sources())) {
@@ -155,7 +159,10 @@ final class Tables {
       if (source != null && new Succession(kept.footing(), source.footing()).keepsRows()) {
         MirroredTable table = MirroredTable.served(intake, source, kept, unread.of(source));
         table.describeAs(source, link);
-        table.arrivals().distrustLabelsSince(recentLabels.leftOutOf(kept.footing()));
+        Footing settled = recentLabels.leftOutOf(kept.footing());
+        if (settled != null && anchor != null) {
+          table.arrivals().resumeLabels(settled, anchor.xid());
+        }
         add(table);
         if (!vouched.contains(kept.primaryIndexId())) {
           doubt(table, Doubt.lostTrack("the stream has not been followed throughout"));

@@ -194,7 +194,8 @@ class OutagesTest extends MirrorTest {
     }
     writer.run("UPDATE t SET n = 0 WHERE id = 100", "DELETE FROM t WHERE id = 101", "COMMIT");
     assertMirrored(ALL);
-    assertEquals(0, home.count("postgres_copied_rows"), "it was left to a copy, which starts again");
+    assertEquals(
+        0, home.count("postgres_copied_rows"), "it was left to a copy, which starts again");
     assertTrue(home.verify().contains("public.t:0"));
     assertEquals(0, home.count("postgres_wrong_rows"));
   }

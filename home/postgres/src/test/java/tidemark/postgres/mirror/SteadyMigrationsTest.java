@@ -85,6 +85,20 @@ class SteadyMigrationsTest extends MirrorTest {
     }
   }
 
+  /** The stream has nothing of a partition that was never published. */
+  @Test
+  void norWhileARowIsInAPartitionThatNoLookSaw() throws Exception {
+    app.run(
+        "CREATE TABLE t (id int PRIMARY KEY, n int) PARTITION BY LIST (id)",
+        "CREATE TABLE lasting PARTITION OF t FOR VALUES IN (1); INSERT INTO t VALUES (1, 10)");
+    startHome();
+    Wait.until("the table", () -> sealedValue().equals("10"));
+    assertNoSealBetween(
+        connect("app"),
+        "BEGIN; CREATE TABLE brief PARTITION OF t DEFAULT; INSERT INTO t VALUES (2, 0)",
+        "DROP TABLE brief");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"on", "off"})
   void norWhileARoleWasOtherwise(String countsAreTracked) throws Exception {
@@ -207,8 +221,11 @@ class SteadyMigrationsTest extends MirrorTest {
       return "passed through";
     }
     Table table = catalog.requireTable("t");
-    byte[] row =
-        home.intake.row(table, new RowKey(table.key(table.primaryKey(), new Object[] {1L, null})));
-    return String.valueOf(table.decode(row, 0, row.length)[1]);
+    // A partitioned table's rows begin with their partition's number.
+    int id = table.primaryKey().columns().getFirst();
+    Object[] key = new Object[id + 2];
+    key[id] = 1L;
+    byte[] row = home.intake.row(table, new RowKey(table.key(table.primaryKey(), key)));
+    return String.valueOf(table.decode(row, 0, row.length)[id + 1]);
   }
 }
