@@ -17,13 +17,16 @@ and the session ends with `57P01`. `RESET ALL` is passed through for such a sess
 
 | Code | Keeps | Reads |
 |---|---|---|
-| `EXECUTE` of a command that the routine does not spell, or that is a `SET`, `SHOW`, `DO` or `CALL` | yes | yes |
+| `EXECUTE` that begins with no plain command | if it wants no rows, and its routine spells a `SET` of a computed name, spells no command at all, or runs `$1` | yes |
+| A call of a computed name | if any routine sets a setting of a computed name | no |
 | Other computed SQL, `query_to_xml` and `crosstab` | if a string has `set_config(` of no plain name | if a string has `current_setting(` |
-| Computed SQL in a trigger | only by the strings of its own source | likewise |
 | A C function of an extension that is not known to keep nothing | if it is volatile and takes arguments | unless it is immutable |
 | Another language | if its source names the interpreter's store, or sets a setting | yes |
 | A text that cannot be read, such as one of over 1 MB | yes | no |
 | `current_setting` or `SHOW` of a computed or unknown name | no | yes |
+
+What a trigger, a default or a view runs keeps state only if the catalog's own code spells a `SET`, a `set_config(` or an interpreter's store, and the client's strings do not count for it.
+I first made that exception for a trigger's routine alone. That would have ended the sessions of any application whose trigger hands its SQL to a helper, or whose default calls an extension.
 
 | Other way | Against it |
 |---|---|
@@ -38,9 +41,16 @@ by inserting `{"current_settings": 1}` into a table with an audit trigger. They 
 
 A transaction that counts as unread only because it overlapped a migration keeps nothing. Otherwise any session that reads an unset custom setting could be ended after a migration.
 
+## The second version
+
+It followed an `EXECUTE`'s variable to its assignments, and took the routine to keep state unless each began with a plain command. A tester of that fix built a report's `SELECT` in six everyday ways, and each ended 9 of 12
+sessions. So did a migration with two loops of computed DDL. Following variables is gone: any command in the source will do, a block has no caller to give it one, and a `SET` gives no rows.
+
+The same tester lost a setting in silence through `EXECUTE format('SELECT %I($1, $2)', name)`, which called a routine that sets a computed name. The first version had caught that. Hence the second row.
+
 ## What it costs
 
-An application that calls code of the first row, or such a C function, loses a session whenever that changes connections between two calls. With more sessions than the pool has connections, that is often. The error says why.
+An application that calls code which both keeps and reads, such as a routine that runs `$1`, loses a session whenever that changes connections between two calls. With more sessions than the pool has connections, that is often. The error says why.
 
 ## What is left
 

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import tidemark.pool.effects.Code.Name;
 import tidemark.pool.effects.Code.Use;
 
@@ -85,6 +86,14 @@ public final class CatalogGraph {
 
   /** Call it once all nodes are there. */
   void finish() {
+    boolean hasSetterOfAnyName =
+        nodes.values().stream()
+            .anyMatch(code -> code.has(Effect.RUNS_ROUTINES) && code.has(Effect.HIDES_STATE));
+    for (Code code : nodes.values()) {
+      if (hasSetterOfAnyName && code.has(Effect.CALLS_ANY_ROUTINE)) {
+        code.effects.addAll(Set.of(Effect.KEEPS_UNREAD_STATE, Effect.SPELLS_STATE));
+      }
+    }
     for (String name : immutables) {
       if (walk(List.of(new Name(Use.CALL, name))).has(Effect.READS_STATE)) {
         node(Use.CALL, name).effects.add(Effect.FOLDS_STATE);
@@ -129,12 +138,7 @@ public final class CatalogGraph {
     if (reach.has(Effect.NAMES_ANY_RELATION)) {
       reach.add(reaches.computeIfAbsent(new Name(Use.WRITE, Code.ANY_NAME), _ -> ofAllRelations()));
     }
-    if (reach.has(Effect.RUNS_GIVEN_SQL) && reach.has(Effect.SPELLS_SET_CONFIG)) {
-      reach.effects.add(Effect.KEEPS_UNREAD_STATE);
-    }
-    if (reach.has(Effect.RUNS_GIVEN_SQL) && reach.has(Effect.SPELLS_CURRENT_SETTING)) {
-      reach.effects.add(Effect.READS_UNREAD_STATE);
-    }
+    reach.runSpelledSql();
     if (reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE)) {
       reach.effects.add(Effect.CHANGES_MEANINGS);
       reach.widen(this, code);
@@ -162,7 +166,7 @@ public final class CatalogGraph {
     forEachName(code, starts::add);
     return stamps.hasSameGround(earlier.stamps)
         && !reachOf(code).has(Effect.NAMES_ANY_RELATION)
-        && reachedFrom(starts).stream()
+        && reachedFrom(starts, _ -> true).stream()
             .allMatch(name -> stamps.hasSameRelation(name.name(), earlier.stamps));
   }
 
@@ -194,26 +198,48 @@ public final class CatalogGraph {
 
   private Reach walk(List<Name> starts) {
     Reach reach = new Reach();
-    for (Name name : reachedFrom(starts)) {
+    for (Name name : reachedFrom(starts, _ -> true)) {
       addLeaf(name, reach);
       Code code = nodes.get(name);
       if (code != null) {
         reach.addOwn(code);
       }
     }
+    // What a trigger, a default or a view runs is given no SQL by the client, and runs for every
+    // session. So it is taken to keep state only if the catalog's code spells that out.
+    reach.runSpelledSql();
+    if (!reach.has(Effect.SPELLS_STATE) && !reach.has(Effect.SPELLS_SET_CONFIG)) {
+      keepOnlyIfCalled(Effect.KEEPS_UNREAD_STATE, starts, reach);
+    }
+    keepOnlyIfCalled(Effect.RUNS_GIVEN_SQL, starts, reach);
     return reach;
   }
 
-  private Set<Name> reachedFrom(List<Name> starts) {
-    Set<Name> seen = new HashSet<>(starts);
-    ArrayDeque<Name> rest = new ArrayDeque<>(starts);
+  private void keepOnlyIfCalled(Effect effect, List<Name> starts, Reach reach) {
+    if (reach.has(effect)
+        && reachedFrom(starts, CatalogGraph::isCalled).stream()
+            .map(nodes::get)
+            .noneMatch(code -> code != null && code.has(effect))) {
+      reach.effects.remove(effect);
+    }
+  }
+
+  private static boolean isCalled(Name name) {
+    return name.use() == Use.CALL
+        && !name.name().equals(ANYWHERE)
+        && !name.name().equals(ON_DEFINITION);
+  }
+
+  private Set<Name> reachedFrom(List<Name> starts, Predicate<Name> isFollowed) {
+    ArrayDeque<Name> rest = new ArrayDeque<>(starts.stream().filter(isFollowed).toList());
+    Set<Name> seen = new HashSet<>(rest);
     while (!rest.isEmpty()) {
       Code code = nodes.get(rest.remove());
       if (code != null) {
         forEachName(
             code,
             next -> {
-              if (seen.add(next)) {
+              if (isFollowed.test(next) && seen.add(next)) {
                 rest.add(next);
               }
             });

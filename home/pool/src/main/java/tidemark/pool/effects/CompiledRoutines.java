@@ -134,7 +134,7 @@ final class CompiledRoutines {
     Code code = Code.of(Effect.RUNS_UNREAD_CODE, Effect.READS_UNREAD_STATE);
     if (KEEPS_VALUES.matcher(source).find()
         || (OWN_STORE.matcher(source).find() && !source.contains("plpy.prepare"))) {
-      code.effects.add(Effect.KEEPS_UNREAD_STATE);
+      code.effects.addAll(Set.of(Effect.KEEPS_UNREAD_STATE, Effect.SPELLS_STATE));
     }
     return code;
   }

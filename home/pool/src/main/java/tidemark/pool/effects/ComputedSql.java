@@ -1,6 +1,5 @@
 package tidemark.pool.effects;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -26,43 +25,40 @@ record ComputedSql(String text, boolean isWhole) {
   private static final Set<String> TRIGGER_NAMES =
       Set.of("tg_table_name", "tg_table_schema", "tg_relname");
 
-  /** These set nothing by themselves, and run no other command. */
+  /** How a command begins that runs no other, and sets nothing without naming it. */
   private static final Pattern PLAIN_VERB =
       Pattern.compile(
-          "(?i)[\\s(]*+(alter|analy[sz]e|cluster|comment|copy|create|delete|drop|explain|grant|insert"
-              + "|lock|merge|notify|refresh|reindex|revoke|select|table|truncate|update|values|with)\\b");
+          "(?is)(?:[\\s(]++|--[^\\n]*+|/\\*.*?\\*/)*+"
+              + "(?:alter|analy[sz]e|cluster|comment|copy|create|delete|drop|explain|grant|insert|lock"
+              + "|merge|notify|refresh|reindex|revoke|select|table|truncate|update|values|with"
+              + "|set\\s++[\\w.\"]++(?=\\s*+=|\\s))\\b");
 
-  private static final Set<String> BEFORE_VARIABLE =
-      Set.of(";", "begin", "declare", "else", "loop", "then");
-  private static final Set<String> BEFORE_VALUE = Set.of("=", "default");
+  /** A {@code SET} whose setting's name goes on beyond what is written. */
+  private static final Pattern OPEN_SET =
+      Pattern.compile("(?i)set\\s++(?:session\\s++)?+[\\w.\"]*+(?:%|\\z)");
 
-  /**
-   * Whether a routine's source shows what kind of command an expression gives, and it is no {@code
-   * SET}, {@code SHOW} or the like. One level of variables is followed.
-   */
-  static boolean isPlainCommand(Lexemes expression, Lexemes source) {
-    if (hasPlainVerb(expression)) {
-      return true;
-    }
-    Lexeme variable = headOf(expression);
-    List<Lexemes> values = new ArrayList<>();
-    for (int at = 0; variable.isName() && at < source.size(); at++) {
-      if (source.at(at).equals(variable) && BEFORE_VARIABLE.contains(source.at(at - 1).keyword())) {
-        Lexemes statement = source.until(at, Set.of(";"));
-        values.add(statement.until(statement.until(0, BEFORE_VALUE).size() + 1, Set.of()));
-      }
-    }
-    values.removeIf(value -> value.size() == 0 || headOf(value).equals(variable));
-    return !values.isEmpty() && values.stream().allMatch(ComputedSql::hasPlainVerb);
+  /** Whether an expression begins by spelling such a command. */
+  static boolean isPlain(Lexemes expression) {
+    return isPlain(expression.at(expression.at(0).is("format") ? 2 : 0));
   }
 
-  private static Lexeme headOf(Lexemes expression) {
-    return expression.at(expression.at(0).is("format") ? 2 : 0);
+  private static boolean isPlain(Lexeme token) {
+    return token.isString()
+        && PLAIN_VERB.matcher(token.text()).lookingAt()
+        && !OPEN_SET.matcher(token.text()).lookingAt();
   }
 
-  private static boolean hasPlainVerb(Lexemes expression) {
-    Lexeme head = headOf(expression);
-    return head.isString() && PLAIN_VERB.matcher(head.text()).lookingAt();
+  /** Whether a program writes any command itself, and so need not be given one. */
+  static boolean spellsCommand(Lexemes source) {
+    return source.all().stream().anyMatch(ComputedSql::isPlain);
+  }
+
+  /** Whether a program has the start of a {@code SET} that is no part of an {@code UPDATE}. */
+  static boolean spellsOpenSet(Lexemes source) {
+    List<String> strings =
+        source.all().stream().filter(Lexeme::isString).map(Lexeme::text).toList();
+    return strings.stream().anyMatch(text -> OPEN_SET.matcher(text).lookingAt())
+        && strings.stream().noneMatch(text -> Code.fold(text.strip()).startsWith("update"));
   }
 
   static ComputedSql of(Lexemes expression) {

@@ -48,11 +48,17 @@ public enum Effect {
   /** That code may run SQL of its caller's, though only as a part of a command of its own. */
   RUNS_GIVEN_SQL,
 
+  /** A routine of it spells a {@code SET} of a computed name, or names its interpreter's store. */
+  SPELLS_STATE,
+
   /** It has a string which would set a setting of no known name, if that were run. */
   SPELLS_SET_CONFIG,
 
   /** It has a string which would read a setting, if that were run. */
   SPELLS_CURRENT_SETTING,
+
+  /** It calls a routine whose name it computes. */
+  CALLS_ANY_ROUTINE,
 
   /** It may use any relation, as by computing a name. */
   NAMES_ANY_RELATION,

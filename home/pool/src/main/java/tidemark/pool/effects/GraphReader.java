@@ -70,13 +70,13 @@ final class GraphReader {
         concat(prosqlbody, proargdefaults), coalesce(proconfig, '{}'),
         coalesce((SELECT min(extname::text) FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
           WHERE p.oid >= 16384 AND classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'), ''),
-        pronargs > 0, prorettype IN ('trigger'::regtype, 'event_trigger'::regtype),
+        pronargs > 0,
         p.oid >= 16384 AND pronargs - pronargdefaults <= 1 AND EXISTS (SELECT FROM pg_type t
           JOIN pg_type base ON base.oid IN (t.oid, t.typbasetype)
           WHERE t.oid = proargtypes[0] AND base.typtype IN ('c', 'p'))
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang
       WHERE p.oid >= 16384 AND prokind <> 'a' OR p.oid < 16384 AND provolatile <> 'i'
-      UNION ALL SELECT oid, proname, 'v', 'aggregate', '', '', '{}', '', true, false, false FROM pg_proc
+      UNION ALL SELECT oid, proname, 'v', 'aggregate', '', '', '{}', '', true, false FROM pg_proc
       WHERE oid >= 16384 AND prokind = 'a'
       """;
 
@@ -214,13 +214,12 @@ final class GraphReader {
           case "" -> CompiledRoutines.ofBuiltIn(name, volatility.equals("v"));
           case "c", "internal" ->
               CompiledRoutines.ofExtension(name, row.getString(8), volatility, row.getBoolean(9));
-          case "sql", "plpgsql" ->
-              TextScan.ofSource(row.getString(5), language.equals("plpgsql"), row.getBoolean(10));
+          case "sql", "plpgsql" -> TextScan.ofSource(row.getString(5), language.equals("plpgsql"));
           case "aggregate" -> new Code();
           default -> CompiledRoutines.ofInterpreted(row.getString(5));
         };
     graph.declaredTypes.addAll(code.typeNames);
-    if (row.getBoolean(11)) {
+    if (row.getBoolean(10)) {
       graph.node(Use.READ, CatalogGraph.FIELDS).use(Use.CALL, name);
     }
     if (!language.isEmpty()) {

@@ -49,6 +49,16 @@ public final class Reach {
     localSettings.addAll(code.localSettings);
   }
 
+  /** Takes it that its strings are run, if any of its code runs SQL that it is given. */
+  void runSpelledSql() {
+    if (has(Effect.RUNS_GIVEN_SQL) && has(Effect.SPELLS_SET_CONFIG)) {
+      effects.add(Effect.KEEPS_UNREAD_STATE);
+    }
+    if (has(Effect.RUNS_GIVEN_SQL) && has(Effect.SPELLS_CURRENT_SETTING)) {
+      effects.add(Effect.READS_UNREAD_STATE);
+    }
+  }
+
   /** Takes it that anything has been done which PostgreSQL can be asked about. */
   public void widen(CatalogGraph graph, Code code) {
     effects.addAll(

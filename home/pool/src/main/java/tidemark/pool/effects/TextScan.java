@@ -37,6 +37,7 @@ final class TextScan {
   private static final Set<String> BEFORE_STATEMENT = words("; begin then else loop");
   private static final Set<String> AFTER_VARIABLE = words(": = . [ ; , ) end when else");
   private static final Set<String> AFTER_COMPUTED_SQL = words("; into using loop");
+  private static final Set<String> BEFORE_QUERY = words("for in query");
   private static final Set<String> BEFORE_LOCKING = words("for key");
   private static final Set<String> AFTER_INSERTED =
       words("( as default overriding select values with");
@@ -62,6 +63,9 @@ final class TextScan {
   private static final Pattern SETS_ANY_NAME =
       Pattern.compile("(?i)set_config\\s*+\\((?!\\s*+'++[\\w.]++'++\\s*+,)");
 
+  private static final Pattern OPEN_CALL =
+      Pattern.compile("(?i)\\s*+(?:call|select(?:\\s++\\*\\s++from)?+)\\s++[\\w.]*+%[^\\s(]++\\(");
+
   private static final Pattern READS_SETTING = Pattern.compile("(?i)current_setting\\s*+\\(");
 
   private final Code code;
@@ -78,8 +82,8 @@ final class TextScan {
   private boolean isInDefinition;
   private boolean targetsEveryName;
 
-  /** No caller gives a trigger's routine any SQL, so it is taken to run only what it writes. */
-  private boolean isTrigger;
+  /** A block has no caller that could give it a command. */
+  private boolean takesArguments;
 
   private TextScan(String text, boolean isProgram, int depth, Code code) {
     this.code = code;
@@ -113,10 +117,10 @@ final class TextScan {
   }
 
   /** The body of a routine. */
-  static Code ofSource(String source, boolean isProgram, boolean isTrigger) {
+  static Code ofSource(String source, boolean isProgram) {
     Code code = new Code();
     TextScan scan = new TextScan(source, isProgram, 1, code);
-    scan.isTrigger = isTrigger;
+    scan.takesArguments = true;
     scan.run();
     code.forgoParameters();
     if (isProgram) {
@@ -127,10 +131,6 @@ final class TextScan {
     }
     // Which statements its callers have prepared is not known here.
     scan.giveUpIf(code.has(Effect.RUNS_PREPARED));
-    if (isTrigger && code.has(Effect.RUNS_UNREAD_CODE)) {
-      scan.addIf(code.has(Effect.SPELLS_SET_CONFIG), Effect.KEEPS_UNREAD_STATE);
-      scan.addIf(code.has(Effect.SPELLS_CURRENT_SETTING), Effect.READS_UNREAD_STATE);
-    }
     return code;
   }
 
@@ -139,6 +139,7 @@ final class TextScan {
   }
 
   private void run() {
+    addIf(isProgram && ComputedSql.spellsOpenSet(tokens), Effect.SPELLS_STATE);
     for (int at = 0; at < tokens.size(); at++) {
       if (beginsStatement(at)) {
         takeCommand(at);
@@ -278,6 +279,7 @@ final class TextScan {
     if (isCalled || (isQualified && !name.equals(Code.ANY_NAME))) {
       code.use(Use.CALL, name);
     }
+    addIf(isCalled && name.equals(Code.ANY_NAME) && !isInDefinition, Effect.CALLS_ANY_ROUTINE);
     if (isCalled
         && name.equals("set_config")
         && (!isQualified || tokens.at(at - 2).text().matches("pg_catalog|\\?"))) {
@@ -408,28 +410,33 @@ final class TextScan {
       return;
     }
     if (isProgram) {
-      takeComputed(tokens.until(at + 1, AFTER_COMPUTED_SQL));
+      takeComputed(at);
     } else {
       code.effects.add(Effect.RUNS_PREPARED);
     }
   }
 
-  private void takeComputed(Lexemes expression) {
+  private void takeComputed(int at) {
+    Lexemes expression = tokens.until(at + 1, AFTER_COMPUTED_SQL);
     ComputedSql sql = ComputedSql.of(expression);
-    boolean isPlain = ComputedSql.isPlainCommand(expression, tokens);
+    boolean isPlain = ComputedSql.isPlain(expression);
     if (!sql.isWhole()) {
-      code.effects.add(Effect.RUNS_UNREAD_CODE);
-      addIf(!isTrigger, Effect.RUNS_GIVEN_SQL);
-      if (!isPlain && (!isTrigger || tokens.all().stream().anyMatch(TextScan::beginsSet))) {
-        code.addUnreadable();
-        code.effects.add(Effect.READS_UNREAD_STATE);
-      }
+      code.effects.addAll(Set.of(Effect.RUNS_UNREAD_CODE, Effect.RUNS_GIVEN_SQL));
+      addIf(!isPlain, Effect.READS_UNREAD_STATE);
+      addIf(!isPlain && maySet(at, expression), Effect.KEEPS_UNREAD_STATE);
     }
     takeNested(sql.text(), false, !isPlain);
   }
 
-  private static boolean beginsSet(Lexeme token) {
-    return token.isString() && token.text().regionMatches(true, 0, "set ", 0, 4);
+  /** Whether an {@code EXECUTE} may be of a {@code SET}, which gives no rows. */
+  private boolean maySet(int at, Lexemes expression) {
+    if (BEFORE_QUERY.contains(tokens.at(at - 1).keyword())
+        || tokens.until(at, Set.of(";")).has("into")) {
+      return false;
+    }
+    return code.has(Effect.SPELLS_STATE)
+        || expression.at(0).kind() == Lexer.Kind.PARAMETER
+        || (takesArguments && !ComputedSql.spellsCommand(tokens));
   }
 
   private void takeString(String value) {
@@ -439,6 +446,7 @@ final class TextScan {
       addIf(value.contains("current_setting"), Effect.SPELLS_CURRENT_SETTING);
       return;
     }
+    addIf(isProgram && OPEN_CALL.matcher(value).lookingAt(), Effect.CALLS_ANY_ROUTINE);
     if (value.indexOf('(') > 0) {
       addIf(SETS_ANY_NAME.matcher(value).find(), Effect.SPELLS_SET_CONFIG);
       addIf(READS_SETTING.matcher(value).find(), Effect.SPELLS_CURRENT_SETTING);

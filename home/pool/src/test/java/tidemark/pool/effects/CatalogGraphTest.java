@@ -247,7 +247,17 @@ record CatalogGraphTest(Path programs) {
           void ^ BEGIN EXECUTE a; END ^ true
           void ^ BEGIN EXECUTE 'SET ' || a; END ^ true
           void ^ BEGIN a := a || ' LIMIT 1'; EXECUTE a; END ^ true
-          void ^ DECLARE s text := 'SELECT 1'; BEGIN IF true THEN s := a; END IF; EXECUTE s; END ^ true
+          void ^ BEGIN EXECUTE $1; EXECUTE 'SELECT ' || a; END ^ true
+          void ^ DECLARE s text := format('SET app.%s = 1', a); BEGIN EXECUTE s; END ^ true
+          void ^ BEGIN EXECUTE 'SET app.' || a || ' = 1'; END ^ true
+          void ^ BEGIN EXECUTE format('SELECT %I($1)', a) USING a; END ^ true
+          void ^ BEGIN EXECUTE 'SELECT ' || a || '($1)' USING a; END ^ true
+          void ^ DECLARE s text := format('SELECT %s($1)', a); BEGIN EXECUTE s USING a; END ^ true
+          setof int ^ BEGIN RETURN QUERY EXECUTE a; END ^ false
+          void ^ BEGIN EXECUTE a INTO a; END ^ false
+          void ^ BEGIN SELECT concat('/* all */ DELETE FROM ', a) INTO a; EXECUTE a; END ^ false
+          void ^ BEGIN a := concat('UPDATE log ', 'SET ', a); EXECUTE a; END ^ false
+          void ^ BEGIN EXECUTE 'SET search_path TO ' || a; EXECUTE 'SET ROLE ' || a; END ^ false
           void ^ BEGIN EXECUTE 'SELECT set_config(' || a || ', null, false)' || a; END ^ true
           void ^ BEGIN EXECUTE 'SELECT * FROM log ORDER BY ' || a; END ^ false
           void ^ BEGIN EXECUTE format('CREATE TABLE %s (a int)', a); END ^ false
@@ -255,18 +265,24 @@ record CatalogGraphTest(Path programs) {
           void ^ BEGIN PERFORM set_config(a, '', true); END ^ false
           trigger ^ BEGIN EXECUTE TG_ARGV[0]; RETURN NEW; END ^ false
           trigger ^ BEGIN EXECUTE 'SET ' || NEW.a; RETURN NEW; END ^ true
+          trigger ^ BEGIN PERFORM run('DELETE FROM ' || TG_ARGV[0]); RETURN NEW; END ^ false
+          trigger ^ BEGIN PERFORM run('SET ' || NEW.a); RETURN NEW; END ^ true
           """)
   void onlyCodeThatMayRunAnyCommandIsTakenToKeepState(String type, String body, boolean keeps)
       throws SQLException {
     admin.execute(
         "CREATE FUNCTION probe(%s) RETURNS %s LANGUAGE plpgsql AS $$%s$$"
-            .formatted(type.equals("void") ? "a text" : "", type, body));
+            .formatted(type.equals("trigger") ? "" : "a text", type, body));
+    boolean isTrigger = type.equals("trigger");
     try {
-      Reach reach =
-          lookout.look().graph().reachOf(Statement.of("SELECT probe()", true, true).code());
+      if (isTrigger) {
+        admin.execute("CREATE TRIGGER probe AFTER INSERT ON log EXECUTE FUNCTION probe()");
+      }
+      String sql = isTrigger ? "SELECT logged()" : "SELECT probe()";
+      Reach reach = lookout.look().graph().reachOf(Statement.of(sql, true, true).code());
       assertEquals(keeps, reach.has(Effect.KEEPS_UNREAD_STATE));
     } finally {
-      admin.execute("DROP FUNCTION probe");
+      admin.execute("DROP FUNCTION probe CASCADE");
     }
   }
 
@@ -285,6 +301,14 @@ record CatalogGraphTest(Path programs) {
           """)
   void anInterpretersSourceShowsWhetherItKeepsState(String source, boolean keeps) {
     assertEquals(keeps, CompiledRoutines.ofInterpreted(source).has(Effect.KEEPS_UNREAD_STATE));
+  }
+
+  @Test
+  void aMigrationsLoopKeepsNoState() throws SQLException {
+    String sql =
+        "DO $$DECLARE r record; BEGIN FOR r IN TABLE log LOOP EXECUTE r.what; END LOOP; END$$";
+    Reach reach = lookout.look().graph().reachOf(Statement.of(sql, true, true).code());
+    assertFalse(reach.has(Effect.KEEPS_UNREAD_STATE));
   }
 
   @Test

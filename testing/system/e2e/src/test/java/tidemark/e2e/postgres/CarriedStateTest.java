@@ -34,7 +34,8 @@ class CarriedStateTest {
             CREATE FUNCTION worth(text, OUT value text) LANGUAGE plpgsql AS $$BEGIN EXECUTE 'SELECT ' || $1 INTO value; END$$;
             CREATE TABLE post (body text); CREATE TABLE post_audit (who text);
             CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$BEGIN
-              EXECUTE 'INSERT INTO ' || TG_ARGV[0] || ' (who) VALUES ($1)' USING current_user; RETURN NEW; END$$;
+              EXECUTE 'INSERT INTO ' || TG_ARGV[0] || ' (who) VALUES ($1)' USING current_user;
+              PERFORM worth('1'); RETURN NEW; END$$;
             CREATE TRIGGER audit AFTER INSERT ON post FOR EACH ROW EXECUTE FUNCTION audit('post_audit');
             """);
     fronted.direct(
