@@ -14,6 +14,10 @@ the qualifier's name, excused it from being a built-in function.
 argument is accepted only if it is a stored column, and what stands before the dot cannot be a single value. The test
 holds our pattern of those names against the server's `pg_proc`.
 
+A later tester found that such a call takes the whole row without naming a column. `r.to_json` thus hid a `regclass`
+column, and its answer outlived a renaming. A field that may be a user's function, or a built-in one that shows a row, now
+counts as reading every column.
+
 **Cost.** No answer is kept to a query that has a function in `FROM` and a dotted column named like such a function,
 as `u.age` or `e.time` are. The same goes for `$1.age` in a function, and for a subquery's column of such a name. Our
 first pattern had wide wildcards, and a tester of the fix found that it also caught `check_out` and `ts_created`.

@@ -9,10 +9,11 @@
 
 The first fix also taught the lexer the escape. Another tester showed that this changed the built-in database's stored
 defaults and checks, which are kept as text. It says that it is PostgreSQL 15, so the letter is right there, and we took that back.
+A third tester then got `E'\vnow'::timestamptz` kept for good on 18, so no answer with that escape is kept either.
 
 Refusing every cast from text on 15 would have been simpler, but policies mostly cast a setting.
 
-**Cost.** A text with `\v` anywhere is left to kept answers. On 15, each cast from text to a number or a date scans its
+**Cost.** A text with `\v` anywhere is not run in a site. On 15, each cast from text to a number or a date scans its
 value once more.
 
 **Test.** `ProofTest`, under "What versions read differently", and `ScriptTest` for the built-in database.

@@ -112,6 +112,11 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         throw Refusal.because("it is too large, with its views and functions");
       }
       Mentions mentions = new Mentions(sql, form);
+      if (mentions.fields.stream()
+          .map(Name::name)
+          .anyMatch(name -> SteadyFunctions.mayShowRow(name) || definitions.routines().containsKey(name))) {
+        mentions.takeWholeRows();
+      }
       settings.addAll(mentions.settings);
       readsCatalog |= mentions.namesObjects;
       for (Name name : mentions.names) {

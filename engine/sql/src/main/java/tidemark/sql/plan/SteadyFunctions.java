@@ -101,7 +101,15 @@ public final class SteadyFunctions {
       Pattern.compile(
           "pg_(column_.*|collation_for|typeof|restore_.*)|record_(out|send)|any.*_out|.*_agg_strict");
 
+  private static final Pattern SHOWING_A_ROW =
+      Pattern.compile(".*json.*|concat|quote_(literal|nullable)|array_agg|any_value|max|min");
+
   private SteadyFunctions() {}
+
+  /** Whether {@code x.name} may call a steady function that shows all the values of the row x. */
+  static boolean mayShowRow(String name) {
+    return NAMES.contains(name) && SHOWING_A_ROW.matcher(name).matches();
+  }
 
   /** Whether {@code x.name} may call a built-in function that is not steady, though x is a row. */
   public static boolean mayBeOtherOfARow(String name) {

@@ -28,6 +28,8 @@ public final class Mentions {
           "(?i)(?<![a-z])(n_o_w|t_o_d_a_y|t_o_m_o_r_r_o_w|y_e_s_t_e_r_d_a_y)(?![a-z])"
               .replace("_", "[\\\\\"]*+"));
 
+  private static final Pattern ESCAPED_V = Pattern.compile("(?s)[eE]'.*\\\\v");
+
   private static final Set<String> QUERIES = words("select with values table");
   private static final Set<String> WRITES = words("insert update delete merge");
   private static final Set<String> CLOCKS =
@@ -143,6 +145,9 @@ public final class Mentions {
     for (Kind kind = lexer.next(); kind != Kind.END; kind = lexer.next()) {
       start = tokens.isEmpty() ? lexer.start() : start;
       end = lexer.isSymbol(';') ? end : lexer.end();
+      if (kind == Kind.STRING && ESCAPED_V.matcher(lexer.source()).lookingAt()) {
+        throw because("it has \\v, which PostgreSQL reads otherwise before version 17");
+      }
       tokens.add(inContext(Lexeme.of(kind, lexer.source())));
     }
     core = sql.substring(start, Math.max(start, end));
@@ -192,6 +197,11 @@ public final class Mentions {
   /** Whether a name may be that of something in {@code FROM}, or its alias. */
   public boolean isInFrom(String name) {
     return namesInFrom.contains(name);
+  }
+
+  /** Notes that one of its fields may be a call, which takes a whole row. */
+  public void takeWholeRows() {
+    hasStar = true;
   }
 
   /** Whether it names a column, or may take whole rows. */

@@ -38,6 +38,7 @@ class LooseNamesTest {
         AS 'SELECT s.nextval FROM customer';
       CREATE FUNCTION first_age() RETURNS int LANGUAGE plpgsql STABLE
         AS 'DECLARE r record; BEGIN SELECT age INTO r FROM customer; RETURN r.age; END';
+      CREATE FUNCTION shown(anyelement) RETURNS text LANGUAGE sql AS 'SELECT $1::text';
       CREATE TABLE one (id int PRIMARY KEY);
       CREATE TABLE two (id int PRIMARY KEY);
       CREATE TABLE three (id int PRIMARY KEY);
@@ -102,6 +103,9 @@ class LooseNamesTest {
         "SELECT (s).t.nextval FROM customer, (SELECT 'ticket'::text AS t) s",
         "SELECT c.pg_column_size AS pg_column_size FROM customer c",
         "SELECT s.date FROM unnest(ARRAY['to' || 'day']) s",
+        "SELECT E'\\vnow'::text",
+        "SELECT r.to_json FROM registry r",
+        "SELECT r.shown FROM registry r",
         "SELECT next_of('ticket')",
         "WITH pg_locks AS (SELECT 1 FROM pg_locks) SELECT count(*) > 0 FROM pg_locks",
         "SELECT (WITH pg_locks AS (SELECT 1) TABLE pg_locks), count(*) > 0 FROM pg_locks",
