@@ -19,8 +19,11 @@ range if they grow past 16 MB.
 **Cost.** After a bulk update with more values than that, reads of the ranges that it covers go home until the site has
 fetched them.
 
-**Still open.** A short statement can compute a long list or a costly value, and that work is not weighed. We have not
-shown a stall from it.
+**A short statement can compute its list.** We then showed that too. After an update with `<> ALL` of a list of 100,000 that
+`repeat` and `string_to_array` made, reads of another table waited 5.5 s, and the cache had not recovered after 15 s. A list of
+such functions would never be complete, so `FrugalRewrite` counts the work. A copy of the statement may compute on 256 KB, or
+on 16 times the rows that it has been given. Once one goes beyond that, every copy fails at once, and the pages are fetched
+again. Without that shared mark each page would still have paid for a try.
 
-**Tests.** `HeavyRequestsTest.aBulkUpdateByALongListIsNotRepeatedOnEachPage`, and
+**Tests.** `HeavyRequestsTest.aBulkUpdateByALongListIsNotRepeatedOnEachPage` and `norIsOneThatComputesItsList`, and
 `RowKeeperTest.rowsThatABulkUpdateMakesManyTimesWiderAreDropped`.

@@ -12,6 +12,9 @@ page. Nothing bounded their sum. The network throws at a message over 80 MB, and
 that are left out as not held, and the read goes home. The refreshing of holes uses the same request. For every other
 kind of request, `Neighbours` now answers `54000` where a request or a reply would not fit in a message. Home already did.
 
+A reply about the indexes in use had every layout that the asker lacked. Past 80 MB it would have been built and refused
+each second, so it now has 4 MB of them at most. That one was only read in the code.
+
 **Cost.** A read that needs over 4 MB of a neighbour's pages goes to a second holder, or home.
 
-**Tests.** `LongKeysAndRowsTest.aNeighbourGetsOnlySoManyWideRowsAtOnce` and `NeighboursTest`.
+**Tests.** `LongKeysAndRowsTest.aNeighbourGetsOnlySoManyWideRowsAtOnce`, `NeighboursTest` and `PlanGossipTest`.

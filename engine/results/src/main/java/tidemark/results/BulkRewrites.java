@@ -1,6 +1,6 @@
 package tidemark.results;
 
-import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,8 +37,9 @@ public final class BulkRewrites {
     if (call == null || !BulkChange.isLight(call) || bulk.commitTs() == plans.catalog().version()) {
       return null;
     }
+    AtomicBoolean isTooCostly = new AtomicBoolean();
     return plans.plan(call.shape()) instanceof Mutation mutation && mutation.asRewrite(call) != null
-        ? () -> Objects.requireNonNull(mutation.asRewrite(call))
+        ? () -> new FrugalRewrite(mutation, call, isTooCostly)
         : null;
   }
 }

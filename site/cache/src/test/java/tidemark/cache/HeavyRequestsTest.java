@@ -14,6 +14,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.cache.fetch.Holdings;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
@@ -37,6 +39,20 @@ class HeavyRequestsTest {
     token = scene.write("UPDATE item SET n = n + 1 WHERE id = ANY ('{" + ids + "}')");
     assertEquals("[[2]]", text(scene.read(0, "SELECT n FROM item WHERE id = 2", token)));
     scene.pass(3_000);
+    assertNotEquals(before, scene.fetchedRanges());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"n + 0 <> ALL (%s)", "id = ANY (%s)"})
+  void norIsOneThatComputesItsList(String condition) {
+    Scene scene = held();
+    long before = scene.fetchedRanges();
+    String list = "string_to_array(repeat('7,', 100000) || '2', ',')::int[]";
+    String all = condition.formatted(list) + " OR id > 0";
+    long token = scene.write("UPDATE item SET n = n + 1 WHERE " + all);
+    assertEquals("[[1]]", text(scene.read(0, "SELECT n FROM item WHERE id = 2", token)));
+    scene.pass(3_000);
+    assertEquals("[[1]]", text(scene.read(0, "SELECT n FROM item WHERE id = 19000", token)));
     assertNotEquals(before, scene.fetchedRanges());
   }
 

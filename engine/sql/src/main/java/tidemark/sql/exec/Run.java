@@ -39,7 +39,7 @@ public final class Run {
   static final int BYTES_PER_CHECKPOINT = BYTES_PER_ROW * ROWS_PER_CHECKPOINT;
 
   /** For what reads no table: defaults, filters and rewrites. */
-  static final RowSource NO_ROWS =
+  public static final RowSource NO_ROWS =
       (range, descending) -> {
         throw new IllegalStateException("this expression cannot read a table");
       };

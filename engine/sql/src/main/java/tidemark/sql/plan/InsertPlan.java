@@ -18,6 +18,7 @@ import tidemark.sql.Call;
 import tidemark.sql.Errors;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.RowRewrite;
+import tidemark.sql.RowSource;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
 import tidemark.sql.catalog.Index;
@@ -118,7 +119,7 @@ final class InsertPlan implements Mutation {
   }
 
   @Override
-  public @Nullable RowRewrite asRewrite(Call call) {
+  public @Nullable RowRewrite asRewrite(Call call, RowSource watcher) {
     return null;
   }
 

@@ -14,6 +14,7 @@ import tidemark.sql.Call;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.RowCursor;
 import tidemark.sql.RowRewrite;
+import tidemark.sql.RowSource;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
 import tidemark.sql.catalog.Index;
@@ -126,8 +127,8 @@ final class ModifyPlan implements Mutation {
   }
 
   @Override
-  public @Nullable RowRewrite asRewrite(Call call) {
-    return replay == null ? null : new Rewrite(replay, new Run(program, call));
+  public @Nullable RowRewrite asRewrite(Call call, RowSource watcher) {
+    return replay == null ? null : new Rewrite(replay, new Run(program, call, watcher, List.of()));
   }
 
   private boolean assigns(Index index) {

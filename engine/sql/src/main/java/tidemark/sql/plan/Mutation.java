@@ -5,8 +5,10 @@ import org.jspecify.annotations.Nullable;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
 import tidemark.sql.RowRewrite;
+import tidemark.sql.RowSource;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
+import tidemark.sql.exec.Run;
 import tidemark.sql.exec.Workspace;
 
 /** An {@code INSERT}, {@code UPDATE} or {@code DELETE}. */
@@ -27,5 +29,10 @@ public non-sealed interface Mutation extends Plan {
   ScanFilters filters(Call call);
 
   /** The statement as a function of each row alone, or null if it is no such function. */
-  @Nullable RowRewrite asRewrite(Call call);
+  default @Nullable RowRewrite asRewrite(Call call) {
+    return asRewrite(call, Run.NO_ROWS);
+  }
+
+  /** The same, with a source that only watches its work. */
+  @Nullable RowRewrite asRewrite(Call call, RowSource watcher);
 }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Set;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -341,7 +342,7 @@ public final class HoldingPlan {
   }
 
   /** What a neighbour should know, given the layouts that it already has. */
-  List<PlanGossip.Rumour> rumours(List<Integer> laidOutThere) {
+  List<PlanGossip.Rumour> rumours(Set<Integer> laidOutThere) {
     List<PlanGossip.Rumour> rumours = new ArrayList<>();
     for (IndexPlan plan : plans.values()) {
       if (plan.blocks != null) {

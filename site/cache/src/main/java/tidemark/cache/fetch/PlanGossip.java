@@ -1,6 +1,8 @@
 package tidemark.cache.fetch;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.placement.Neighbours;
 import tidemark.core.ByteReader;
@@ -21,6 +23,7 @@ import tidemark.protocol.BusyIndex;
 final class PlanGossip {
   private static final long PERIOD_NANOS = Scheduler.SECONDS;
   private static final long HOME_PERIOD_NANOS = 10 * Scheduler.SECONDS;
+  private static final long MAX_LAYOUT_BYTES = 4 << 20;
 
   /**
    * What one node knows of an index.
@@ -62,10 +65,26 @@ final class PlanGossip {
             (in, reply) -> {
               List<Rumour> rumours =
                   parts.route().branch().historyOfBound(in.uuid(), 0).equals(history.id())
-                      ? plan.rumours(in.list(ByteReader::varInt))
+                      ? fitted(plan.rumours(Set.copyOf(in.list(ByteReader::varInt))))
                       : List.of();
               reply.succeed(out -> out.list(rumours, Rumour::writeTo));
             });
+  }
+
+  /** Leaves out the layouts that one reply has no room for. They come with a later one, or from home. */
+  static List<Rumour> fitted(List<Rumour> all) {
+    List<Rumour> fitted = new ArrayList<>();
+    long room = MAX_LAYOUT_BYTES;
+    for (Rumour rumour : all) {
+      long bytes =
+          rumour.layout == null
+              ? 0
+              : rumour.layout.splits().stream().mapToLong(split -> split.length + 1).sum();
+      boolean fits = bytes <= room;
+      room -= fits ? bytes : 0;
+      fitted.add(fits ? rumour : new Rumour(rumour.indexId, rumour.uses, rumour.heat, null));
+    }
+    return fitted;
   }
 
   void maybeAsk() {
