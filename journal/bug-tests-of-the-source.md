@@ -7,8 +7,8 @@ can use up a brief try of 5 ms. These tests asserted the source of a single read
 
 | Test | What could go wrong | Now |
 |---|---|---|
-| `SlowPlansTest` | The one cheap call lost its try, or the one call that was to be blamed left for another reason. | It waits for a round in which a costly call leaves and the next, cheap one stays. Every call has new values, so no kept answer can pass for a run. |
-| `KeptAnswersTest` | The log was late for one token. A query was compared before the site had an earlier test's migration. Autovacuum could analyze a table before the test did. A reader was stopped before it had met a kept answer. | It waits for each condition, and the table has no autovacuum. |
+| `SlowPlansTest` | The one cheap call lost its try, or the one call that was to be blamed left for another reason. | It waits for five rounds in a row in which a costly call leaves and the next, cheap one stays. Every call has new values, so no kept answer can pass for a run. Each call that is to be blamed is the first of its shape. |
+| `KeptAnswersTest` | The log was late for one token. A query was compared before the site had an earlier test's migration. Autovacuum could analyze a table before the test did. A reader was stopped before it had met a kept answer. | It waits for each condition, and the table has no autovacuum. Another query waits for the log, so the kept answer is still judged by one read. |
 | `AuditTest` | A read that fell back gave PostgreSQL's answer with no audit, and none followed. A late audit of one test could be counted in the other. | It reads until a difference is counted, and the tests have an order. |
 
-Every answer is still compared on every try. We reasoned about these causes, and did not make the old tests fail.
+Our first rewrite let one good try pass, which a reviewer judged weaker than before. Every answer is still compared on every try. We reasoned about these causes, and did not make the old tests fail.

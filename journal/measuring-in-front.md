@@ -29,7 +29,7 @@ The other two workloads, and TLS, were not measured like this. One rehearsal of 
 26,500, but the generator was itself 3.6 ms late.
 
 A standby's answers had once been called wrong by our checker. We suspect that the run began before the standby had replayed the previous one's writes,
-and the script now waits for that. It has not recurred, which proves little.
+and the script now waits for that. We later [reproduced that](bug-benchmark-blamed-right-answers.md).
 
 ## Separate machines
 

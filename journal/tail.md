@@ -178,7 +178,7 @@ Loose ends:
 
 - In the third round the checker called 31,566 of the standby's `fernway` answers wrong, and 91,075 of
   its `tracker` answers. A standby's answers have no labels, so the checker has to guess their time, and
-  that database had been through earlier searches. We did not find the cause. None of Tidemark's was wrong.
+  that database had been through earlier searches. [The likely cause](bug-benchmark-blamed-right-answers.md) was found later. None of Tidemark's was wrong.
 - Following 28,800 writes a second took 37% of a core, where it had taken 12 to 13% before caches had
   disks. We suspect the disk's writes, but did not measure without them.
 - Pipelined hits through `bench hits` were 0.56 of Valkey's, against 0.82 in v0.1.0, while those through

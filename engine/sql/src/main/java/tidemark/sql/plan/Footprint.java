@@ -114,7 +114,9 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
       Mentions mentions = new Mentions(sql, form);
       if (mentions.fields.stream()
           .map(Name::name)
-          .anyMatch(name -> SteadyFunctions.mayShowRow(name) || definitions.routines().containsKey(name))) {
+          .anyMatch(
+              name ->
+                  SteadyFunctions.mayShowRow(name) || definitions.routines().containsKey(name))) {
         mentions.takeWholeRows();
       }
       settings.addAll(mentions.settings);

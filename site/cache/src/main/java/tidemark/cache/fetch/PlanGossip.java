@@ -71,7 +71,10 @@ final class PlanGossip {
             });
   }
 
-  /** Leaves out the layouts that one reply has no room for. They come with a later one, or from home. */
+  /**
+   * Leaves out the layouts that one reply has no room for. They come with a later one, or from
+   * home.
+   */
   static List<Rumour> fitted(List<Rumour> all) {
     List<Rumour> fitted = new ArrayList<>();
     long room = MAX_LAYOUT_BYTES;

@@ -85,15 +85,14 @@ class KeptAnswersTest {
         far.read("UPDATE item SET n = " + n + " WHERE id = 2 RETURNING n");
         String written = "" + n;
         assertEquals(written, far.read(sql));
-        // A read also leaves the site if the log is late in reaching its token.
+        fronted.awaitLocal(sql);
+        String other = far.read("UPDATE other SET n = n + 1 RETURNING n");
+        // Another query waits for the log, so that this one has no reason to leave the site.
         Eventually.expect(
-            "an answer from before a write to another table",
-            () -> {
-              fronted.awaitLocal(sql);
-              far.read("UPDATE other SET n = n + 1 RETURNING n");
-              assertEquals(written, far.read(sql + " /* whatever the comment */"));
-              return far.source().equals("node");
-            });
+            "the site to have the write",
+            () -> far.read("SELECT n FROM other").equals(other) && far.source().equals("node"));
+        assertEquals(written, far.read(sql + " /* whatever the comment */"));
+        assertEquals("node", far.source());
       }
     }
   }

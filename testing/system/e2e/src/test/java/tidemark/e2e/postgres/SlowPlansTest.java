@@ -13,6 +13,8 @@ import tidemark.harness.Session;
 
 /** What becomes of queries that cost a site much. */
 class SlowPlansTest {
+  private static final int ROUNDS = 5;
+
   private static Fronted fronted;
 
   /** Gives each call values of its own, so that no kept answer can stand in for a run. */
@@ -49,24 +51,33 @@ class SlowPlansTest {
           () ->
               sourceOf(far, sql.formatted(2000, ++calls), "2000").equals("postgres")
                   && hasReason(far, "%repeat%", "longer than a trip to PostgreSQL"));
-      // On a busy machine even a cheap call can use up its brief try.
+      // On a busy machine even a cheap call can use up its brief try. One good round might be the
+      // end of the shape's rest, but a row of them cannot.
       Eventually.expect(
-          "a cheap call to stay in the site just after a costly one has left",
-          () ->
-              sourceOf(far, sql.formatted(2000, ++calls), "2000").equals("postgres")
-                  && sourceOf(far, sql.formatted(3, ++calls), "3").equals("node"));
+          "cheap calls to stay in the site, each just after a costly one has left",
+          () -> {
+            for (int round = 0; round < ROUNDS; round++) {
+              if (!sourceOf(far, sql.formatted(2000, ++calls), "2000").equals("postgres")
+                  || !sourceOf(far, sql.formatted(3, ++calls), "3").equals("node")) {
+                return false;
+              }
+            }
+            return true;
+          });
     }
   }
 
   @Test
   void aValueThatStopsARunIsBlamedForIt() throws Exception {
-    String sql = "SELECT to_char(at, 'FMRM') FROM item WHERE id = 1 AND id > -";
+    // Each try has a shape of its own, so the blame has to come with a shape's first call.
+    String sql = "SELECT to_char(at, 'FMRM') FROM item shape";
     try (Session far = fronted.far()) {
       Eventually.expect(
           "the pattern to be blamed",
-          () ->
-              sourceOf(far, sql + ++calls, "I").equals("postgres")
-                  && hasReason(far, "%to_char%", "this pattern of to_char"));
+          () -> {
+            assertEquals("postgres", sourceOf(far, sql + ++calls + " WHERE id = 1", "I"));
+            return hasReason(far, "%to_char%", "this pattern of to_char");
+          });
     }
   }
 
@@ -79,6 +90,6 @@ class SlowPlansTest {
     String sql =
         "SELECT count(*) FROM tidemark.queries WHERE query LIKE '%s' AND why_not_local LIKE '%%%s%%'"
             .formatted(query, reason);
-    return far.read(sql).equals("1");
+    return !far.read(sql).equals("0");
   }
 }
