@@ -114,7 +114,8 @@ The first twelve are faults of the last release.
 | `falling-back-without-limit` | 2 | `SERVICE_RETURNS` |
 | `copy-overwrites-stream` | 20 | `RESULT_MATCHES_LABEL` |
 | `own-token-doubted` | 97 | `ERROR_HAS_CAUSE` |
-| `empty-catalog-proves` | 139 | `ERROR_MEANS_NOT_COMMITTED` |
+| `empty-catalog-proves`, since deleted with its code | 139 | `ERROR_MEANS_NOT_COMMITTED` |
+| `lost-read-in-doubt` | 6 | `ERROR_HAS_CAUSE` |
 | `purge-lost` | 306 | `RESULT_MATCHES_LABEL` |
 | `moved-row-not-compared` | 4,298, before it was mended | `RESULT_MATCHES_LABEL` |
 

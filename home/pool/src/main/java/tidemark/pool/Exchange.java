@@ -209,6 +209,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         cancel.onSending();
         transcript().add(message);
         connection.send(message);
+        keepFromIdling(message);
       }
       return true;
     }
@@ -299,6 +300,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       }
       preparations.hideShared(transcript(), true);
       endGroup(clearances.inQuery(message));
+      keepFromIdling(message);
     } else {
       presumed.dropNext();
       dropsPieces = true;
@@ -376,6 +378,16 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
           }
         });
     return true;
+  }
+
+  /**
+   * A message that has no answer stops PostgreSQL's clock for a client that is idle in a
+   * transaction.
+   */
+  private void keepFromIdling(FramedMessage query) {
+    if (isInOurBlock && query.isLast()) {
+      connection.send(FramedMessage.FLUSH);
+    }
   }
 
   private void endOurBlock(boolean hasSucceeded) {

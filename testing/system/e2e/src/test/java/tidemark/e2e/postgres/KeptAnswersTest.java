@@ -372,20 +372,20 @@ class KeptAnswersTest {
 
   @Test
   void preparingManyStatementsAtOnceNeedsOneTripForAllSessions() throws Exception {
-    FramedMessage write = RawClient.parse("w", "UPDATE other SET n = n + $1 WHERE false");
+    FramedMessage passed = RawClient.parse("w", "SELECT n + $1, random() FROM other WHERE false");
     FramedMessage[] good = {
       RawClient.parse("b", "BEGIN"),
-      write,
+      passed,
       FramedMessage.about('D', 'S', "w"),
       RawClient.parse("r", "SELECT id FROM item WHERE id = $1"),
-      RawClient.parse("d", "DELETE FROM other WHERE false RETURNING n"),
+      RawClient.parse("d", "SELECT random() FROM other"),
       SYNC
     };
     FramedMessage[] use = {RawClient.bind("", "w", "1"), RawClient.execute("", 0), SYNC};
     FramedMessage[] bad = {
-      RawClient.parse("first", "UPDATE other SET n = 0 WHERE false"),
-      RawClient.parse("second", "UPDATE other SET nothing = 0"),
-      RawClient.parse("third", "UPDATE other SET n = 1 WHERE false"),
+      RawClient.parse("first", "SELECT 0, random() FROM other"),
+      RawClient.parse("second", "SELECT nothing, random() FROM other"),
+      RawClient.parse("third", "SELECT 1, random() FROM other"),
       SYNC
     };
     Eventually.expect(

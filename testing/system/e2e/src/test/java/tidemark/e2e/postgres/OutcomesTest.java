@@ -433,6 +433,49 @@ class OutcomesTest {
   }
 
   @Test
+  @KnownBug(failsWith = "expected: <\\[1]> but was: <\\[42501]>")
+  void aPreparedReadOutlastsItsRolesRightToTheSchema() throws Exception {
+    fronted.direct("CREATE ROLE clerk; GRANT clerk TO app");
+    last(
+        client,
+        "CREATE SCHEMA vault; CREATE TABLE vault.box (id int PRIMARY KEY); INSERT INTO vault.box VALUES (1); GRANT SELECT ON vault.box TO clerk");
+    fronted.awaitLocal("SELECT id FROM vault.box");
+    last(client, "SELECT id FROM vault.box");
+    client.exchange(parse("box", "SELECT id FROM vault.box"), FramedMessage.SYNC);
+    last(client, "SET ROLE clerk");
+    client.send(bind("", "box"), execute("", 0), FramedMessage.SYNC);
+    assertEquals(List.of("1"), answers(client));
+  }
+
+  @Test
+  void aLoneQueryIsNeverIdleInATransaction() throws Exception {
+    last(client, "CREATE VIEW slow AS SELECT 1 AS n");
+    last(client, "SET idle_in_transaction_session_timeout = '1s'");
+    try (Session migration = fronted.admin()) {
+      migration
+          .jdbc()
+          .createStatement()
+          .execute("BEGIN; CREATE OR REPLACE VIEW slow AS SELECT visit() AS n");
+      client.send(query("SELECT n, random() FROM slow"));
+      Eventually.expect(
+          "the query to wait",
+          () -> fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("1"));
+      // Home holds back the commit until the cache has heard its objection.
+      fronted.cluster().fault("pause", Fronted.FAR);
+      migration.jdbc().createStatement().execute("COMMIT; SELECT pg_sleep(1.2)");
+    } finally {
+      fronted.cluster().fault("resume", Fronted.FAR);
+    }
+    assertEquals(List.of("1"), answers(client));
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <t> but was: <f>")
+  void aLoneQueryBeginsWithItsTransaction() throws Exception {
+    assertEquals("t", last(client, "SELECT now() = statement_timestamp() AND random() < 2"));
+  }
+
+  @Test
   void aProcedureMayCommitAfterAParseAndAFlush() throws Exception {
     client.send(parse("read", READ), FramedMessage.FLUSH);
     client.until("1");

@@ -26,6 +26,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
+import tidemark.testkit.KnownBug;
 
 /** Tokens and staleness bounds, when they come and go with statements that are passed through. */
 class PassedTokensTest {
@@ -456,6 +457,18 @@ class PassedTokensTest {
     stallAndWrite();
     last(client, PASSED);
     requireCovers(tokenOf(client));
+  }
+
+  @Test
+  @KnownBug(failsWith = "but was: <40001>")
+  void anImportedSnapshotTakesATokenThatIsOlderThanItself() throws Exception {
+    String written = last(client, WRITE);
+    last(client, "SET tidemark.token = '%s'".formatted(tokenOf(client)));
+    String name = last(guest, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()");
+    last(
+        client,
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'".formatted(name));
+    assertEquals(written, last(client, READ));
   }
 
   @Test

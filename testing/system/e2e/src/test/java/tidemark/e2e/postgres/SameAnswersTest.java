@@ -518,9 +518,9 @@ class SameAnswersTest {
   }
 
   @Test
-  void aWriteThatIsDescribedFirstCrossesOnce() throws Exception {
+  void aQueryThatIsDescribedFirstCrossesOnce() throws Exception {
     FramedMessage[] describe = {
-      parse("", "UPDATE described SET n = $1 RETURNING n"), about('D', 'S', ""), SYNC
+      parse("", "SELECT n FROM described WHERE n = $1 AND random() < 2"), about('D', 'S', ""), SYNC
     };
     fronted.direct("CREATE TABLE described (n int); ALTER TABLE described OWNER TO app");
     try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app");

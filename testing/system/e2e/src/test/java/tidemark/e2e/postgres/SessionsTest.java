@@ -471,7 +471,9 @@ class SessionsTest {
       {"08006", "", "BEGIN; DELETE FROM unlogged"},
       {"08007", "", "SELECT 1 / 0 FROM pg_class; BEGIN", "DELETE FROM unlogged"},
       {"72000", "", "SELECT uncounted(), pg_backend_pid()"},
-      {"72000", "", "SET ROLE app", "BEGIN; TABLE unlogged; COMMIT"}
+      {"72000", "", "SET ROLE app", "TABLE unlogged"},
+      // The lock may be a migration's that makes it write, and home cannot hold back this COMMIT.
+      {"08007", "", "BEGIN; TABLE unlogged; COMMIT"}
     };
     for (List<String[]> some : Stream.of(cases).gather(Gatherers.windowFixed(POOL_SIZE)).toList()) {
       List<RawClient> clients = new ArrayList<>();
