@@ -23,5 +23,6 @@ All ran at full speed again afterwards.
 
 The same tester paused 150 clients in a `COPY TO`. Home grew to 3.3 GB in under four minutes, and an ordinary bulk update then ended it with `OutOfMemoryError`. The 96 MB were for each connection, and outside every budget.
 Each may now hold 1 MB, and beyond that all share a thirty-second of the heap, or 96 MB if that is less. `SipsTest.stalledReadersShareOneBudget` shows it.
+In a rerun of the tester's crowd and updates, home lived, and 178 copies were still running after 275 s.
 
 **Tests.** `SipsTest` runs a reader of 4 KB a second for a day of simulated time. `SessionDetailsTest.postgresDoesNotTakeAClientThatStopsReadingForASilentHome` now stalls for long enough to need the small sips on a real socket.
