@@ -104,7 +104,7 @@ class FormerPrimaryTest extends MirrorTest {
 
   @Test
   void losesItsSlotOnceThatHasRestedOnTheStandby() throws Exception {
-    comeBackAsAStandbyWithTheSlot();
+    comeBackAsAStandbyWithTheSlot(0);
     AtomicLong nanos = new AtomicLong();
     StandbySlot chore = new StandbySlot(nanos::get);
     Link link = closing(Link.open(url()));
@@ -116,16 +116,28 @@ class FormerPrimaryTest extends MirrorTest {
   }
 
   @Test
+  void losesItsSlotAtOnceIfThatIsOverItsLimit() throws Exception {
+    configure("max_slot_wal_keep_size", "-1");
+    configure("max_wal_size", "32MB");
+    comeBackAsAStandbyWithTheSlot(18);
+    new StandbySlot(() -> 0).run(closing(Link.open(url())));
+    assertEquals("0", app.select(SLOTS));
+  }
+
+  @Test
   void losesItsSlotWhenTidemarkIsRemoved() throws Exception {
-    comeBackAsAStandbyWithTheSlot();
+    comeBackAsAStandbyWithTheSlot(0);
     assertTrue(Installation.removeFromStandbys(url(), _ -> {}));
     assertEquals("0", app.select(SLOTS));
   }
 
-  private void comeBackAsAStandbyWithTheSlot() throws Exception {
+  private void comeBackAsAStandbyWithTheSlot(int laterSegments) throws Exception {
     discardServerAfterwards();
     serveSmallTable();
     home.close();
+    for (int i = 0; i < laterSegments; i++) {
+      administer("SELECT pg_logical_emit_message(false, 'filler', '')", "SELECT pg_switch_wal()");
+    }
     server.stop();
     Path signal = Files.createFile(server.data().resolve("standby.signal"));
     Files.setOwner(signal, Files.getOwner(server.data()));
