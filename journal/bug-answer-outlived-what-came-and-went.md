@@ -13,13 +13,13 @@ after `BYPASSRLS`, `SUPERUSER` and a permissive policy, and a sum kept the rows 
 | Have the pool say under which catalog the query ran | Its looks have the same blind spot. |
 | **End what each kind of trace can bear on** | Chosen. |
 
-**Fix.** [A role's trace](bug-role-changed-and-put-back.md) ends all kept answers, and a policy's those of tables with row-level security. The wire of relations now also ends those of every table that has had a partition or a child.
-A first child alters its parent's own row, which the hash shows.
+**Fix.** [A role's trace](bug-role-changed-and-put-back.md) ends all kept answers, and a policy's those of tables with row-level security. [A partition's or a child's](bug-partition-that-came-and-went.md) ends its parent's.
+At first the wire of relations ended those of every partitioned table, and a tester found that 13 temporary tables a second then left only 14% of such reads in the site.
 
 With only the first two, the tester's script passed, which misled us for a while: the pool had come to keep no answer of the first query after a migration. Asking twice showed the bug again.
 
 **What is left.** By reading, a cast or a security label that is made and dropped within one seal still leaves no trace.
 
-**Cost.** The kept answers of a partitioned table end at any change to any relation, a temporary table or an `ANALYZE` included. Results that the site makes itself do not.
+**Cost.** That of the traces.
 
 **Test.** `KeptAnswersTest.anAnswerEndsWithWhatCameAndWent`.

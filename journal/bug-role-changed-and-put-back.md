@@ -27,6 +27,10 @@ A change of the memberships counts only if their index also has a dead entry of 
 The first version let the reading connection's own glance ask them too, which wiped out the trace. With `track_counts` off, tables with row-level security are passed through, and no answer of PostgreSQL's is kept beyond a seal,
 since a function that came and went cannot be seen either. A policy that came and went now also ends the kept answers of guarded tables.
 
-**Cost.** A new password, or a membership that is taken from a role which still exists, now ends all kept answers. Each heartbeat looks up every role's name in its process's cache.
+A tester of this fix then changed passwords 190 times a second, and under 8% of an unrelated table's reads stayed in the site: a seal that could not wait withheld every table for any trace. It now does so only for a
+superuser's, or on PostgreSQL 15 for that of a role which inherits. Any other withholds only the tables with row-level security. The questions also left the reading's snapshot, in which a dropped role had counted as changed.
+
+**Cost.** With 20,000 roles, that tester's read after a write took 90 ms, against 40 before, and 260 ms after a temporary table. With 2,000 roles and 1,000 tables with policies the latter was 94 ms, against 38.
+A new password, or a membership that is taken from a role which still exists, now ends all kept answers. Each heartbeat looks up every role's name in its process's cache.
 
 **Tests.** `SteadyMigrationsTest.norWhileARoleWasOtherwise` and `aTableWhosePoliciesCannotBeWatchedIsPassedThrough`, and three more changes in `CatalogChangesTest`.

@@ -213,7 +213,6 @@ public final class CatalogReader {
     Batch batch = new Batch();
     String describedIds = arrayOf(described.stream());
     Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch, describedIds);
-    Supplier<String> roleChanges = roleTraces.ask(batch);
     batch.execute(
         """
         SELECT set_config('tidemark.changed', ?, true) IS NULL,
@@ -240,6 +239,7 @@ public final class CatalogReader {
     Supplier<List<Name>> indexes = names.list(batch, ordered.formatted("IN"), row -> name(row, 1));
     RoutineReader routines = new RoutineReader(batch, code);
     batch.execute("COMMIT");
+    Supplier<String> roleChanges = roleTraces.ask(batch);
     List<String> tracesAfter = TableTraces.ask(batch);
     batch.run(link);
 
@@ -270,7 +270,11 @@ public final class CatalogReader {
             roleChanges.get()
                 + TableTraces.between(tracesBefore, tracesAfter)
                 + sighting.get().hash()),
-        roleChanges.get() + ground.get() + " " + RoutineReader.withoutTables(code.version()),
+        roleTraces.mightyChanges()
+            + " "
+            + ground.get()
+            + " "
+            + RoutineReader.withoutTables(code.version()),
         sighting.get().snapshot(),
         StoredQueries.NONE);
   }

@@ -17,7 +17,7 @@ import tidemark.postgres.connect.Link;
  * memberships at a change to any, and one that has gone leaves an entry in the catalog's index, as
  * with {@link TableTraces}.
  */
-final class RoleTraces {
+public final class RoleTraces {
   /** Nothing else on the connection may look a role up by its name, but for a built-in one. */
   private static final String NAME_QUESTION = "to_regrole(quote_ident(rolname))";
 
@@ -47,18 +47,21 @@ final class RoleTraces {
       """
           .formatted(MEMBERSHIP_WIRE, ENTRIES_MET);
 
-  /** A null puts the settings back. */
-  private static final String OTHER_SCANS =
-      "SELECT set_config('enable_seqscan', %1$s, true), set_config('enable_bitmapscan', %1$s, true)";
+  /** A role whose attributes give it rights to tables that have no policies. */
+  private static final String IS_MIGHTY =
+      """
+      (rolsuper OR (current_setting('server_version_num')::int < 160000 AND oid IN (
+        SELECT member FROM pg_auth_members UNION ALL SELECT datdba FROM pg_database)))
+      """;
 
   private static final String IS_KNOWN = "oid IN (SELECT unnest(?::text::oid[]))";
 
   private static final String ASK_AGAIN =
       """
       EXPLAIN (ANALYZE, BUFFERS, TIMING off, FORMAT JSON)
-      SELECT count(%s) FROM pg_roles WHERE %s
+      SELECT count(%s) FROM pg_roles WHERE %s AND %s = ?
       """
-          .formatted(NAME_QUESTION, IS_KNOWN);
+          .formatted(NAME_QUESTION, IS_KNOWN, IS_MIGHTY);
 
   private static final String ASK_AFTER_NEW =
       """
@@ -71,19 +74,40 @@ final class RoleTraces {
 
   private String knownRoles = "{}";
   private long changes;
+  private long mightyChanges;
 
   /**
-   * Gives a text that differs from the last if there may have been a change. It must come after the
-   * snapshot of the hash that it goes with.
+   * Gives a text that differs from the last if there may have been a change. It is a transaction,
+   * and must come after the snapshot of the hash that it goes with.
    */
   Supplier<String> ask(Batch batch) {
-    batch.each(ASK_AGAIN, row -> changes += hasLookedUp(row.getString(1)) ? 1 : 0, knownRoles);
+    batch.execute("BEGIN READ ONLY");
+    batch.each(
+        ASK_AGAIN, row -> mightyChanges += hasLookedUp(row.getString(1)) ? 1 : 0, knownRoles, true);
+    batch.each(
+        ASK_AGAIN, row -> changes += hasLookedUp(row.getString(1)) ? 1 : 0, knownRoles, false);
     batch.each(ASK_AFTER_NEW, row -> knownRoles = row.getString(1), knownRoles);
-    batch.execute(OTHER_SCANS.formatted("'off'"));
+    batch.execute("SET LOCAL enable_seqscan = off");
+    batch.execute("SET LOCAL enable_bitmapscan = off");
     batch.each(
         MEMBERSHIPS, row -> changes += Wire.hasTripped(row, 1) && row.getLong(4) != 0 ? 1 : 0);
-    batch.execute(OTHER_SCANS.formatted("NULL"));
-    return () -> changes + " ";
+    batch.execute("COMMIT");
+    return () -> changes + mightyChanges + " ";
+  }
+
+  /** How many of those changes may have borne on tables that have no policies. */
+  long mightyChanges() {
+    return mightyChanges;
+  }
+
+  /** Whether any role may have been otherwise than two readings show. */
+  public static boolean areBetween(ServerCatalog earlier, ServerCatalog later) {
+    return !countIn(earlier).equals(countIn(later));
+  }
+
+  private static String countIn(ServerCatalog catalog) {
+    String traces = TableTraces.in(catalog.fingerprint());
+    return traces.substring(0, traces.indexOf(' ') + 1);
   }
 
   String ask(Link link) throws SQLException {

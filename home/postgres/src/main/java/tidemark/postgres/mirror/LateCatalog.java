@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.postgres.catalog.RoleTraces;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
@@ -28,12 +29,14 @@ final class LateCatalog {
         || later.views().stream().anyMatch(view -> uncovered.contains(view.name().name()))) {
       return later.tables().keySet();
     }
+    boolean haveRolesStirred = RoleTraces.areBetween(earlier, later);
     Set<Long> traced = TableTraces.tablesBetween(earlier, later);
     return later.tables().values().stream()
         .filter(
             table ->
                 table != earlier.tables().get(table.oid())
                     || traced.contains(table.oid())
+                    || (haveRolesStirred && table.hasRowSecurity())
                     || uncovered.contains(table.name().name()))
         .map(Relation::oid)
         .collect(Collectors.toSet());

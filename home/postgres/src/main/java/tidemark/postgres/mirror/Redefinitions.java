@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import tidemark.log.Touch;
+import tidemark.postgres.catalog.RoleTraces;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.catalog.ServerCatalog.Role;
@@ -32,7 +33,7 @@ final class Redefinitions {
   /** Takes one reading of the catalog, and the one before it by the same reader. */
   @SuppressWarnings("ReferenceEquality") // A table that was altered and put back is another object.
   void add(ServerCatalog earlier, ServerCatalog later) {
-    isWide |= !earlier.ground().equals(later.ground());
+    isWide |= !earlier.ground().equals(later.ground()) || RoleTraces.areBetween(earlier, later);
     for (Role role : earlier.roles().values()) {
       Role now = later.roles().get(role.oid());
       if (now == null) {

@@ -49,7 +49,7 @@ record StoreTarget(Feed.Stream source, Tables tables, Intake intake, Mirror.Coun
     Tables.Batch batch =
         tables.gather(place.walOffset(), Objects.requireNonNull(place.anchor()).xid());
     long micros = source.takeMicros();
-    List<Integer> stirred = source.takeStirs().stream().flatMap(this::touchesOf).toList();
+    List<Integer> stirred = source.takeStirs().stream().map(StoreTarget::touchOf).toList();
     while (true) {
       List<Integer> touched =
           Stream.concat(stirred.stream(), batch.touched().stream()).distinct().toList();
@@ -74,10 +74,10 @@ record StoreTarget(Feed.Stream source, Tables tables, Intake intake, Mirror.Coun
     counters.seals().increment();
   }
 
-  private Stream<Integer> touchesOf(Tripwires.Stir stir) {
+  private static int touchOf(Tripwires.Stir stir) {
     return switch (stir) {
-      case RELATIONS -> Stream.concat(Stream.of(Touch.RELATIONS), tables.parents());
-      case ROUTINES -> Stream.of(Touch.CATALOG);
+      case RELATIONS -> Touch.RELATIONS;
+      case ROUTINES -> Touch.CATALOG;
     };
   }
 }

@@ -195,13 +195,6 @@ final class Tables {
     isRearranged = true;
   }
 
-  /** The ids of those of which a relation that came and went may have been a part. */
-  Stream<Integer> parents() {
-    return all.stream()
-        .filter(table -> table.isCopied() && table.stored().source().table().hasHadChildren())
-        .map(table -> table.table().primaryKey().id());
-  }
-
   ServerCatalog server() {
     return server;
   }
@@ -437,9 +430,9 @@ final class Tables {
               table.name(),
               done.comparedRows(),
               done.correctedRows());
+          joinedNanos = nowNanos;
         }
         isRearranged = true;
-        joinedNanos = nowNanos;
       }
     } catch (SqlException e) {
       setBack(table, e);

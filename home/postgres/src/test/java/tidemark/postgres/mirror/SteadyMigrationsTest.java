@@ -33,7 +33,7 @@ class SteadyMigrationsTest extends MirrorTest {
 
   @Test
   void noLaterDefinitionMeetsEarlierRows() throws Exception {
-    administer("CREATE ROLE guest", "CREATE ROLE staff");
+    administer("CREATE ROLE guest", "CREATE ROLE staff", "CREATE ROLE chief SUPERUSER");
     makeSmallTable();
     app.run(
         "CREATE SCHEMA front; CREATE TABLE front.t (); CREATE VIEW v AS SELECT n FROM t",
@@ -49,8 +49,12 @@ class SteadyMigrationsTest extends MirrorTest {
             superuser,
             "CREATE TEMP VIEW own AS SELECT 1; CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1"));
     assertMirrored(ROW);
+    assertEquals(
+        "12", readAheadOf(superuser, "ALTER ROLE guest PASSWORD 'new'; DROP ROLE newcomer"));
+    assertMirrored(ROW);
     for (String migration :
         new String[] {
+          "ALTER ROLE chief NOSUPERUSER; ALTER ROLE chief SUPERUSER",
           "CREATE OR REPLACE VIEW v AS SELECT n - 1 AS n FROM t",
           "GRANT USAGE ON SCHEMA front TO guest",
           "GRANT staff TO guest",
@@ -62,6 +66,10 @@ class SteadyMigrationsTest extends MirrorTest {
       assertNull(readAheadOf(superuser, migration), migration);
       assertMirrored(ROW);
     }
+    app.run("ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+    Wait.until("the table", () -> !sealedValue().equals("passed through"));
+    home.prove();
+    assertNull(readAheadOf(superuser, "ALTER ROLE staff BYPASSRLS; ALTER ROLE staff NOBYPASSRLS"));
     assertEquals(3, home.count("postgres_copied_rows"));
   }
 
