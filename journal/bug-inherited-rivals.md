@@ -34,4 +34,5 @@ and adds little to the second check.
 it is next wanted. A query that gains or loses a rival has its results made again. We did not time either.
 
 **Tests.** `RacingPlansTest` compares every answer with PostgreSQL's through random migrations, on tables where rivals
-win. `ProofsOfOtherPlansTest` has the second and third checks by themselves.
+win. They include policies, renamed labels, and indexes of a large table that home puts off. CI runs two seeds, and
+`-Dseed=3 -Dseeds=24` found no difference either. `ProofsOfOtherPlansTest` has the second and third checks by themselves.

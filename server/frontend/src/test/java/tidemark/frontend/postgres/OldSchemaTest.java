@@ -69,6 +69,16 @@ class OldSchemaTest extends WireTest {
   }
 
   @Test
+  void butNotOneOfAReadThatWasDescribedWithTheOldType() {
+    dateBecomesTimestamp();
+    client.parse("s", BY_X).describe('S', "s").sync().send();
+    backend.holding = true;
+    String early = client.call("s", NOON).call("s", "2027-03-01").sync().send();
+    backend.release();
+    assertEquals("2 E(0A000) Z(I)", (early + " " + client.receive()).strip());
+  }
+
+  @Test
   void aWholeTransactionGoesAgainAndCommitsOnce() {
     integerBecomesText();
     assertEquals(

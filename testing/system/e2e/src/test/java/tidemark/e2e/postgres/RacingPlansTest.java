@@ -3,12 +3,14 @@ package tidemark.e2e.postgres;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.testkit.Postgres;
@@ -16,7 +18,9 @@ import tidemark.testkit.Postgres;
 /**
  * Keeps results through random migrations and writes, on tables so large and so skewed that rival
  * plans win, and compares every answer with PostgreSQL's. A cache that holds no rows gets all its
- * results from home, which plans afresh where the cache has inherited its plans.
+ * results from home, which plans afresh where the cache has inherited its plans. The offers are
+ * many and have been searched often, so home puts off each of their indexes until PostgreSQL has
+ * used it.
  */
 class RacingPlansTest {
   private static final String SCHEMA =
@@ -27,11 +31,15 @@ class RacingPlansTest {
         CASE WHEN g IN (100, 200) THEN 777 ELSE g % 100 END, g, 100, 'new' FROM generate_series(1, 20000) g;
       CREATE TABLE offer (id int PRIMARY KEY, item int, campaign int, price int);
       INSERT INTO offer SELECT g, g, g % 20, 100 FROM generate_series(1, 20000) g;
+      INSERT INTO offer SELECT 100000 + g, 1 + g % 20000, 1 + g % 19, 100 FROM generate_series(1, 32000) g;
       CREATE INDEX item_shop ON item (shop);
       CREATE INDEX item_day ON item (day);
       CREATE INDEX offer_item ON offer (item);
       CREATE INDEX offer_campaign ON offer (campaign);
       ANALYZE;
+      GRANT SELECT ON item, offer TO PUBLIC;
+      SELECT count((SELECT price FROM offer WHERE id = g)) FROM generate_series(1, 100000) g;
+      SELECT pg_stat_force_next_flush();
       """;
 
   /** Each takes a shop. The first has half of all items, and the others have ten. */
@@ -63,16 +71,46 @@ class RacingPlansTest {
   private static final List<String> FIRST_MIGRATIONS =
       List.of("DROP INDEX item_day", "CREATE INDEX item_brand ON item (brand)");
 
+  /** Each run has these after those, whatever its seed. */
+  private static final List<Migration> NEXT_KINDS =
+      List.of(Migration.POLICY, Migration.RENAMED_LABEL);
+
+  private static final List<String> POLICIES =
+      List.of("brand <> 7", "state <> 'sold' OR shop = 3", "day % 3 <> 0");
+
+  private enum Migration {
+    NEW_INDEX,
+    DROPPED_INDEX,
+    REPLACED_INDEX,
+    NEW_COLUMN,
+    DROPPED_COLUMN,
+    NEW_TYPE,
+    NEW_LABEL,
+    RENAMED_LABEL,
+    POLICY,
+    NO_POLICIES
+  }
+
   private static final int STEPS = Integer.getInteger("steps", 20);
 
-  private final long seed = Long.getLong("seed", 1);
-  private final SplittableRandom random = new SplittableRandom(seed);
+  private static final long FIRST_SEED = Long.getLong("seed", 1);
+  private static final int SEEDS = Integer.getInteger("seeds", 2);
+
   private final List<String> history = new ArrayList<>();
+  private SplittableRandom random = new SplittableRandom(0);
+  private String firstLabel = "new";
   private int labels;
 
+  static LongStream seeds() {
+    return LongStream.range(FIRST_SEED, FIRST_SEED + SEEDS);
+  }
+
+  /** The cache holds rows if the seed is odd. */
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void noResultOutlivesAWrite(boolean holdsRows, @TempDir Path dir) throws Exception {
+  @MethodSource("seeds")
+  void noResultOutlivesAWrite(long seed, @TempDir Path dir) throws Exception {
+    random = new SplittableRandom(seed);
+    history.add("seed " + seed);
     try (Fronted fronted =
             Fronted.start(
                 dir,
@@ -81,46 +119,78 @@ class RacingPlansTest {
                 2,
                 8,
                 SCHEMA,
-                "--cache-flag=--hold-rows=" + holdsRows);
-        Session direct = fronted.admin();
-        Session open = fronted.admin();
-        Session far = fronted.far()) {
-      compareAll(direct, far);
-      for (int step = 0; step < STEPS; step++) {
-        String migration =
-            step < FIRST_MIGRATIONS.size() ? FIRST_MIGRATIONS.get(step) : migration();
-        // A migration would wait for a transaction that has written its table.
-        run(open, "BEGIN");
-        run(open, migration.contains("offer") ? writeOfItems() : writeOfOffers());
-        run(direct, migration);
-        run(direct, migration.contains("offer") ? writeOfOffers() : writeOfItems());
+                "--cache-flag=--hold-rows=" + (seed % 2 == 1));
+        Session admin = fronted.admin();
+        Session open = fronted.admin()) {
+      run(admin, "CREATE ROLE reader LOGIN PASSWORD 'secret'");
+      try (Session direct = reader(fronted.server().port());
+          Session far = reader(fronted.port(Fronted.FAR))) {
         compareAll(direct, far);
-        run(open, random.nextInt(4) == 0 ? "ROLLBACK" : "COMMIT");
-        for (int round = 0; round < 2; round++) {
-          run(direct, writeOfItems());
-          run(direct, writeOfOffers());
+        for (int step = 0; step < STEPS; step++) {
+          String migration = migrationAt(step);
+          // A migration would wait for a transaction that has written its table.
+          run(open, "BEGIN");
+          run(open, migration.contains("offer") ? writeOfItems() : writeOfOffers());
+          run(admin, migration);
+          run(admin, migration.contains("offer") ? writeOfOffers() : writeOfItems());
           compareAll(direct, far);
+          run(open, random.nextInt(4) == 0 ? "ROLLBACK" : "COMMIT");
+          for (int round = 0; round < 2; round++) {
+            run(admin, writeOfItems());
+            run(admin, writeOfOffers());
+            compareAll(direct, far);
+          }
         }
       }
     }
   }
 
-  private String migration() {
+  /** Policies do not bind the owner. */
+  private static Session reader(int port) throws SQLException {
+    return new Session(Fronted.connect(port, "shop", "reader", "secret"));
+  }
+
+  private String migrationAt(int step) {
+    int next = step - FIRST_MIGRATIONS.size();
+    if (next < 0) {
+      return FIRST_MIGRATIONS.get(step);
+    }
+    if (next < NEXT_KINDS.size()) {
+      return migration(NEXT_KINDS.get(next));
+    }
+    return migration(
+        random.nextInt(5) < 2
+            ? pick(List.of(Migration.NEW_INDEX, Migration.DROPPED_INDEX))
+            : pick(List.of(Migration.values())));
+  }
+
+  private String migration(Migration kind) {
     String index = pick(INDEXES);
     String name = index.substring(0, index.indexOf(' '));
     String table = pick(List.of("item", "offer"));
     String leading = table.equals("item") ? pick(List.of("day", "brand")) : "price";
-    return switch (random.nextInt(12)) {
-      case 0, 1, 2, 3 -> "CREATE INDEX IF NOT EXISTS " + index;
-      case 4, 5, 6 -> "DROP INDEX IF EXISTS " + name;
-      case 7 -> "DROP INDEX IF EXISTS %s; CREATE INDEX %s".formatted(name, index);
-      case 8 ->
+    return switch (kind) {
+      case NEW_INDEX -> "CREATE INDEX IF NOT EXISTS " + index;
+      case DROPPED_INDEX -> "DROP INDEX IF EXISTS " + name;
+      case REPLACED_INDEX -> "DROP INDEX IF EXISTS %s; CREATE INDEX %s".formatted(name, index);
+      case NEW_COLUMN ->
           "ALTER TABLE %1$s ADD IF NOT EXISTS extra int DEFAULT 1; CREATE INDEX ON %1$s (%2$s, extra)"
               .formatted(table, leading);
-      case 9 -> "ALTER TABLE %s DROP IF EXISTS extra".formatted(table);
-      case 10 ->
+      case DROPPED_COLUMN -> "ALTER TABLE %s DROP IF EXISTS extra".formatted(table);
+      case NEW_TYPE ->
           "ALTER TABLE %s ALTER price TYPE %s".formatted(table, pick(List.of("int", "bigint")));
-      default -> "ALTER TYPE state ADD VALUE 'label%d'".formatted(labels++);
+      case NEW_LABEL -> "ALTER TYPE state ADD VALUE 'label%d'".formatted(labels++);
+      case RENAMED_LABEL -> {
+        String old = firstLabel;
+        firstLabel = "label" + labels++;
+        yield "ALTER TYPE state RENAME VALUE '%s' TO '%s'".formatted(old, firstLabel);
+      }
+      case POLICY ->
+          """
+          ALTER TABLE item ENABLE ROW LEVEL SECURITY; DROP POLICY IF EXISTS shown ON item;
+          CREATE POLICY shown ON item USING (%s)"""
+              .formatted(pick(POLICIES));
+      case NO_POLICIES -> "ALTER TABLE item DISABLE ROW LEVEL SECURITY";
     };
   }
 
@@ -163,10 +233,7 @@ class RacingPlansTest {
         Eventually.expect(
             "an answer to " + sql + " without PostgreSQL",
             () -> {
-              assertEquals(
-                  expected,
-                  far.read(sql),
-                  () -> "seed %d: %s after %s".formatted(seed, sql, history));
+              assertEquals(expected, far.read(sql), () -> sql + " after " + history);
               return !far.source().equals("postgres");
             });
       }
