@@ -7,17 +7,24 @@ went to the new server, and the mirror stayed on the old. Sessions did not see t
 
 **Cause.** We took a host for a server. Only URLs with several hosts were watched, and only over connections that stayed open.
 
-**Fix.** Every connection of home's own or of the pool asks which run of which server it has reached. One that finds another primary than
+**Fix.** Every connection of home's own or of the pool asks which run of which server it has reached. One of home's own that finds another primary than
 the host last led to closes all connections to that one, so the mirror starts again on the new server. For a minute the old server is refused,
 since a cached name may lead back to it. Copies and repairs read only from the server that is followed. An idle pool would never dial, so each home node also opens a connection every second.
 
 The roll call now compares those servers too, and not only when two URLs share no host. So a home node whose `localhost` is another PostgreSQL
 than the others' takes no part. It used to ask PostgreSQL during the roll call, which a silent server would have held up.
 
+A tester broke the first form of this in three ways.
+
+- The latest dial won. So an address that strayed to a former primary for a moment had home leave the real one for a minute, and confirm writes on the wrong one. A lower timeline is now refused until the
+  address has not led to the higher for a minute. If it goes to and fro on one timeline, neither server is used.
+- A watch kept its connection to a standby whose name had moved. Each listed host is now dialled every second too.
+- Each dial ended with a reset, which PostgreSQL logged. It now says goodbye.
+
 **What is left.** For up to a second after the move, a home node that has not dialled since can confirm a write on the old server. Only a
 new connection for each write would close that, and any direct client with an open connection has the same gap for ever.
 
-**Cost.** One login a second from each home node, which `log_connections` shows. An address that is moved back within a minute to a
+**Cost.** One login a second from each home node, and one more to each host if there are several, which `log_connections` shows. A server of a lower timeline at the same address, as after a restore, is refused for up to a minute. An address that is moved back within a minute to a
 server that has not restarted is refused until that minute is over.
 
 **Tests.** `FormerPrimaryTest.isLeftOnceItsAddressLeadsToItsSuccessor`, `SuccessionTest`, and `ClusterIdentityTest.mirrorsMustLeadToOneDatabaseEvenAfterAnOrderlyStop`.

@@ -40,6 +40,14 @@ puts copies back on purpose, beside running caches, must run `rebuild`.
 **Tests.** In `ClusterIdentityTest`, `twoDisksThatTheThirdHasSeenFurtherOnWaitUntilOneIsPutRight` and
 `theTokenOfACommitThatAnOldCopyLacksFailsAlsoAfterARebuild`. In `OperatorSlipsTest`, `anOldCopyOfHomeStopsWhenACacheHasSeenMoreUntilItIsRebuilt`.
 
+## What a tester found, and is open
+
+With three replicas, listening ends at one that has followed another, and is counted from its own start. So when the first leader stops, or the third replica starts late, a few writes are confirmed and reads answered before the
+cache is heard. It should end only when a leader has itself listened. That has not been tried.
+
+The set-back leader has by then opened a later term. A replica that took that in will overwrite the newest folders' logs if they are put back beside it, which lost a confirmed commit in the tester's run. The error and the manual
+now say to empty every other folder. Keeping such a term from outranking them has not been tried.
+
 ## What has no fix
 
 Suppose that no node which home can reach has seen anything later than the copies. Take a second run, in which the replicas simply

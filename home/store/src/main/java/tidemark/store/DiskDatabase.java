@@ -167,7 +167,7 @@ public final class DiskDatabase implements AutoCloseable {
   public void standAsideAsSetBack(String witness) {
     if (verdict == null) {
       String why =
-          "%s has seen later commits than its folder holds, so that is an earlier copy. Put the newest folders back, or accept the loss with `tidemark rebuild`"
+          "%s has seen later commits than its folder holds, so that is an earlier copy. Put the newest folders back and empty every other, which would overwrite them, or accept the loss with `tidemark rebuild`"
               .formatted(witness);
       standAside(why);
       watchers.execute(() -> directory.markDiverged(why));

@@ -348,7 +348,9 @@ class ClusterIdentityTest {
     setAside("db-3");
     cluster.upstreams.put("db-3", new Silent("shop", List.of("pg:5432"), "1"));
     cluster.start("db-3");
-    assertWaiting("started at 1) to mirror, but db-1 is given no PostgreSQL", "db-3");
+    assertWaiting(
+        "it is given pg:5432/shop (the server that started at 1) to mirror, but db-1 is given no PostgreSQL",
+        "db-3");
   }
 
   @Test

@@ -3,7 +3,9 @@ package tidemark.postgres.connect;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
@@ -53,6 +55,10 @@ public final class HostWatch implements AutoCloseable {
   private final PostgresUrl url;
   private final ScheduledExecutorService threads;
   private final AtomicInteger unseen;
+
+  /** The run of a server to which the newest connection to each host has led. */
+  private final Map<Host, String> newest = new ConcurrentHashMap<>();
+
   private final CompletableFuture<Boolean> hasDialled = new CompletableFuture<>();
   private final CompletableFuture<Boolean> allSeen = new CompletableFuture<>();
 
@@ -66,8 +72,9 @@ public final class HostWatch implements AutoCloseable {
     List<Host> hosts = url.hosts().size() > 1 ? url.hosts() : List.of();
     unseen = new AtomicInteger(hosts.size());
     // One is left for timeouts.
-    threads = url.machine().newThreads("postgres-watch", hosts.size() + 2);
+    threads = url.machine().newThreads("postgres-watch", 2 * hosts.size() + 2);
     hosts.forEach(host -> threads.execute(() -> watch(host, chores.get())));
+    hosts.forEach(host -> threads.execute(() -> trace(host)));
     try {
       url.machine().await(allSeen, hosts.isEmpty() ? Duration.ZERO : FIRST_LOOK);
       threads.execute(this::redial);
@@ -84,12 +91,30 @@ public final class HostWatch implements AutoCloseable {
       while (true) {
         try (Link link = Link.open(url)) {
           url.succession().onReached(link.primary());
+          link.hangUp();
         } catch (SQLException e) {
           LOG.debug("Cannot reach {}", url, e);
           url.succession().onReached("");
         }
         hasDialled.complete(true);
         url.machine().sleep(REDIAL_PERIOD);
+      }
+    } catch (InterruptedException _) {
+      // The watch is closed.
+    }
+  }
+
+  /** Lets the watch of a host know when its own connection is to the wrong server. */
+  private void trace(Host host) {
+    try {
+      while (true) {
+        url.machine().sleep(REDIAL_PERIOD);
+        try (Link link = Link.openUnguarded(url, host)) {
+          newest.put(host, link.serverStart());
+          link.hangUp();
+        } catch (SQLException e) {
+          LOG.debug("Cannot reach {}", host, e);
+        }
       }
     } catch (InterruptedException _) {
       // The watch is closed.
@@ -107,6 +132,8 @@ public final class HostWatch implements AutoCloseable {
         try (Link link = Link.openUnguarded(url, host)) {
           isLetIn = true;
           long system = system(link);
+          String server = link.serverStart();
+          newest.put(host, server);
           // The name of a host that has been replaced may come to stand for another server.
           for (boolean isWorthKeeping = true; isWorthKeeping; isFirst = false) {
             standby.beginLook();
@@ -114,7 +141,7 @@ public final class HostWatch implements AutoCloseable {
             long timeline = look.timeline;
             if (timeline != 0) {
               url.succession()
-                  .onPrimary(host, new Succession.Reign(system, timeline), look.followers);
+                  .onPrimary(host, server, new Succession.Reign(system, timeline), look.followers);
             } else {
               url.succession().onLook(host, Succession.Role.STANDBY);
             }
@@ -125,8 +152,10 @@ public final class HostWatch implements AutoCloseable {
               attempt(chore, link, host);
             }
             standby.rest(timeline == 0 ? STANDBY_PERIOD : PERIOD);
-            isWorthKeeping = timeline == 0 || url.succession().allows(host);
+            isWorthKeeping =
+                server.equals(newest.get(host)) && (timeline == 0 || url.succession().allows(host));
           }
+          standby.endLook(false);
         } catch (SQLException e) {
           LOG.debug("Cannot watch {}", host, e);
           url.succession().onLook(host, !isLetIn && isRefusal(e) ? Succession.Role.HIDDEN : null);
@@ -144,7 +173,9 @@ public final class HostWatch implements AutoCloseable {
   /** Whether it is the word of a server that is neither starting nor stopping. */
   private static boolean isRefusal(SQLException failure) {
     String state = failure.getSQLState();
-    return state != null && !state.startsWith("08") && !state.startsWith("57");
+    // The driver gives 08004 if it lacks the password that is asked for, or is refused TLS.
+    return state != null
+        && (state.equals("08004") || (!state.startsWith("08") && !state.startsWith("57")));
   }
 
   private static void attempt(Chore chore, Link link, Host host) {

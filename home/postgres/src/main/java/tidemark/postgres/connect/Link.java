@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
@@ -27,7 +28,10 @@ public final class Link implements AutoCloseable {
   private static final int SILENCE_SECONDS = 15;
 
   private static final String PRIMARY =
-      "SELECT extract(epoch FROM pg_postmaster_start_time())::text, pg_is_in_recovery()";
+      """
+      SELECT extract(epoch FROM pg_postmaster_start_time())::text, CASE WHEN pg_is_in_recovery() THEN 0
+        ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END
+      """;
 
   /**
    * These override the role's own settings. The timeouts free our locks if this process stalls, and
@@ -133,7 +137,7 @@ public final class Link implements AutoCloseable {
         if (url.succession().allows(host)) {
           Link link = connect(url, host, name, settings, properties);
           url.succession().enter(link, host, link::close);
-          link.identify();
+          link.identify(host);
           return link;
         }
       } catch (SQLException e) {
@@ -148,9 +152,14 @@ public final class Link implements AutoCloseable {
     throw failure;
   }
 
-  private void identify() throws SQLException {
+  private void identify(Host host) throws SQLException {
     try {
-      primary = one(PRIMARY, row -> row.getBoolean(2) ? "" : row.getString(1));
+      Map.Entry<String, Long> found =
+          one(PRIMARY, row -> Map.entry(row.getString(1), row.getLong(2)));
+      if (found.getValue() != 0) {
+        primary = found.getKey();
+        url.succession().onDialled(host, primary, found.getValue(), url.machine().nowNanos());
+      }
       if (!primary.isEmpty()
           && !url.succession().identify(this, primary, url.machine().nowNanos())) {
         throw displaced();
@@ -289,6 +298,11 @@ public final class Link implements AutoCloseable {
 
   public CopyManager copying() throws SQLException {
     return connection.unwrap(PGConnection.class).getCopyAPI();
+  }
+
+  /** Says goodbye, so that the server logs no lost connection. Only its own thread may call it. */
+  void hangUp() throws SQLException {
+    connection.close();
   }
 
   /** Does not wait for the thread that is using it, whose call then fails. */

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -40,6 +41,8 @@ public final class Succession {
   /** Names are cached, so for a while a moved one may lead to either server. */
   private static final long DISPLACED_NANOS = TimeUnit.SECONDS.toNanos(60);
 
+  private record Dialled(String server, long timeline, long nanos) {}
+
   /** The server is empty until it is known. */
   private record Use(Host host, String server, Runnable end) {}
 
@@ -61,7 +64,10 @@ public final class Succession {
   private final Map<Host, Host> successors = new HashMap<>();
 
   /** The run of a primary to which each host last led. */
-  private final Map<Host, String> servers = new HashMap<>();
+  private final Map<Host, Dialled> servers = new HashMap<>();
+
+  /** The run that the watch last found at each primary. Several hosts may lead to one. */
+  private final Map<Host, String> watched = new HashMap<>();
 
   /** Runs to which their host no longer leads, and since when. */
   private final Map<String, Long> displaced = new HashMap<>();
@@ -138,8 +144,12 @@ public final class Succession {
     return primaries().stream()
         .filter(each -> own.equals(reigns.get(each)))
         .findFirst()
-        .map(host::equals)
+        .map(first -> isSameServer(first, host))
         .orElse(true);
+  }
+
+  private boolean isSameServer(Host one, Host other) {
+    return one.equals(other) || Objects.equals(watched.get(one), watched.get(other));
   }
 
   /** A hidden host that may have taken over from this one; null if there is none. */
@@ -181,9 +191,13 @@ public final class Succession {
     return why;
   }
 
-  /** Those that run as primaries, and are not known to have been replaced. */
+  /** One host for each server that runs as a primary, and is not known to have been replaced. */
   public synchronized List<Host> primaries() {
-    return withRole(Role.PRIMARY).stream().filter(host -> !successors.containsKey(host)).toList();
+    Map<String, Host> byServer = new LinkedHashMap<>();
+    withRole(Role.PRIMARY).stream()
+        .filter(host -> !successors.containsKey(host))
+        .forEach(host -> byServer.putIfAbsent(watched.get(host), host));
+    return List.copyOf(byServer.values());
   }
 
   private List<Host> withRole(Role role) {
@@ -205,39 +219,54 @@ public final class Succession {
   }
 
   /**
-   * Notes which run of a primary a connection has reached, and ends those of its host that are on
-   * another.
+   * Notes which run of a primary a connection has reached.
    *
    * @return false if the connection must not be used, since its host has moved on from there
    */
-  public boolean identify(Object connection, String server, long nowNanos) {
+  public synchronized boolean identify(Object connection, String server, long nowNanos) {
+    Use own = uses.get(connection);
+    displaced.values().removeIf(since -> nowNanos - since > DISPLACED_NANOS);
+    if (own == null || displaced.containsKey(server)) {
+      return false;
+    }
+    uses.put(connection, new Use(own.host, server, own.end));
+    return true;
+  }
+
+  /**
+   * Notes where a new connection to a host has led, and ends those that are on a server which is
+   * not to be used. A lower timeline is that of a former primary, to which the host has strayed.
+   */
+  void onDialled(Host host, String server, long timeline, long nowNanos) {
     List<Use> ended = new ArrayList<>();
     synchronized (this) {
-      Use own = uses.get(connection);
       displaced.values().removeIf(since -> nowNanos - since > DISPLACED_NANOS);
-      if (own == null || displaced.containsKey(server)) {
-        return false;
+      Dialled now = new Dialled(server, timeline, nowNanos);
+      Dialled last = servers.getOrDefault(host, now);
+      boolean isOther = !last.server.equals(server);
+      if (isOther && timeline < last.timeline && nowNanos - last.nanos < DISPLACED_NANOS) {
+        displaced.putIfAbsent(server, nowNanos);
+      } else {
+        if (isOther) {
+          LOG.info("{} has restarted, or now leads to another server", host);
+          displaced.putIfAbsent(last.server, nowNanos);
+        }
+        servers.put(host, now);
       }
-      uses.put(connection, new Use(own.host, server, own.end));
-      String earlier = servers.put(own.host, server);
-      if (earlier != null && !earlier.equals(server)) {
-        LOG.info("{} has restarted, or now leads to another server", own.host);
-        displaced.put(earlier, nowNanos);
-        uses.values().removeIf(use -> use.server.equals(earlier) && ended.add(use));
-      }
+      uses.values().removeIf(use -> displaced.containsKey(use.server) && ended.add(use));
     }
     ended.forEach(use -> use.end.run());
-    return true;
   }
 
   public synchronized void leave(Object connection) {
     uses.remove(connection);
   }
 
-  void onPrimary(Host host, Reign reign, int streamingStandbys) {
+  void onPrimary(Host host, String server, Reign reign, int streamingStandbys) {
     boolean isNew;
     synchronized (this) {
       followers.put(host, streamingStandbys);
+      watched.put(host, server);
       isNew = !reign.equals(reigns.put(host, reign));
       if (isNew) {
         begin(host, reign);
@@ -254,7 +283,7 @@ public final class Succession {
     // A standby that has not heard of the last promotion takes the same timeline for its own.
     if (roles.get(host) == Role.STANDBY) {
       reigns.keySet().stream()
-          .filter(other -> !other.equals(host) && reign.equals(reigns.get(other)))
+          .filter(other -> !isSameServer(other, host) && reign.equals(reigns.get(other)))
           .forEach(other -> successors.put(other, host));
     }
     noteSuccessors();

@@ -44,7 +44,7 @@ public final class Jdbc {
               case "createStatement" -> statement(own, "");
               case "unwrap" -> arguments[0] == OwnConnection.class ? own : copying(own);
               case "setNetworkTimeout" -> null;
-              case "abort" -> {
+              case "abort", "close" -> {
                 own.close();
                 yield null;
               }

@@ -186,7 +186,9 @@ final class OwnStatements {
           .map(id -> row(Integer.parseInt(id.group()), false))
           .toList();
     } else if (sql.contains("pg_walfile_name")) {
-      return one(server.timeline, 0L);
+      return sql.contains("pg_postmaster_start_time")
+          ? one(server.run(), server.timeline)
+          : one(server.timeline, 0L);
     } else if (sql.contains("FROM pg_locks") || sql.contains("pg_stat")) {
       // Edits take effect at their commit, so no writer is earlier than a publication.
       return NONE;
@@ -226,8 +228,6 @@ final class OwnStatements {
               && leaf.rows().stream().anyMatch(row -> Pages.holds(oldRow.group(2), row)));
     } else if (sql.matches("SELECT [\\w.( ]*pg_postmaster_start_time[^ ]*( 'hex'.)?")) {
       return one(server.run());
-    } else if (sql.endsWith("::text, pg_is_in_recovery()")) {
-      return one(server.run(), server.role == Server.Role.STANDBY);
     } else if (sql.startsWith("SELECT has_function_privilege")) {
       return one(false);
     } else if (sql.equals("SELECT pg_current_wal_insert_lsn()")) {
