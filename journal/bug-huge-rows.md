@@ -10,6 +10,7 @@ and the next leader would be sent the same row. Any role can also write a logica
 **Fix.** PostgreSQL's error for a limit that is exceeded now leads to a new slot without those tries. `CopyReader` takes each message from the driver's socket itself, and keeps only the start of one over 32 MB. In the stream that names
 the table, which alone is put in doubt. In a copy or a comparison it fails that table, as any row over 8 MB does. The driver keeps its socket in a protected field, so this takes reflection. Wrapping the socket instead would not see through TLS.
 
-**Cost.** A row of over 1 GB still costs every table a comparison, since the stream cannot skip it. How long that now takes on a cluster was not measured.
+**Cost.** A row of over 1 GB still costs every table a comparison, since the stream cannot skip it. On a cluster, with nine texts of 125 MB, another table's reads left the site for 6 s, and none failed.
+PostgreSQL's error came twice, 4 s apart: a first stream, which has no seal to resume from when it opens, is still given one more try.
 
 **Tests.** `OutagesTest.aHugeRowOrMessageIsNeverHeldInMemory`, which failed before, and `aRowThatPostgresCannotSendIsTriedOnce`, which stands an error in for the row.

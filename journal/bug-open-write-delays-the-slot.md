@@ -1,0 +1,8 @@
+# A long open write keeps the mirror from making its slot
+
+**Found by** the engineer who ran [real applications](real-applications.md). It is PostgreSQL's rule, and has no fix.
+
+**How it showed on one machine.** A transaction that had written stayed open while a new cluster started. For 15 s all 1,554 reads went to PostgreSQL, and none of them, nor of 318 writes, failed. `status` said that the slot
+waits for open transactions. Reads were local 1.4 s after the commit.
+
+**Cause.** A logical slot needs a point at which it has seen the start of every transaction that is running, in any database. Ending the user's transaction is not ours to do.
