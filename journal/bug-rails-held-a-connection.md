@@ -17,3 +17,7 @@ the connection for live actions alone would have left every action that waits fo
 
 **Test.** `rails_test.rb`, through `FrameworksTest`. Its `/again` failed before. Its crowd of live actions comes later in the script, so
 only the finder's script was seen to fail for that.
+
+**That fix made a wrong answer,** which a tester of the fixes found. An action that called the application itself got a second carrier, whose end
+took the visitor's away: 10 stale reads of 10. An inner request now joins a carrier that is still at work. The test is the ending `nested`; only the
+finder's script was seen to fail.

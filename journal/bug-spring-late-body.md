@@ -16,3 +16,7 @@ It also names its charset in `Content-Type` again.
 
 **Test.** `SpringRecipeTest.aBodyThatIsWrittenLaterArrivesWhole`. Its writer's case failed before. The stream's case passed
 at first, since the Spring that the tests use takes the stream late, so it now takes the stream early by hand.
+
+**That fix cut other bodies short,** as a tester of the fixes found. An included handler wrote past the buffer, and the length was then set for the
+rest alone. A forward gained a charset. An include is now held too, and a response that has once been let go stays so. The test is the case
+`included`; only the finder's script was seen to fail.

@@ -134,9 +134,12 @@ public class TidemarkTokens extends OncePerRequestFilter {
 
     /** The container itself ends a forwarded or an asynchronous response, so those cannot wait. */
     private boolean isHeld() {
-      return !isReleased
-          && request.getDispatcherType() == DispatcherType.REQUEST
-          && !request.isAsyncStarted();
+      DispatcherType type = request.getDispatcherType();
+      if ((type != DispatcherType.REQUEST && type != DispatcherType.INCLUDE)
+          || request.isAsyncStarted()) {
+        isReleased = true;
+      }
+      return !isReleased;
     }
 
     @Override

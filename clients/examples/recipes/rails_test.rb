@@ -65,6 +65,7 @@ class ItemsController < ActionController::Base
   def write
     return write_past_active_record if params[:ending] == 'raw'
 
+    Rack::MockRequest.new(Shop).post('/read') if params[:ending] == 'nested'
     Item.where(id: 1).update_all(name: params[:name])
     case params[:ending]
     when 'rescued' then raise Declined
@@ -139,7 +140,7 @@ class Visitor
   end
 end
 
-endings = { 'plain' => 302, 'rescued' => 302, 'closed' => 302, 'broken' => 302, 'raw' => 302 }
+endings = { 'plain' => 302, 'rescued' => 302, 'closed' => 302, 'broken' => 302, 'raw' => 302, 'nested' => 302 }
 endings['failure'] = 500 unless AS_CONCERN
 endings.each do |ending, status|
   visitor = Visitor.new

@@ -27,7 +27,8 @@ module TidemarkToken
 
     #: (Hash[String, untyped]) -> [Integer, Hash[String, untyped], untyped]
     def call(env)
-      return @app.call(env) if env.key?(PREFIX)
+      # A request that an action makes of the application is its visitor's too.
+      return @app.call(env) if env.key?(PREFIX) || Carrier.current&.carrying
 
       given = Rack::Request.new(env).cookies.select { |name, _| name.start_with?(PREFIX) }
       first = given.values.map { |value| verifier.verified(value.to_s.scrub).to_i }.max.to_i
@@ -61,6 +62,7 @@ module TidemarkToken
   # Hands one request's token to each connection that it uses, and notes what they see.
   class Carrier
     attr_reader :token #: Integer
+    attr_reader :carrying #: bool?
 
     # ActionController::Live copies this kind of variable to its own thread.
     #: () -> Carrier?
@@ -75,9 +77,11 @@ module TidemarkToken
     #: [T] () { () -> T } -> T
     def carry
       Thread.current[:tidemark_token] = self
+      @carrying = true
       held&.then { |adapter| check_out(adapter) }
       yield
     ensure
+      @carrying = false
       held&.then { |adapter| check_in(adapter) }
     end
 

@@ -29,8 +29,13 @@ import tidemark.postgres.connect.PostgresUrl;
 public final class Keeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
   private static final long PERIOD_NANOS = Scheduler.SECONDS;
+
+  /** A pooled connection keeps that name when it is idle. Another role's state may be hidden. */
   private static final String RESTORES =
-      "SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore'";
+      """
+      SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore'
+        AND coalesce(state <> 'idle' OR state_change > clock_timestamp() - interval '5 s', true)
+      """;
 
   private final PostgresUrl url;
   private final TableFilter filter;

@@ -42,7 +42,7 @@ class HousekeepingTest extends MirrorTest {
     // Home looks once a second.
     restore.run("SELECT pg_sleep(2.5)", "CREATE PUBLICATION tidemark", "SELECT pg_sleep(2.5)");
     assertEquals("", published());
-    restore.close();
+    // Its connection stays, as one of the pool's would.
     awaitPublished("t");
     assertMirrored("SELECT * FROM t ORDER BY id");
   }

@@ -3,6 +3,7 @@ package tidemark.drivers;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import jakarta.servlet.ServletException;
 import com.zaxxer.hikari.HikariDataSource;
 import jakarta.servlet.AsyncContext;
 import jakarta.servlet.http.HttpServletRequest;
@@ -133,6 +134,19 @@ class SpringRecipeTest {
           });
     }
 
+    @RequestMapping("/export/included")
+    public void include(HttpServletRequest request, HttpServletResponse response)
+        throws IOException, ServletException {
+      response.getOutputStream().print("fir");
+      request.getRequestDispatcher("/export/part").include(request, response);
+      response.getOutputStream().print("last");
+    }
+
+    @RequestMapping("/export/part")
+    public void part(HttpServletResponse response) throws IOException {
+      response.getOutputStream().print("st,");
+    }
+
     private static void awaitRelease() {
       FILTERED.acquireUninterruptibly();
     }
@@ -239,7 +253,7 @@ class SpringRecipeTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"stream", "writer"})
+  @CsvSource({"stream", "writer", "included"})
   void aBodyThatIsWrittenLaterArrivesWhole(String kind) throws Exception {
     assertEquals("first,last", send("/export/" + kind).body());
   }
