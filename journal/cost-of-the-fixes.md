@@ -21,3 +21,21 @@ The first row is `SCALE=0.05 HOLD_SECONDS=6 ROUNDS=1 WORKLOADS=fernway SYSTEMS=t
 - `REPEATABLE READ` pays a round trip for each query, which is the largest cost by far.
 
 Not measured: the pool's discarding of plans between roles, the look before a passed-through query when PostgreSQL is the bottleneck, reads with tokens under the shared token, a lone built-in replica's second sync, and repairs that compare every row.
+
+## After the next fixes
+
+The same comparison, of c7923c7b against 1f5891e3. That commit also proves each passed-through query before its commit, and looks for roles and partitions that came and went. Each `pgbench` figure is the second of two runs.
+
+| Measure | Before | After |
+|---|---|---|
+| Reads a second with p99 under 5 ms | 144,717; 156,812; 157,088 | 111,431; 144,844; 100,717 |
+| At half that rate, the share of reads over 5 ms | 0.007%; 0.013%; 0.009% | 0.062%; 0.039%; 0.082% |
+| A read by key, ms | 0.083; 0.073; 0.065 | 0.058; 0.064; 0.056 |
+| An `UPDATE` by key, ms | 92.3; 91.6; 91.6 | 96.0; 98.2; 99.5 |
+| A read that is passed through, ms | 86.6; 86.3; 87.0 | 87.9; 89.7; 89.2 |
+| That read between `BEGIN` and `COMMIT`, ms | 87.7; 86.5; 87.0 | 173.5; 171.4; 169.5 |
+| Two reads in a read-only `REPEATABLE READ` transaction, ms | 0.36; 0.34; 0.32 | 258.1; 258.9; 255.1 |
+
+- **The rate is lower in each of the three pairs, by 8 to 36%,** and the median by 29%. Slow reads at half the rate are several times as common. The first run after the fixes waited for its host's processors, but the third did not. We did not
+  look for the cause. A read by key is no slower, so it is probably in the tail: [the change for bulk updates](bug-first-bulk-update-refused-reads.md) is the first thing to time by itself.
+- A write takes 4 to 8 ms more than in the release, and a read that is passed through 1 to 3 ms. Some of the first may be the round trip that now describes each write when a session prepares it, which a run of 3 s does not spread far.
