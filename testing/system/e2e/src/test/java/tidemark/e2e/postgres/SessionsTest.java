@@ -41,6 +41,7 @@ import org.postgresql.util.PSQLException;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
 
 /** What Tidemark adds to PostgreSQL's sessions, and what it does when things fail. */
 class SessionsTest {
@@ -163,6 +164,22 @@ class SessionsTest {
       sql.execute("ALTER TABLE scratch SET UNLOGGED");
       assertFails(
           "42501", () -> sql.execute("SELECT tidemark_migrations.tidemark_unpublish('item')"));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "permission denied for language plpgsql")
+  void anOwnerWhoMayNotUsePlpgsqlCanDropAColumn() throws Exception {
+    fronted.direct(
+        """
+        CREATE ROLE confined LOGIN PASSWORD 'secret' ROLE app;
+        CREATE TABLE confined (id int PRIMARY KEY, n int); ALTER TABLE confined OWNER TO confined;
+        GRANT USAGE ON LANGUAGE plpgsql TO app; REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC""");
+    try (Connection far = logIn("confined", "secret");
+        Statement sql = far.createStatement()) {
+      sql.execute("ALTER TABLE confined DROP n");
+    } finally {
+      fronted.direct("GRANT USAGE ON LANGUAGE plpgsql TO PUBLIC; DROP TABLE confined");
     }
   }
 
