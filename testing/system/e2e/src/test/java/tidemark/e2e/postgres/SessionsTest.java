@@ -312,8 +312,15 @@ class SessionsTest {
         reader.read("SELECT tidemark.use_token(?)", position);
         assertEquals("d" + i, reader.read(NAME));
       }
-      reader.read("SELECT tidemark.use_token('')");
-      assertEquals("0", reader.read("SHOW tidemark.token"));
+      long given = reader.token();
+      assertEquals("0", reader.read("SELECT tidemark.use_token('')"));
+      // What the role's sessions have lately written still counts, but the direct write is later.
+      assertTrue(Long.parseLong(reader.read("SHOW tidemark.token")) < given);
+      Eventually.expect(
+          "the shared token to lapse",
+          () ->
+              reader.read("SELECT tidemark.use_token('')").equals("0")
+                  && reader.read("SHOW tidemark.token").equals("0"));
       fronted.direct("UPDATE item SET name = 'seen' WHERE id = 1");
       assertEquals("seen", reader.read("SELECT name FROM names WHERE name <> 'two'"));
       assertEquals(
