@@ -127,6 +127,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [What the fixes of wrong answers and lost writes cost](cost-of-the-fixes.md)
 - [Epochs: proving that a cache's position is a point of the log](epochs.md)
 - [A read that is passed through has no label](labels-of-passed-reads.md)
+- [Random pipelines, judged by PostgreSQL's rows](generated-outcomes.md)
 
 ## Testing
 
