@@ -28,3 +28,6 @@ new connection for each write would close that, and any direct client with an op
 server that has not restarted is refused until that minute is over.
 
 **Tests.** `FormerPrimaryTest.isLeftOnceItsAddressLeadsToItsSuccessor`, `SuccessionTest`, and `ClusterIdentityTest.mirrorsMustLeadToOneDatabaseEvenAfterAnOrderlyStop`.
+
+**Asking for the timeline at each login broke `check`** on a server that refuses the WAL's functions, as Aurora does until `wal_level` is logical. `InstallationTest.eachManagedServiceIsToldItsOwnRemedies` caught it. Such a
+primary now counts as being on the first timeline. A `CASE` cannot guard the call, since PostgreSQL checks the right to every function before it runs any.

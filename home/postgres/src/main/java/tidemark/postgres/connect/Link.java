@@ -33,6 +33,9 @@ public final class Link implements AutoCloseable {
         ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END
       """;
 
+  private static final String PRIMARY_WITHOUT_WAL =
+      "SELECT extract(epoch FROM pg_postmaster_start_time())::text, (NOT pg_is_in_recovery())::int";
+
   /**
    * These override the role's own settings. The timeouts free our locks if this process stalls, and
    * with {@code row_security} off a policy fails a copy instead of shortening it.
@@ -152,10 +155,21 @@ public final class Link implements AutoCloseable {
     throw failure;
   }
 
+  /** Aurora refuses the WAL's functions until it is set up, and {@code check} must say how. */
+  private Map.Entry<String, Long> startAndTimeline() throws SQLException {
+    try {
+      return one(PRIMARY, row -> Map.entry(row.getString(1), row.getLong(2)));
+    } catch (SQLException e) {
+      if (!String.valueOf(e.getSQLState()).matches("42501|55000|0A000")) {
+        throw e;
+      }
+      return one(PRIMARY_WITHOUT_WAL, row -> Map.entry(row.getString(1), row.getLong(2)));
+    }
+  }
+
   private void identify(Host host) throws SQLException {
     try {
-      Map.Entry<String, Long> found =
-          one(PRIMARY, row -> Map.entry(row.getString(1), row.getLong(2)));
+      Map.Entry<String, Long> found = startAndTimeline();
       if (found.getValue() != 0) {
         primary = found.getKey();
         url.succession().onDialled(host, primary, found.getValue(), url.machine().nowNanos());
