@@ -61,3 +61,5 @@ Such state is still lost in silence with the connection. The only sure ways are 
 
 In `CarriedStateTest`, `aSessionEndsBeforeItCanMissASettingOfUnreadCodes`, `unreadCodeFindsTheSettingThatUnreadCodeMade`, `aSessionEndsBeforeItCanMissAnExtensionsState`, `ordinaryComputedSqlEndsNoSession`
 and `aResetReachesASettingOfUnreadCodes`. `CatalogGraphTest` has the forms of code.
+
+A reader of the changed tests noted one more form that is left, and has no test now. A function that runs what it is given passes for ordinary computed SQL if any string of its source begins with a plain command.
