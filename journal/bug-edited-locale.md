@@ -10,9 +10,19 @@ sorted after `z`. The library's version was the same, and both times the site ga
 **Fix.** It has every character of the basic plane apart from ideographs and Korean syllables, and every pair of an ASCII
 letter with a small one. Both queries are now passed through, and with an unedited locale the site still answers.
 
-**Still open.** A locale can have a rule for any string, so no sample rules out an edit, and PostgreSQL gives no other way to
-see its rules. The only proof is to pass all ordered text through, which would take nearly every list out of the sites
-for the sake of a locale that somebody has changed by hand. `--audit` can find such a difference.
+**Still open, and no evidence can close it.** Without a superuser, PostgreSQL shows three things of a C library's locale: its name, the library's version, and the outcome of comparing
+two texts. An edit changes neither of the first two. Now take any set of texts that home has had compared, and a word that is longer than all of them. A locale may make that word one
+`collating-element` and put it anywhere, and no comparison that home has seen would differ. So for every sample there is a locale that passes and orders two texts otherwise. The test builds it from the sample.
+
+| option | why not |
+|---|---|
+| Sample every ideograph, or every word of three letters | It moves the gap to longer words, and each node sorts the sample before its first ordered query. |
+| Hash the server's compiled locale | Reading the file takes a superuser, and managed services have none. |
+| Have a node check that its own locale is the distribution's | The edit may as well be the server's. |
+| Have PostgreSQL sort all stored texts, and send ranks | Every write of a text would need a search in PostgreSQL before its seal. Parameters and computed texts have no rank. |
+| Have PostgreSQL confirm each order that a query used | It is the round trip of passing the query through. |
+
+The last is the only proof, and it would take nearly every list out of the sites for the sake of a locale that somebody has changed by hand. `--audit` makes that trip for a share of the reads.
 
 **Cost.** The sample is about three times as large. A node's first query that orders by a locale took 0.21 s in one run, and 0.14 s before.
 

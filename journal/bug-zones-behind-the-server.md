@@ -15,15 +15,16 @@ week of three years, and reads all again if that differs. The second case then c
 
 | option | |
 |---|---|
-| Sample finely from the start | It took 4 to 6 s where the coarse pass takes 2, on a busy machine, and the mirror waits for it after each restart of PostgreSQL. So the fine pass follows at the first glance. |
+| Sample finely from the start | It took 4 to 6 s where the coarse pass takes 2, on a busy machine, and the mirror waits for it after each restart of PostgreSQL. So at first the fine pass followed a minute later, which left [a bug](bug-zones-at-the-start.md). |
 | Glance with every seal | A glance took 65 to 135 ms. |
 | Read the server's files | It takes a superuser, and managed services have none. |
 | Pass every zone but UTC through | The answers could not be kept either, and JDBC sends the machine's zone. |
 
-**Still open.** An update takes a minute to show, or an hour if it changes only other years. In the first minute a short
-change can be missed. A pooled connection keeps the rules that it has used, as any session of PostgreSQL does, and an
-answer of such a one can be kept. On stock servers of 15 and 18 the fine pass found nothing that the coarse one had not.
+**Still open.** An update under a running server takes a minute to show, or an hour if it changes only other years. We see no fix. PostgreSQL
+gives no sign of it, and only a new session reads the files, so the 2 s bound would take a new connection and a tenth of a second every 2 s, and all
+years would take over 2 s each time. Passing such reads through would not help either. A pooled connection keeps the rules that it has used, as any session of
+PostgreSQL does. A restart of PostgreSQL ends both.
 
-**Cost.** PostgreSQL spends a tenth of a second each minute, and 4 to 6 s each hour in the place of 2.
+**Cost.** PostgreSQL spends a tenth of a second each minute, and a few seconds each hour.
 
-**Test.** `ZoneReaderTest`, with `evenByTheFirstAnswer` as an expected failure. It cannot change the machine's files, so it changes our side.
+**Test.** `ZoneReaderTest`, with `anUpdateShowsBeforeTheNextGlance` as an expected failure. It cannot change the machine's files, so it changes our side.

@@ -30,10 +30,10 @@ import tidemark.postgres.connect.Link;
  */
 final class ZoneReader {
   /** Half a week. The shortest offset in any zone's history lasted for four days. */
-  static final long FINE_STEP_SECONDS = 302_400;
+  private static final long FINE_STEP_SECONDS = 302_400;
 
-  /** Four weeks, for the first answer of a server's run, which the mirror waits for. */
-  static final long QUICK_STEP_SECONDS = 8 * FINE_STEP_SECONDS;
+  /** Four weeks. Searching for changes is slow, so it starts with this, and is checked finely. */
+  private static final long QUICK_STEP_SECONDS = 8 * FINE_STEP_SECONDS;
 
   private static final Duration LONGEST_TRUST = Duration.ofHours(1);
 
@@ -90,15 +90,14 @@ final class ZoneReader {
         date_trunc('year', now(), 'UTC') + interval '17520 h', '168 h') at
       """;
 
-  private record Answer(
-      String serverRun, String glance, DifferingZones zones, long step, Instant time) {
+  private record Answer(String serverRun, String glance, DifferingZones zones, Instant time) {
     /** The glance comes first, so that an update which overtakes the rest shows in the next. */
-    static Answer of(Link link, String serverRun, long step) throws SQLException {
-      return new Answer(serverRun, ZoneReader.glance(link), ask(link, step), step, Instant.now());
+    static Answer of(Link link, String serverRun) throws SQLException {
+      return new Answer(serverRun, ZoneReader.glance(link), ask(link), Instant.now());
     }
   }
 
-  /** Asking takes a second or two, and finely three times as long. */
+  /** Asking takes two or three seconds. */
   private static volatile @Nullable Answer latest;
 
   private ZoneReader() {}
@@ -114,7 +113,7 @@ final class ZoneReader {
   private static synchronized DifferingZones askOnce(Link link, String run) throws SQLException {
     Answer answer = latest;
     if (answer == null || !answer.serverRun.equals(run)) {
-      answer = Answer.of(link, run, QUICK_STEP_SECONDS);
+      answer = Answer.of(link, run);
       latest = answer;
     }
     return answer.zones;
@@ -122,18 +121,14 @@ final class ZoneReader {
 
   /** The rules may be updated while the server runs, but a session keeps those that it has used. */
   static void readAgain(Link fresh) throws SQLException {
-    latest = Answer.of(fresh, fresh.serverStart(), FINE_STEP_SECONDS);
+    latest = Answer.of(fresh, fresh.serverStart());
   }
 
-  /**
-   * Whether the latest answer is a quick or an old one, or a new session's rules are plainly
-   * others.
-   */
+  /** Whether the latest answer is an old one, or a new session's rules are plainly others. */
   static boolean isOutdated(Link fresh) throws SQLException {
     Answer answer = latest;
     return answer != null
-        && (answer.step != FINE_STEP_SECONDS
-            || answer.time.plus(LONGEST_TRUST).isBefore(Instant.now())
+        && (answer.time.plus(LONGEST_TRUST).isBefore(Instant.now())
             || !answer.glance.equals(glance(fresh)));
   }
 
@@ -146,27 +141,37 @@ final class ZoneReader {
     return answer == null ? otherwise : answer.zones;
   }
 
-  private static DifferingZones ask(Link link, long step) throws SQLException {
+  private static DifferingZones ask(Link link) throws SQLException {
     link.execute("BEGIN READ ONLY");
     Set<String> unknown = new HashSet<>(TimeZones.names());
-    Map<String, List<Offset>> theirs = new HashMap<>();
     // The driver prints a warning when a session takes one of these three.
     String names = "SELECT name FROM pg_timezone_names WHERE name NOT IN ('EST', 'MST', 'HST')";
     List<String> shared = link.list(names, row -> row.getString(1));
     shared.removeIf(name -> !unknown.remove(name));
-    for (String name : disagreeing(link, shared, DifferingZones::shipped, step)) {
-      if (TimeZones.parse(name) instanceof ZoneOffset) {
-        unknown.add(name);
-      } else {
-        theirs.put(name, offsets(link, name, DifferingZones.shipped(name), step));
-      }
-    }
+    Map<String, List<Offset>> theirs = differing(link, shared, DifferingZones::shipped);
     link.execute("COMMIT");
+    theirs.keySet().stream()
+        .filter(name -> TimeZones.parse(name) instanceof ZoneOffset)
+        .forEach(unknown::add);
+    theirs.keySet().removeAll(unknown);
     return DifferingZones.of(unknown, theirs);
   }
 
-  /** The server's. Like the next, it is for use within a transaction. */
-  static List<Offset> offsets(Link link, String zone, List<Offset> ours, long step)
+  /** The server's offsets in each of these zones that differs. For use within a transaction. */
+  static Map<String, List<Offset>> differing(
+      Link link, List<String> zones, Function<String, List<Offset>> ours) throws SQLException {
+    Map<String, List<Offset>> theirs = new HashMap<>();
+    List<String> suspects = zones;
+    for (long step : List.of(QUICK_STEP_SECONDS, FINE_STEP_SECONDS)) {
+      suspects = disagreeing(link, suspects, zone -> theirs.getOrDefault(zone, ours.apply(zone)));
+      for (String zone : suspects) {
+        theirs.put(zone, offsets(link, zone, ours.apply(zone), step));
+      }
+    }
+    return theirs;
+  }
+
+  private static List<Offset> offsets(Link link, String zone, List<Offset> ours, long step)
       throws SQLException {
     long[] known = ours.stream().skip(1).mapToLong(Offset::fromSecond).toArray();
     Batch batch = new Batch();
@@ -177,29 +182,28 @@ final class ZoneReader {
     return offsets;
   }
 
-  static List<String> disagreeing(
-      Link link, List<String> zones, Function<String, List<Offset>> ours, long step)
-      throws SQLException {
+  private static List<String> disagreeing(
+      Link link, List<String> zones, Function<String, List<Offset>> ours) throws SQLException {
     List<String> found = new ArrayList<>();
     for (List<String> some :
         zones.stream().gather(Gatherers.windowFixed(ZONES_PER_TRIP)).toList()) {
       Batch batch = new Batch();
       for (String zone : some) {
         batch.execute(USE, zone);
-        batch.each(DISAGREES, _ -> found.add(zone), spans(ours.apply(zone), step));
+        batch.each(DISAGREES, _ -> found.add(zone), spans(ours.apply(zone)));
       }
       batch.run(link);
     }
     return found;
   }
 
-  private static Object[] spans(List<Offset> offsets, long step) {
+  private static Object[] spans(List<Offset> offsets) {
     long[] firsts = offsets.stream().mapToLong(Offset::fromSecond).toArray();
     return new Object[] {
       firsts,
       LongStream.concat(LongStream.of(firsts).skip(1), LongStream.of(END_SECOND)).toArray(),
       offsets.stream().mapToLong(Offset::seconds).toArray(),
-      step
+      FINE_STEP_SECONDS
     };
   }
 }

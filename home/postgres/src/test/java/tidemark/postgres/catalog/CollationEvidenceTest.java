@@ -11,8 +11,10 @@ class CollationEvidenceTest {
   @Test
   @KnownBug(failsWith = "the two orders pass for one")
   void aLocaleWithARuleForOneLongerWordIsToldApart() {
+    int longest = Sample.TEXTS.stream().mapToInt(String::length).max().orElseThrow();
+    String word = "q".repeat(longest + 1);
     Comparator<String> edited =
-        Comparator.<String, Boolean>comparing(text -> text.startsWith("qxz"))
+        Comparator.<String, Boolean>comparing(text -> text.startsWith(word))
             .thenComparing(Comparator.naturalOrder());
     assertNotEquals(
         Sample.hash(Sample.TEXTS.stream().sorted().toList()),

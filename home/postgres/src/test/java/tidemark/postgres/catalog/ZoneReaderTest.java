@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,10 @@ import tidemark.testkit.Postgres;
 
 /** The server's zone files are the machine's, so these tests change the other side. */
 class ZoneReaderTest {
+  private static final String LOSE_DUBAI =
+      "CREATE TEMP VIEW pg_timezone_names AS SELECT name FROM pg_timezone_names"
+          + " WHERE name <> 'Asia/Dubai'; SET search_path = pg_temp, pg_catalog";
+
   private static Postgres server;
 
   @BeforeAll
@@ -41,27 +46,17 @@ class ZoneReaderTest {
   @ParameterizedTest
   @ValueSource(strings = {"America/Boa_Vista", "America/Noronha", "America/Recife"})
   void aWeekThatOnlyTheServerKnowsIsFound(String zone) throws SQLException {
-    assertFindsTheWeek(zone, ZoneReader.FINE_STEP_SECONDS);
-  }
-
-  @Test
-  @KnownBug(failsWith = "the week is missed")
-  void evenByTheFirstAnswer() throws SQLException {
-    assertFindsTheWeek("America/Recife", ZoneReader.QUICK_STEP_SECONDS);
-  }
-
-  private static void assertFindsTheWeek(String zone, long step) throws SQLException {
     try (Link link = open()) {
       link.execute("BEGIN");
-      List<Offset> all = ZoneReader.offsets(link, zone, DifferingZones.shipped(zone), step);
+      List<String> zones = List.of(zone);
+      List<Offset> all =
+          ZoneReader.differing(link, zones, DifferingZones::shipped)
+              .getOrDefault(zone, DifferingZones.shipped(zone));
       List<Offset> without = all.stream().filter(each -> !isInLate2000(each)).toList();
       assertEquals(all.size() - 2, without.size());
-      assertEquals(List.of(), ZoneReader.disagreeing(link, List.of(zone), _ -> all, step));
+      assertEquals(Map.of(), ZoneReader.differing(link, zones, _ -> all));
       assertEquals(
-          List.of(zone),
-          ZoneReader.disagreeing(link, List.of(zone), _ -> without, step),
-          "the week is missed");
-      assertEquals(all, ZoneReader.offsets(link, zone, without, step), "the week is missed");
+          Map.of(zone, all), ZoneReader.differing(link, zones, _ -> without), "the week is missed");
     }
   }
 
@@ -69,13 +64,21 @@ class ZoneReaderTest {
   void aGlanceShowsThatTheServerHasOtherZones() throws SQLException {
     try (Link link = open()) {
       var _ = ZoneReader.read(link, link.serverStart());
-      assertTrue(ZoneReader.isOutdated(link), "a quick answer is not enough");
-      ZoneReader.readAgain(link);
-      assertFalse(ZoneReader.isOutdated(link));
-      link.execute(
-          "CREATE TEMP VIEW pg_timezone_names AS SELECT name FROM pg_timezone_names"
-              + " WHERE name <> 'Asia/Dubai'; SET search_path = pg_temp, pg_catalog");
+      assertFalse(ZoneReader.isOutdated(link), "the first answer is a whole one");
+      link.execute(LOSE_DUBAI);
       assertTrue(ZoneReader.isOutdated(link));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the old rules are still given")
+  void anUpdateShowsBeforeTheNextGlance() throws SQLException {
+    try (Link link = open()) {
+      var _ = ZoneReader.read(link, link.serverStart());
+      link.execute(LOSE_DUBAI);
+      assertTrue(
+          ZoneReader.read(link, link.serverStart()).isAnyIn("Asia/Dubai"),
+          "the old rules are still given");
     }
   }
 
