@@ -7,7 +7,7 @@
 | the stream's delay | the lag's highest sample | the other table's reads |
 |---|---|---|
 | 0.6 s | 1.1 s | All 1,406 stayed in the site. |
-| 1.2 s | 2.1 s | None failed. All went to PostgreSQL, but they did so without the migration too, which we did not explain. |
+| 1.2 s | 2.1 s | None failed. All went to PostgreSQL, but they did so without the migration too, for [another reason](bug-steady-lag-of-a-second.md). |
 
 **Cause.** Only a heartbeat that is sent after a reading of the catalog can confirm it, so those that are on their way are void.
 

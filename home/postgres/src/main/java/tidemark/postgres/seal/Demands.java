@@ -2,6 +2,7 @@ package tidemark.postgres.seal;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -22,7 +23,7 @@ public final class Demands {
   /** For how long a site may use a proof, by the slowest clock. */
   private static final long PROOF_NANOS = 2_100 * Scheduler.MILLIS;
 
-  private record Demand(long number, long askedNanos, Reply<Long> reply) {}
+  private record Demand(long number, long askedNanos, boolean isUrgent, Reply<Long> reply) {}
 
   private final LongSupplier clock;
   private final ArrayDeque<Demand> waiting = new ArrayDeque<>();
@@ -44,7 +45,7 @@ public final class Demands {
     synchronized (this) {
       refusal = ending != null ? ending : isStalled() ? stalled() : null;
       if (refusal == null) {
-        waiting.add(new Demand(++lastNumber, clock.getAsLong(), reply));
+        waiting.add(new Demand(++lastNumber, clock.getAsLong(), isUrgent, reply));
         if (isUrgent) {
           hurry();
         }
@@ -106,9 +107,25 @@ public final class Demands {
   }
 
   public void expire() {
+    takeOverdue().forEach(reply -> reply.fail(stalled()));
+  }
+
+  /** A site's probe holds up nobody, so while seals come it waits for as long as it is of use. */
+  private synchronized List<Reply<Long>> takeOverdue() {
     long nowNanos = clock.getAsLong();
-    remove(demand -> nowNanos - demand.askedNanos > PATIENCE_NANOS)
-        .forEach(reply -> reply.fail(stalled()));
+    List<Reply<Long>> overdue = new ArrayList<>();
+    for (Iterator<Demand> each = waiting.iterator(); each.hasNext(); ) {
+      Demand demand = each.next();
+      long waitedNanos = nowNanos - demand.askedNanos;
+      if (waitedNanos <= PATIENCE_NANOS) {
+        break;
+      }
+      if (demand.isUrgent || waitedNanos > HOPELESS_NANOS || isStalled()) {
+        overdue.add(demand.reply);
+        each.remove();
+      }
+    }
+    return overdue;
   }
 
   public void end(SqlException why) {
