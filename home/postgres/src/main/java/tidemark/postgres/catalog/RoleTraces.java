@@ -92,7 +92,12 @@ public final class RoleTraces {
     batch.each(
         MEMBERSHIPS, row -> changes += Wire.hasTripped(row, 1) && row.getLong(4) != 0 ? 1 : 0);
     batch.execute("COMMIT");
-    return () -> changes + mightyChanges + " ";
+    return this::text;
+  }
+
+  /** What the last question gave. */
+  String text() {
+    return changes + mightyChanges + " ";
   }
 
   /** How many of those changes may have borne on tables that have no policies. */

@@ -28,13 +28,16 @@ public final class TableTraces {
         + pg_stat_get_xact_tuples_returned('pg_inherits_parent_index'::regclass))
       """;
 
+  /** Mostly neither index has any, and one scan of each spares those for every table. */
   private static final String STRAYS =
       """
       WITH counted (oid, strays) AS MATERIALIZED (
         SELECT c.oid, -%1$s - (SELECT count(*) FROM pg_policy WHERE polrelid = c.oid)
           - (SELECT count(*) FROM pg_inherits WHERE inhparent = c.oid) + %1$s
         FROM pg_class c
-        WHERE (relrowsecurity OR relhassubclass) AND relkind IN ('r', 'p') AND relpersistence <> 't')
+        WHERE (relrowsecurity OR relhassubclass) AND relkind IN ('r', 'p') AND relpersistence <> 't'
+          AND (SELECT -%1$s - (SELECT count(*) FROM pg_policy WHERE polrelid > 0)
+            - (SELECT count(*) FROM pg_inherits WHERE inhparent > 0) + %1$s <> 0))
       """
           .formatted(ENTRIES_MET);
 

@@ -99,10 +99,16 @@ public final class Tripwires {
    *
    * @param micros PostgreSQL's time since 1970, just after the snapshot
    * @param mayHaveChanged the catalog, since that connection's last glance
+   * @param mayRolesHaveChanged likewise, or their memberships
    * @param endedNanos no earlier than PostgreSQL answered
    */
   public record Glance(
-      Snapshot snapshot, long micros, Set<Stir> stirs, boolean mayHaveChanged, long endedNanos) {}
+      Snapshot snapshot,
+      long micros,
+      Set<Stir> stirs,
+      boolean mayHaveChanged,
+      boolean mayRolesHaveChanged,
+      long endedNanos) {}
 
   private final Link link;
   private final RoleTraces roleTraces;
@@ -121,6 +127,12 @@ public final class Tripwires {
   /** When that began. */
   private long currentNanos;
 
+  /** Asking for their traces looks up every role, which a temporary table should not cause. */
+  private boolean areRolesDue = true;
+
+  /** When they were last asked for. */
+  private long rolesNanos = System.nanoTime();
+
   /** It shares the reader's link, which can have only one. */
   public Tripwires(CatalogReader reader, Runnable onFullLook) throws SQLException {
     link = reader.link;
@@ -137,8 +149,9 @@ public final class Tripwires {
         statement.execute();
         take(own.read(statement));
       }
-      if (current != null && !current.hash().startsWith(roleTraces.ask(link))) {
+      if (current == null || !current.hash().startsWith(roleTraces.ask(link))) {
         current = null;
+        areRolesDue = true;
       }
     }
     Snapshot snapshot = Objects.requireNonNull(glanced);
@@ -155,10 +168,12 @@ public final class Tripwires {
             row -> row.getString(1));
     List<String> tracesBefore = TableTraces.ask(batch);
     Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch, known.relations());
-    Supplier<String> roles = roleTraces.ask(batch);
+    Supplier<String> roles = areRolesDue ? roleTraces.ask(batch) : roleTraces::text;
     List<String> tracesAfter = TableTraces.ask(batch);
     batch.run(link);
     typeNames = names;
+    rolesNanos = areRolesDue ? currentNanos : rolesNanos;
+    areRolesDue = false;
     String hash =
         roles.get() + TableTraces.between(tracesBefore, tracesAfter) + sighting.get().hash();
     current = hash.equals(known.hash()) ? known : null;
@@ -169,12 +184,18 @@ public final class Tripwires {
   public void onRead(Fingerprint read, long beganNanos) {
     current = read;
     currentNanos = beganNanos;
+    rolesNanos = beganNanos;
+    areRolesDue = false;
   }
 
   /** The next look dates from this glance. None may be left out, nor pass one of its connection. */
   public void take(Glance glance) {
     if (glance.mayHaveChanged && glance.endedNanos - currentNanos >= 0) {
       current = null;
+    }
+    if (glance.mayRolesHaveChanged && glance.endedNanos - rolesNanos >= 0) {
+      current = null;
+      areRolesDue = true;
     }
     stirs.addAll(glance.stirs);
     micros = glance.micros;
@@ -237,10 +258,9 @@ public final class Tripwires {
         stirred.add(Stir.RELATIONS);
       }
       boolean routines = Wire.hasTripped(row, 4) || Wire.hasTripped(row, 8) || !row.getBoolean(3);
-      boolean others =
-          !row.getString(7).equals(smallCatalogs)
-              || Wire.hasTripped(row, 11)
-              || Wire.hasTripped(row, 14);
+      boolean others = !row.getString(7).equals(smallCatalogs);
+      boolean roles =
+          isInDoubt || !row.getBoolean(3) || Wire.hasTripped(row, 11) || Wire.hasTripped(row, 14);
       smallCatalogs = row.getString(7);
       statement.getMoreResults();
       String now = rowOf(statement).getString(1);
@@ -248,8 +268,8 @@ public final class Tripwires {
         stirred.add(Stir.ROUTINES);
       }
       analysed = now;
-      boolean mayHaveChanged = isInDoubt || others || !stirred.isEmpty();
-      return new Glance(snapshot, seenMicros, stirred, mayHaveChanged, System.nanoTime());
+      boolean mayHaveChanged = roles || others || !stirred.isEmpty();
+      return new Glance(snapshot, seenMicros, stirred, mayHaveChanged, roles, System.nanoTime());
     }
   }
 }

@@ -3,7 +3,10 @@ package tidemark.postgres.mirror;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Test;
@@ -88,6 +91,58 @@ class CatalogChangesTest extends MirrorTest {
       assertEquals(partsOf(CatalogReader.read(link, TableFilter.ALL)), partsOf(catalog), change);
       assertSame(earlier.tables().get(untouched), catalog.tables().get(untouched));
     }
+  }
+
+  @Test
+  void aTemporaryTableCostsNothingForEachRoleOrGuardedTable() throws Exception {
+    for (int i = 0; i < 50; i++) {
+      app.run("CREATE TABLE t%d (); ALTER TABLE t%1$d ENABLE ROW LEVEL SECURITY".formatted(i));
+    }
+    Link link = closing(Link.open(url()));
+    LongAdder fullLooks = new LongAdder();
+    CatalogReader reader = new CatalogReader(link, TableFilter.ALL);
+    Tripwires tripwires = new Tripwires(reader, fullLooks::increment);
+    Link lane = link.openSibling();
+    Tripwires.Wires wires = tripwires.new Wires(lane);
+    Fingerprint known = reader.read().fingerprint();
+    tripwires.take(glance(lane, wires));
+    tripwires.look(known);
+    long roleQuestions = roleQuestions(link);
+    long policyScans = policyScans(link);
+    fullLooks.reset();
+
+    app.run("CREATE TEMP TABLE own ()");
+    tripwires.take(glance(lane, wires));
+    // This one is taken only after a full look that began later, and left the roles out.
+    administer("ALTER ROLE app BYPASSRLS", "ALTER ROLE app NOBYPASSRLS");
+    Tripwires.Glance late = glance(lane, wires);
+    assertEquals(known.hash(), tripwires.look(known).hash());
+    assertEquals(1, fullLooks.sum());
+    assertEquals(roleQuestions, roleQuestions(link));
+    assertTrue(policyScans(link) - policyScans < 50);
+    tripwires.take(late);
+    assertNotEquals(known.hash(), tripwires.look(known).hash());
+  }
+
+  private static Tripwires.Glance glance(Link lane, Tripwires.Wires wires) throws SQLException {
+    try (PreparedStatement statement = lane.jdbc().prepareStatement(Tripwires.QUERY)) {
+      wires.bind(statement, 1);
+      statement.execute();
+      return wires.read(statement);
+    }
+  }
+
+  private static long roleQuestions(Link link) throws SQLException {
+    return link.one(
+        "SELECT sum(generic_plans + custom_plans) FROM pg_prepared_statements WHERE statement ~ 'to_regrol[e]'",
+        row -> row.getLong(1));
+  }
+
+  private static long policyScans(Link link) throws SQLException {
+    link.execute("SELECT pg_stat_force_next_flush()");
+    return link.one(
+        "SELECT pg_stat_get_numscans('pg_policy_polrelid_polname_index'::regclass)",
+        row -> row.getLong(1));
   }
 
   @Test
