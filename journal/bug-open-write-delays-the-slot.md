@@ -6,3 +6,8 @@
 waits for open transactions. Reads were local 1.4 s after the commit.
 
 **Cause.** A logical slot needs a point at which it has seen the start of every transaction that is running, in any database. Ending the user's transaction is not ours to do.
+
+**What was tried,** on 18, with a write open in another database. The SQL function waited as the replication command does, and so did a temporary slot and a two-phase one. A physical slot from before the write could not be copied
+as a logical one. A slot that `setup` made ahead of time would only move the wait, and hold WAL until home runs. Without a slot there is no stream, so no table can be proved fresh.
+
+**Test.** `InstallationTest.anOpenWriteInAnotherDatabaseDelaysNoStart` is expected to fail.

@@ -21,6 +21,7 @@ import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.testkit.KnownBug;
 
 class InstallationTest extends MirrorTest {
   @Test
@@ -241,6 +242,20 @@ class InstallationTest extends MirrorTest {
     home.start("db-1");
     holder.run("COMMIT");
     assertMirrored("SELECT * FROM t, other ORDER BY t.id");
+  }
+
+  @Test
+  @KnownBug(failsWith = "the slot waits")
+  void anOpenWriteInAnotherDatabaseDelaysNoStart() throws Exception {
+    makeSmallTable();
+    Client holder = closing(new Client(server.port(), "postgres", "tidemark"));
+    holder.run("BEGIN", "CREATE TABLE unrelated ()");
+    startHome();
+    String waiting =
+        "SELECT count(*) FROM pg_locks WHERE NOT granted AND locktype = 'transactionid'";
+    Wait.until(
+        "the slot", () -> app.select(waiting).equals("1") || home.status().trouble() == null);
+    assertEquals("0", app.select(waiting), "the slot waits");
   }
 
   @Test
