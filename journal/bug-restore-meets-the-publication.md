@@ -20,4 +20,4 @@ for days, so for that the manual says `--no-publications`.
 
 **A restore through Tidemark then stopped all publishing for a minute,** as a tester of the fixes found, since the pool's idle connection keeps the
 name. A session that has been idle for 5 s no longer counts, and the test now leaves its connection open. PostgreSQL hides the state of another
-role's session, so that one still counts until the pool closes it.
+role's session, so [the pool now tells](bug-restore-held-the-mirror-back.md).

@@ -30,6 +30,7 @@ import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 import tidemark.pool.effects.Statements;
+import tidemark.postgres.admin.Restores;
 import tidemark.postgres.connect.PostgresUrl;
 
 /** Lends a bounded number of connections, in the order that its {@link Queue} decides. */
@@ -721,7 +722,17 @@ final class Pool {
         closeIdle(each);
       }
     }
+    timeline.setIdleRestores(idleRestores(nowNanos));
     serve();
+  }
+
+  /** Closing them would end a restore that is only pausing, and has hidden state there. */
+  private Set<Integer> idleRestores(long nowNanos) {
+    return idle.stream()
+        .filter(each -> nowNanos - each.releasedNanos > Restores.MAX_IDLE_NANOS)
+        .filter(each -> Restores.APPLICATION_NAME.equals(each.reported.get("application_name")))
+        .map(ServerConnection::pid)
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   private long maxIdleNanos(ServerConnection connection) {

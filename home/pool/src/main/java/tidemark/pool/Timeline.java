@@ -1,6 +1,7 @@
 package tidemark.pool;
 
 import java.net.InetSocketAddress;
+import java.util.Set;
 import tidemark.core.Reply;
 
 /** What the pool needs of the mirror. Called on the pool's thread. */
@@ -51,4 +52,7 @@ public interface Timeline {
 
   /** As {@link #hurry}, but an expected seal will do if it reaches this token. */
   void hurryTo(String site, long token);
+
+  /** Names the server processes that only seem to be restoring a dump, and hold the mirror back. */
+  default void setIdleRestores(Set<Integer> processes) {}
 }

@@ -108,6 +108,9 @@ public final class PostgresCommand {
       if (Installation.removeFromStandbys(url, System.out::println) && isClean) {
         System.out.printf("Nothing of Tidemark's is left in %s%n", url);
       }
+    } catch (Installation.Unfinished e) {
+      Installation.removeFromStandbys(url, System.out::println);
+      throw e;
     }
   }
 

@@ -141,6 +141,11 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   }
 
   @Override
+  public void setIdleRestores(Set<Integer> processes) {
+    mirror.setIdleRestores(processes);
+  }
+
+  @Override
   public void readPosition(InetSocketAddress server, Reply<Long> reply) {
     positions.ask(server, reply);
   }

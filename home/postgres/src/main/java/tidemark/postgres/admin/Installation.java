@@ -2,6 +2,7 @@ package tidemark.postgres.admin;
 
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -34,6 +35,17 @@ public final class Installation {
           WHERE oid >= 16384 AND relkind = 'r' AND relpersistence = 'p' AND NOT EXISTS (
             SELECT FROM pg_depend WHERE classid = c.tableoid AND objid = c.oid AND deptype = 'e'))
       """;
+
+  /** A removal has done all that it could, and its message lists the rest. */
+  public static final class Unfinished extends SQLException {
+    private static final long serialVersionUID = 1;
+
+    private Unfinished(List<String> failures) {
+      super(
+          "some of Tidemark is left. Run this again when the causes are mended, or as a superuser.\n"
+              + String.join("\n", failures));
+    }
+  }
 
   private Installation() {}
 
@@ -100,7 +112,7 @@ public final class Installation {
     }
   }
 
-  /** Gives whether nothing is left. */
+  /** Gives whether nothing is left, or else is {@link Unfinished}. */
   public static boolean remove(Link link, Consumer<String> report)
       throws SQLException, InterruptedException {
     Slot slot = Slot.of(link);
@@ -114,15 +126,35 @@ public final class Installation {
       throw new SQLException(
           "Tidemark is still following this database: stop its home nodes first");
     }
-    if (state != null) {
-      slot.drop();
-      report.accept("done: drop the slot " + slot.name());
+    List<String> failures = new ArrayList<>();
+    Publisher.Taker taker =
+        step -> {
+          try {
+            insist(link, step);
+            report.accept("done: " + step.purpose());
+            return true;
+          } catch (SQLException e) {
+            failures.add("could not %s: %s".formatted(step.purpose(), Link.describe(e)));
+            return false;
+          }
+        };
+    try {
+      if (state != null) {
+        slot.drop();
+        report.accept("done: drop the slot " + slot.name());
+      }
+    } catch (SQLException e) {
+      if (!"42501".equals(e.getSQLState())) {
+        throw e;
+      }
+      failures.add("could not drop the slot %s: %s".formatted(slot.name(), Link.describe(e)));
     }
-    for (Step step : Publisher.removal(link, CatalogReader.read(link, TableFilter.ALL))) {
-      insist(link, step);
-      report.accept("done: " + step.purpose());
+    Publisher.remove(link, CatalogReader.read(link, TableFilter.ALL), taker);
+    boolean isClean = VerifierFunction.drop(link, report);
+    if (!failures.isEmpty()) {
+      throw new Unfinished(failures);
     }
-    return VerifierFunction.drop(link, report);
+    return isClean;
   }
 
   /** A primary that has become a standby keeps its slot. Gives whether none can be left. */
@@ -150,7 +182,7 @@ public final class Installation {
         return;
       } catch (SQLException e) {
         if (!Link.isLocked(e) || tries == PATIENT_TRIES) {
-          throw new SQLException("could not " + step.purpose() + ": " + Link.describe(e), e);
+          throw e;
         }
         Thread.sleep(PAUSE);
       }

@@ -30,18 +30,12 @@ public final class Keeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
   private static final long PERIOD_NANOS = Scheduler.SECONDS;
 
-  /** A pooled connection keeps that name when it is idle. Another role's state may be hidden. */
-  private static final String RESTORES =
-      """
-      SELECT FROM pg_stat_activity WHERE datname = current_database() AND application_name = 'pg_restore'
-        AND coalesce(state <> 'idle' OR state_change > clock_timestamp() - interval '5 s', true)
-      """;
-
   private final PostgresUrl url;
   private final TableFilter filter;
   private final Thread thread =
       Thread.ofPlatform().name("postgres-keeper").daemon().unstarted(this::run);
   private final Judgements judgements = new Judgements();
+  private final Restores restores;
   private final Semaphore nudges = new Semaphore(0);
 
   /** The steps that failed when they were last tried, the one that has waited longest first. */
@@ -50,7 +44,6 @@ public final class Keeper implements AutoCloseable {
   /** Since when PostgreSQL has been refusing updates on our account; null if it is not. */
   private @Nullable Long refusingNanos;
 
-  private long restoringUntilNanos = System.nanoTime();
   private boolean isSlotStuck;
   private volatile @Nullable Denial denial;
   private volatile Set<Long> resting = Set.of();
@@ -58,7 +51,8 @@ public final class Keeper implements AutoCloseable {
 
   private record Denial(Step step, String reason) {}
 
-  public Keeper(PostgresUrl url, TableFilter filter) {
+  public Keeper(PostgresUrl url, TableFilter filter, Restores restores) {
+    this.restores = restores;
     this.url = url;
     this.filter = filter;
   }
@@ -117,8 +111,7 @@ public final class Keeper implements AutoCloseable {
       if (server.publication() == null && !Requirements.toFollow(link).isEmpty()) {
         steps = List.of();
       }
-      boolean holdsBack = !steps.isEmpty() && isRestoring(link);
-      take(link, holdsBack ? steps.stream().filter(Step::onlyUnpublishes).toList() : steps);
+      take(link, restores.allowed(link, steps));
       endRefusals(link);
       Fingerprint known = server.fingerprint();
       while (!nudges.tryAcquire(PERIOD_NANOS, TimeUnit.NANOSECONDS)
@@ -128,18 +121,6 @@ public final class Keeper implements AutoCloseable {
         watch(slot);
       }
     }
-  }
-
-  /**
-   * A dump has the publication too, and its restore fails on what is already there. A parallel one
-   * is without a connection for a moment.
-   */
-  private boolean isRestoring(Link link) throws SQLException {
-    long nowNanos = System.nanoTime();
-    if (!link.list(RESTORES, _ -> true).isEmpty()) {
-      restoringUntilNanos = nowNanos + 2 * PERIOD_NANOS;
-    }
-    return nowNanos - restoringUntilNanos < 0;
   }
 
   private void watch(Slot slot) throws SQLException {

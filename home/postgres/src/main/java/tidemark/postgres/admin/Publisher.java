@@ -46,18 +46,28 @@ public final class Publisher {
           "stop publishing updates, until a table that has lost its key can be unpublished",
           "ALTER PUBLICATION %s SET (publish = 'insert, truncate')".formatted(PUBLICATION));
 
+  public enum Kind {
+    /** It does nothing else. */
+    PUBLISHES,
+
+    /** It takes a table out or puts the options right, which a restore does not run into. */
+    MENDS,
+
+    OTHER
+  }
+
   /**
    * One transaction, and what it does in words.
    *
    * @param table the one that it locks, or 0
    */
-  public record Step(String purpose, String sql, long table, boolean onlyPublishes) {
+  public record Step(String purpose, String sql, long table, Kind kind) {
     Step(String purpose, String sql) {
-      this(purpose, sql, 0, false);
+      this(purpose, sql, 0, Kind.OTHER);
     }
 
-    boolean onlyUnpublishes() {
-      return table != 0 && !onlyPublishes;
+    boolean onlyPublishes() {
+      return kind == Kind.PUBLISHES;
     }
   }
 
@@ -101,7 +111,7 @@ public final class Publisher {
                 "unpublish " + table.name(),
                 alter(PUBLICATION, "DROP", table),
                 table.oid(),
-                false));
+                Kind.MENDS));
       }
     }
     String create = "CREATE PUBLICATION %s WITH (%s)".formatted(PUBLICATION, OPTIONS);
@@ -111,7 +121,9 @@ public final class Publisher {
       steps.add(
           new Step(
               "make the publication anew, as a table has lost its key in a schema without USAGE",
-              "DROP PUBLICATION %s;%s".formatted(PUBLICATION, create)));
+              "DROP PUBLICATION %s;%s".formatted(PUBLICATION, create),
+              0,
+              Kind.MENDS));
     } else if (!publication.isSound() && !holds(link, "EXISTS (" + UNIDENTIFIED + ")")) {
       boolean hasMore = server.database().serverVersion() >= 18_0000;
       steps.add(
@@ -119,7 +131,9 @@ public final class Publisher {
               "reset the publication's options",
               "ALTER PUBLICATION %s SET (%s%s)"
                   .formatted(
-                      PUBLICATION, OPTIONS, hasMore ? ", publish_generated_columns = none" : "")));
+                      PUBLICATION, OPTIONS, hasMore ? ", publish_generated_columns = none" : ""),
+              0,
+              Kind.MENDS));
     }
     for (Map.Entry<Long, ReplicaIdentity> entry : outworn.entrySet()) {
       long oid = entry.getKey();
@@ -140,7 +154,7 @@ public final class Publisher {
                     .formatted(table.name()),
                 widenIdentity(table) + publish));
       } else if (!listed.contains(table.oid())) {
-        steps.add(new Step("publish " + table.name(), publish, table.oid(), true));
+        steps.add(new Step("publish " + table.name(), publish, table.oid(), Kind.PUBLISHES));
       }
     }
     steps.addAll(UnpublishFunction.making(link));
@@ -184,7 +198,7 @@ public final class Publisher {
                     "take %s out of %s".formatted(table.name(), identity.publication),
                     alter(identity.publication, "DROP", table) + ReplicaIdentity.marking(table),
                     table.oid(),
-                    false))
+                    Kind.MENDS))
         .toList();
   }
 
@@ -192,22 +206,32 @@ public final class Publisher {
     return new Step("drop the publication " + publication, "DROP PUBLICATION " + publication);
   }
 
-  /** The steps that undo all of those. */
-  static List<Step> removal(Link link, ServerCatalog server) throws SQLException {
-    List<Step> steps = new ArrayList<>(UnpublishFunction.dropping(link));
-    if (server.publication() != null) {
-      steps.add(drop(PUBLICATION));
+  /** Takes a step, and gives whether it could. */
+  interface Taker {
+    boolean take(Step step) throws InterruptedException;
+  }
+
+  /**
+   * Undoes all of those that it can. A published table needs its identity, and a list of an earlier
+   * release is the only record of its tables.
+   */
+  static void remove(Link link, ServerCatalog server, Taker taker)
+      throws SQLException, InterruptedException {
+    for (Step step : UnpublishFunction.dropping(link)) {
+      taker.take(step);
+    }
+    if (server.publication() != null && !taker.take(drop(PUBLICATION))) {
+      return;
     }
     for (ReplicaIdentity identity : ReplicaIdentity.values()) {
       for (long oid : identity.tables(link)) {
-        steps.add(
+        taker.take(
             restoreIdentity(link, Objects.requireNonNull(server.tables().get(oid)), identity));
       }
-      if (identity.hasPublication(link)) {
-        steps.add(drop(identity.publication));
+      if (identity.hasPublication(link) && identity.listed(link).isEmpty()) {
+        taker.take(drop(identity.publication));
       }
     }
-    return steps;
   }
 
   private static Step restoreIdentity(Link link, Relation table, ReplicaIdentity ours)

@@ -105,9 +105,17 @@ enum ReplicaIdentity {
     return forTable(table, "REVOKE SELECT (cmax) ON %s FROM pg_read_all_data");
   }
 
+  /** PostgreSQL would only warn a role that has some right to the table, but does not own it. */
   private static String forTable(Relation table, String statement) {
     String body =
-        "BEGIN EXECUTE (SELECT format('%s', oid::regclass) FROM pg_class WHERE oid = %d); END"
+        """
+        BEGIN
+          IF NOT pg_has_role((SELECT relowner FROM pg_class WHERE oid = %2$d), 'USAGE')
+          THEN RAISE insufficient_privilege USING MESSAGE = 'must be owner of table ' || %2$d::regclass;
+          END IF;
+          EXECUTE (SELECT format('%1$s', oid::regclass) FROM pg_class WHERE oid = %2$d);
+        END
+        """
             .formatted(statement, table.oid());
     return "DO " + Link.literal(body) + ";";
   }

@@ -130,6 +130,31 @@ public final class Slot {
     return true;
   }
 
+  /** The roles on which the right to have a slot may rest. Managed services give it by a group. */
+  public List<Long> grounds() throws SQLException {
+    return link.list(
+        """
+        SELECT oid FROM pg_roles WHERE rolname = current_user AND (rolsuper OR rolreplication)
+        UNION ALL SELECT roleid FROM pg_auth_members
+          WHERE member = (SELECT oid FROM pg_roles WHERE rolname = current_user)
+        """,
+        row -> row.getLong(1));
+  }
+
+  /** Tries that on a slot which does not exist, and so leaves an error in the server's log. */
+  public boolean mayBeDropped() throws SQLException {
+    try {
+      link.execute("SELECT pg_drop_replication_slot('tidemark_checks_its_right')");
+      return true;
+    } catch (SQLException e) {
+      return switch (String.valueOf(e.getSQLState())) {
+        case "42704" -> true;
+        case "42501" -> false;
+        default -> throw e;
+      };
+    }
+  }
+
   public void evict(int holder) throws SQLException {
     link.one("SELECT pg_terminate_backend(?, ?::int8)", _ -> true, holder, END_MILLIS);
   }

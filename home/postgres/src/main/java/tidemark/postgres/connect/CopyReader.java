@@ -3,6 +3,7 @@ package tidemark.postgres.connect;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.sql.SQLException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
 import org.postgresql.core.PGStream;
@@ -57,8 +58,27 @@ public final class CopyReader {
       unreadBytes = length > MAX_BYTES ? length - START_BYTES : 0;
       return socket.receive(length - unreadBytes);
     } catch (IOException e) {
-      throw new SQLException("the connection has failed: " + e.getMessage(), "08006", e);
+      throw failure(e);
     }
+  }
+
+  /** Ends a stream. The driver's own way would keep all that PostgreSQL sends meanwhile. */
+  public void abandon() throws SQLException {
+    PGStream out = Objects.requireNonNull(socket);
+    try {
+      out.sendChar('c');
+      out.sendInteger4(Integer.BYTES);
+      out.flush();
+    } catch (IOException e) {
+      throw failure(e);
+    }
+    while (copy.isActive()) {
+      next();
+    }
+  }
+
+  private static SQLException failure(IOException cause) {
+    return new SQLException("the connection has failed: " + cause.getMessage(), "08006", cause);
   }
 
   /** Whether the last message was too long, so that only its start was given. */

@@ -83,6 +83,9 @@ final class Following implements Upstream.Follower {
   /** The id of the database whose slot was last ours, or 0. */
   private long followedDatabase;
 
+  /** The last failure that was logged. Each try may pass through other troubles on its way. */
+  private @Nullable String reported;
+
   private int fruitlessStreams;
   private long wrongRows;
   private long wrongUntilNanos;
@@ -212,9 +215,10 @@ final class Following implements Upstream.Follower {
   }
 
   private void report(String why, @Nullable Throwable bug) {
-    if (!isStopped && !why.equals(trouble)) {
+    if (!isStopped && !why.equals(reported)) {
       LOG.warn("Not following {}: {}", settings.url(), why, bug);
     }
+    reported = why;
     trouble = why;
   }
 
@@ -284,6 +288,7 @@ final class Following implements Upstream.Follower {
         fruitlessStreams = 0;
         LOG.info("Following {}", settings.url());
         trouble = null;
+        reported = null;
         sealer.run();
       } else {
         tables = null;

@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
@@ -10,6 +11,7 @@ import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.postgres.admin.Requirements;
+import tidemark.postgres.admin.Restores;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.Upstream;
 
@@ -28,6 +30,7 @@ public final class Mirror implements Upstream {
   private final MirrorSettings settings;
   private final Counters counters;
   private volatile @Nullable Following following;
+  private volatile Set<Integer> idleRestores = Set.of();
 
   public Mirror(MirrorSettings settings, Metrics metrics) {
     this.settings = settings;
@@ -97,7 +100,15 @@ public final class Mirror implements Upstream {
 
   Feed feedFor(Intake intake) {
     return new ServerFeed(
-        settings, Requirements.streamName(intake.lineage()), counters.fingerprints);
+        settings,
+        Requirements.streamName(intake.lineage()),
+        counters.fingerprints,
+        new Restores(() -> idleRestores));
+  }
+
+  /** See {@link Restores#Restores}. Any thread may call it. */
+  public void setIdleRestores(Set<Integer> processes) {
+    idleRestores = processes;
   }
 
   /** Compares every table now. Null unless this replica is following. Any thread may call it. */

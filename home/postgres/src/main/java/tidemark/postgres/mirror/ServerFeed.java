@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.postgres.admin.Keeper;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Requirements.Lack;
+import tidemark.postgres.admin.Restores;
 import tidemark.postgres.admin.Slot;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
@@ -22,11 +23,11 @@ final class ServerFeed implements Feed {
   private final Keeper keeper;
   private @Nullable CatalogReader catalog;
 
-  ServerFeed(MirrorSettings settings, String streamName, LongAdder looks) {
+  ServerFeed(MirrorSettings settings, String streamName, LongAdder looks, Restores restores) {
     this.settings = settings;
     this.streamName = streamName;
     this.looks = looks;
-    keeper = new Keeper(settings.url(), settings.filter());
+    keeper = new Keeper(settings.url(), settings.filter(), restores);
     keeper.start();
   }
 
@@ -43,11 +44,13 @@ final class ServerFeed implements Feed {
 
   @Override
   public Stream open(Link link, Slot slot, long position) throws SQLException {
+    List<Long> grounds = slot.grounds();
     ChangeStream stream =
         ChangeStream.open(
             settings.url(), streamName, slot.name(), position, settings.limits(), keeper::rest);
     try {
-      return new ServerSource(link, slot, stream, Objects.requireNonNull(catalog), keeper, looks);
+      return new ServerSource(
+          link, slot, grounds, stream, Objects.requireNonNull(catalog), keeper, looks);
     } catch (SQLException | RuntimeException e) {
       stream.close();
       throw e;

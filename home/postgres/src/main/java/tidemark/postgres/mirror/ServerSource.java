@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,10 @@ final class ServerSource implements Feed.Stream {
   private final Keeper keeper;
   private final Tripwires tripwires;
   private final Pulse pulse;
+
+  /** The slot's, from before the stream was opened or when they were last checked. */
+  private List<Long> grounds;
+
   private long beatNanos;
   private long watchedNanos;
   private long latestCommitMicros;
@@ -45,6 +50,7 @@ final class ServerSource implements Feed.Stream {
   ServerSource(
       Link link,
       Slot slot,
+      List<Long> grounds,
       ChangeStream stream,
       CatalogReader catalog,
       Keeper keeper,
@@ -52,6 +58,7 @@ final class ServerSource implements Feed.Stream {
       throws SQLException {
     this.link = link;
     this.slot = slot;
+    this.grounds = grounds;
     this.stream = stream;
     this.catalog = catalog;
     this.keeper = keeper;
@@ -149,7 +156,21 @@ final class ServerSource implements Feed.Stream {
       throw new SQLException("the publication has been widened");
     }
     tripwires.onRead(server.fingerprint(), beganNanos);
+    requireRight();
     return server;
+  }
+
+  /**
+   * PostgreSQL checks a stream's right only as it connects. Once that has been withdrawn, no other
+   * connection of ours could drop the slot, which would hold WAL for ever.
+   */
+  private void requireRight() throws SQLException {
+    List<Long> now = slot.grounds();
+    if (!Set.copyOf(now).containsAll(grounds) && !slot.mayBeDropped()) {
+      stream.dropSlot();
+      throw new SQLException("the role has lost its right to replicate");
+    }
+    grounds = now;
   }
 
   @Override

@@ -2,6 +2,7 @@ package tidemark.postgres.stream;
 
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -36,11 +37,14 @@ public final class ChangeStream implements AutoCloseable {
   private static final int SENT_AT = 17;
   private static final long REPORT_NANOS = 250 * Scheduler.MILLIS;
 
+  private static final Duration DROP_PATIENCE = Duration.ofSeconds(10);
+
   /** Small blocks, so that a large transaction is noticed early and holds up others briefly. */
   private static final List<String> SETTINGS =
       List.of("logical_decoding_work_mem=1MB", "wal_sender_timeout=10000");
 
   private final Link link;
+  private final String slot;
   private final int serverProcess;
   private final CopyDual wire;
   private final Assembler assembler;
@@ -53,6 +57,7 @@ public final class ChangeStream implements AutoCloseable {
   /** By places in the WAL, the id below which every transaction had ended by then. */
   private final NavigableMap<Long, Long> endedBelow = new ConcurrentSkipListMap<>();
 
+  private volatile boolean isDroppingSlot;
   private volatile long horizon;
   private volatile long confirmedPosition;
   private volatile @Nullable SQLException failure;
@@ -60,6 +65,7 @@ public final class ChangeStream implements AutoCloseable {
   private ChangeStream(Link link, String slot, long position, Assembler assembler)
       throws SQLException {
     this.link = link;
+    this.slot = slot;
     this.assembler = assembler;
     serverProcess = link.jdbc().unwrap(PGConnection.class).getBackendPID();
     wire =
@@ -140,11 +146,27 @@ public final class ChangeStream implements AutoCloseable {
     return horizon;
   }
 
+  /** Ends the stream at its next message, and drops the slot through the same connection. */
+  public void dropSlot() {
+    isDroppingSlot = true;
+    room.release(MAX_QUEUED_BYTES);
+    try {
+      thread.join(DROP_PATIENCE);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
   private void run() {
     try {
       long reportedNanos = System.nanoTime();
       CopyReader reader = new CopyReader(link, wire);
       for (byte[] message; (message = reader.next()) != null; ) {
+        if (isDroppingSlot) {
+          reader.abandon();
+          link.execute("DROP_REPLICATION_SLOT " + slot);
+          break;
+        }
         boolean isAsked = message[0] == 'k' && message[message.length - 1] != 0;
         if (reader.wasCut()) {
           assembler.acceptCut(ByteBuffer.wrap(message).position(HEADER_BYTES));

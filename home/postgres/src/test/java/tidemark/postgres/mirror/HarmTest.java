@@ -183,8 +183,53 @@ class HarmTest extends MirrorTest {
   }
 
   @Test
+  void aRoleThatLosesReplicationWhileItIsFollowingLeavesNoSlot() throws Exception {
+    discardServerAfterwards();
+    administer("CREATE ROLE staff ROLE app");
+    serveSmallTable();
+    administer("REVOKE staff FROM app");
+    assertMirrored("SELECT * FROM t ORDER BY id");
+    administer("ALTER ROLE app NOREPLICATION");
+    Wait.until("the slot to go", () -> app.select("SELECT 1 FROM pg_replication_slots").isEmpty());
+    awaitTrouble("sender");
+    app.run("UPDATE t SET n = n + 1");
+    assertNull(home.select("SELECT * FROM t"));
+    administer("ALTER ROLE app REPLICATION");
+    assertMirrored("SELECT * FROM t ORDER BY id");
+    assertEquals(1, home.count("postgres_restarts"));
+  }
+
+  @Test
+  void aRemovalGoesOnPastWhatItMayNotUndo() throws Exception {
+    assumeFalse(leavesIdentitiesAlone());
+    app.run("CREATE TABLE a (n int); CREATE TABLE b (n int); CREATE TABLE c (n int)");
+    setUp();
+    Link link = closing(Link.open(url()));
+    Client superuser = connect("tidemark");
+    String marked =
+        """
+        SELECT relname, relreplident FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+        WHERE c.oid >= 16384 AND attacl IS NOT NULL ORDER BY 1
+        """;
+    // The identities must stay for as long as the publication does, and so must their marks.
+    superuser.run("ALTER PUBLICATION tidemark OWNER TO tidemark");
+    assertThrows(SQLException.class, () -> Installation.remove(link, _ -> {}));
+    assertEquals("a,f;b,f;c,f", app.select(marked));
+    superuser.run(
+        "ALTER PUBLICATION tidemark OWNER TO app",
+        "ALTER TABLE a OWNER TO tidemark",
+        "ALTER TABLE b OWNER TO tidemark, REPLICA IDENTITY NOTHING; GRANT SELECT ON b TO app");
+    String why =
+        assertThrows(SQLException.class, () -> Installation.remove(link, _ -> {})).getMessage();
+    assertEquals("a,f;b,n", app.select(marked));
+    assertTrue(why.contains("public.a") && why.contains("public.b"), why);
+    assertTrue(Installation.remove(closing(Link.open(superusersUrl())), _ -> {}));
+    assertEquals("", app.select(marked));
+  }
+
+  @Test
   @KnownBug(failsWith = "the slot is still there")
-  void aRoleThatLosesReplicationLeavesNoSlot() throws Exception {
+  void aRoleThatLosesReplicationWhileHomeIsDownLeavesNoSlot() throws Exception {
     unpublishWithAnOvergrownSlotAndNoRight();
     assertEquals(
         "0", app.select("SELECT count(*) FROM pg_replication_slots"), "the slot is still there");

@@ -47,6 +47,15 @@ class HousekeepingTest extends MirrorTest {
     assertMirrored("SELECT * FROM t ORDER BY id");
   }
 
+  @Test
+  void updatesArePublishedAgainDuringARestore() throws Exception {
+    serveSmallTable();
+    Client restore = connect("app");
+    restore.run("SET application_name = 'pg_restore'", "BEGIN");
+    app.run("ALTER PUBLICATION tidemark SET (publish = 'insert, truncate')", "UPDATE t SET n = 0");
+    assertMirrored("SELECT * FROM t ORDER BY id");
+  }
+
   private void awaitPublished(String tables) {
     Wait.until(tables + " to be published", () -> published().equals(tables));
   }
