@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.security.Security;
 import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -79,6 +80,9 @@ public final class Main {
   public static void main(String[] args) {
     // Netty would otherwise take a stack trace for one buffer in 128.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
+    // The JVM would keep a name's address for 30 s, whatever its TTL, and a failover moves names.
+    Security.setProperty("networkaddress.cache.ttl", "0");
+    Security.setProperty("networkaddress.cache.negative.ttl", "0");
     String command = args.length > 0 ? args[0] : "";
     if (command.equals("cache") || command.equals("db")) {
       HeadStart.begin();
