@@ -18,16 +18,23 @@ final class Tokens {
   /** A position that is lower than one from this long ago has not just been overtaken. */
   private static final long OVERTAKEN_NANOS = Scheduler.SECONDS;
 
+  /** A server that lacks more of the log than this has been restored, and its tokens are void. */
+  private static final long MAX_LOST_BYTES = 16 << 20;
+
   private static final long RETRY_NANOS = 10 * Scheduler.MILLIS;
 
   private final Scheduler scheduler;
   private final Timeline timeline;
   private long highest;
+  private long highestForeseen;
 
   // The furthest that a server's log is known to have come, and when that was last news.
   private String furthestServer = "";
   private long furthest;
   private long furthestNanos;
+
+  /** The end of the log while that is known to be short of the furthest, and otherwise 0. */
+  private long shortAt;
 
   Tokens(Scheduler scheduler, Timeline timeline) {
     this.scheduler = scheduler;
@@ -45,25 +52,54 @@ final class Tokens {
     if (token == 0) {
       return 0;
     }
-    follow(server, position);
+    if (server.equals(furthestServer)) {
+      follow(position);
+    } else {
+      turnTo(server, position, highestForeseen - token);
+    }
     highest = Math.max(token + furthest - position, timeline.closedTs() + 1);
     return highest;
+  }
+
+  /** A server that was replaced before any seal had the offset that its successor now has. */
+  private void turnTo(String server, long position, long lostBytes) {
+    furthestServer = server;
+    reach(position);
+    if (lostBytes > 0 && lostBytes <= MAX_LOST_BYTES) {
+      furthest += lostBytes;
+      pad(position);
+    }
   }
 
   /**
    * After one of its processes has crashed, a server has lost the end of its log, which tokens have
    * covered.
    */
-  private void follow(String server, long position) {
-    long nowNanos = scheduler.nowNanos();
-    if (!server.equals(furthestServer) || position >= furthest) {
-      furthestServer = server;
-      furthest = position;
-      furthestNanos = nowNanos;
-    } else if (nowNanos - furthestNanos > OVERTAKEN_NANOS) {
-      furthestNanos = nowNanos;
-      timeline.padLog(server, furthest);
+  private void follow(long position) {
+    if (position >= furthest) {
+      reach(position);
+      return;
     }
+    if (shortAt != 0 && position > shortAt) {
+      // An open snapshot knows a later write only by its higher token.
+      shortAt = position;
+      furthest++;
+    }
+    if (scheduler.nowNanos() - furthestNanos > OVERTAKEN_NANOS) {
+      pad(position);
+    }
+  }
+
+  private void reach(long position) {
+    furthest = position;
+    furthestNanos = scheduler.nowNanos();
+    shortAt = 0;
+  }
+
+  private void pad(long position) {
+    shortAt = Math.max(shortAt, position);
+    furthestNanos = scheduler.nowNanos();
+    timeline.padLog(furthestServer, furthest);
   }
 
   /**
@@ -136,6 +172,9 @@ final class Tokens {
         isOver = true;
         long foreseen = timeline.foreseenToken(position);
         long token = of(server, position);
+        if (token == 0) {
+          highestForeseen = Math.max(highestForeseen, foreseen);
+        }
         then.accept(token != 0 ? token : foreseen);
       }
     }

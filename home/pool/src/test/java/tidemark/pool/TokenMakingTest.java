@@ -17,6 +17,7 @@ import tidemark.testkit.World;
 class TokenMakingTest {
   private static final String SEALED = "sealed";
   private static final long OFFSET = 1_000;
+  private static final String NEXT_SEALED = "next";
   private static final long NEXT_OFFSET = 1_000_000;
 
   private final World world = new World(1);
@@ -59,6 +60,27 @@ class TokenMakingTest {
   }
 
   @Test
+  void tokensRiseWhileTheLogIsShortOfThem() {
+    tokens.of(SEALED, 800);
+    world.runFor(2 * Scheduler.SECONDS);
+    long first = tokens.of(SEALED, 400);
+    assertEquals(first, tokens.of(SEALED, 400));
+    assertTrue(tokens.of(SEALED, 480) > first);
+  }
+
+  @Test
+  void aForeseenTokenStaysGoodIfItsServerIsReplacedBeforeAnySeal() {
+    isSilent = true;
+    tokens.await("new", 800, given::add);
+    world.runFor(20 * Scheduler.MILLIS);
+    long foreseen = given.getFirst();
+    assertFalse(tokens.isAhead(foreseen, NEXT_SEALED, 400));
+    assertTrue(tokens.isAhead(foreseen + 8, NEXT_SEALED, 400));
+    assertTrue(NEXT_OFFSET + paddedTo + 1 >= foreseen);
+    assertTrue(tokens.of(NEXT_SEALED, 480) > foreseen);
+  }
+
+  @Test
   void noneIsGivenWhileTheMirrorSealsOnAnotherServer() {
     tokens.await("new", 16, given::add);
     for (int i = 0; i < 15; i++) {
@@ -76,7 +98,11 @@ class TokenMakingTest {
 
     @Override
     public long tokenOf(String serverStart, long position) {
-      return serverStart.equals(SEALED) ? OFFSET + position + 1 : 0;
+      return switch (serverStart) {
+        case SEALED -> OFFSET + position + 1;
+        case NEXT_SEALED -> NEXT_OFFSET + position + 1;
+        default -> 0;
+      };
     }
 
     @Override
