@@ -317,8 +317,10 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
 
   private void refuseToRestore(SqlException error) {
     refuse(
-        new SqlException(
-            error.state(), "cannot restore the session's settings: " + error.getMessage()));
+        error.state().equals("57P03")
+            ? Pool.notSent(error.getMessage())
+            : new SqlException(
+                error.state(), "cannot restore the session's settings: " + error.getMessage()));
   }
 
   private void start(ServerConnection lent) {
