@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.World;
 
 /** In simulated time. */
@@ -78,6 +79,16 @@ class TokenMakingTest {
     assertTrue(tokens.isAhead(foreseen + 8, NEXT_SEALED, 400));
     assertTrue(NEXT_OFFSET + paddedTo + 1 >= foreseen);
     assertTrue(tokens.of(NEXT_SEALED, 480) > foreseen);
+  }
+
+  @Test
+  @KnownBug(failsWith = "another node refuses it")
+  void aForeseenTokenOutlastsItsServerAndItsHomeNode() {
+    isSilent = true;
+    tokens.await("new", 800, given::add);
+    world.runFor(20 * Scheduler.MILLIS);
+    Tokens others = new Tokens(world.start("db-2", "home"), new Stalled());
+    assertFalse(others.isAhead(given.getFirst(), NEXT_SEALED, 400), "another node refuses it");
   }
 
   @Test
