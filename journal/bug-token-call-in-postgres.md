@@ -26,5 +26,4 @@ calls itself, in one pass.
 **Tests.** `OwnSettingsTest.aTokenCallHasTheSameColumnInPostgresAsInTheSite` and `aTokenMayBeBoundAsANumber`, both seen to
 fail before, and `TextTest.onlyTheTokenCallsAreReplacedForPostgres`.
 
-**What it broke.** On PostgreSQL 15, `SELECT * FROM tidemark.use_token($1)` now gets `42601`, as a subquery there needs an alias. The manual has no
-such form, and it is left.
+**What it broke.** On PostgreSQL 15, `SELECT * FROM tidemark.use_token($1)` got `42601`, until [another fix](bug-use-token-after-from.md).

@@ -14,6 +14,9 @@ import tidemark.sql.syntax.Lexer;
 final class TokenCalls {
   private static final List<String> NAME = List.of("tidemark", ".", "use_token");
 
+  /** Unlike a bare subquery, a cast may stand wherever a call may, even after {@code FROM}. */
+  private static final String END_OF_CALL = "::pg_catalog.text AS use_token) AS pg_catalog.text)";
+
   private TokenCalls() {}
 
   static String replace(String sql) {
@@ -28,13 +31,13 @@ final class TokenCalls {
       String part = next(lexer);
       if (lexer.isSymbol('(')) {
         if (partsOfName == NAME.size()) {
-          changed.append(sql, copied, nameStart).append("(SELECT ");
+          changed.append(sql, copied, nameStart).append("CAST((SELECT ");
           copied = lexer.start();
           depthsOfCalls.push(depth);
         }
         depth++;
       } else if (lexer.isSymbol(')') && Integer.valueOf(--depth).equals(depthsOfCalls.peek())) {
-        changed.append(sql, copied, lexer.end()).append("::pg_catalog.text AS use_token)");
+        changed.append(sql, copied, lexer.end()).append(END_OF_CALL);
         copied = lexer.end();
         depthsOfCalls.pop();
       }

@@ -25,7 +25,7 @@ class TextTest {
   void onlyTheTokenCallsAreReplacedForPostgres() {
     String sql = "INSERT INTO t SELECT (\"tidemark\".use_token(f(')'))), 'tidemark.use_token(1)'";
     assertEquals(
-        "INSERT INTO t SELECT ((SELECT (f(')'))::pg_catalog.text AS use_token)), 'tidemark.use_token(1)'",
+        "INSERT INTO t SELECT (CAST((SELECT (f(')'))::pg_catalog.text AS use_token) AS pg_catalog.text)), 'tidemark.use_token(1)'",
         new Text(sql, null).forPostgres());
   }
 

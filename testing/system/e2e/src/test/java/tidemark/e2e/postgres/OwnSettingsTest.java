@@ -173,6 +173,14 @@ class OwnSettingsTest {
     assertEquals("1 row postgres/", RawClient.valuesIn(replies));
   }
 
+  /** A subquery would not do there, and on PostgreSQL 15 it would need an alias. */
+  @Test
+  void aTokenCallMayStandAfterFrom() throws Exception {
+    for (String rest : List.of("", " AS use_token", " WITH ORDINALITY")) {
+      assertEquals(List.of("1"), ask(true, "SELECT use_token FROM tidemark.use_token('1')" + rest));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"tidemark.use_token(?)", "set_config('tidemark.token', ?::text, false)"})
   void aTokenMayBeBoundAsANumber(String call) throws Exception {
