@@ -406,6 +406,33 @@ class KeptAnswersTest {
   }
 
   @Test
+  void writesAmongThemArePreparedAsInPostgres() throws Exception {
+    FramedMessage[] good = {
+      RawClient.parse("b", "BEGIN"),
+      RawClient.parse("w", "UPDATE other SET n = n + $1 WHERE false"),
+      FramedMessage.about('D', 'S', "w"),
+      RawClient.parse("r", "SELECT id FROM item WHERE id = $1"),
+      RawClient.parse("d", "DELETE FROM other WHERE false RETURNING n"),
+      SYNC
+    };
+    FramedMessage[] use = {RawClient.bind("", "w", "1"), RawClient.execute("", 0), SYNC};
+    FramedMessage[] bad = {
+      RawClient.parse("first", "UPDATE other SET n = 0 WHERE false"),
+      RawClient.parse("second", "UPDATE other SET nothing = 0"),
+      RawClient.parse("third", "UPDATE other SET n = 1 WHERE false"),
+      SYNC
+    };
+    for (int session = 0; session < 3; session++) {
+      try (RawClient far = far();
+          RawClient direct = direct()) {
+        for (FramedMessage[] group : List.of(good, use, good, bad, bad)) {
+          assertEquals(direct.exchange(group), far.exchange(group));
+        }
+      }
+    }
+  }
+
+  @Test
   void preparingApartIsLocalToo() throws Exception {
     List<FramedMessage[]> steps =
         List.of(

@@ -518,6 +518,28 @@ class SameAnswersTest {
   }
 
   @Test
+  void aWriteThatIsDescribedFirstFollowsItsMigrations() throws Exception {
+    FramedMessage[] describe = {
+      parse("", "UPDATE retyped SET n = $1 RETURNING n"), about('D', 'S', ""), SYNC
+    };
+    FramedMessage[] use = {bind("", "", "5"), execute("", 0), SYNC};
+    fronted.direct(
+        "CREATE TABLE retyped (n int); INSERT INTO retyped VALUES (1); ALTER TABLE retyped OWNER TO app");
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app");
+        RawClient direct = new RawClient(fronted.server().port(), "app")) {
+      for (String type : List.of("varchar", "text")) {
+        for (FramedMessage[] group : List.of(describe, describe, use)) {
+          assertEquals(direct.exchange(group), far.exchange(group));
+        }
+        far.run("BEGIN; ALTER TABLE retyped ALTER n TYPE " + type);
+        List<String> inside = far.exchange(describe);
+        far.run("COMMIT");
+        assertEquals(direct.exchange(describe).subList(0, 3), inside.subList(0, 3));
+      }
+    }
+  }
+
+  @Test
   void aQueryThatIsDescribedFirstCrossesOnce() throws Exception {
     FramedMessage[] describe = {
       parse("", "SELECT n FROM described WHERE n = $1 AND random() < 2"), about('D', 'S', ""), SYNC
