@@ -55,11 +55,9 @@ An application that calls code which both keeps and reads, such as a routine tha
 ## What is left
 
 The table judges by signs, and code can be written to show none: a trigger that runs a `SET` which it finds in a row, a `set_config` that arrives in a parameter of a computed `SELECT`, or a Python module's own variable.
-Such state is still lost in silence with the connection. The only sure ways are the first two above. `CarriedStateTest.aSettingThatATriggerFoundInARowIsNotLostInSilence` is expected to fail.
+The only sure ways are the first two above. [A later fix](bug-unread-code-without-signs.md) covers such a setting if it is read by name.
 
 ## Tests
 
 In `CarriedStateTest`, `aSessionEndsBeforeItCanMissASettingOfUnreadCodes`, `unreadCodeFindsTheSettingThatUnreadCodeMade`, `aSessionEndsBeforeItCanMissAnExtensionsState`, `ordinaryComputedSqlEndsNoSession`
 and `aResetReachesASettingOfUnreadCodes`. `CatalogGraphTest` has the forms of code.
-
-A reader of the changed tests noted one more form that is left, and has no test now. A function that runs what it is given passes for ordinary computed SQL if any string of its source begins with a plain command.

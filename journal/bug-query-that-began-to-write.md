@@ -25,7 +25,6 @@ A tester of this fix found that a client which read a long result slowly was end
 **Cost.** A query that is passed through waits for one more look, and a lone `Query` for two more round trips, all inside the home site. Convoys
 pay nothing. While home's role cannot connect, a query also takes a second trip from the site. More texts get `08007` when they are lost.
 
-**What is left.** In home's block, `now()` is a moment before `statement_timestamp()`, which some take for a sign of an open transaction (`OutcomesTest.aLoneQueryBeginsWithItsTransaction`, which is expected to fail). Not presuming a `Query` that names that function would mend it.
- An effect that no rollback undoes, such as `nextval` or a call through `dblink`, is not held back if the query has only just been given it.
+**What is left.** An effect that no rollback undoes, such as `nextval` or a call through `dblink`, is not held back if the query has only just been given it.
 
 **Tests.** In `OutcomesTest`: `aViewThatHasBegunToWriteUnknownToTheSiteMayHaveCommitted`, `aViewThatBeginsToWriteWhileItsQueryWaitsCommitsNothingUnannounced` and `itCommitsOnceItsSiteHasHeard`.

@@ -12,7 +12,6 @@
 A tester of the core found the opposite mistake: a `SET TRANSACTION` that PostgreSQL had refused still counted, so the token of a `READ COMMITTED` transaction stopped rising. A level now counts only if it is asked for before any query, and no error follows
 (`aLevelThatWasRefusedKeepsNoToken`).
 
-**Cost.** That query, in those cases only. A session that has been handed any token gets `40001` in a transaction that imports a snapshot. A tester of the fix showed that this fails a parallel `pg_dump` that has a token, however old
-(`anImportedSnapshotTakesATokenThatIsOlderThanItself`, which is expected to fail). The snapshot's name says nothing of its age, and it may have been exported on a direct connection. We keep the error, since the older row was worse.
+**Cost.** That query, in those cases only. A session that has been handed any token gets `40001` in a transaction that imports a snapshot. A tester of the fix showed that this fails a parallel `pg_dump` that has a token, however old, which [a later fix](bug-parallel-dump-with-a-token.md) mended.
 
 **Tests.** In `PassedTokensTest`: `aSnapshotThatItsWordsDoNotShowFailsALaterTokenToo`, `soDoesOneThatWasImported` and `aLaterTokenFailsNothingAtALowerLevelThanTheDefault`.

@@ -367,6 +367,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       object(new Note.Objection(sql, false));
       return true;
     }
+    if (transcript().wouldTimeItself(sql)) {
+      // In a block of ours, now() would be earlier than its statement_timestamp().
+      object(new Note.Objection(sql, true));
+      return true;
+    }
     errands++;
     connection.query(
         "BEGIN",

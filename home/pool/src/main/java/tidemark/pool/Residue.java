@@ -215,9 +215,8 @@ final class Residue {
               || Stream.concat(reach.settings().stream(), reach.localSettings().stream())
                   .anyMatch(Residue::bearsOnCompiling);
     }
-    isPrivate |=
-        hasOwnRoutines || reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE);
-    hasRunUnreadCode |= reach.has(Effect.RUNS_UNREAD_CODE);
+    hasRunUnreadCode |= reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE);
+    isPrivate |= hasOwnRoutines || hasRunUnreadCode;
     hasSequences |= reach.has(Effect.ADVANCES_SEQUENCES);
     hasPlans |= reach.has(Effect.RUNS_ROUTINES);
     hasOwnPlans |=

@@ -5,9 +5,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
+import tidemark.core.SqlException;
 import tidemark.passthrough.wire.Doings;
+import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Profile;
 import tidemark.pool.effects.CatalogGraph;
@@ -40,6 +43,12 @@ final class Review {
   private final Reach reach = new Reach();
   private Doings doings = Doings.ANYTHING;
   private long token;
+
+  /** Whether nothing but a migration beside it says that it may have run unread code. */
+  private boolean isOnlySuspected;
+
+  /** The settings to read back because clients ask for them. */
+  private Set<String> asked = Set.of();
 
   /** If the connection ends first, there is no reply. */
   Review(
@@ -93,6 +102,8 @@ final class Review {
    * Any transaction beside a migration may have run some, so it does not count as keeping state.
    */
   private void suspectUnreadCode() {
+    isOnlySuspected =
+        !pool.watchOf(connection).graph().reachOf(transcript.code).has(Effect.RUNS_UNREAD_CODE);
     transcript.code.add(Code.of(Effect.RUNS_UNREAD_CODE));
   }
 
@@ -122,9 +133,7 @@ final class Review {
     }
     boolean routinesMayDiffer = hadOwnPlans || residue.hasOwnRoutines(graph);
     state.hidesState |= reach.has(Effect.HIDES_STATE);
-    if (reach.has(Effect.KEEPS_UNREAD_STATE)) {
-      state.onUnreadCode();
-    }
+    noteHiddenState();
     Set<String> written = reach.written();
     boolean mayShowHiddenSetting =
         residue.hasRunUnreadCode
@@ -138,6 +147,21 @@ final class Review {
             isProved
                 && !mayShowHiddenSetting
                 && !(routinesMayDiffer && reach.has(Effect.RUNS_ROUTINES)));
+  }
+
+  private void noteHiddenState() {
+    boolean ranUnreadCode = reach.has(Effect.RUNS_UNREAD_CODE);
+    if (reach.has(Effect.KEEPS_UNREAD_STATE)) {
+      state.hidden = state.hidden.afterRunning(Hidden.Risk.LIKELY);
+    } else if (ranUnreadCode && !isOnlySuspected) {
+      state.hidden = state.hidden.afterRunning(Hidden.Risk.POSSIBLE);
+    }
+    if (state.hidden.held() != Hidden.Risk.NONE) {
+      Hidden before = state.hidden;
+      state.hidden =
+          before.afterChecking(pool.watchOf(connection).askedSettings.of(connection.login.user()));
+      asked = ranUnreadCode || !state.hidden.equals(before) ? state.hidden.checked() : Set.of();
+    }
   }
 
   /** No catalog has the timestamp of a position that cannot be placed. */
@@ -182,6 +206,7 @@ final class Review {
 
   private void readSettings(boolean readsAll) {
     Set<String> names = new HashSet<>(reach.settings());
+    names.addAll(asked);
     for (String name : reach.localSettings()) {
       if (!residue.settings().containsKey(name) && !residue.profile.settings().containsKey(name)) {
         names.add(name);
@@ -193,7 +218,11 @@ final class Review {
     }
     if (readsAll) {
       names.addAll(SessionSql.ROLES);
-      residue.settings().keySet().stream().filter(name -> name.contains(".")).forEach(names::add);
+      // The site answers from those that the session started with too.
+      Stream.of(residue.settings(), residue.profile.settings())
+          .flatMap(known -> known.keySet().stream())
+          .filter(name -> name.contains("."))
+          .forEach(names::add);
     }
     names.remove(Profile.ROLE_ID);
     if (names.isEmpty()) {
@@ -203,7 +232,7 @@ final class Review {
     connection.ask(
         (readsAll ? SessionSql.listedSettings(connection.login.user()) : "")
             + SessionSql.namedSettings(names),
-        reply,
+        Reply.of(reply::succeed, this::onUnreadable),
         rows -> {
           if (!readsAll && rows.stream().anyMatch(row -> row.get(1) == null)) {
             readSettings(true);
@@ -211,6 +240,12 @@ final class Review {
             onSettings(rows, readsAll);
           }
         });
+  }
+
+  /** A client may have asked for a setting that its role has no right to read. */
+  private void onUnreadable(SqlException error) {
+    pool.watchOf(connection).askedSettings.forget(connection.login.user());
+    reply.fail(error);
   }
 
   private void onSettings(List<List<@Nullable String>> rows, boolean areAll) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.Doings;
+import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.pool.effects.Code;
 
@@ -28,7 +29,7 @@ final class SessionState {
   /** Names it to the one connection that has all that it has left behind. */
   long session;
 
-  Note.Hidden hidden;
+  Hidden hidden;
 
   /** What it has changed since. */
   Map<String, String> settings;
@@ -65,11 +66,7 @@ final class SessionState {
    */
   void onMoved(long newName) {
     session = newName;
-    hidden = hidden == Note.Hidden.NOTHING ? hidden : Note.Hidden.LOST;
-  }
-
-  void onUnreadCode() {
-    hidden = hidden == Note.Hidden.NOTHING ? Note.Hidden.HELD : hidden;
+    hidden = hidden.afterMoving();
   }
 
   boolean holdsAnything() {

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Hidden;
 import tidemark.pool.effects.CatalogGraph;
 import tidemark.pool.effects.Code;
 import tidemark.pool.effects.Effect;
@@ -29,6 +29,7 @@ final class Transcript {
   boolean hasShared;
 
   private final Statements statements;
+  private final AskedSettings asked;
   private final ServerConnection connection;
   private final Map<String, Statement> prepared = new HashMap<>(2);
 
@@ -44,6 +45,7 @@ final class Transcript {
   Transcript(Pool pool, ServerConnection connection) {
     this.connection = connection;
     statements = pool.statements;
+    asked = pool.watchOf(connection).askedSettings;
     graphBefore = pool.watchOf(connection).graph();
   }
 
@@ -106,7 +108,7 @@ final class Transcript {
 
   private void addQuery(String sql) {
     Statement statement = read(sql);
-    addRun(statement);
+    addRun(statement, null);
     if (statement.needsValues()) {
       addCode(statement.unbound());
     }
@@ -122,15 +124,15 @@ final class Transcript {
       addCode(Code.of(Effect.RUNS_PREPARED));
       return;
     }
-    addRun(statement);
+    addRun(statement, bind);
     if (statement.needsValues()) {
       addCode(statement.boundTo(bind));
     }
   }
 
-  private void addRun(Statement statement) {
+  private void addRun(Statement statement, @Nullable FramedMessage bind) {
     foreseen = null;
-    addCode(statement.code());
+    addCode(statement.withGivenCommands(graphBefore, bind));
     if (statement.code().has(Effect.RUNS_PREPARED)) {
       for (Statement named : prepared.values()) {
         addCode(named.code());
@@ -173,15 +175,22 @@ final class Transcript {
 
   /** Whether it may read what unread code has left on a connection that is gone. */
   boolean mayMissState(SessionState state) {
-    return state.hidden == Note.Hidden.LOST
-        && (foresees(Effect.READS_UNREAD_STATE)
-            || code.readSettings().stream().anyMatch(name -> !isCarried(name, state)));
+    Hidden hidden = state.hidden;
+    boolean mayMiss = hidden.lost() == Hidden.Risk.LIKELY && foresees(Effect.READS_UNREAD_STATE);
+    for (String name : code.readSettings()) {
+      if (!isCarried(name, state)) {
+        asked.add(connection.login.user(), name);
+        mayMiss |= hidden.lost() != Hidden.Risk.NONE && !hidden.checked().contains(name);
+      }
+    }
+    return mayMiss;
   }
 
   /** Whether it was read back after that code, or has been set since. */
   private boolean isCarried(String setting, SessionState state) {
     return setting.startsWith("tidemark.")
         || state.settings.containsKey(setting)
+        || connection.residue().profile.settings().containsKey(setting)
         || graphBefore.customSettings().contains(setting)
         || code.sets(setting);
   }
@@ -190,6 +199,11 @@ final class Transcript {
   boolean namesWrite() {
     Set<String> written = graphBefore.reachOf(code).written();
     return written != null && !written.isEmpty();
+  }
+
+  /** Whether a text, which has not been added, could tell when its transaction began. */
+  boolean wouldTimeItself(String sql) {
+    return graphBefore.reachOf(read(sql).code()).has(Effect.TIMES_STATEMENT);
   }
 
   /** Whether a text, which has not been added, is proved to leave the database as it is. */

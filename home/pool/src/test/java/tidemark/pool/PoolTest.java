@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import tidemark.core.Metrics;
 import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
@@ -147,7 +148,7 @@ class PoolTest {
               login,
               ticket,
               session,
-              Note.Hidden.NOTHING,
+              Hidden.NOTHING,
               Map.of(),
               Map.of(),
               Note.Need.WRITE,

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
@@ -25,7 +26,7 @@ class ResidueTest {
                 new PostgresLogin("app", "shop", "", Map.of()),
                 new byte[0],
                 1,
-                Note.Hidden.NOTHING,
+                Hidden.NOTHING,
                 Map.of(),
                 Map.of(),
                 Note.Need.WRITE,

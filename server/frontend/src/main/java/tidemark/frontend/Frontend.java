@@ -49,6 +49,7 @@ import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.routing.builtin.Parsers;
 import tidemark.frontend.routing.builtin.Sessions;
 import tidemark.frontend.routing.state.Audits;
+import tidemark.frontend.routing.state.ExportedSnapshots;
 import tidemark.frontend.routing.state.KeptAnswers;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
@@ -161,6 +162,7 @@ public final class Frontend {
 
   /** Lets its ports serve in front of PostgreSQL. Call it before they listen. */
   public void routeThrough(Gateway gateway, Metrics metrics, Audits audits, KeptAnswers kept) {
+    ExportedSnapshots exported = new ExportedSnapshots();
     backends.forEach(
         (each, reached) ->
             routings.put(
@@ -173,6 +175,7 @@ public final class Frontend {
                     metrics,
                     audits,
                     kept,
+                    exported,
                     new SplittableRandom(new SecureRandom().nextLong()))));
     Drill.maybeStart();
     sqlPorts.forEach((each, port) -> port.routeWith(Objects.requireNonNull(routings.get(each))));

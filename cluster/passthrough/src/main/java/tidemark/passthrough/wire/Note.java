@@ -116,15 +116,6 @@ public sealed interface Note {
     CROWDED
   }
 
-  /** What has become of the custom settings that a session may have under names nobody knows. */
-  enum Hidden {
-    NOTHING,
-    /** It has run code that home cannot read, on the connection that it had last. */
-    HELD,
-    /** It has run such code on a connection that it no longer has. */
-    LOST
-  }
-
   /**
    * All that home needs to give a session any connection of its login.
    *
@@ -320,7 +311,8 @@ public sealed interface Note {
       case Open open -> {
         open.login.writeTo(out.int8('o'));
         out.bytes(open.ticket);
-        writeMap(open.defaults, out.int64(open.session).int8(open.hidden.ordinal()));
+        open.hidden.writeTo(out.int64(open.session));
+        writeMap(open.defaults, out);
         writeMap(open.settings, out);
         out.int8(open.need.ordinal()).int8(open.readers.ordinal()).varLong(open.token);
         out.varLong(open.timeoutNanos);
@@ -341,7 +333,7 @@ public sealed interface Note {
         if (settled.settings != null) {
           writeMap(settled.settings, out);
         }
-        out.int64(settled.session).int8(settled.hidden.ordinal());
+        settled.hidden.writeTo(out.int64(settled.session));
       }
       case AskSoFar _ -> out.int8('Y');
       case SoFar soFar ->
@@ -390,7 +382,7 @@ public sealed interface Note {
               PostgresLogin.readFrom(in),
               in.bytes(),
               in.int64(),
-              in.oneOf(Hidden.values()),
+              Hidden.readFrom(in),
               readMap(in),
               readMap(in),
               in.oneOf(Need.values()),
@@ -409,7 +401,7 @@ public sealed interface Note {
               in.bool(),
               in.bool() ? readMap(in) : null,
               in.int64(),
-              in.oneOf(Hidden.values()));
+              Hidden.readFrom(in));
       case 'Y' -> new AskSoFar();
       case 'y' -> new SoFar(in.varLong(), Set.copyOf(in.list(ByteReader::string)));
       case 'v' -> new Covered(in.varLong());

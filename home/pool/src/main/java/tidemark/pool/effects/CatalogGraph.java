@@ -58,6 +58,9 @@ public final class CatalogGraph {
   /** The names by which routines declare their variables. */
   final Set<String> declaredTypes = new HashSet<>();
 
+  /** The routines that have a node for {@link Use#GIVE}. */
+  private final List<String> runners = new ArrayList<>();
+
   private final Map<Name, Code> nodes = new HashMap<>();
   private final Map<Name, Reach> reaches = new HashMap<>();
   private Reach anywhere = new Reach();
@@ -86,6 +89,7 @@ public final class CatalogGraph {
 
   /** Call it once all nodes are there. */
   void finish() {
+    List.copyOf(nodes.keySet()).forEach(this::addGiving);
     boolean hasSetterOfAnyName =
         nodes.values().stream()
             .anyMatch(code -> code.has(Effect.RUNS_ROUTINES) && code.has(Effect.HIDES_STATE));
@@ -108,6 +112,25 @@ public final class CatalogGraph {
     nodes.values().forEach(code -> code.settings.forEach(this::noteSetting));
     nodes.values().forEach(code -> code.localSettings.forEach(this::noteSetting));
     nodes.values().forEach(code -> code.possibleSettings.forEach(this::noteSetting));
+  }
+
+  /** Any other call of such a routine may give it any command. */
+  private void addGiving(Name name) {
+    Code called = node(name.use(), name.name());
+    if (called.has(Effect.RUNS_ARGUMENT)) {
+      if (!immutables.contains(name.name())) {
+        runners.add(name.name());
+        node(Use.GIVE, name.name()).add(called);
+      }
+      called.effects.addAll(Set.of(Effect.KEEPS_UNREAD_STATE, Effect.READS_UNREAD_STATE));
+    }
+  }
+
+  /** The routines that some code calls, and that run their argument. */
+  List<String> runnersIn(Code code) {
+    return runners.isEmpty()
+        ? List.of()
+        : runners.stream().filter(name -> code.names.contains(new Name(Use.CALL, name))).toList();
   }
 
   private void noteSetting(String name) {
@@ -178,7 +201,7 @@ public final class CatalogGraph {
   }
 
   private static boolean isOfRelation(Name name) {
-    return name.use() != Use.CALL && name.use() != Use.DECLARE;
+    return name.use() != Use.CALL && name.use() != Use.GIVE && name.use() != Use.DECLARE;
   }
 
   private void forEachName(Code code, Consumer<Name> action) {
@@ -225,7 +248,7 @@ public final class CatalogGraph {
   }
 
   private static boolean isCalled(Name name) {
-    return name.use() == Use.CALL
+    return (name.use() == Use.CALL || name.use() == Use.GIVE)
         && !name.name().equals(ANYWHERE)
         && !name.name().equals(ON_DEFINITION);
   }
@@ -267,7 +290,7 @@ public final class CatalogGraph {
           reach.effects.addAll(OF_UNKNOWN_TARGET);
         }
       }
-      case CALL, DECLARE -> {}
+      case CALL, GIVE, DECLARE -> {}
     }
   }
 }

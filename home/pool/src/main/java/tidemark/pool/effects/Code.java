@@ -31,6 +31,8 @@ public final class Code {
     /** What inserts and changes have in common. */
     WRITE,
     CALL,
+    /** A call of a routine that runs its argument, which has been read. */
+    GIVE,
     /** As the type of a routine's variable. */
     DECLARE
   }

@@ -72,6 +72,7 @@ final class CompiledRoutines {
     return switch (name) {
       case "nextval", "setval" -> Code.of(Effect.ADVANCES_SEQUENCES);
       case "currval", "lastval" -> Code.of(Effect.RECALLS_SEQUENCES);
+      case "statement_timestamp" -> Code.of(Effect.TIMES_STATEMENT);
       case "pg_prepared_statement" -> Code.of(Effect.LISTS_PREPARED);
       case CatalogGraph.SET_CONFIG -> Code.of(Effect.RUNS_UNREAD_CODE, Effect.KEEPS_UNREAD_STATE);
       default -> {

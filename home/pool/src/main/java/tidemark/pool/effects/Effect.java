@@ -48,6 +48,9 @@ public enum Effect {
   /** That code may run SQL of its caller's, though only as a part of a command of its own. */
   RUNS_GIVEN_SQL,
 
+  /** A routine runs its argument as it is, and so may keep or read whatever that does. */
+  RUNS_ARGUMENT,
+
   /** A routine of it spells a {@code SET} of a computed name, or names its interpreter's store. */
   SPELLS_STATE,
 
@@ -86,6 +89,9 @@ public enum Effect {
 
   /** It could tell that it shares its transaction with others, or that this is rolled back. */
   NEEDS_OWN_TRANSACTION,
+
+  /** It asks when its statement began. */
+  TIMES_STATEMENT,
 
   /** It calls a routine that reads state but is marked immutable, so that plans keep its value. */
   FOLDS_STATE,

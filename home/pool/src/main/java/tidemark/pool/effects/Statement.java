@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** The text of a Query or a Parse, as home has read it. */
@@ -13,9 +14,11 @@ public final class Statement {
 
   private static final int MAX_NAME_BYTES = 256;
 
+  private final String text;
   private final Code code;
 
-  private Statement(Code code) {
+  private Statement(String text, Code code) {
+    this.text = text;
     this.code = code;
   }
 
@@ -28,7 +31,8 @@ public final class Statement {
    */
   static Statement of(String sql, boolean isUtf8, boolean hasStandardStrings) {
     boolean isAscii = isAscii(sql);
-    Code code = TextScan.ofStatements(isAscii || !isUtf8 ? sql : FramedMessage.toText(sql));
+    String text = isAscii || !isUtf8 ? sql : FramedMessage.toText(sql);
+    Code code = TextScan.ofStatements(text);
     boolean isForeign = !isAscii && !isUtf8;
     boolean hasForeignNames =
         isForeign
@@ -38,7 +42,7 @@ public final class Statement {
     if (hasForeignNames || ((isForeign || !hasStandardStrings) && sql.indexOf('\\') >= 0)) {
       code.addUnreadable();
     }
-    return new Statement(code);
+    return new Statement(text, code);
   }
 
   /** Whether no setting bears on where its names and strings end. */
@@ -60,6 +64,15 @@ public final class Statement {
     return code;
   }
 
+  /** Its code, with the commands that it hands to routines. It is not to be changed either. */
+  public Code withGivenCommands(CatalogGraph graph, @Nullable FramedMessage bind) {
+    List<String> runners = graph.runnersIn(code);
+    return runners.isEmpty()
+        ? code
+        : GivenCommands.in(
+            text, code, runners, bind == null ? List.of() : valuesOf(bind, MAX_CHARS));
+  }
+
   /** Whether PostgreSQL may fix a time in it as it parses it. */
   public boolean mayFixTime() {
     return code.mayFixTime;
@@ -77,7 +90,7 @@ public final class Statement {
 
   /** What it sets with the values of a Bind, of which this may be only the first piece. */
   public Code boundTo(FramedMessage bind) {
-    List<String> values = shortValuesOf(bind);
+    List<String> values = valuesOf(bind, MAX_NAME_BYTES);
     Code bound = new Code();
     for (Code.NameParameter parameter : code.nameParameters) {
       int index = parameter.number() - 1;
@@ -97,7 +110,7 @@ public final class Statement {
   }
 
   /** Text is the same in either format. */
-  private static List<String> shortValuesOf(FramedMessage bind) {
+  private static List<String> valuesOf(FramedMessage bind, int maxBytes) {
     ByteBuffer body = bind.body();
     FramedMessage.string(body);
     FramedMessage.string(body);
@@ -113,7 +126,7 @@ public final class Statement {
         break;
       }
       values.add(
-          length > MAX_NAME_BYTES
+          length > maxBytes
               ? Code.ANY_NAME
               : new String(bind.bytes(), body.position(), length, StandardCharsets.UTF_8));
       body.position(body.position() + length);

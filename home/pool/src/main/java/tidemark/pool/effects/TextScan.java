@@ -311,7 +311,7 @@ final class TextScan {
     }
   }
 
-  private static boolean isAlone(Lexemes argument) {
+  static boolean isAlone(Lexemes argument) {
     return argument.size() == 1
         || (argument.size() == 3
             && argument.at(1).is("::")
@@ -422,8 +422,13 @@ final class TextScan {
     boolean isPlain = ComputedSql.isPlain(expression);
     if (!sql.isWhole()) {
       code.effects.addAll(Set.of(Effect.RUNS_UNREAD_CODE, Effect.RUNS_GIVEN_SQL));
-      addIf(!isPlain, Effect.READS_UNREAD_STATE);
-      addIf(!isPlain && maySet(at, expression), Effect.KEEPS_UNREAD_STATE);
+      boolean maySet = !isPlain && maySet(at, expression);
+      if (maySet && !code.has(Effect.SPELLS_STATE) && Arguments.isOne(expression, tokens)) {
+        code.effects.add(Effect.RUNS_ARGUMENT);
+      } else {
+        addIf(!isPlain, Effect.READS_UNREAD_STATE);
+        addIf(maySet, Effect.KEEPS_UNREAD_STATE);
+      }
     }
     takeNested(sql.text(), false, !isPlain);
   }
@@ -435,8 +440,10 @@ final class TextScan {
       return false;
     }
     return code.has(Effect.SPELLS_STATE)
-        || expression.at(0).kind() == Lexer.Kind.PARAMETER
-        || (takesArguments && !ComputedSql.spellsCommand(tokens));
+        || (takesArguments
+            && (expression.at(0).kind() == Lexer.Kind.PARAMETER
+                || !ComputedSql.spellsCommand(tokens)
+                || Arguments.mayBeOne(expression, tokens)));
   }
 
   private void takeString(String value) {

@@ -247,7 +247,9 @@ record CatalogGraphTest(Path programs) {
           void ^ BEGIN EXECUTE a; END ^ true
           void ^ BEGIN EXECUTE 'SET ' || a; END ^ true
           void ^ BEGIN a := a || ' LIMIT 1'; EXECUTE a; END ^ true
+          void ^ DECLARE s text := 'SELECT 1'; BEGIN IF true THEN s := a; END IF; EXECUTE s; END ^ true
           void ^ BEGIN EXECUTE $1; EXECUTE 'SELECT ' || a; END ^ true
+          void ^ BEGIN RAISE NOTICE 'update begins'; EXECUTE a; END ^ true
           void ^ DECLARE s text := format('SET app.%s = 1', a); BEGIN EXECUTE s; END ^ true
           void ^ BEGIN EXECUTE 'SET app.' || a || ' = 1'; END ^ true
           void ^ BEGIN EXECUTE format('SELECT %I($1)', a) USING a; END ^ true
@@ -301,6 +303,27 @@ record CatalogGraphTest(Path programs) {
           """)
   void anInterpretersSourceShowsWhetherItKeepsState(String source, boolean keeps) {
     assertEquals(keeps, CompiledRoutines.ofInterpreted(source).has(Effect.KEEPS_UNREAD_STATE));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '^',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT run('DELETE FROM log') ^ false
+          SELECT public.run('SET a' || '.b = 1'::text) ^ true
+          SELECT run('SET a' || '.b = 1'), run(format('TRUNCATE %I', 'log')) ^ false
+          SELECT run('DELETE FROM log'), run(what) FROM log ^ true
+          SELECT run('SELECT run(what) FROM log') ^ true
+          SELECT run('SELECT 1'); DO 'BEGIN PERFORM run (what) FROM log; END' ^ true
+          SELECT run($1) ^ true
+          """)
+  void aCommandThatIsGivenToARoutineCountsForWhatItIs(String sql, boolean keeps)
+      throws SQLException {
+    CatalogGraph graph = lookout.look().graph();
+    Reach reach = graph.reachOf(Statement.of(sql, true, true).withGivenCommands(graph, null));
+    assertEquals(keeps, reach.has(Effect.KEEPS_UNREAD_STATE));
   }
 
   @Test

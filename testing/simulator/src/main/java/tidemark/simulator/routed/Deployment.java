@@ -24,6 +24,7 @@ import tidemark.frontend.postgres.SqlPort;
 import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.routing.builtin.Sessions;
 import tidemark.frontend.routing.state.Audits;
+import tidemark.frontend.routing.state.ExportedSnapshots;
 import tidemark.frontend.routing.state.KeptAnswers;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.home.HomeLimits;
@@ -232,6 +233,7 @@ final class Deployment {
             metrics,
             new Audits(0, metrics),
             new KeptAnswers(1 << 20, metrics),
+            new ExportedSnapshots(),
             random));
     return new Door(node, port);
   }

@@ -22,6 +22,7 @@ import tidemark.origin.LogSight;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Splitter;
 import tidemark.sql.Call;
@@ -108,7 +109,7 @@ final class Audit implements Pipe.Listener {
             question.admission.login(),
             question.admission.ticket(),
             session,
-            Note.Hidden.NOTHING,
+            Hidden.NOTHING,
             question.settings.profile.defaults(),
             question.settings.changed,
             Note.Need.FALLBACK,

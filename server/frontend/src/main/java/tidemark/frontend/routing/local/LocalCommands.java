@@ -77,12 +77,22 @@ final class LocalCommands {
     run.session.requireNoTransactionAtHome();
   }
 
+  /**
+   * It asks whether the session still has its locks and its channels, which only PostgreSQL knows.
+   */
+  void requireNoPingOfHeldSession() {
+    if (passage.isOpen() && run.current != null && run.current.traits().isPing) {
+      throw because("it tries a connection that PostgreSQL holds for its session");
+    }
+  }
+
   /** Gives the rows if it has read them from tables. */
   @Nullable ResultRows execute(
       Planned planned, byte[] arguments, Formats formats, WaitingMessage request, int index) {
     if (passage.hasStaleness() && run.current != null && run.current.traits().namesOurs) {
       throw because(Reasons.GONE);
     }
+    requireNoPingOfHeldSession();
     run.takeToken(planned.parsed().token());
     state.statementsRun++;
     Statement statement = planned.parsed().statement();

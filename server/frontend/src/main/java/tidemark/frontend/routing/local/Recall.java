@@ -139,6 +139,7 @@ public final class Recall {
       WaitingMessage request) {
     run.takeToken(footprint.token());
     if (part.hasRows()) {
+      run.commands.requireNoPingOfHeldSession();
       run.queries.requireSnapshotFor(footprint.tables());
       run.reads.shareToken(footprint.tables(), request.fetch(1));
     }

@@ -1,10 +1,15 @@
 package tidemark.frontend.routing.passage;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tidemark.frontend.routing.state.ExportedSnapshots.Floor;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.sql.catalog.Origin;
 
 /**
  * Knows which tokens the one snapshot of a transaction in PostgreSQL is sure to cover: those that
@@ -20,11 +25,18 @@ final class HeldSnapshot {
     ABOVE_READ_COMMITTED
   }
 
-  /** What was known just before some messages were sent. */
-  private record Floor(long token, long nanos) {}
+  // Each matches a whole text, which may begin its transaction too.
+  private static final String OPENING = "(?i)\\s*+(?:(?:begin|start)[a-z,\\s]*+;\\s*+)?+";
+  private static final Pattern EXPORT =
+      Pattern.compile(OPENING + "select\\s++(pg_catalog\\.)?+pg_export_snapshot\\(\\)[;\\s]*+");
+  private static final Pattern IMPORT =
+      Pattern.compile(OPENING + "set\\s++transaction\\s++snapshot\\s*+'([-\\w]++)'[;\\s]*+");
+
+  private static final String EXPORTER = "pg_export_snapshot";
 
   final OwnToken own;
-  private Floor ofSending = new Floor(0, 0);
+  private final Routing routing;
+  private Floor ofSending = Floor.NONE;
 
   /** Null while no snapshot can have been taken. */
   private @Nullable Floor taken;
@@ -41,6 +53,7 @@ final class HeldSnapshot {
   private boolean mayHaveEnded;
 
   HeldSnapshot(Routing routing) {
+    this.routing = routing;
     own = new OwnToken(routing);
   }
 
@@ -80,8 +93,10 @@ final class HeldSnapshot {
   Lag onRun(Text text, State state) {
     Traits traits = text.traits();
     if (traits.importsSnapshot) {
-      // It may be of any age.
-      taken = new Floor(0, 0);
+      // It may be of any age, unless this node has seen it exported.
+      Matcher named = IMPORT.matcher(text.sql);
+      taken =
+          oldest == null && named.matches() ? routing.exported.floorOf(named.group(1)) : Floor.NONE;
       oldest = taken;
       mayHaveEnded = true;
     }
@@ -105,11 +120,28 @@ final class HeldSnapshot {
     return lag;
   }
 
+  /** Takes a reply to a statement, which may name a snapshot that it has exported. */
+  void onReply(Text text, FramedMessage reply) {
+    if (reply.type() != 'D' || oldest == null || !text.traits().routines.contains(EXPORTER)) {
+      return;
+    }
+    Matcher call = EXPORT.matcher(text.sql);
+    Origin origin = routing.origin();
+    boolean isBuiltIn =
+        call.matches()
+            && (call.group(1) != null
+                || (origin != null && !origin.definitions().routines().containsKey(EXPORTER)));
+    String name = isBuiltIn && reply.isLast() ? reply.values().getFirst() : null;
+    if (name != null) {
+      routing.exported.add(name, oldest);
+    }
+  }
+
   private boolean isBehind(Text text, State state) {
     long sinceNanos = state.staleness.sinceNanos();
     return taken != null
-        && ((sinceNanos != 0 && (taken.nanos == 0 || sinceNanos - taken.nanos > 0))
-            || (state.givenToken > taken.token
+        && ((sinceNanos != 0 && (taken.nanos() == 0 || sinceNanos - taken.nanos() > 0))
+            || (state.givenToken > taken.token()
                 && !(isSurelyOne() && own.allows(state.givenToken, text))));
   }
 

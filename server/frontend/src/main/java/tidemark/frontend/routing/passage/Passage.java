@@ -22,6 +22,7 @@ import tidemark.frontend.wire.Output;
 import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Splitter;
 
@@ -56,7 +57,7 @@ public final class Passage implements Pipe.Listener {
   /** Names the session to the pool, which keeps its last connection for it while it can. */
   private long session;
 
-  private Note.Hidden hidden = Note.Hidden.NOTHING;
+  private Hidden hidden = Hidden.NOTHING;
 
   private long reportedBytes;
   private long sentNanos;
@@ -182,12 +183,12 @@ public final class Passage implements Pipe.Listener {
   }
 
   public boolean mayHideSettings() {
-    return hidden != Note.Hidden.NOTHING;
+    return !hidden.equals(Hidden.NOTHING);
   }
 
   /** The client has given up all that it may have left there. */
   public void discardConnection() {
-    hidden = Note.Hidden.NOTHING;
+    hidden = Hidden.NOTHING;
     forgetConnection();
   }
 
@@ -449,6 +450,7 @@ public final class Passage implements Pipe.Listener {
     if (request != null && sent != null && sent.text() != null) {
       outbound.movedCursors.onReply(sent.subject(), reply);
       reckoning.onReply(sent.text(), reply, out);
+      outbound.snapshot.onReply(sent.text(), reply);
       if (request.type() == 'Q' ? reply.type() == 'Z' && !groupHasFailed : reply.type() == 'C') {
         reckoning.ownChanges.onRun(sent.text());
       }

@@ -25,6 +25,7 @@ public final class Routing extends LoopShare {
   public final LongAdder refusedReads;
   public final Audits audits;
   public final KeptAnswers kept;
+  public final ExportedSnapshots exported;
   public final Verdicts verdicts = new Verdicts(formats);
   public final Footprints footprints = new Footprints(verdicts);
   public final RandomGenerator random;
@@ -42,6 +43,7 @@ public final class Routing extends LoopShare {
       Metrics metrics,
       Audits audits,
       KeptAnswers kept,
+      ExportedSnapshots exported,
       RandomGenerator random) {
     super(backend, tallies);
     this.random = random;
@@ -56,6 +58,7 @@ public final class Routing extends LoopShare {
             "tidemark_reads_refused_total", "Reads refused as not provably fresh, or shed");
     this.audits = audits;
     this.kept = kept;
+    this.exported = exported;
   }
 
   /** For a rehearsal, which counts nothing and keeps nothing. */
@@ -68,6 +71,7 @@ public final class Routing extends LoopShare {
         Metrics.NONE,
         new Audits(0, Metrics.NONE),
         new KeptAnswers(0, Metrics.NONE),
+        new ExportedSnapshots(),
         new SplittableRandom(0));
   }
 

@@ -54,6 +54,8 @@ public final class Traits {
   private static final Set<String> OF_SET_CONFIG =
       words("select pg_catalog set_config true false as text ( ) , . : ::");
 
+  private static final Set<String> OF_PING = words("select as true null ,");
+
   private static final Pattern SESSION_FUNCTIONS =
       Pattern.compile("set_config|pg_(try_)?advisory_(un)?lock(_shared|_all)?");
   private static final Pattern STALENESS = Pattern.compile("(?i)max_staleness");
@@ -120,6 +122,9 @@ public final class Traits {
 
   /** Whether it has no operator, and no word but those of a plain call of {@code set_config}. */
   public boolean isPlainSetConfig = true;
+
+  /** Whether it is empty or selects only constants, as a client does to try its connection. */
+  public boolean isPing = true;
 
   /** Whether it names one of Tidemark's own settings or functions. */
   public boolean namesOurs;
@@ -305,6 +310,10 @@ public final class Traits {
       traits.isPlainSetConfig =
           traits.isPlainSetConfig
               && (token.isEmpty() || OF_SET_CONFIG.contains(token) || last.equals("as"));
+      traits.isPing =
+          traits.isPing
+              && (token.isEmpty() || OF_PING.contains(token) || last.equals("as"))
+              && kind != Lexer.Kind.PARAMETER;
       if (kind == Lexer.Kind.STRING || kind == Lexer.Kind.QUOTED_NAME) {
         namesOurs |= sql.regionMatches(true, lexer.start() + 1, "tidemark.", 0, 9);
         if (second.equals("current_setting") && lexer.source().equalsIgnoreCase(TOKEN_NAME)) {

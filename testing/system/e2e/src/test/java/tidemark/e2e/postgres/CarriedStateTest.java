@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -19,6 +20,10 @@ class CarriedStateTest {
   private static final String ELSEWHERE = " FROM pg_sleep(0)";
 
   private static Fronted fronted;
+  private static int tests;
+
+  /** A name is carried once a client has asked for it, so each test hides one of its own. */
+  private final String hidden = "hidden" + tests++;
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
@@ -37,6 +42,8 @@ class CarriedStateTest {
               EXECUTE 'INSERT INTO ' || TG_ARGV[0] || ' (who) VALUES ($1)' USING current_user;
               PERFORM worth('1'); RETURN NEW; END$$;
             CREATE TRIGGER audit AFTER INSERT ON post FOR EACH ROW EXECUTE FUNCTION audit('post_audit');
+            CREATE TABLE job (command text);
+            CREATE FUNCTION obey() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE NEW.command; RETURN NEW; END';
             """);
     fronted.direct(
         "CREATE FUNCTION alike(text, text) RETURNS real AS '$libdir/pg_trgm', 'similarity' LANGUAGE c IMMUTABLE");
@@ -45,6 +52,7 @@ class CarriedStateTest {
       statement.execute("SET shop.region = ''");
       statement.execute("ALTER SYSTEM SET shop.region = 'eu'");
     }
+    fronted.direct("ALTER ROLE app SET shop.aisle = 'eu'");
     fronted.direct("ALTER SYSTEM SET autovacuum = off");
     fronted.trustEveryone();
     fronted.awaitLocal("SELECT id FROM item");
@@ -154,15 +162,19 @@ class CarriedStateTest {
     }
   }
 
+  private String own(String sql) {
+    return sql.replace("hidden", hidden);
+  }
+
   private static void assertEnds(RawClient client, String why) throws IOException {
     String reply = client.until("EZ").getLast();
     assertTrue(reply.contains("FATAL") && reply.contains(why), reply);
   }
 
-  private static RawClient withLostSetting() throws IOException {
+  private RawClient withLostSetting() throws IOException {
     RawClient client = connect();
-    runEach(client, "SET app.known = 1 / SELECT run(concat('SET app', '.hidden = 7'))");
-    assertEquals("7", ask(client, "SELECT current_setting('app' || '.hidden')"));
+    runEach(client, own("SET app.known = 1 / SELECT run(concat('SET app', '.hidden = 7'))"));
+    assertEquals("7", ask(client, own("SELECT current_setting('app' || '.hidden')")));
     takeConnection();
     return client;
   }
@@ -181,7 +193,7 @@ class CarriedStateTest {
   void aSessionEndsBeforeItCanMissASettingOfUnreadCodes(String read) throws Exception {
     try (RawClient client = withLostSetting()) {
       assertEquals("1", ask(client, "SELECT current_setting('app.known')" + ELSEWHERE));
-      client.send(RawClient.query(read));
+      client.send(RawClient.query(own(read)));
       String reply = client.until("EZ").getLast();
       assertTrue(reply.matches(".*FATAL.*57P01.*was lost.*"), reply);
     }
@@ -190,9 +202,10 @@ class CarriedStateTest {
   @Test
   void aSettingThatACallerSpellsOutCountsAsLostToo() throws Exception {
     try (RawClient client = connect()) {
-      runEach(client, "SELECT worth('set_config(concat(''app'', ''.hidden''), ''7'', false)')");
+      runEach(
+          client, own("SELECT worth('set_config(concat(''app'', ''.hidden''), ''7'', false)')"));
       takeConnection();
-      client.send(RawClient.query("SHOW app.hidden"));
+      client.send(RawClient.query(own("SHOW app.hidden")));
       assertEnds(client, "was lost");
     }
   }
@@ -237,7 +250,7 @@ class CarriedStateTest {
           RawClient.parse("", "SELECT 1" + ELSEWHERE),
           RawClient.bind("", ""),
           RawClient.execute("", 0),
-          RawClient.parse("", "SELECT current_setting('app.hidden', true)"),
+          RawClient.parse("", own("SELECT current_setting('app.hidden', true)")),
           RawClient.bind("", ""),
           RawClient.execute("", 0),
           FramedMessage.SYNC);
@@ -250,7 +263,7 @@ class CarriedStateTest {
   @ValueSource(strings = {"RESET ALL", "DISCARD ALL"})
   void aResetReachesASettingOfUnreadCodes(String reset) throws Exception {
     try (RawClient client = connect()) {
-      runEach(client, "SELECT run('SET app' || '.hidden = 7') / " + reset);
+      runEach(client, "SELECT run(concat('SET app', '.hidden = 7')) / " + reset);
       assertEquals(
           "t",
           ask(client, "SELECT current_setting('app' || '.hidden', true) IS DISTINCT FROM '7'"));
@@ -260,7 +273,7 @@ class CarriedStateTest {
   @Test
   void unreadCodeFindsTheSettingThatUnreadCodeMade() throws Exception {
     try (RawClient client = withLostSetting()) {
-      client.send(RawClient.query("SELECT answer('SHOW app' || '.hidden')"));
+      client.send(RawClient.query(own("SELECT answer('SHOW app' || '.hidden')")));
       assertTrue(RawClient.valuesIn(client.until("EZ")).matches("7|57P01"));
     }
   }
@@ -280,20 +293,69 @@ class CarriedStateTest {
     }
   }
 
-  @Test
-  @KnownBug(failsWith = "expected: <true> but was: <false>")
-  void aSettingThatATriggerFoundInARowIsNotLostInSilence() throws Exception {
-    fronted.direct(
-        """
-        CREATE TABLE job (command text); GRANT ALL ON job TO app;
-        CREATE FUNCTION obey() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE NEW.command; RETURN NEW; END';
-        CREATE TRIGGER obey AFTER INSERT ON job FOR EACH ROW EXECUTE FUNCTION obey()
-        """);
+  /** Any computed SQL may reach that trigger, so it is there for no other test. */
+  private static void runBesideJobs(RawClient client, String sql) throws Exception {
+    fronted.direct("CREATE TRIGGER obey AFTER INSERT ON job FOR EACH ROW EXECUTE FUNCTION obey()");
+    runEach(client, sql);
+    fronted.direct("DROP TRIGGER obey ON job");
+  }
+
+  /** Gives what a read of a setting finds, once a trigger has made it on an earlier connection. */
+  private static String afterJob(String name, String read) throws Exception {
     try (RawClient client = connect()) {
-      runEach(client, "INSERT INTO job VALUES (concat('SET app', '.hidden = 7'))");
+      runBesideJobs(
+          client, "INSERT INTO job VALUES (concat('SET app', '.%s = 7'))".formatted(name));
       takeConnection();
-      client.send(RawClient.query("SHOW app.hidden"));
-      assertTrue(RawClient.valuesIn(client.until("EZ")).matches("7|57P01"));
+      client.send(RawClient.query(read));
+      return RawClient.valuesIn(client.until("EZ"));
+    }
+  }
+
+  @Test
+  void aSettingThatATriggerFoundInARowIsNotLostInSilence() throws Exception {
+    assertEquals("57P01", afterJob("found", "SHOW app.found"));
+    assertEquals("7", afterJob("found", "SHOW app.found"), "once a client has asked for it");
+  }
+
+  @Test
+  @KnownBug(failsWith = "lost in silence")
+  void norIsOneThatIsReadByAComputedNameToo() throws Exception {
+    String found = afterJob("unnamed", "SELECT current_setting(concat('app', '.unnamed'), true)");
+    assertTrue(found.matches("7|57P01"), "lost in silence");
+  }
+
+  @Test
+  void aFunctionThatIsGivenItsCommandsEndsNoSession() throws Exception {
+    try (RawClient client = connect()) {
+      client.exchange(RawClient.parse("run", "SELECT run($1)"), FramedMessage.SYNC);
+      for (String command : List.of("SET app.bound = 8", "DELETE FROM post")) {
+        runEach(client, "SELECT run('SET app' || '.joined = 7')");
+        takeConnection();
+        client.exchange(
+            RawClient.bind("", "run", command), RawClient.execute("", 0), FramedMessage.SYNC);
+        takeConnection();
+      }
+      String both = "SELECT current_setting('app' || '.joined') || current_setting('app.bound')";
+      assertEquals("78", ask(client, both));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT set_config('shop.' || k, 'us', false) FROM lower('aisle') AS k",
+        "INSERT INTO job VALUES (concat('SET shop', '.aisle = us'))"
+      })
+  void aSettingThatASessionStartedWithFollowsAComputedName(String change) throws Exception {
+    String kept =
+        "SELECT current_setting('shop.aisle'), count(to_tsvector('simple', '')) < 0 FROM item";
+    try (RawClient client = connect()) {
+      runBesideJobs(client, change);
+      assertEquals("us", ask(client, "SHOW shop.aisle"));
+      assertTrue(ask(client, kept).startsWith("us"));
+    }
+    try (RawClient other = connect()) {
+      assertTrue(ask(other, kept).startsWith("eu"));
     }
   }
 

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.harness.Programs;
+import tidemark.harness.Session;
 import tidemark.testkit.Postgres;
 
 /** Real programs, unchanged, through a far site. One that is not installed is skipped. */
@@ -84,6 +85,18 @@ class FrameworksTest {
   @Test
   void aDumpEqualsADirectOne() throws Exception {
     assertEquals(dump(fronted.server().port()), dump(fronted.port(Fronted.FAR)));
+  }
+
+  @Test
+  void aParallelDumpMayHaveAToken(@TempDir Path dir) throws Exception {
+    String program = Postgres.versions().getLast().resolve("pg_dump").toString();
+    String token;
+    try (Session far = fronted.far()) {
+      far.read("SELECT random()");
+      token = "options='-c tidemark.token=%d'".formatted(far.token());
+    }
+    run(fronted.port(Fronted.FAR), program, "-Fd", "-j2", "-f", dir + "/dump", "-d", token)
+        .requireSuccess();
   }
 
   /** Each dump has a random key of its own. */

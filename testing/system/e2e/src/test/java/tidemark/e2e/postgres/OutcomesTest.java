@@ -470,9 +470,27 @@ class OutcomesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <t> but was: <f>")
   void aLoneQueryBeginsWithItsTransaction() throws Exception {
-    assertEquals("t", last(client, "SELECT now() = statement_timestamp() AND random() < 2"));
+    String sql = "SELECT now() = statement_timestamp() AND random() < 2";
+    last(client, "CREATE VIEW alone AS " + sql);
+    for (String each : List.of(sql, sql, "TABLE alone")) {
+      assertEquals("t", last(client, each));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "", "-- ping"})
+  void onlyPostgresSaysThatASessionWithALockIsAlive(String ping) throws Exception {
+    last(client, "SELECT pg_advisory_lock(1)");
+    String passed =
+        "tidemark_passed_through_total{kind=\"%s\"}"
+            .formatted(ping.contains("1") ? "read" : "other");
+    for (int i = 0; i < 3; i++) {
+      double before = fronted.cluster().metric(Fronted.FAR, passed);
+      client.run(ping);
+      assertEquals(before + 1, fronted.cluster().metric(Fronted.FAR, passed));
+    }
+    last(client, "SELECT pg_advisory_unlock(1)");
   }
 
   @Test

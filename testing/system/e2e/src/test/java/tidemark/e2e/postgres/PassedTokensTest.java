@@ -51,9 +51,9 @@ class PassedTokensTest {
             20,
             4,
             """
-            CREATE TABLE item (id int PRIMARY KEY, n int);
+            CREATE TABLE item (id int PRIMARY KEY, n int) WITH (autovacuum_enabled = false);
             INSERT INTO item VALUES (1, 0);
-            CREATE TABLE note (id serial PRIMARY KEY);
+            CREATE TABLE note (id serial PRIMARY KEY) WITH (autovacuum_enabled = false);
             CREATE PROCEDURE bump(fails bool) LANGUAGE plpgsql AS $$ BEGIN
               UPDATE item SET n = n + 1 WHERE id = 1; COMMIT;
               IF fails THEN RAISE 'too late'; END IF;
@@ -201,24 +201,25 @@ class PassedTokensTest {
   @ValueSource(booleans = {true, false})
   void aTransactionMayHandBackItsOwnTokenOrRepeatAPosition(boolean isSimple) throws Exception {
     String position = fronted.direct("SELECT pg_current_wal_insert_lsn()");
-    assertTrue(readsThrice(isSimple, () -> position), "a position that its first query had");
-    // Its first write can come too soon to be told from one that the token claims.
-    Eventually.expect("a try without 40001", () -> readsThrice(isSimple, () -> tokenOf(client)));
+    ask(client, isSimple, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    readBesideWrites(isSimple, () -> position);
+
+    // The site can vouch for the token only if no write falls between the seals around it.
+    awaitLog("/* tidemark.token=%s */ ".formatted(last(client, PASSED + "; " + SHOW)));
+    ask(client, isSimple, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    ask(client, isSimple, READ);
+    awaitLog("/* tidemark.token=%s */ ".formatted(tokenOf(client)));
+    readBesideWrites(isSimple, () -> tokenOf(client));
   }
 
-  private boolean readsThrice(boolean isSimple, Supplier<String> token) throws Exception {
-    ask(client, isSimple, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+  private void readBesideWrites(boolean isSimple, Supplier<String> token) throws Exception {
     List<String> first = List.of(fronted.direct(READ));
     for (int i = 0; i < 3; i++) {
-      List<String> answer =
-          ask(client, isSimple, "/* tidemark.token=%s */ %s".formatted(token.get(), READ));
-      if (answer.equals(List.of("40001"))) {
-        break;
-      }
-      assertEquals(first, answer);
+      assertEquals(
+          first, ask(client, isSimple, "/* tidemark.token=%s */ %s".formatted(token.get(), READ)));
       fronted.direct(WRITE);
     }
-    return last(client, "COMMIT").equals("COMMIT");
+    assertEquals("COMMIT", last(client, "COMMIT"));
   }
 
   @ParameterizedTest
@@ -227,6 +228,15 @@ class PassedTokensTest {
     beginAround(WRITE);
     assertEquals(
         "40001", last(client, "/* tidemark.token=%s */ %s".formatted(tokenOf(client), query)));
+  }
+
+  @Test
+  @KnownBug(failsWith = "but was: <40001>")
+  void itNeedNotFailAQueryOfOtherRows() throws Exception {
+    beginAround("INSERT INTO item VALUES (3, 0)");
+    assertEquals(
+        fronted.direct(READ),
+        last(client, "/* tidemark.token=%s */ %s".formatted(tokenOf(client), READ)));
   }
 
   private void awaitLog(String comment) throws InterruptedException {
@@ -460,11 +470,25 @@ class PassedTokensTest {
   }
 
   @Test
-  @KnownBug(failsWith = "but was: <40001>")
   void anImportedSnapshotTakesATokenThatIsOlderThanItself() throws Exception {
+    importWithAnOlderToken(guest);
+  }
+
+  @Test
+  @KnownBug(failsWith = "but was: <40001>")
+  void soDoesOneThatWasExportedElsewhere() throws Exception {
+    try (RawClient direct = new RawClient(fronted.server().port(), "app")) {
+      importWithAnOlderToken(direct);
+    }
+  }
+
+  private void importWithAnOlderToken(RawClient exporter) throws Exception {
     String written = last(client, WRITE);
-    last(client, "SET tidemark.token = '%s'".formatted(tokenOf(client)));
-    String name = last(guest, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()");
+    String handing = "SET tidemark.token = '%s'".formatted(tokenOf(client));
+    last(client, handing);
+    last(exporter, handing);
+    String name =
+        last(exporter, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT pg_export_snapshot()");
     last(
         client,
         "BEGIN ISOLATION LEVEL REPEATABLE READ; SET TRANSACTION SNAPSHOT '%s'".formatted(name));
