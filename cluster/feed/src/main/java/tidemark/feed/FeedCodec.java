@@ -22,6 +22,7 @@ import tidemark.feed.FeedMessage.Progress;
 import tidemark.feed.FeedMessage.Proof;
 import tidemark.feed.FeedMessage.Reason;
 import tidemark.feed.FeedMessage.Redirect;
+import tidemark.feed.FeedMessage.Seen;
 import tidemark.feed.FeedMessage.Status;
 import tidemark.feed.FeedMessage.View;
 import tidemark.log.Frame;
@@ -29,6 +30,7 @@ import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
+import tidemark.origin.Testimony;
 
 /** The bytes of a {@link FeedMessage}. */
 final class FeedCodec {
@@ -48,6 +50,7 @@ final class FeedCodec {
   private static final int REDIRECT = 13;
   private static final int CONTEST = 14;
   private static final int COMPRESSED = 15;
+  private static final int SEEN = 16;
 
   private static final int ZSTD_LEVEL = 1;
   private static final int MIN_COMPRESSED_BYTES = 200;
@@ -78,7 +81,8 @@ final class FeedCodec {
         out.varLong(m.closedTs()).int64(m.homeWallMicros());
         out.list(m.rivals(), Peer::writeTo);
       }
-      case JoinRequest _ -> out.int8(JOIN_REQUEST);
+      case Seen m -> m.testimony().writeTo(out.int8(SEEN));
+      case JoinRequest m -> m.testimony().writeTo(out.int8(JOIN_REQUEST));
       case Joined m -> {
         m.history().writeTo(out.int8(JOINED).varLong(m.ts()).bytes(m.catalog()));
       }
@@ -148,7 +152,8 @@ final class FeedCodec {
               in.varLong(),
               in.int64(),
               in.list(Peer::readFrom));
-      case JOIN_REQUEST -> new JoinRequest();
+      case SEEN -> new Seen(Testimony.readFrom(in));
+      case JOIN_REQUEST -> new JoinRequest(Testimony.readFrom(in));
       case JOINED -> new Joined(in.varLong(), in.bytes(), History.readFrom(in));
       case FETCH -> readFetch(in);
       case PIECE ->

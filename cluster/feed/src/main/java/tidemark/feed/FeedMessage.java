@@ -7,6 +7,7 @@ import tidemark.log.Frame;
 import tidemark.net.Peer;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
+import tidemark.origin.Testimony;
 
 /** What the two ends of the log, and the caches of a site, say to each other. */
 sealed interface FeedMessage {
@@ -43,7 +44,11 @@ sealed interface FeedMessage {
       List<Peer> rivals)
       implements FeedMessage {}
 
-  record JoinRequest() implements FeedMessage {}
+  /** A cache that has no proof, and may be no relay, tells home what it has seen. */
+  record Seen(Testimony testimony) implements FeedMessage {}
+
+  /** A cache that joins drops what it has seen, so home hears of that first. */
+  record JoinRequest(Testimony testimony) implements FeedMessage {}
 
   record Joined(long ts, byte[] catalog, History history) implements FeedMessage {}
 

@@ -20,6 +20,7 @@ import tidemark.feed.FeedMessage.Fetch;
 import tidemark.feed.FeedMessage.JoinRequest;
 import tidemark.feed.FeedMessage.Joined;
 import tidemark.feed.FeedMessage.Probe;
+import tidemark.feed.FeedMessage.Seen;
 import tidemark.log.Frame;
 import tidemark.net.Departures;
 import tidemark.net.Network;
@@ -27,6 +28,7 @@ import tidemark.net.Peer;
 import tidemark.origin.CommitLog;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
+import tidemark.origin.Testimony;
 
 /**
  * Home's end of the log, on every database replica. It answers probes, streams new frames to the
@@ -100,10 +102,10 @@ public final class FeedServer {
   }
 
   /**
-   * For a log that has the only copy of its commits. A relay that has seen more of its history is
+   * For a log that has the only copy of its commits. A cache that has seen more of its history is
    * not answered, so that it goes on saying so.
    *
-   * @param listener is given the relay's name
+   * @param listener is given the cache's name
    */
   public void watchForSetBack(Consumer<String> listener) {
     onSetBack = listener;
@@ -154,14 +156,36 @@ public final class FeedServer {
           prove(
               _ ->
                   outbox.sendLive(from, new Appointment(leases.appoint(from, discover.suspect()))));
-      case JoinRequest _ ->
+      case Seen seen -> suspects(from, seen.testimony(), history);
+      case JoinRequest request -> {
+        if (!suspects(from, request.testimony(), history)) {
           outbox.sendReliably(
               from,
               FeedCodec.encodeCompressed(
                   new Joined(database.closedTs(), database.catalog().encode(), history)));
+        }
+      }
       case Fetch fetch -> log.serve(from, fetch);
       default -> throw ByteReader.malformed();
     }
+  }
+
+  /** This replica may only be behind, so it judges after a proof. */
+  private boolean suspects(Peer cache, Testimony testimony, History history) {
+    if (onSetBack == null || !testimony.contradicts(history, database.closedTs())) {
+      return false;
+    }
+    prove(closedTs -> isShownUp(cache, testimony, closedTs));
+    return true;
+  }
+
+  private boolean isShownUp(Peer cache, Testimony testimony, long provedTs) {
+    if (onSetBack == null
+        || !testimony.contradicts(Objects.requireNonNull(database.history()), provedTs)) {
+      return false;
+    }
+    onSetBack.accept(cache.name());
+    return true;
   }
 
   /** A replica that does not lead stays silent: relays ask all of them when answers stop. */
@@ -190,10 +214,8 @@ public final class FeedServer {
     Epochs epochs = history.epochs();
     boolean isOnThisLog = epochs.has(probe.epoch(), probe.positionTs());
     boolean isAhead = probe.epoch().equals(epochs.current()) && probe.positionTs() > closedTs;
-    if (onSetBack != null
-        && probe.history().equals(history.id())
-        && (isAhead || epochs.lacks(probe.epoch(), probe.positionTs()))) {
-      onSetBack.accept(relay.name());
+    Testimony testimony = new Testimony(probe.history(), probe.epoch(), probe.positionTs());
+    if (isShownUp(relay, testimony, closedTs) || database.isListening()) {
       return;
     }
     if (isAhead) {

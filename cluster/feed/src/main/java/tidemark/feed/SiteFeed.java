@@ -19,6 +19,7 @@ import tidemark.feed.FeedMessage.Piece;
 import tidemark.feed.FeedMessage.Progress;
 import tidemark.feed.FeedMessage.Proof;
 import tidemark.feed.FeedMessage.Reason;
+import tidemark.feed.FeedMessage.Seen;
 import tidemark.feed.FeedMessage.Status;
 import tidemark.feed.Reassembly.Gap;
 import tidemark.log.Frame;
@@ -27,6 +28,7 @@ import tidemark.net.Peer;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.origin.Read;
+import tidemark.origin.Testimony;
 import tidemark.protocol.Branch;
 import tidemark.protocol.Feed;
 import tidemark.protocol.Floor;
@@ -46,6 +48,7 @@ public final class SiteFeed implements Feed {
   private static final long HANDOVER_NANOS = 400 * Scheduler.MILLIS;
 
   private static final long SILENCE_NANOS = Membership.SILENT_TICKS * Membership.TICK_NANOS;
+  private static final long TESTIFYING_PERIOD_NANOS = 150 * Scheduler.MILLIS;
   private static final Progress NOT_JOINED = new Progress(Epochs.NO_EPOCH, 0, List.of());
 
   private final Scheduler scheduler;
@@ -61,6 +64,8 @@ public final class SiteFeed implements Feed {
   private @Nullable Listener listener;
   private @Nullable JoinedLog log;
   private UUID joinedHistory = Floor.NO_HISTORY;
+  private Testimony recalled = Testimony.NONE;
+  private long nextTestimonyNanos;
 
   /** Whether the log that was joined belongs to the history that the proofs are of. */
   private boolean proofsApply;
@@ -159,6 +164,21 @@ public final class SiteFeed implements Feed {
     return Math.max(0, homeMicros() - (isMirror ? freshness.proofs().homeWallMicrosAt(ts) : ts));
   }
 
+  /** What this node has seen of the built-in database's log, which has the only copy. */
+  public Testimony testimony() {
+    if (log == null) {
+      return recalled;
+    }
+    return isMirror
+        ? Testimony.NONE
+        : new Testimony(joinedHistory, log.branch().epochs().current(), log.positionTs());
+  }
+
+  /** Takes up the {@link #testimony} of an earlier run, before this one joins. */
+  public void recall(Testimony earlier) {
+    recalled = earlier;
+  }
+
   /** Call it before stopping. It says when the site no longer needs this node to bring the log. */
   public void retire(Runnable done) {
     scheduler.schedule(membership.retire() ? roundTripNanos + HANDOVER_NANOS : 0, done);
@@ -239,9 +259,22 @@ public final class SiteFeed implements Feed {
   private void tick() {
     membership.tick();
     maybeAskToJoin();
+    maybeTestify();
     if (!homeSilent && log != null && silenceNanos() > Read.MAX_STALENESS_NANOS) {
       homeSilent = true;
       LOG.warn("No proof of freshness for 2 s, so reads cannot be served here");
+    }
+  }
+
+  /** A home that is silent may have restarted, and listens for this before it serves. */
+  private void maybeTestify() {
+    long nowNanos = scheduler.nowNanos();
+    if ((log == null || silenceNanos() > SILENCE_NANOS) && nowNanos >= nextTestimonyNanos) {
+      nextTestimonyNanos = nowNanos + TESTIFYING_PERIOD_NANOS;
+      Testimony testimony = testimony();
+      if (!testimony.equals(Testimony.NONE)) {
+        replicas.forEach(replica -> outbox.sendLive(replica, new Seen(testimony)));
+      }
     }
   }
 
@@ -330,7 +363,7 @@ public final class SiteFeed implements Feed {
   private void maybeAskToJoin() {
     if (joinCause != null && scheduler.nowNanos() >= nextJoinNanos) {
       nextJoinNanos = scheduler.nowNanos() + JOIN_RETRY_NANOS + roundTripNanos;
-      outbox.sendReliably(leader, new JoinRequest());
+      outbox.sendReliably(leader, new JoinRequest(testimony()));
     }
   }
 

@@ -21,6 +21,13 @@ public interface CommitLog {
     return null;
   }
 
+  /**
+   * While it is, its proofs are only for judging what caches have seen, and no read may use one.
+   */
+  default boolean isListening() {
+    return false;
+  }
+
   /** The name of the replica that is believed to lead, if any. */
   @Nullable String leader();
 

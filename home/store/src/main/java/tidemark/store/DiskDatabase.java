@@ -29,6 +29,7 @@ import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.origin.Database;
+import tidemark.store.commit.Listening;
 import tidemark.store.commit.Replica;
 import tidemark.store.files.Backups;
 import tidemark.store.files.DataDirectory;
@@ -157,6 +158,7 @@ public final class DiskDatabase implements AutoCloseable {
 
   /** Stops serving for good, and says why from then on. Any thread may call it. */
   public void standAside(String why) {
+    replica.listening().forGood();
     if (verdict == null) {
       verdict = "The database replica %s has stopped: %s".formatted(settings.self(), why);
       LOG.error(verdict);
@@ -167,16 +169,15 @@ public final class DiskDatabase implements AutoCloseable {
   public void standAsideAsSetBack(String witness) {
     if (verdict == null) {
       String why =
-          "%s has seen later commits than its folder holds, so that is an earlier copy. Put the newest folders back and empty every other, which would overwrite them, or accept the loss with `tidemark rebuild`"
+          "%s has seen later commits than its folder holds, so that is an earlier copy. Put the newest folders back and move every other aside, or accept the loss with `tidemark rebuild`"
               .formatted(witness);
       standAside(why);
       watchers.execute(() -> directory.markDiverged(why));
     }
   }
 
-  /** See {@link Replica#setListening}. It lasts if the replica has stood aside meanwhile. */
-  public void setListening(boolean listens) {
-    replica.setListening(listens || verdict != null);
+  public Listening listening() {
+    return replica.listening();
   }
 
   /** Injects a fault: refuses whatever these replicas send, until the next call. */

@@ -38,6 +38,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -549,6 +551,43 @@ class ClusterIdentityTest {
     put(newest, "db-1");
     cluster.start("db-1");
     assertAllHave(label, "third");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aReplicaThatRanOnAnOldCopyDoesNotOverwriteTheNewestFolders(boolean haveCrashed)
+      throws IOException {
+    startWithARow();
+    cluster.stopAll();
+    List<Path> copies = List.of(copyOf("db-1"), copyOf("db-2"), copyOf("db-3"));
+    cluster.startAll();
+    long label = cluster.run("UPDATE t SET v = 'newest'");
+    assertAllHave(label, "newest");
+    cluster.stopAll();
+    List<Path> newest = List.of(setAside("db-1"), setAside("db-2"));
+    for (int i = 0; i < 3; i++) {
+      put(copies.get(i), ALL.get(i));
+    }
+    cluster.startAll();
+    cluster.run("DELETE FROM t WHERE id = 2");
+    // The next term outranks the newest folders'.
+    cluster.stop(cluster.leader());
+    cluster.run("DELETE FROM t WHERE id = 2");
+    cluster.stopAll();
+    cluster.startAll();
+    assertAllHave(cluster.run("DELETE FROM t WHERE id = 2"), "first");
+    cluster.stopAll();
+    put(newest.getFirst(), "db-1");
+    put(newest.getLast(), "db-2");
+    for (String name : haveCrashed ? ALL : List.<String>of()) {
+      FileUtils.deleteFully(cluster.directory(name).resolve("state"));
+    }
+    cluster.startAll();
+    assertWaiting("hold different commits", "db-1", "db-2", "db-3");
+    cluster.stop("db-3");
+    setAside("db-3");
+    cluster.start("db-3");
+    assertAllHave(label, "newest");
   }
 
   @Test

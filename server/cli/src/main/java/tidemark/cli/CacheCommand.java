@@ -131,7 +131,11 @@ final class CacheCommand extends NodeCommand {
     }
     ThreadPlacement.favourClients(threads);
     return Node.cache(
-        settings, new CacheSettings(memoryBytes, pinned, excluded, holdRows), threads, disk());
+        settings,
+        new CacheSettings(memoryBytes, pinned, excluded, holdRows),
+        threads,
+        disk(),
+        dataDir);
   }
 
   private @Nullable Disk disk() {

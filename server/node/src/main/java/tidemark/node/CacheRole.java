@@ -1,7 +1,9 @@
 package tidemark.node;
 
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -10,15 +12,17 @@ import tidemark.cache.Handover;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.cache.read.Practice;
 import tidemark.core.Keys;
+import tidemark.core.Scheduler;
 import tidemark.disk.Disk;
 import tidemark.disk.DiskSettings;
 import tidemark.feed.SiteFeed;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.net.Peer;
 import tidemark.origin.Backend;
+import tidemark.origin.Testimony;
 import tidemark.transport.loop.EventLoopScheduler;
 
-/** A cache and its share of the site's log. Made on the scheduler thread. */
+/** A cache and its share of the site's log. */
 final class CacheRole implements Role {
   /** Workers also pack and unpack fetched rows, and one alone would set the pace of warming. */
   private static final int MIN_WORKERS = 3;
@@ -28,6 +32,7 @@ final class CacheRole implements Role {
 
   private static final long DISK_QUEUE_BYTES = 64 << 20;
   private static final long CLOSE_SECONDS = 4;
+  private static final long READ_SECONDS = 1;
 
   private final Peer self;
   private final List<Peer> replicas;
@@ -36,9 +41,42 @@ final class CacheRole implements Role {
   private final EventLoopScheduler scheduler;
   private final int threads;
   private final @Nullable FaultyDisk disk;
+  private final @Nullable TestimonyFile testimony;
   private volatile @Nullable Gateway gateway;
 
-  CacheRole(Wiring wiring, CacheSettings settings, int threads, @Nullable Disk disk) {
+  static CacheRole open(
+      Wiring wiring,
+      CacheSettings settings,
+      int threads,
+      @Nullable Disk disk,
+      @Nullable Path dataDir) {
+    EventLoopScheduler scheduler = wiring.scheduler();
+    if (dataDir == null) {
+      return scheduler.call(() -> new CacheRole(wiring, settings, threads, disk, null));
+    }
+    Executor writer = scheduler.newWorkers("testimony", 1);
+    TestimonyFile file = new TestimonyFile(dataDir, writer);
+    // A stuck disk must not keep the cache from starting.
+    Testimony earlier =
+        CompletableFuture.supplyAsync(file::read, writer)
+            .completeOnTimeout(Testimony.NONE, READ_SECONDS, TimeUnit.SECONDS)
+            .join();
+    return scheduler.call(
+        () -> {
+          CacheRole role = new CacheRole(wiring, settings, threads, disk, file);
+          role.feed.recall(earlier);
+          scheduler.repeat(Scheduler.SECONDS, () -> file.save(role.feed.testimony()));
+          return role;
+        });
+  }
+
+  private CacheRole(
+      Wiring wiring,
+      CacheSettings settings,
+      int threads,
+      @Nullable Disk disk,
+      @Nullable TestimonyFile testimony) {
+    this.testimony = testimony;
     this.threads = threads;
     this.disk = disk == null ? null : new FaultyDisk(disk);
     scheduler = wiring.scheduler();
@@ -101,9 +139,19 @@ final class CacheRole implements Role {
     scheduler.execute(() -> cache.handOver(() -> handedOver.complete(true)));
     handedOver.completeOnTimeout(false, Handover.LONGEST_NANOS, TimeUnit.NANOSECONDS).join();
     CompletableFuture<Boolean> closed = new CompletableFuture<>();
-    scheduler.execute(() -> feed.retire(() -> cache.close(() -> closed.complete(true))));
+    scheduler.execute(() -> feed.retire(() -> saveAndClose(() -> closed.complete(true))));
     // What a stuck disk has not saved by then is fetched again after the restart.
     closed.completeOnTimeout(false, CLOSE_SECONDS, TimeUnit.SECONDS).join();
+  }
+
+  private void saveAndClose(Runnable done) {
+    TestimonyFile file = testimony;
+    if (file == null) {
+      cache.close(done);
+    } else {
+      file.save(feed.testimony());
+      cache.close(() -> file.afterWriting(done));
+    }
   }
 
   @Override

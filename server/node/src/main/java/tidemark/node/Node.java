@@ -2,6 +2,7 @@ package tidemark.node;
 
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -156,11 +157,15 @@ public final class Node {
 
   /** A cache that serves clients on so many threads. It does not listen yet. */
   public static Node cache(
-      NodeSettings settings, CacheSettings cache, int threads, @Nullable Disk disk)
+      NodeSettings settings,
+      CacheSettings cache,
+      int threads,
+      @Nullable Disk disk,
+      @Nullable Path dataDir)
       throws IOException {
     return new Node(
         settings,
-        wiring -> wiring.scheduler().call(() -> new CacheRole(wiring, cache, threads, disk)),
+        wiring -> CacheRole.open(wiring, cache, threads, disk, dataDir),
         () -> {
           if (settings.memoryBytes() >= LEAST_REHEARSING_BYTES) {
             Rehearsal.run(LONGEST_REHEARSAL, _ -> {});

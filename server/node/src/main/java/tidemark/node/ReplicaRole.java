@@ -89,7 +89,9 @@ public final class ReplicaRole {
     DiskDatabase opened =
         DiskDatabase.open(storeSettings(wiring), wiring.scheduler(), wiring.metrics());
     // A mirror's commits are PostgreSQL's, so its folder can lose none.
-    opened.setListening(postgres == null);
+    if (postgres == null) {
+      opened.listening().begin();
+    }
     Listing listing = wiring.network().listing();
     // A restore or a rebuild may leave fewer replicas than the caches still list.
     if (wiring.settings().replicas().size() == 1 && !opened.isFromSeed()) {
@@ -207,7 +209,7 @@ public final class ReplicaRole {
     public void onReachable() {
       scheduler.schedule(
           isFolderNew ? LISTENING_FOR_REPLICAS_NANOS : LISTENING_FOR_CACHES_NANOS,
-          () -> store.setListening(false));
+          store.listening()::onDialled);
     }
 
     @Override

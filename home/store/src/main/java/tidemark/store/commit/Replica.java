@@ -70,6 +70,7 @@ public final class Replica implements Database {
   private final LongAdder commits;
   private final LongAdder reads;
   private final Reads queries;
+  private final Listening listening;
   private final Admission writeQueue = new Admission("writes waiting", 65_536, 256 << 20);
   private final Admission proofQueue = new Admission("proofs waiting", 65_536, 0);
 
@@ -82,8 +83,7 @@ public final class Replica implements Database {
   private volatile @Nullable String leader;
   private volatile @Nullable String obstacle;
   private volatile long restoredAboveTs;
-  private volatile boolean shouldListen;
-  private volatile boolean hasFollowed;
+  private volatile Applier.Reached reached = Applier.Reached.NOTHING;
 
   /** Null until the replica has caught up. */
   private @Nullable View view;
@@ -106,6 +106,7 @@ public final class Replica implements Database {
     this.environment = environment;
     this.scheduler = environment.scheduler();
     this.limits = limits;
+    this.listening = new Listening(scheduler, this);
     this.sequencer = new Sequencer(environment, limits, metrics, upstream);
     this.toSequencer = new Gathering(scheduler, sequencer::execute);
     this.fromSequencer = new Gathering(environment.sequencer(), scheduler);
@@ -132,6 +133,7 @@ public final class Replica implements Database {
     Applier loaded = new Applier(storage, environment.folder(), limits);
     applier = loaded;
     restoredAboveTs = loaded.restoredAboveTs();
+    reached = loaded.reached();
     View start = loaded.view();
     try {
       Outcomes outcomes = KeptLog.outcomes(start);
@@ -147,6 +149,11 @@ public final class Replica implements Database {
   /** Above which a restore has asked the history to start. Any thread may ask. */
   public long restoredAboveTs() {
     return restoredAboveTs;
+  }
+
+  /** What its storage reflects. Any thread may ask. */
+  public Applier.Reached reached() {
+    return reached;
   }
 
   /** Stops answering until the next {@link #load}. */
@@ -174,6 +181,7 @@ public final class Replica implements Database {
     if (entry instanceof Basis) {
       return;
     }
+    reached = current.reached();
     View applied = current.view();
     if (entry instanceof Batch batch) {
       commits.add(batch.commits());
@@ -193,9 +201,6 @@ public final class Replica implements Database {
   /** Any thread may call it. */
   public void onLeader(@Nullable String newLeader) {
     leader = newLeader;
-    if (newLeader != null && !newLeader.equals(name)) {
-      hasFollowed = true;
-    }
     sequencer.execute(() -> sequencer.onLeader(name.equals(leader)));
   }
 
@@ -212,16 +217,13 @@ public final class Replica implements Database {
     obstacle = reason;
   }
 
-  /**
-   * While this is set it answers only the caches' probes, so that other nodes can show it to be on
-   * the wrong folder before a client relies on that. It ends when another replica leads.
-   */
-  public void setListening(boolean listens) {
-    shouldListen = listens;
+  public Listening listening() {
+    return listening;
   }
 
-  private boolean isListening() {
-    return shouldListen && !hasFollowed;
+  @Override
+  public boolean isListening() {
+    return listening.isOn();
   }
 
   @Override
@@ -232,6 +234,7 @@ public final class Replica implements Database {
   }
 
   private void tick() {
+    listening.onTick();
     if (isTickQueued.compareAndSet(false, true)) {
       sequencer.execute(
           () -> {

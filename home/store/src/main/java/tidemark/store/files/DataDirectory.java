@@ -34,7 +34,7 @@ import tidemark.store.rocks.OwnerOnly;
  * restored/                       a seed, which takes the place of all data at the next start
  * state/                          RocksDB
  * raft/GROUP/current/             the Raft log
- * raft/GROUP/applied              how far the log is known to be whole
+ * raft/GROUP/applied              how far the log is known to be whole, and to be committed
  * raft/GROUP/sm/TERM_INDEX/       a checkpoint of the state, which lets the log before it go
  * scratch/                        checkpoints in the making
  * </pre>

@@ -41,6 +41,7 @@ import tidemark.store.rocks.RocksStorage;
 import tidemark.store.rows.Storage;
 import tidemark.store.state.DivergedException;
 import tidemark.store.state.Meta;
+import tidemark.store.state.Milestone;
 import tidemark.store.state.ReplicatedLog;
 
 /**
@@ -61,6 +62,7 @@ final class RaftMachine extends BaseStateMachine {
   private final DataDirectory directory;
   private final long cacheBytes;
   private final boolean hasOnlyCopy;
+  private final boolean isMirror;
   private final Replica replica;
   private final ReplicatedLog log;
   private final Predicate<TermIndex> catchesUpAt;
@@ -85,6 +87,7 @@ final class RaftMachine extends BaseStateMachine {
     this.directory = directory;
     this.cacheBytes = settings.blockCacheBytes();
     this.hasOnlyCopy = settings.hasOnlyCopy();
+    this.isMirror = settings.upstream() != null;
     this.replica = replica;
     this.log = log;
     this.transfers = new Transfers(directory);
@@ -204,6 +207,10 @@ final class RaftMachine extends BaseStateMachine {
       isCaughtUp =
           isCaughtUp || (isNearLeader(entry) && catchesUpAt.test(TermIndex.valueOf(entry)));
       replica.apply(entry.getIndex(), bytes, isCaughtUp);
+      // Replicas can differ on the epochs of entries that an earlier release wrote.
+      if (isCaughtUp && !isMirror) {
+        applied.pass(replica.reached().last());
+      }
     } catch (IOException e) {
       failure = e;
       throw new UncheckedIOException(e);
@@ -275,6 +282,12 @@ final class RaftMachine extends BaseStateMachine {
 
   long appliedIndex() {
     return getLastAppliedTermIndex().getIndex();
+  }
+
+  /** A mirror has none, since it gets every commit again from PostgreSQL. */
+  Milestone milestone() {
+    AppliedMark current = mark;
+    return current == null ? Milestone.NONE : current.milestone();
   }
 
   /** Is called several times a second. */

@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -38,14 +39,19 @@ import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.store.commit.Listening;
 import tidemark.store.commit.Replica;
 import tidemark.store.files.DataDirectory;
 import tidemark.store.intake.RemoteUpstream;
 import tidemark.store.recovery.ClusterIdentity;
+import tidemark.store.recovery.OwnReplica;
 import tidemark.store.recovery.Question;
 import tidemark.store.recovery.Question.Purpose;
 import tidemark.store.recovery.Reach;
 import tidemark.store.recovery.Recovery;
+import tidemark.store.state.Applier;
+import tidemark.store.state.LogEntry;
+import tidemark.store.state.Milestone;
 import tidemark.store.state.ReplicatedLog;
 
 /** One run of a Ratis server, from its start until it is closed or fails. */
@@ -64,6 +70,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private static final Duration ROLL_CALL_PERIOD = Duration.ofMillis(25);
   private static final Duration SLOW_ROLL_CALL_PERIOD = Duration.ofMillis(200);
   private static final Duration WITNESS_PERIOD = Duration.ofSeconds(1);
+  private static final Duration LISTENING_PERIOD = Duration.ofMillis(50);
   private static final Duration DAMAGED_LEAD = Duration.ofSeconds(5);
   private static final int QUICK_ROLL_CALLS = 200;
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
@@ -80,12 +87,14 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private final RaftMachine machine;
   private final RaftServer server;
   private final LogSegments segments;
+  private final Listening listening;
   private long handOverDueNanos = System.nanoTime();
 
   private RaftNode(
       StoreSettings settings, DataDirectory directory, Replica replica, Predicate<String> isCutOff)
       throws IOException {
     ClusterIdentity identity = Seeds.prepare(directory, settings.names());
+    listening = replica.listening();
     segments = new LogSegments(directory.log());
     recovery =
         new Recovery(
@@ -94,8 +103,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
             settings.self(),
             settings.names(),
             settings.upstream() instanceof RemoteUpstream remote ? remote : null,
-            replica::restoredAboveTs,
-            this::appliedIndex,
+            new Own(settings.self(), replica),
             this::ask);
     isFromSeed = identity.isSeeded();
     machine = new RaftMachine(directory, settings, replica, this, recovery::catchesUpAt);
@@ -204,8 +212,65 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   }
 
   /** A lone replica calls the roll before it has a machine. */
-  private long appliedIndex() {
-    return machine == null ? 0 : machine.appliedIndex();
+  private final class Own implements OwnReplica {
+    private final String self;
+    private final Replica replica;
+
+    Own(String self, Replica replica) {
+      this.self = self;
+      this.replica = replica;
+    }
+
+    @Override
+    public long aboveTs() {
+      return replica.restoredAboveTs();
+    }
+
+    @Override
+    public long appliedIndex() {
+      return machine == null ? 0 : machine.appliedIndex();
+    }
+
+    @Override
+    public Milestone milestone() {
+      return machine == null ? Milestone.NONE : machine.milestone();
+    }
+
+    @Override
+    public boolean lacks(Milestone other) {
+      Applier.Reached reached = replica.reached();
+      if (other.index() <= reached.last().index()) {
+        return !other.equals(Milestone.NONE)
+            && reached.epochs().lacks(other.epoch(), other.closedTs());
+      }
+      try {
+        LogEntryProto entry = server.getDivision(GROUP).getRaftLog().get(other.index());
+        return entry == null
+            || !entry.hasStateMachineLogEntry()
+            || LogEntry.decode(entry.getStateMachineLogEntry().getLogData().toByteArray()).tenure()
+                != other.tenure();
+      } catch (IOException e) {
+        LOG.debug("Cannot read entry {}", other.index(), e);
+        return false;
+      }
+    }
+
+    @Override
+    public boolean isServing() {
+      return self.equals(replica.leader()) && !replica.isListening();
+    }
+
+    @Override
+    public void onServing(String other) {
+      if (other.equals(replica.leader())) {
+        replica.listening().end();
+      }
+    }
+
+    @Override
+    public void onOthersStarted() {
+      replica.listening().again();
+    }
   }
 
   private Question.Answer ask(Question question) throws IOException {
@@ -230,7 +295,8 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
       }
       while (true) {
         recovery.witness();
-        Thread.sleep(WITNESS_PERIOD);
+        // The answers also tell when the leader has begun to serve.
+        Thread.sleep(listening.isOn() ? LISTENING_PERIOD : WITNESS_PERIOD);
       }
     } catch (InterruptedException e) {
       // The node is closing.

@@ -2,12 +2,14 @@ package tidemark.store.recovery;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
-import java.util.function.LongSupplier;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
@@ -19,6 +21,8 @@ import tidemark.store.files.DataDirectory;
 import tidemark.store.intake.RemoteUpstream;
 import tidemark.store.recovery.Question.Answer;
 import tidemark.store.recovery.Question.Purpose;
+import tidemark.store.recovery.Roll.Gap;
+import tidemark.store.state.Milestone;
 
 /**
  * Raft trusts a replica's disk to remember its votes and acknowledgements, but a replica that has
@@ -43,10 +47,13 @@ public final class Recovery {
   private final List<String> members;
   private final Answerer others;
   private final @Nullable RemoteUpstream upstream;
-  private final LongSupplier ownAboveTs;
-  private final LongSupplier appliedIndex;
+  private final OwnReplica replica;
   private final Sightings sightings;
   private final Passes passes = new Passes();
+
+  /** The runs of the others that have started, and have not been heard to have caught up. */
+  private final Map<String, UUID> starting = new HashMap<>();
+
   private final UUID run = UUID.randomUUID();
   private volatile ClusterIdentity identity;
   private boolean isJoining;
@@ -55,18 +62,14 @@ public final class Recovery {
   private volatile boolean isCaughtUp;
   private volatile long aboveTs;
 
-  /**
-   * @param members sorted
-   * @param ownAboveTs above which this replica's restore asked the new history to start
-   */
+  /** The members must be sorted. */
   public Recovery(
       DataDirectory directory,
       ClusterIdentity identity,
       String self,
       List<String> members,
       @Nullable RemoteUpstream upstream,
-      LongSupplier ownAboveTs,
-      LongSupplier appliedIndex,
+      OwnReplica replica,
       Answerer others)
       throws IOException {
     this.directory = directory;
@@ -74,8 +77,7 @@ public final class Recovery {
     this.self = self;
     this.members = members;
     this.others = others;
-    this.ownAboveTs = ownAboveTs;
-    this.appliedIndex = appliedIndex;
+    this.replica = replica;
     sightings = new Sightings(directory);
     this.upstream = upstream;
     this.isJoining = directory.isJoining();
@@ -93,18 +95,41 @@ public final class Recovery {
         reach,
         promised,
         Source.of(upstream),
-        ownAboveTs.getAsLong(),
-        appliedIndex.getAsLong(),
-        sightings.all());
+        replica.aboveTs(),
+        replica.appliedIndex(),
+        sightings.all(),
+        replica.milestone(),
+        replica.isServing());
   }
 
-  public synchronized Answer answer(Question question, Reach own) {
-    return new Answer(standing(own), members.contains(question.from()) && passes.answer(question));
+  public Answer answer(Question question, Reach own) {
+    boolean lacksMilestone = replica.lacks(question.milestone());
+    boolean vouches = members.contains(question.from()) && hear(question);
+    return new Answer(standing(own), vouches, lacksMilestone);
+  }
+
+  /** Says whether the asker's pass is good. */
+  private synchronized boolean hear(Question question) {
+    if (question.purpose() == Purpose.SIGHTING) {
+      starting.remove(question.from());
+    } else if (question.purpose() == Purpose.STARTING) {
+      boolean isNews = !question.run().equals(starting.put(question.from(), question.run()));
+      if (isNews && starting.keySet().containsAll(otherNames())) {
+        replica.onOthersStarted();
+      }
+    }
+    return passes.answer(question);
   }
 
   private Answer ask(String name, Purpose purpose) throws IOException {
     // Read only now, because mending the log withdraws the pass.
-    return others.ask(new Question(self, name, run, Passes.read(directory), purpose));
+    UUID pass = Passes.read(directory);
+    Milestone own = purpose == Purpose.STARTING ? replica.milestone() : Milestone.NONE;
+    Answer answer = others.ask(new Question(self, name, run, pass, purpose, own));
+    if (answer.standing().isServing()) {
+      replica.onServing(name);
+    }
+    return answer;
   }
 
   /** Tells the others that the snapshot which one of them has sent cannot be read. */
@@ -122,10 +147,18 @@ public final class Recovery {
   public void callRoll(Reach own) throws IOException {
     SortedMap<String, Standing> present = new TreeMap<>();
     SortedMap<String, String> absent = new TreeMap<>();
+    List<Gap> gaps = new ArrayList<>();
+    boolean isStarting = promised == null;
     for (String name : otherNames()) {
       try {
-        Answer answer = ask(name, Purpose.STANDING);
+        Answer answer = ask(name, isStarting ? Purpose.STARTING : Purpose.STANDING);
         present.put(name, answer.standing());
+        if (answer.lacksMilestone()) {
+          gaps.add(new Gap(name, self));
+        }
+        if (isStarting && replica.lacks(answer.standing().milestone())) {
+          gaps.add(new Gap(self, name));
+        }
         if (answer.vouches() && answer.standing().source().agreesWith(Source.of(upstream))) {
           limit(answer.standing().reach());
         }
@@ -134,7 +167,7 @@ public final class Recovery {
       }
     }
     present.put(self, standing(own));
-    conclude(new Roll(self, present, absent));
+    conclude(new Roll(self, present, absent, gaps));
   }
 
   private synchronized void conclude(Roll roll) throws IOException {
@@ -184,7 +217,8 @@ public final class Recovery {
       // A new one for each, since one that seems to have failed may have got it.
       String text = UUID.randomUUID() + "\n";
       try {
-        Question leaving = new Question(self, name, run, Passes.of(text), Purpose.LEAVING);
+        Question leaving =
+            new Question(self, name, run, Passes.of(text), Purpose.LEAVING, Milestone.NONE);
         // One that waits may have been started wrongly, and its word would then count for nothing.
         if (others.ask(leaving).standing().promised() != null) {
           DataDirectory.replace(directory.pass(), text);

@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +17,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param present by name, the caller included
  * @param absent why each of the others gave no answer, by name
+ * @param gaps those that have been found between the caller and each of the others
  */
-record Roll(String caller, SortedMap<String, Standing> present, SortedMap<String, String> absent) {
+record Roll(
+    String caller,
+    SortedMap<String, Standing> present,
+    SortedMap<String, String> absent,
+    List<Gap> gaps) {
+
+  /** The log of one replica lacks an entry that another has applied. */
+  record Gap(String lacker, String holder) {}
 
   /** Why the caller cannot go on, in words for an operator; null if it can. */
   @Nullable String obstacle() {
@@ -42,7 +51,33 @@ record Roll(String caller, SortedMap<String, Standing> present, SortedMap<String
               + " their data folders aside and start them again")
           .formatted(describeHoldings());
     }
-    return absent.isEmpty() ? lostDisks() : absentees();
+    if (!absent.isEmpty()) {
+      return absentees();
+    }
+    String fork = fork();
+    return fork != null ? fork : lostDisks();
+  }
+
+  /**
+   * The newest of all the logs has every committed entry, unless a majority has gone back and run
+   * on. Raft would then have it overwrite those that it lacks.
+   */
+  private @Nullable String fork() {
+    return gaps.stream()
+        .filter(gap -> isNewest(gap.lacker))
+        .map(
+            gap ->
+                ("%s and %s hold different commits, so one of them has run on an earlier copy of its"
+                        + " folder. Keep the folders whose commits you want, move every other"
+                        + " aside, and start all replicas again")
+                    .formatted(gap.lacker, gap.holder))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean isNewest(String name) {
+    TermIndex last = Objects.requireNonNull(present.get(name)).reach().last();
+    return present.values().stream().allMatch(other -> other.reach().isCoveredBy(last));
   }
 
   /** Whether no leader has written anything yet. Then an empty replica has forgotten nothing. */

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.store.files.Backups;
+import tidemark.store.state.Milestone;
 
 /**
  * What a replica tells the others about itself.
@@ -27,7 +28,9 @@ record Standing(
     Source source,
     long aboveTs,
     long appliedIndex,
-    Map<String, Long> seen) {
+    Map<String, Long> seen,
+    Milestone milestone,
+    boolean isServing) {
 
   /** Whether it holds nothing, and belongs to no cluster. */
   boolean isBlank() {
@@ -56,6 +59,7 @@ record Standing(
     out.list(
         List.copyOf(seen.entrySet()),
         (each, to) -> to.string(each.getKey()).int64(each.getValue()));
+    milestone.writeTo(out).bool(isServing);
   }
 
   static Standing readFrom(ByteReader in) {
@@ -69,6 +73,8 @@ record Standing(
         in.int64(),
         in.int64(),
         in.list(from -> Map.entry(from.string(), from.int64())).stream()
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
+        Milestone.readFrom(in),
+        in.bool());
   }
 }

@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
+import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plans;
@@ -52,6 +53,21 @@ public final class Applier {
 
   public long index() {
     return progress.index();
+  }
+
+  /** How far a replica has come, and by which epochs. */
+  public record Reached(Milestone last, Epochs epochs) {
+    public static final Reached NOTHING = new Reached(Milestone.NONE, Epochs.NONE);
+  }
+
+  public Reached reached() {
+    if (history == null) {
+      return Reached.NOTHING;
+    }
+    Epochs epochs = history.epochs();
+    return new Reached(
+        new Milestone(progress.index(), progress.tenure(), epochs.current(), progress.closedTs()),
+        epochs);
   }
 
   public View view() {

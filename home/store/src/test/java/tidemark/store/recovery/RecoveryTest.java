@@ -22,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidemark.store.files.Backups;
 import tidemark.store.files.DataDirectory;
 import tidemark.store.recovery.Question.Answer;
+import tidemark.store.state.Milestone;
 
 /** The rules by which the replica b takes part, given what a and c say. */
 class RecoveryTest {
@@ -41,7 +42,40 @@ class RecoveryTest {
     if (identity.cluster() != null && directory.isJoining()) {
       directory.endJoining();
     }
-    return new Recovery(directory, identity, "b", NAMES, null, () -> 0, () -> 0, this::ask);
+    return new Recovery(directory, identity, "b", NAMES, null, new Idle(), this::ask);
+  }
+
+  private static final class Idle implements OwnReplica {
+    @Override
+    public long aboveTs() {
+      return 0;
+    }
+
+    @Override
+    public long appliedIndex() {
+      return 0;
+    }
+
+    @Override
+    public Milestone milestone() {
+      return Milestone.NONE;
+    }
+
+    @Override
+    public boolean lacks(Milestone milestone) {
+      return false;
+    }
+
+    @Override
+    public boolean isServing() {
+      return false;
+    }
+
+    @Override
+    public void onServing(String other) {}
+
+    @Override
+    public void onOthersStarted() {}
   }
 
   private Answer ask(Question sent) throws IOException {
@@ -50,7 +84,7 @@ class RecoveryTest {
       throw new IOException("down");
     }
     boolean vouches = passes.computeIfAbsent(question.to(), _ -> new Passes()).answer(question);
-    return Answer.decode(new Answer(others.get(question.to()), vouches).encode());
+    return Answer.decode(new Answer(others.get(question.to()), vouches, false).encode());
   }
 
   private static Reach reach(long term, long lastTerm, long lastIndex) {
@@ -72,7 +106,9 @@ class RecoveryTest {
         Source.BUILT_IN,
         0,
         reach.last().getIndex(),
-        Map.of());
+        Map.of(),
+        Milestone.NONE,
+        false);
   }
 
   private static Standing running(Reach reach) {

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
@@ -194,9 +197,18 @@ class OperatorSlipsTest {
     Eventually.within(DevCluster.READY_TIMEOUT, reason, () -> readiness(1).contains(reason));
   }
 
-  @Test
-  void anOldCopyOfHomeStopsWhenACacheHasSeenMoreUntilItIsRebuilt() throws Exception {
-    goBackTo(copyAndWriteOn());
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOldCopyOfHomeStopsWhenACacheHasSeenMoreUntilItIsRebuilt(boolean wasCacheStopped)
+      throws Exception {
+    Path copy = copyAndWriteOn();
+    if (wasCacheStopped) {
+      stop(CACHE);
+    }
+    goBackTo(copy);
+    if (wasCacheStopped) {
+      start(CACHE, homes(1));
+    }
     awaitReason("eu-1 has seen later commits");
     stop(1);
     Programs.run(Programs.tidemark(List.of("rebuild", "--data-dir=" + folder(1)))).requireSuccess();
@@ -206,9 +218,54 @@ class OperatorSlipsTest {
   }
 
   @Test
-  void aCacheThatWasStoppedDropsWhatAnOldCopyOfHomeLacks() throws Exception {
+  void threeOldCopiesConfirmNothingBeforeACacheHasStoppedThem() throws Exception {
+    List<Integer> all = List.of(1, 2, 3);
+    List<Path> copies = new ArrayList<>();
+    start(CACHE, homes(3));
+    for (int round = 0; round < 2; round++) {
+      for (int node : all) {
+        start(node, homes(3));
+      }
+      createTable(1);
+      assertEquals("old", cachedValue());
+      all.forEach(node -> processes.get(node).destroy());
+      for (int node : all) {
+        stop(node);
+        if (round == 0) {
+          copies.add(copyOf(node));
+        } else {
+          Files.move(folder(node), dir.resolve("newest-" + node));
+          Files.move(copies.get(node - 1), folder(node));
+        }
+      }
+    }
+    start(1, homes(3));
+    start(2, homes(3));
+    awaitReason("no answer from db-3");
+    // Their own first seconds are over by the time that they can elect a leader.
+    start(3, homes(3));
+    AtomicInteger answers = new AtomicInteger();
+    Eventually.within(
+        DevCluster.READY_TIMEOUT,
+        "two of them to stop",
+        () -> {
+          try (Session session = session(1)) {
+            session.write("UPDATE t SET v = 'forked' WHERE id = 1");
+            answers.incrementAndGet();
+          } catch (SQLException _) {
+            // As it should be.
+          }
+          return all.stream().filter(node -> Files.exists(folder(node).resolve("DIVERGED"))).count()
+              > 1;
+        });
+    assertEquals(0, answers.get(), "confirmed writes");
+  }
+
+  @Test
+  void aCacheThatIsNoWitnessDropsWhatAnOldCopyOfHomeLacks() throws Exception {
     Path copy = copyAndWriteOn();
     stop(CACHE);
+    Files.delete(folder(CACHE).resolve("cached-through"));
     goBackTo(copy);
     start(CACHE, homes(1));
     assertEquals("old", cachedValue());
