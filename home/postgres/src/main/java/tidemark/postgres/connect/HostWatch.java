@@ -1,17 +1,23 @@
 package tidemark.postgres.connect;
 
+import java.security.cert.CertificateException;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.postgres.connect.PostgresUrl.Host;
+import tidemark.postgres.connect.Succession.Primary;
+import tidemark.postgres.connect.Succession.Reign;
 
 /**
  * Keeps a URL's {@link Succession} current, over a connection to each of its hosts if it has
@@ -38,9 +44,15 @@ public final class HostWatch implements AutoCloseable {
       """
       SELECT CASE WHEN pg_is_in_recovery() THEN 0
         ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END,
-        CASE WHEN pg_is_in_recovery() THEN 0 ELSE (SELECT count(*) FROM pg_stat_get_wal_senders() s,
-          pg_stat_get_activity(s.pid) a WHERE a.datid IS NULL) END
+        count(*), count(*) FILTER (WHERE a.application_name NOT LIKE '%backup%'),
+        EXISTS (SELECT FROM pg_replication_slots WHERE (SELECT NOT pg_is_in_recovery())
+          AND database = current_database() AND slot_name = 'tidemark_' || datoid)
+      FROM pg_stat_get_wal_senders() s, pg_stat_get_activity(s.pid) a
+      WHERE (SELECT NOT pg_is_in_recovery()) AND a.datid IS NULL
       """;
+
+  /** Tools that check on a server connect as a replica does, but only for a moment. */
+  private static final Duration STEADY = Duration.ofSeconds(1);
 
   private static final Duration CHORE_PERIOD = Duration.ofSeconds(1);
 
@@ -50,7 +62,12 @@ public final class HostWatch implements AutoCloseable {
   }
 
   /** A standby has the timeline 0. */
-  private record Look(long timeline, int followers) {}
+  private record Look(long timeline, int followers, int replicas, boolean hasSlot) {
+    static Look read(ResultSet row) throws SQLException {
+      return new Look(
+          row.getLong(1), (int) row.getLong(2), (int) row.getLong(3), row.getBoolean(4));
+    }
+  }
 
   private final PostgresUrl url;
   private final ScheduledExecutorService threads;
@@ -134,14 +151,23 @@ public final class HostWatch implements AutoCloseable {
           long system = system(link);
           String server = link.serverStart();
           newest.put(host, server);
+          int replicas = -1;
+          long replicasNanos = 0;
           // The name of a host that has been replaced may come to stand for another server.
           for (boolean isWorthKeeping = true; isWorthKeeping; isFirst = false) {
             standby.beginLook();
-            Look look = link.one(LOOK, row -> new Look(row.getLong(1), (int) row.getLong(2)));
+            Look look = link.one(LOOK, Look::read);
             long timeline = look.timeline;
             if (timeline != 0) {
+              Reign reign = new Reign(system, timeline);
               url.succession()
-                  .onPrimary(host, server, new Succession.Reign(system, timeline), look.followers);
+                  .onPrimary(host, new Primary(server, reign, look.followers, look.hasSlot));
+              if (look.replicas != replicas) {
+                replicas = look.replicas;
+                replicasNanos = url.machine().nowNanos();
+              } else if (url.machine().nowNanos() - replicasNanos > STEADY.toNanos()) {
+                url.succession().onSteadyFollowers(host, replicas, Set.copyOf(url.hosts()).size());
+              }
             } else {
               url.succession().onLook(host, Succession.Role.STANDBY);
             }
@@ -170,12 +196,26 @@ public final class HostWatch implements AutoCloseable {
     }
   }
 
-  /** Whether it is the word of a server that is neither starting nor stopping. */
+  /** Whether it is the word of a server that is neither starting nor stopping, or of its TLS. */
   private static boolean isRefusal(SQLException failure) {
     String state = failure.getSQLState();
     // The driver gives 08004 if it lacks the password that is asked for, or is refused TLS.
     return state != null
-        && (state.equals("08004") || (!state.startsWith("08") && !state.startsWith("57")));
+        && (state.equals("08004")
+            || (!state.startsWith("08") && !state.startsWith("57"))
+            || isAboutCertificate(failure));
+  }
+
+  /** The driver gives these the state of a lost connection, and a wrong name no cause. */
+  private static boolean isAboutCertificate(@Nullable Throwable failure) {
+    if (failure == null) {
+      return false;
+    }
+    String message = String.valueOf(failure.getMessage());
+    return failure instanceof CertificateException
+        || message.contains("HostnameVerifier")
+        || message.contains("Received fatal alert")
+        || isAboutCertificate(failure.getCause());
   }
 
   private static void attempt(Chore chore, Link link, Host host) {

@@ -1,11 +1,13 @@
 package tidemark.postgres.connect;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -18,6 +20,9 @@ import tidemark.postgres.connect.PostgresUrl.Host;
  * Which of a URL's hosts may be used. A primary that has been replaced does not know it, and goes
  * on answering reads with its old rows. Only its successor's later timeline gives it away. Until a
  * {@link HostWatch} has found a primary, every host may be tried.
+ *
+ * <p>A copy that is started as a primary has no later timeline, and looks just like the real one.
+ * So a host takes over only with some sign that it has the right: see {@link #mayBegin}.
  *
  * <p>A host that runs but turns the watch away could be that successor. So a primary is then used
  * only while enough standbys stream from it for that host to be among them.
@@ -34,6 +39,14 @@ public final class Succession {
       return system == other.system && timeline > other.timeline;
     }
   }
+
+  /**
+   * What a look at a primary has shown.
+   *
+   * @param server its run
+   * @param hasSlot whether it has Tidemark's, which no base backup and no rewound server does
+   */
+  record Primary(String server, Reign reign, int streamingStandbys, boolean hasSlot) {}
 
   /** What is to outlast a restart about a host that has been a primary. */
   record Past(Reign reign, @Nullable Host successor) {}
@@ -66,16 +79,15 @@ public final class Succession {
   /** The run of a primary to which each host last led. */
   private final Map<Host, Dialled> servers = new HashMap<>();
 
-  /** The run that the watch last found at each primary. Several hosts may lead to one. */
-  private final Map<Host, String> watched = new HashMap<>();
+  /** What the watch last found at each primary. Several hosts may lead to one run. */
+  private final Map<Host, Primary> watched = new HashMap<>();
 
   /** Runs to which their host no longer leads, and since when. */
   private final Map<String, Long> displaced = new HashMap<>();
 
   private volatile String reachedServer = "";
 
-  /** How many standbys streamed from each host when it was last seen as a primary. */
-  private final Map<Host, Integer> followers = new HashMap<>();
+  private final Followers followers = new Followers();
 
   private final Map<Object, Use> uses = new LinkedHashMap<>();
 
@@ -136,20 +148,31 @@ public final class Succession {
   }
 
   private boolean isLatest(Host host) {
-    Reign own = reigns.get(host);
-    if (own == null || successors.containsKey(host)) {
+    if (!isIncumbent(host)) {
       return reigns.isEmpty();
     }
-    // Of two primaries that nothing else tells apart, the one that was there first is kept.
-    return primaries().stream()
-        .filter(each -> own.equals(reigns.get(each)))
-        .findFirst()
-        .map(first -> isSameServer(first, host))
-        .orElse(true);
+    return sitting().map(first -> isSameServer(first, host)).orElse(true);
+  }
+
+  private boolean isIncumbent(Host host) {
+    return reigns.containsKey(host) && !successors.containsKey(host);
+  }
+
+  /** Of primaries that nothing else tells apart, the one that was there first is kept. */
+  private Optional<Host> sitting() {
+    return withRole(Role.PRIMARY).stream()
+        .filter(this::isIncumbent)
+        .min(Comparator.comparing(host -> !seen(host).hasSlot));
+  }
+
+  private Primary seen(Host host) {
+    return Objects.requireNonNull(watched.get(host));
   }
 
   private boolean isSameServer(Host one, Host other) {
-    return one.equals(other) || Objects.equals(watched.get(one), watched.get(other));
+    Primary there = watched.get(other);
+    return one.equals(other)
+        || (there != null && watched.containsKey(one) && seen(one).server.equals(there.server));
   }
 
   /** A hidden host that may have taken over from this one; null if there is none. */
@@ -167,7 +190,7 @@ public final class Succession {
         hidden = other.getKey();
       }
     }
-    return followers.getOrDefault(host, expected) < expected ? hidden : null;
+    return followers.mayInclude(host, expected) ? null : hidden;
   }
 
   synchronized boolean hasHiddenHost() {
@@ -179,10 +202,15 @@ public final class Succession {
     String why = null;
     for (Host host : withRole(Role.PRIMARY)) {
       Host rival = rival(host);
-      if (successors.containsKey(host)) {
+      Host ruler = isIncumbent(host) ? null : ruler(host);
+      if (ruler != null && !isFollowed(seen(host).reign)) {
+        why =
+            "%s is not used, since nothing shows that it has taken over from %s. If it has, restart home with a URL that does not list the latter"
+                .formatted(host, ruler);
+      } else if (ruler != null) {
         why =
             "%s is not used, since %s has replaced it. To go back to it, restart home with a URL that does not list the latter"
-                .formatted(host, successors.get(host));
+                .formatted(host, ruler);
       } else if (rival != null) {
         return "%s may have taken over from %s, since it refuses Tidemark's login and a standby has stopped streaming. Let that login in, or take it out of the URL"
             .formatted(rival, host);
@@ -191,12 +219,23 @@ public final class Succession {
     return why;
   }
 
-  /** One host for each server that runs as a primary, and is not known to have been replaced. */
+  /** The host for whose sake this one is not used. */
+  private @Nullable Host ruler(Host host) {
+    return successors.containsKey(host)
+        ? successors.get(host)
+        : reigns.keySet().stream().filter(this::isIncumbent).findFirst().orElse(null);
+  }
+
+  private boolean isFollowed(Reign reign) {
+    return reigns.values().stream().anyMatch(other -> other.follows(reign));
+  }
+
+  /** One host for each server that runs as a primary, unless another has a later timeline. */
   public synchronized List<Host> primaries() {
     Map<String, Host> byServer = new LinkedHashMap<>();
     withRole(Role.PRIMARY).stream()
-        .filter(host -> !successors.containsKey(host))
-        .forEach(host -> byServer.putIfAbsent(watched.get(host), host));
+        .filter(host -> !isFollowed(seen(host).reign))
+        .forEach(host -> byServer.putIfAbsent(seen(host).server, host));
     return List.copyOf(byServer.values());
   }
 
@@ -262,32 +301,78 @@ public final class Succession {
     uses.remove(connection);
   }
 
-  void onPrimary(Host host, String server, Reign reign, int streamingStandbys) {
-    boolean isNew;
+  void onPrimary(Host host, Primary found) {
+    boolean isChanged;
     synchronized (this) {
-      followers.put(host, streamingStandbys);
-      watched.put(host, server);
-      isNew = !reign.equals(reigns.put(host, reign));
-      if (isNew) {
-        begin(host, reign);
+      Map<Host, Past> before = pasts();
+      followers.onLook(host, found.streamingStandbys);
+      watched.put(host, found);
+      boolean isPromoted = roles.put(host, Role.PRIMARY) == Role.STANDBY;
+      Host successor = successors.get(host);
+      if (!found.reign.equals(reigns.get(host))) {
+        if (isPromoted || mayBegin(host, found)) {
+          begin(host, isPromoted);
+        }
+      } else if (successor != null && isSameServer(host, successor) && isIncumbent(successor)) {
+        begin(host, false);
+      }
+      // This one has just answered, so those that came after it have run beside it.
+      if (sitting().equals(Optional.of(host))) {
+        setAsideFor(host, withRole(Role.PRIMARY));
+      }
+      isChanged = !before.equals(pasts());
+      if (isChanged) {
+        successors.forEach((old, next) -> LOG.warn("Not using {}, but {}", old, next));
       }
     }
     onLook(host, Role.PRIMARY);
-    if (isNew) {
+    if (isChanged) {
       onChange.run();
     }
   }
 
-  private void begin(Host host, Reign reign) {
+  /**
+   * Whether a primary whose promotion was not seen counts. It does if timelines can decide, if it
+   * is or has the disk of the server that was in use, or if that has become a standby.
+   */
+  private boolean mayBegin(Host host, Primary found) {
+    List<Host> incumbents = reigns.keySet().stream().filter(this::isIncumbent).toList();
+    return found.hasSlot
+        || isFollowed(found.reign)
+        || incumbents.stream().allMatch(other -> roles.get(other) == Role.STANDBY)
+        || incumbents.stream()
+            .anyMatch(
+                other ->
+                    isSameServer(host, other)
+                        || found.reign.follows(Objects.requireNonNull(reigns.get(other))));
+  }
+
+  private void begin(Host host, boolean isPromoted) {
+    reigns.put(host, seen(host).reign);
     successors.remove(host);
-    // A standby that has not heard of the last promotion takes the same timeline for its own.
-    if (roles.get(host) == Role.STANDBY) {
-      reigns.keySet().stream()
-          .filter(other -> !isSameServer(other, host) && reign.equals(reigns.get(other)))
-          .forEach(other -> successors.put(other, host));
-    }
+    followers.forget(host);
     noteSuccessors();
-    successors.forEach((old, next) -> LOG.warn("Not using {}, as {} has replaced it", old, next));
+    // A standby that has missed a promotion or an upgrade gets no timeline that shows it.
+    if (isPromoted && isIncumbent(host)) {
+      setAsideFor(host, List.copyOf(reigns.keySet()));
+    }
+  }
+
+  private void setAsideFor(Host host, List<Host> others) {
+    for (Host other : others) {
+      if (!isSameServer(other, host)) {
+        if (roles.get(other) == Role.PRIMARY) {
+          reigns.put(other, seen(other).reign);
+        }
+        successors.put(other, host);
+      }
+    }
+  }
+
+  /** So many replicas have streamed from a primary for a while, with no backup among them. */
+  synchronized void onSteadyFollowers(Host host, int count, int listedHosts) {
+    boolean isExact = roles.size() == listedHosts && !hasHiddenHost();
+    followers.onSurplus(host, count - (listedHosts - withRole(Role.PRIMARY).size()), isExact);
   }
 
   void onLook(Host host, @Nullable Role role) {

@@ -11,10 +11,12 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.postgres.connect.PostgresUrl.Host;
+import tidemark.postgres.connect.Succession.Primary;
 import tidemark.postgres.connect.Succession.Reign;
 import tidemark.postgres.connect.Succession.Role;
-import tidemark.testkit.KnownBug;
 
 /** Which host is used after what a watch has seen. Nothing is dialled. */
 class SuccessionTest {
@@ -31,49 +33,152 @@ class SuccessionTest {
     succession = url.succession();
   }
 
+  private void see(Host host, String server, long system, long timeline) {
+    succession.onPrimary(host, new Primary(server, new Reign(system, timeline), 0, false));
+  }
+
+  private void seeWithSlot(Host host, String server, long system, long timeline) {
+    succession.onPrimary(host, new Primary(server, new Reign(system, timeline), 0, true));
+  }
+
   private void assertUsed(Host host) {
     assertEquals(List.of(host), List.of(A, B).stream().filter(succession::allows).toList());
   }
 
   @Test
   void aStandbyThatIsPromotedToTheSameTimelineReplacesThePrimaryForGood() throws IOException {
-    succession.onPrimary(A, "a", new Reign(1, 2), 0);
+    see(A, "a", 1, 2);
     succession.onLook(B, Role.STANDBY);
     succession.onLook(A, null);
-    succession.onPrimary(B, "b", new Reign(1, 2), 0);
+    see(B, "b", 1, 2);
     restart();
-    succession.onPrimary(A, "a", new Reign(1, 2), 0);
+    see(A, "a", 1, 2);
     assertUsed(B);
   }
 
   @Test
-  void aDiskThatMovesBetweenHostsIsFollowedButTwoPrimariesAreNotMixed() {
-    succession.onPrimary(A, "a", new Reign(1, 1), 0);
-    succession.onPrimary(B, "b", new Reign(1, 1), 0);
+  void aDiskThatMovesBetweenHostsIsFollowed() {
+    seeWithSlot(A, "a", 1, 1);
+    // The watch has yet to notice that the first has died.
+    seeWithSlot(B, "b", 1, 1);
     assertUsed(A);
     succession.onLook(A, null);
-    succession.onPrimary(A, "a", new Reign(1, 1), 0);
+    seeWithSlot(B, "b", 1, 1);
     assertUsed(B);
     succession.onLook(B, null);
+    seeWithSlot(A, "a again", 1, 1);
     assertUsed(A);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 1, false", "1, 1, true", "9, 2, false"})
+  void aCopyThatHasRunBesideThePrimaryNeverTakesOver(long system, long timeline, boolean hasSlot)
+      throws IOException {
+    Primary copy = new Primary("b", new Reign(system, timeline), 0, hasSlot);
+    seeWithSlot(A, "a", 1, 1);
+    succession.onPrimary(B, copy);
+    assertUsed(A);
+    assertEquals(2, succession.primaries().size());
+    seeWithSlot(A, "a", 1, 1);
+    restart();
+    succession.onLook(A, Role.STANDBY);
+    succession.onPrimary(B, copy);
+    assertUsed(A);
+    succession.onLook(B, Role.STANDBY);
+    see(B, "rebuilt", 1, 2);
+    assertUsed(B);
+  }
+
+  @Test
+  void aCopyThatStartsWhileThePrimaryIsDownIsNotUsedUnlessThatBecomesItsStandby() {
+    see(A, "a", 1, 1);
+    succession.onLook(A, null);
+    see(B, "b", 1, 1);
+    assertUsed(A);
+    assertTrue(succession.objection().contains("nothing shows"), succession.objection());
+    succession.onLook(A, Role.STANDBY);
+    see(B, "b", 1, 1);
+    assertUsed(B);
+  }
+
+  @Test
+  void aNewHomeTakesThePrimaryThatHasTheSlot() {
+    see(B, "b", 1, 1);
+    seeWithSlot(A, "a", 1, 1);
+    assertUsed(A);
+  }
+
+  @Test
+  void aStandbyThatMissedAnUpgradeReplacesThePrimaryWhenItIsPromoted() throws IOException {
+    seeWithSlot(A, "a", 7, 1);
+    succession.onLook(B, Role.STANDBY);
+    succession.onLook(A, null);
+    see(B, "b", 1, 2);
+    restart();
+    seeWithSlot(A, "a", 7, 1);
+    see(B, "b", 1, 2);
+    assertUsed(B);
+  }
+
+  @Test
+  void aNameThatMovesToTheSuccessorIsFollowedEvenAfterARestartOfBoth() throws IOException {
+    see(A, "a", 1, 1);
+    see(B, "b", 1, 2);
+    see(A, "b", 1, 2);
+    assertTrue(succession.allows(A));
+    see(B, "c", 1, 3);
+    restart();
+    seeWithSlot(A, "c again", 1, 3);
+    assertUsed(A);
+  }
+
+  @Test
+  void twoNamesOfOneServerOutlastItsRestart() {
+    see(A, "first", 1, 1);
+    see(B, "first", 1, 1);
+    succession.onLook(B, null);
+    see(B, "second", 1, 1);
+    succession.onLook(A, null);
+    see(A, "second", 1, 1);
+    see(B, "second", 1, 1);
+    assertTrue(succession.allows(A) && succession.allows(B));
+  }
+
+  @Test
+  void aReplicaThatTheUrlDoesNotListDoesNotStandInForAHostThatTurnsUsAway() {
+    succession.onLook(B, Role.STANDBY);
+    stream(3);
+    stream(2);
+    succession.onLook(B, Role.HIDDEN);
+    stream(2);
+    assertUsed(A);
+    stream(1);
+    assertFalse(succession.allows(A));
+    succession.onLook(B, Role.STANDBY);
+    assertUsed(A);
+  }
+
+  private void stream(int replicas) {
+    succession.onPrimary(A, new Primary("a", new Reign(1, 1), replicas, true));
+    succession.onSteadyFollowers(A, replicas, 2);
   }
 
   @Test
   void anUpgradeOfTheSuccessorRevivesNobodyButAPromotionDoes() throws IOException {
-    succession.onPrimary(A, "a", new Reign(1, 1), 0);
-    succession.onPrimary(B, "b", new Reign(1, 2), 0);
-    succession.onPrimary(B, "b", new Reign(7, 1), 0);
+    see(A, "a", 1, 1);
+    see(B, "b", 1, 2);
+    see(B, "b", 7, 1);
     restart();
-    succession.onPrimary(A, "a", new Reign(1, 1), 0);
+    see(A, "a", 1, 1);
     assertUsed(B);
-    succession.onPrimary(A, "a", new Reign(7, 2), 0);
+    see(A, "a", 7, 2);
     assertUsed(A);
   }
 
   @Test
   void aFormerPrimaryThatTurnsUsAwayCastsNoDoubt() {
-    succession.onPrimary(A, "a", new Reign(1, 1), 0);
-    succession.onPrimary(B, "b", new Reign(1, 2), 0);
+    see(A, "a", 1, 1);
+    see(B, "b", 1, 2);
     succession.onLook(A, Role.HIDDEN);
     assertUsed(B);
   }
@@ -81,19 +186,18 @@ class SuccessionTest {
   @Test
   void twoHostsThatLeadToOneServerAreOnePrimary() {
     succession.onLook(B, Role.STANDBY);
-    succession.onPrimary(A, "same", new Reign(1, 2), 0);
-    succession.onPrimary(B, "same", new Reign(1, 2), 0);
+    see(A, "same", 1, 2);
+    see(B, "same", 1, 2);
     assertTrue(succession.allows(A) && succession.allows(B));
     assertEquals(1, succession.primaries().size());
   }
 
   @Test
-  @KnownBug(failsWith = "but was: <\\[a.invalid")
   void aFormerPrimaryThatWasOnlyRewoundStaysReplaced() throws IOException {
-    succession.onPrimary(A, "a", new Reign(1, 1), 0);
-    succession.onPrimary(B, "b", new Reign(1, 2), 0);
+    see(A, "a", 1, 1);
+    see(B, "b", 1, 2);
     restart();
-    succession.onPrimary(A, "a", new Reign(1, 2), 0);
+    see(A, "a", 1, 2);
     assertUsed(B);
   }
 

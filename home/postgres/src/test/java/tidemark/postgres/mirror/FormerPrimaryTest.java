@@ -8,9 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.postgres.admin.Installation;
 import tidemark.postgres.admin.StandbySlot;
 import tidemark.postgres.catalog.TableFilter;
@@ -69,6 +72,67 @@ class FormerPrimaryTest extends MirrorTest {
     assertThrows(SQLException.class, link::serverStart);
     String why = assertThrows(SQLException.class, () -> Link.open(url)).getMessage();
     assertTrue(why.contains(standby.port() + " may have taken over"), why);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isNotUsedOnceAStandbyWhoseCertificateWeRejectHasLeftIt(boolean isOnlyMisnamed)
+      throws Exception {
+    discardServerAfterwards();
+    String trusted = certify(server, "127.0.0.1");
+    configure("ssl", "on");
+    Postgres standby = closing(server.startStandby());
+    standby.stop();
+    String other = certify(standby, isOnlyMisnamed ? "127.0.0.9" : "127.0.0.1");
+    standby.resume();
+    Path roots = server.data().resolve("roots.crt");
+    Files.writeString(roots, isOnlyMisnamed ? trusted + other : trusted);
+    Wait.until("the standby", () -> "1".equals(app.select(SENDERS)));
+    PostgresUrl plain = url(standby);
+    PostgresUrl url =
+        new PostgresUrl(
+            plain.hosts(),
+            database,
+            plain.user(),
+            plain.password(),
+            Map.of("sslmode", "verify-full", "sslrootcert", roots.toString()),
+            plain.succession(),
+            plain.machine());
+    closing(new HostWatch(url));
+    Link.open(url).close();
+
+    standby.promote();
+    Wait.until("the doubt", () -> !url.succession().confirm(url.hosts().getFirst()).get());
+  }
+
+  /** Gives the new certificate. */
+  private static String certify(Postgres which, String address) throws Exception {
+    String make =
+        "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=%d -addext subjectAltName=IP:%s -out server.crt -keyout server.key"
+            .formatted(which.port(), address);
+    ProcessBuilder openssl = new ProcessBuilder(make.split(" ", -1));
+    assertEquals(0, openssl.directory(which.data().toFile()).start().waitFor());
+    Files.setOwner(which.data().resolve("server.key"), Files.getOwner(which.data()));
+    return Files.readString(which.data().resolve("server.crt"));
+  }
+
+  @Test
+  void staysInUseThroughARestartBesideACopyThatWasStartedAsAPrimary() throws Exception {
+    discardServerAfterwards();
+    Postgres copy = closing(server.startStandby());
+    PostgresUrl url = url(copy);
+    closing(new HostWatch(url));
+    copy.stop();
+    Files.delete(copy.data().resolve("standby.signal"));
+    copy.resume();
+    server.stop();
+    Wait.until(
+        "the copy to be seen alone",
+        () -> url.succession().primaries().equals(List.of(url.hosts().getLast())));
+    String why = assertThrows(SQLException.class, () -> Link.open(url)).getMessage();
+    assertTrue(why.contains("nothing shows that it has taken over"), why);
+    server.resume();
+    assertEquals(String.valueOf(server.port()), closing(Link.open(url)).setting("port"));
   }
 
   @Test
