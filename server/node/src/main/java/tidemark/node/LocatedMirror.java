@@ -2,12 +2,14 @@ package tidemark.node;
 
 import java.util.List;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.postgres.connect.TimelineFile;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RemoteUpstream;
 
 /** A mirror, and where this node was told to find its PostgreSQL. */
-record LocatedMirror(Mirror mirror, PostgresUrl url) implements RemoteUpstream {
+record LocatedMirror(Mirror mirror, PostgresUrl url, TimelineFile timelines)
+    implements RemoteUpstream {
   @Override
   public Follower follow(Intake intake) {
     return mirror.follow(intake);
@@ -26,5 +28,15 @@ record LocatedMirror(Mirror mirror, PostgresUrl url) implements RemoteUpstream {
   @Override
   public String server() {
     return url.succession().reachedServer();
+  }
+
+  @Override
+  public String failovers() {
+    return timelines.text();
+  }
+
+  @Override
+  public void learn(String failovers) {
+    timelines.learn(failovers);
   }
 }

@@ -87,7 +87,7 @@ public final class ReplicaRole {
     }
     isFolderNew = !Files.exists(new DataDirectory(dataDir).raft());
     DiskDatabase opened =
-        DiskDatabase.open(storeSettings(wiring), wiring.scheduler(), wiring.metrics());
+        DiskDatabase.open(storeSettings(wiring, timelines), wiring.scheduler(), wiring.metrics());
     // A mirror's commits are PostgreSQL's, so its folder can lose none.
     if (postgres == null) {
       opened.listening().begin();
@@ -134,7 +134,7 @@ public final class ReplicaRole {
     }
   }
 
-  private StoreSettings storeSettings(Wiring wiring) {
+  private StoreSettings storeSettings(Wiring wiring, @Nullable TimelineFile timelines) {
     NodeSettings node = wiring.settings();
     Credentials credentials = wiring.network().credentials();
     return new StoreSettings(
@@ -146,7 +146,9 @@ public final class ReplicaRole {
             ? new StoreSettings.Tls(credentials.keyManager(), credentials::replicaOf)
             : null,
         node.memoryBytes(),
-        mirror == null || postgres == null ? null : new LocatedMirror(mirror, postgres.url()));
+        mirror == null || postgres == null || timelines == null
+            ? null
+            : new LocatedMirror(mirror, postgres.url(), timelines));
   }
 
   /** Raft takes the port after the node port. */

@@ -86,6 +86,7 @@ public final class Succession {
   private final Map<String, Long> displaced = new HashMap<>();
 
   private volatile String reachedServer = "";
+  private boolean hasLearned;
 
   private final Followers followers = new Followers();
 
@@ -95,11 +96,33 @@ public final class Succession {
 
   private volatile Runnable onChange = () -> {};
 
-  /** Takes up what an earlier process knew, before any host is used. */
-  synchronized void recall(Host host, Past past) {
-    reigns.put(host, past.reign);
-    successors.compute(host, (_, _) -> past.successor);
-    noteSuccessors();
+  /**
+   * Takes up what an earlier process or another home node knew. The first such word outweighs this
+   * process's own looks, which will be repeated. Any other counts only for later timelines.
+   */
+  void learn(Map<Host, Past> pasts) {
+    synchronized (this) {
+      Map<Host, Past> before = pasts();
+      if (!hasLearned && !pasts.isEmpty()) {
+        hasLearned = true;
+        reigns.clear();
+        successors.clear();
+      }
+      pasts.forEach(
+          (host, past) -> {
+            Reign own = reigns.get(host);
+            if (own == null || past.reign.follows(own)) {
+              reigns.put(host, past.reign);
+              successors.compute(host, (_, _) -> past.successor);
+            }
+          });
+      noteSuccessors();
+      if (before.equals(pasts())) {
+        return;
+      }
+    }
+    endForbiddenUses();
+    onChange.run();
   }
 
   synchronized Map<Host, Past> pasts() {
@@ -325,7 +348,7 @@ public final class Succession {
         successors.forEach((old, next) -> LOG.warn("Not using {}, but {}", old, next));
       }
     }
-    onLook(host, Role.PRIMARY);
+    endForbiddenUses();
     if (isChanged) {
       onChange.run();
     }
@@ -376,12 +399,18 @@ public final class Succession {
   }
 
   void onLook(Host host, @Nullable Role role) {
-    List<Use> ended = new ArrayList<>();
     synchronized (this) {
       roles.compute(host, (_, _) -> role);
-      if (role != Role.STANDBY) {
-        uses.values().removeIf(use -> !allows(use.host) && ended.add(use));
-      }
+    }
+    if (role != Role.STANDBY) {
+      endForbiddenUses();
+    }
+  }
+
+  private void endForbiddenUses() {
+    List<Use> ended = new ArrayList<>();
+    synchronized (this) {
+      uses.values().removeIf(use -> !allows(use.host) && ended.add(use));
     }
     ended.forEach(use -> use.end.run());
   }

@@ -3,6 +3,8 @@ package tidemark.postgres.connect;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -35,21 +37,36 @@ public final class TimelineFile {
     file = dataDir.resolve("TIMELINES");
     this.url = url;
     if (url.hosts().size() > 1 && Files.exists(file)) {
-      read();
-    }
-  }
-
-  private void read() throws IOException {
-    for (String text : Files.readAllLines(file)) {
-      Matcher line = LINE.matcher(text);
-      if (!line.matches()) {
+      Map<Host, Past> pasts = parse(Files.readString(file));
+      if (pasts == null) {
         throw new IOException(
             file + " is damaged. Make sure that no former primary is running, and delete it");
       }
+      url.succession().learn(pasts);
+    }
+  }
+
+  /** Takes in the {@link #text} of another home node, which may have seen more. */
+  public void learn(String text) {
+    Map<Host, Past> pasts = parse(text);
+    if (url.hosts().size() > 1 && pasts != null) {
+      url.succession().learn(pasts);
+    }
+  }
+
+  /** Null if it is damaged. */
+  private @Nullable Map<Host, Past> parse(String text) {
+    Map<Host, Past> pasts = new HashMap<>();
+    for (String each : text.lines().toList()) {
+      Matcher line = LINE.matcher(each);
+      if (!line.matches()) {
+        return null;
+      }
       Reign reign = new Reign(Long.parseLong(line.group(2)), Long.parseLong(line.group(3)));
       Past past = new Past(reign, listed(line.group(4)).orElse(null));
-      listed(line.group(1)).ifPresent(host -> url.succession().recall(host, past));
+      listed(line.group(1)).ifPresent(host -> pasts.put(host, past));
     }
+    return pasts;
   }
 
   private Optional<Host> listed(@Nullable String name) {
@@ -68,11 +85,14 @@ public final class TimelineFile {
     write();
   }
 
+  public String text() {
+    return url.succession().pasts().entrySet().stream()
+        .map(each -> line(each.getKey(), each.getValue()))
+        .collect(Collectors.joining());
+  }
+
   private synchronized void write() {
-    String text =
-        url.succession().pasts().entrySet().stream()
-            .map(each -> line(each.getKey(), each.getValue()))
-            .collect(Collectors.joining());
+    String text = text();
     try {
       if (!text.isEmpty() || Files.exists(file)) {
         DataDirectory.replace(file, text);

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,11 +26,13 @@ class SuccessionTest {
 
   @TempDir Path folder;
   private Succession succession;
+  private TimelineFile file;
 
   @BeforeEach
   void restart() throws IOException {
     PostgresUrl url = PostgresUrl.parse("postgresql://app@a.invalid,b.invalid/shop", _ -> null);
-    new TimelineFile(folder, url).keep();
+    file = new TimelineFile(folder, url);
+    file.keep();
     succession = url.succession();
   }
 
@@ -98,6 +101,24 @@ class SuccessionTest {
     assertTrue(succession.objection().contains("nothing shows"), succession.objection());
     succession.onLook(A, Role.STANDBY);
     see(B, "b", 1, 1);
+    assertUsed(B);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 1", "true, 2"})
+  void aHomeNodeThatMissedAFailoverLearnsOfItFromAnother(boolean isReplacement, long timeline)
+      throws IOException {
+    see(A, "a", 1, 1);
+    String stale = file.text();
+    see(B, "b", 1, 2);
+    String known = file.text();
+    Files.writeString(folder.resolve("TIMELINES"), isReplacement ? "" : stale);
+    restart();
+    see(A, "a", 1, timeline);
+    file.learn(known);
+    file.learn(stale);
+    see(A, "a", 1, timeline);
+    restart();
     assertUsed(B);
   }
 

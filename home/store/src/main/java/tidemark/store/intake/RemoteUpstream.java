@@ -15,4 +15,12 @@ public interface RemoteUpstream extends Upstream {
 
   /** Which run of which server those led to a moment ago; empty if none answered. */
   String server();
+
+  /** What this replica knows of which servers have replaced which, for the others to learn. */
+  default String failovers() {
+    return "";
+  }
+
+  /** Takes in another replica's {@link #failovers}, before this one takes part. */
+  default void learn(String failovers) {}
 }

@@ -159,7 +159,12 @@ public final class Recovery {
         if (isStarting && replica.lacks(answer.standing().milestone())) {
           gaps.add(new Gap(self, name));
         }
-        if (answer.vouches() && answer.standing().source().agreesWith(Source.of(upstream))) {
+        Source source = answer.standing().source();
+        boolean agrees = source.agreesWith(Source.of(upstream));
+        if (isStarting && agrees && upstream != null) {
+          upstream.learn(source.failovers());
+        }
+        if (answer.vouches() && agrees) {
           limit(answer.standing().reach());
         }
       } catch (IOException e) {

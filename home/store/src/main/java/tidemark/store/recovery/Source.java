@@ -13,13 +13,14 @@ import tidemark.store.intake.RemoteUpstream;
  * @param hosts those of the PostgreSQL that it mirrors; none for the built-in database
  * @param server what they lead to; empty unless it could be reached
  */
-record Source(String database, List<String> hosts, String server) {
-  static final Source BUILT_IN = new Source("", List.of(), "");
+record Source(String database, List<String> hosts, String server, String failovers) {
+  static final Source BUILT_IN = new Source("", List.of(), "", "");
 
   static Source of(@Nullable RemoteUpstream upstream) {
     return upstream == null
         ? BUILT_IN
-        : new Source(upstream.database(), upstream.hosts(), upstream.server());
+        : new Source(
+            upstream.database(), upstream.hosts(), upstream.server(), upstream.failovers());
   }
 
   /**
@@ -40,10 +41,13 @@ record Source(String database, List<String> hosts, String server) {
   }
 
   void writeTo(ByteWriter out) {
-    out.string(database).list(hosts, (host, to) -> to.string(host)).string(server);
+    out.string(database)
+        .list(hosts, (host, to) -> to.string(host))
+        .string(server)
+        .string(failovers);
   }
 
   static Source readFrom(ByteReader in) {
-    return new Source(in.string(), in.list(ByteReader::string), in.string());
+    return new Source(in.string(), in.list(ByteReader::string), in.string(), in.string());
   }
 }
