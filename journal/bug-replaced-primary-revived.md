@@ -18,9 +18,7 @@ and refuse two primaries that they cannot tell apart. And when home kept away fr
 
 That rule first took two names of one server for two primaries. A tester showed that it stopped home after a writer's and a reader's name had changed places, and had the commands refuse two balancers. Hosts that lead to one run of a server now count as one.
 
-**What is left.** A home node that saw neither promotion cannot tell which of two equal timelines is the later. A replacement has no `TIMELINES`, though the others could tell it in the roll call.
-
-A former primary that is rewound and started without `standby.signal` has its successor's timeline, and loses its mark. A restarted home then uses whichever answers first. We tried keeping the mark until a promotion is seen, but by reasoning that refuses a writer's
-name that has moved to the successor, which is the commoner event. `SuccessionTest.aFormerPrimaryThatWasOnlyRewoundStaysReplaced` is expected to fail.
+A former primary that was rewound and started without `standby.signal` still lost its mark. We tried keeping the mark until a promotion is seen, but by reasoning that refuses a writer's
+name that has moved to the successor. [A later fix](bug-copy-took-over.md) tells the two apart, and has home nodes share what they know.
 
 **Tests.** `SuccessionTest`, `FormerPrimaryTest` and `FailoverTest`.

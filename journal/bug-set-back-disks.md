@@ -40,13 +40,8 @@ puts copies back on purpose, beside running caches, must run `rebuild`.
 **Tests.** In `ClusterIdentityTest`, `twoDisksThatTheThirdHasSeenFurtherOnWaitUntilOneIsPutRight` and
 `theTokenOfACommitThatAnOldCopyLacksFailsAlsoAfterARebuild`. In `OperatorSlipsTest`, `anOldCopyOfHomeStopsWhenACacheHasSeenMoreUntilItIsRebuilt`.
 
-## What a tester found, and is open
-
-With three replicas, listening ends at one that has followed another, and is counted from its own start. So when the first leader stops, or the third replica starts late, a few writes are confirmed and reads answered before the
-cache is heard. It should end only when a leader has itself listened. That has not been tried.
-
-The set-back leader has by then opened a later term. A replica that took that in will overwrite the newest folders' logs if they are put back beside it, which lost a confirmed commit in the tester's run. The error and the manual
-now say to empty every other folder. Keeping such a term from outranking them has not been tried.
+Testers and a reviewer then showed that [listening ended too early](bug-listening-ended-early.md), that [a replica which had run on a copy outranked the newest folders](bug-forked-replica-overwrites.md), and that
+[a stopped cache was no witness](bug-stopped-cache-no-witness.md). Those are fixed.
 
 ## What has no fix
 
@@ -56,8 +51,6 @@ must start in the second, or no database would survive a restart, so they start 
 `ClusterIdentityTest.aCommitThatNoOtherNodeSawOutlivesBothOfItsDisksBeingSetBack` is expected to fail.
 
 The same holds if the third replica has seen only one of the two go further, since that is also what one old disk looks like. It
-holds for a cache that is down or cut off, for which home may not wait. Such a cache drops the lost rows when it returns, if it
-was stopped, or stops home then, if it ran. Its disk could be a witness too, but is read only once the cache has joined and serves, when
-home has long been taking writes.
+holds for a cache that is down or cut off, for which home may not wait. Such a cache stops home when it returns.
 
 A lost token is accepted if home's clock went back too, since the leap then ends below it. So is one whose epoch is over 256 tenures ago.

@@ -12,9 +12,9 @@ listed hosts that are standbys or refuse us. Each reply then waits for a look at
 been fenced by its `pg_hba.conf` does not count.
 
 A role without `pg_read_all_stats` sees only that a WAL sender exists, and whether it has a database. So senders are counted, and not matched to hosts. A
-replica that the URL does not list can make up the number, as a tester showed. Noticing that the count has fallen would catch that, and has not been tried. Slots tell less, since a standby need have none.
+replica that the URL does not list can make up the number, as a tester showed. [A later fix](bug-hidden-promotion.md) deals with that. Slots tell less, since a standby need have none.
 
-The same tester found that a host which asks for a password that home lacks still counted as dead, since the driver reports that as a failed connection. It now counts as one that refuses us. One whose certificate home rejects still does not.
+The same tester found that a host which asks for a password that home lacks still counted as dead, since the driver reports that as a failed connection. It now counts as one that refuses us.
 
 **Cost.** If a listed host refuses home's login, and a standby stops streaming or streams from another standby, statements fail until one of those is mended. The
 error says so.
