@@ -381,6 +381,21 @@ class ClusterIdentityTest {
     }
   }
 
+  @Test
+  void aLeaderThatCannotReachPostgresPassesTheLeadToOneThatCan() throws IOException {
+    List<String> hosts = List.of("pg:5432");
+    ALL.forEach(name -> cluster.upstreams.put(name, new Silent("shop", hosts, "")));
+    cluster.startAll();
+    ALL.forEach(this::awaitAdmitted);
+    String connected =
+        allBut(DiskCluster.eventually(cluster.running.get("db-1").database()::leader)).getFirst();
+    cluster.stop(connected);
+    cluster.upstreams.put(connected, new Silent("shop", hosts, "1"));
+    cluster.start(connected);
+    Database database = cluster.running.get(connected).database();
+    DiskCluster.eventually(() -> connected.equals(database.leader()) ? 1 : null);
+  }
+
   private Path backUpARow() throws IOException {
     list(1);
     Path backup = root.resolve("backup");

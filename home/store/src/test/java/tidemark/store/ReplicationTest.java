@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.origin.Database;
@@ -97,6 +98,27 @@ class ReplicationTest {
         cluster.<Long>ask(old, (database, reply) -> reply.succeed(database.closedTs())) < label);
     cluster.running.values().forEach(replica -> replica.setUnreachable(Set.of()));
     assertEquals("kept", cluster.select(old, label, "SELECT pad FROM t"));
+  }
+
+  @Test
+  void aLeaderWhoseDiskHasStalledPassesTheLeadOn() {
+    String stalled = cluster.leader();
+    Database other = cluster.running.get(cluster.follower()).database();
+    CompletableFuture<Void> resumed = new CompletableFuture<>();
+    cluster.onApply =
+        name -> {
+          if (name.equals(stalled)) {
+            resumed.join();
+          }
+        };
+    try {
+      Database database = cluster.running.get(stalled).database();
+      cluster.execute(() -> database.prove(Reply.of(_ -> {}, _ -> {})));
+      DiskCluster.eventually(() -> stalled.equals(other.leader()) ? null : other.leader());
+      cluster.run("INSERT INTO t VALUES (1, 'on')");
+    } finally {
+      resumed.complete(null);
+    }
   }
 
   @Test

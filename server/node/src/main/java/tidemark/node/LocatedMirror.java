@@ -31,6 +31,11 @@ record LocatedMirror(Mirror mirror, PostgresUrl url, TimelineFile timelines)
   }
 
   @Override
+  public boolean isCutOff() {
+    return server().isEmpty() && url.succession().objection() == null;
+  }
+
+  @Override
   public String failovers() {
     return timelines.text();
   }

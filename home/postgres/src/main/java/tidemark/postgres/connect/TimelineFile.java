@@ -88,6 +88,7 @@ public final class TimelineFile {
   public String text() {
     return url.succession().pasts().entrySet().stream()
         .map(each -> line(each.getKey(), each.getValue()))
+        .sorted()
         .collect(Collectors.joining());
   }
 

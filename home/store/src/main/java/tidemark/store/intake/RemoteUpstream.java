@@ -16,6 +16,11 @@ public interface RemoteUpstream extends Upstream {
   /** Which run of which server those led to a moment ago; empty if none answered. */
   String server();
 
+  /** Whether it has no {@link #server} although it would use any that answered. */
+  default boolean isCutOff() {
+    return server().isEmpty();
+  }
+
   /** What this replica knows of which servers have replaced which, for the others to learn. */
   default String failovers() {
     return "";

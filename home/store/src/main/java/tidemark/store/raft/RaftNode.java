@@ -81,6 +81,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private final Recovery recovery;
   private final Thread caller =
       Thread.ofPlatform().name("db-roll-call").daemon().unstarted(this::callRoll);
+  private final Thread abdicator;
   private volatile @Nullable Exception rollCallFailure;
   private final AtomicBoolean isNewSnapshotWanted = new AtomicBoolean();
   private final boolean isFromSeed;
@@ -131,6 +132,13 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
             .setParameters(parameters)
             .build();
     rollCall = new RollCall(settings, GrpcConfigKeys.TLS.conf(parameters));
+    Abdication abdication =
+        new Abdication(
+            () -> server.getDivision(GROUP),
+            () -> replica.reached().last().closedTs(),
+            recovery::betterConnected,
+            names -> handOver(names::contains));
+    abdicator = Thread.ofPlatform().name("db-abdication").daemon().unstarted(abdication);
   }
 
   public static RaftNode start(
@@ -143,6 +151,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
       node.server.start();
       // Only now, with the folder and the port its own, is it sure that its last run has ended.
       node.caller.start();
+      node.abdicator.start();
     } catch (IOException | RuntimeException e) {
       node.close();
       Throwable cause = e instanceof CompletionException && e.getCause() != null ? e.getCause() : e;
@@ -364,9 +373,14 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
 
   /** Passes the lead, if this replica has it, to the follower that it heard from last. */
   public void handOver() {
+    handOver(_ -> true);
+  }
+
+  private void handOver(Predicate<String> isFit) {
     try {
       Optional<ServerRpcProto> successor =
           followers().stream()
+              .filter(follower -> isFit.test(follower.getId().getId().toStringUtf8()))
               .min(Comparator.comparingLong(ServerRpcProto::getLastRpcElapsedTimeMs));
       if (successor.isPresent()) {
         RaftPeerId id = RaftPeerId.valueOf(successor.get().getId().getId());
@@ -458,6 +472,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   public void close() throws IOException {
     try (segments;
         rollCall) {
+      abdicator.interrupt();
       endRollCall();
       server.close();
       if (machine.failure() == null) {

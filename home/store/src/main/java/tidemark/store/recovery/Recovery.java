@@ -216,6 +216,27 @@ public final class Recovery {
     sightings.save();
   }
 
+  /**
+   * The others that reach the upstream, if this replica is cut off from it. One that knows of other
+   * failovers may be reaching a former primary. It blocks.
+   */
+  public List<String> betterConnected() {
+    List<String> better = new ArrayList<>();
+    for (String name : upstream != null && upstream.isCutOff() ? otherNames() : List.<String>of()) {
+      try {
+        Standing other = ask(name, Purpose.SIGHTING).standing();
+        if (other.promised() != null
+            && !other.source().server().isEmpty()
+            && other.source().failovers().equals(Source.of(upstream).failovers())) {
+          better.add(name);
+        }
+      } catch (IOException e) {
+        LOG.debug("Could not ask {} what it reaches", name, e);
+      }
+    }
+    return better;
+  }
+
   /** Leaves a pass with one other replica, if it can. Its Raft server must have stopped. */
   public void leave() {
     for (String name : isCaughtUp ? otherNames() : List.<String>of()) {
