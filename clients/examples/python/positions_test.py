@@ -24,4 +24,11 @@ with (
     with connection_for(far, user := User("1")) as db:
         db.execute("SELECT name FROM item WHERE id = 1")
     assert isinstance(user.token, int) and user.token > 1, user
+    for _ in range(10):
+        # Such a write counts for every table, so any statement raises a connection's token to it.
+        near.execute("DO $$BEGIN EXECUTE format('UPDATE %I SET name = name', 'item'); END$$")
+        written = int(near.info.parameter_status("tidemark.token") or 0)
+        with connection_for(nearby, user := User()) as db:
+            db.execute("SELECT name FROM item WHERE id = 1")
+        assert int(user.token) >= written > 0, (user, written)
 print("passed")

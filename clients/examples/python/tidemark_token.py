@@ -24,8 +24,13 @@ def connection_for(pool: ConnectionPool, user: User) -> Iterator[Connection[Tupl
     """
     with pool.connection() as connection:
         given = str(user.token)
-        connection.execute("SELECT tidemark.use_token(%s)", [given])
-        connection.commit()
+        # A COMMIT could raise the token to the next read's, which would then go unnoticed.
+        autocommit, connection.autocommit = connection.autocommit, True
+        try:
+            connection.execute("SELECT tidemark.use_token(%s)", [given])
+        finally:
+            if not connection.closed:
+                connection.autocommit = autocommit
         before = connection.pgconn.parameter_status(b"tidemark.token")
         closed = False
 

@@ -21,6 +21,12 @@
   <dependencies>
     <dependency>
       <groupId>tidemark</groupId>
+      <artifactId>tidemark-client</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
       <artifactId>tidemark-harness</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -57,26 +57,36 @@ final class Loan {
     if (loan.driver.getParameterStatus(TOKEN) == null) {
       throw new SQLException("the server is not Tidemark: it reports no " + TOKEN, "08004");
     }
-    List<String> positions = token.positions();
-    long wanted = token.timestamp();
-    if (loan.held() != wanted) {
-      loan.run("SELECT tidemark.use_token(?)", Long.toString(wanted));
-    }
-    for (String position : positions) {
-      loan.run("SELECT set_config('tidemark.token', ?, false)", position);
-    }
     // The borrower must get no open transaction, or it could not choose read-only or isolation.
-    if (!pooled.getAutoCommit()) {
-      pooled.commit();
+    boolean autoCommit = pooled.getAutoCommit();
+    pooled.setAutoCommit(true);
+    try {
+      loan.handOver(token.positions(), token.timestamp());
+    } finally {
+      if (!loan.driver.isClosed()) {
+        pooled.setAutoCommit(autoCommit);
+      }
     }
     loan.noted = loan.held();
     token.add(loan);
     return loan.lent;
   }
 
-  private void run(String sql, String value) throws SQLException {
-    try (PreparedStatement statement = pooled.prepareStatement(sql)) {
-      statement.setString(1, value);
+  /**
+   * In one statement. Any later one, even a {@code COMMIT}, could raise the token to that of the
+   * user's first read, which would then go unnoticed.
+   */
+  private void handOver(List<String> positions, long wanted) throws SQLException {
+    if (held() == wanted && positions.isEmpty()) {
+      return;
+    }
+    String raises = ", set_config('tidemark.token', ?, false)".repeat(positions.size());
+    try (PreparedStatement statement =
+        pooled.prepareStatement("SELECT tidemark.use_token(?)" + raises)) {
+      statement.setString(1, Long.toString(wanted));
+      for (int i = 0; i < positions.size(); i++) {
+        statement.setString(i + 2, positions.get(i));
+      }
       statement.execute();
     }
   }

@@ -2,8 +2,10 @@ package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
@@ -12,6 +14,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.ds.PGSimpleDataSource;
+import tidemark.client.TokenDataSource;
+import tidemark.client.UserToken;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.testkit.Postgres;
@@ -81,6 +86,30 @@ class SharedWritesTest {
         run(writer, write, values, random.nextBoolean());
         String answer = reader.read(read, key);
         assertEquals(postgres.read(read, key), answer, write + values + ", then " + read + key);
+      }
+    }
+  }
+
+  @Test
+  void theJavaClientNotesAReadOfAWriteThatCountsForEveryTable() throws Exception {
+    PGSimpleDataSource manual =
+        new PGSimpleDataSource() {
+          @Override
+          public Connection getConnection() throws SQLException {
+            Connection connection = fronted.far().jdbc();
+            connection.setAutoCommit(false);
+            return connection;
+          }
+        };
+    try (Session writer = fronted.far()) {
+      for (int i = 0; i < 10; i++) {
+        long written =
+            writer.write("DO $$BEGIN EXECUTE format('UPDATE %I SET v = v', 'pair'); END$$");
+        try (UserToken user = UserToken.open(null);
+            Session reader = new Session(new TokenDataSource(manual).getConnection())) {
+          reader.read("SELECT v FROM pair WHERE a = 1");
+          assertTrue(Long.parseLong(user.value()) >= written, user.value());
+        }
       }
     }
   }
