@@ -212,12 +212,14 @@ final class HttpQuery {
     current = new Result();
   }
 
+  /** The words alone do not show it, since a view may call a function that writes. */
+  private boolean hasOnlyRead() {
+    return asked.traits.looksHarmless() && !session.state.mayHaveWritten;
+  }
+
   private Response result(State state) {
     return QueryJson.object(
-        () ->
-            asked.traits.looksHarmless()
-                ? SqlState.PROGRAM_LIMIT_EXCEEDED
-                : SqlState.OUTCOME_UNKNOWN,
+        () -> hasOnlyRead() ? SqlState.PROGRAM_LIMIT_EXCEEDED : SqlState.OUTCOME_UNKNOWN,
         json -> {
           json.writeArrayPropertyStart("columns");
           shown.names.forEach(json::writeString);
@@ -255,7 +257,7 @@ final class HttpQuery {
       return TextFormat.utf8(bytes, 0, bytes.length);
     } catch (SqlException malformed) {
       throw new SqlException(
-          asked.traits.looksHarmless() ? malformed.state() : SqlState.OUTCOME_UNKNOWN,
+          hasOnlyRead() ? malformed.state() : SqlState.OUTCOME_UNKNOWN,
           "the result is not UTF-8: leave client_encoding as it is");
     }
   }

@@ -165,6 +165,7 @@ final class Reckoning {
   }
 
   private void share(long token, Doings doings) {
+    client.state.mayHaveWritten |= doings.mayHaveWritten();
     if (token != 0 && doings.mayHaveWritten()) {
       Committed write = writes.committed(token, doings, client.routing);
       long number = lastNotice + 1;

@@ -82,6 +82,9 @@ public final class State {
   /** The token of its last transaction in PostgreSQL, which may have shown it the time. */
   public long settledTs;
 
+  /** Whether home has ever failed to prove that a transaction of its wrote nothing. */
+  public boolean mayHaveWritten;
+
   public String source = "node";
   public PostgresSettings settings;
   public Staleness staleness;
@@ -132,6 +135,7 @@ public final class State {
     copy.givenToken = givenToken;
     copy.snapshot = snapshot;
     copy.settledTs = settledTs;
+    copy.mayHaveWritten = mayHaveWritten;
     copy.source = source;
     copy.stalenessAfterCommit = stalenessAfterCommit;
     copy.stalenessAfterRollback = stalenessAfterRollback;

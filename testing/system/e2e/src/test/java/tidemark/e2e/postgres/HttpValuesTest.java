@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
 
 /** What is sent to {@code /v1/query} reaches PostgreSQL as it was sent, or is refused. */
 class HttpValuesTest {
@@ -77,6 +78,22 @@ class HttpValuesTest {
         "400 {\"code\":\"22021\"",
         "{\"sql\": \"SHOW app.tenant\", \"%s\": \"UTC\\u0000app.tenant\\u0000b\"}"
             .formatted(field));
+  }
+
+  @Test
+  void aResultThatCannotBeShownDoesNotPassOffAViewsWriteAsFailed() throws Exception {
+    String views =
+        """
+        CREATE TABLE claim (id serial PRIMARY KEY); \
+        CREATE FUNCTION claim() RETURNS text LANGUAGE sql AS 'INSERT INTO claim DEFAULT VALUES RETURNING chr(233)'; \
+        CREATE VIEW claimed AS SELECT claim(); CREATE VIEW plain AS SELECT chr(233) WHERE random() < 2\
+        """;
+    assertAnswer("200 ", "{\"sql\": \"%s\"}".formatted(views));
+    String read = "{\"sql\": \"SET client_encoding = LATIN1; SELECT * FROM %s\"}";
+    assertAnswer("504 {\"code\":\"08007\"", read.formatted("claimed"));
+    Eventually.expect(
+        "a plain error for a read",
+        () -> post("app:secret", read.formatted("plain")).startsWith("400 "));
   }
 
   @Test
