@@ -20,7 +20,8 @@ import tidemark.passthrough.wire.Profile;
 
 /**
  * Tries logins on PostgreSQL itself, which is the only way to check a password without the right to
- * read it. All sites share one attempt, and its outcome for a moment, unless the role changes.
+ * read it. All sites share one attempt, and its outcome for a moment, unless the role changes or
+ * another service may have withdrawn the password.
  */
 final class LoginChecks {
   private static final long SHARED_NANOS = 2 * Scheduler.SECONDS;
@@ -53,7 +54,7 @@ final class LoginChecks {
   private final Map<PostgresLogin, Passed> passed = new HashMap<>();
   private final Map<PostgresLogin, List<Consumer<Note>>> askers = new HashMap<>();
   private final ArrayDeque<PostgresLogin> waiting = new ArrayDeque<>();
-  private int running;
+  private final Map<PostgresLogin, Check> running = new HashMap<>();
   private long passwordChars;
 
   LoginChecks(Pool pool, RoleWatch roles) {
@@ -74,11 +75,16 @@ final class LoginChecks {
 
   private void check(PostgresLogin login, Consumer<Note> answer) {
     Passed known = passed.get(login);
+    Check begun = running.get(login);
     if (known != null
+        && !known.watch.mayExpire()
         && known.profile.isMirrored()
         && ageOf(known) < SHARED_NANOS
         && roles.spares(login.user(), known.mark)) {
       answer.accept(admitted(known));
+    } else if (begun != null
+        && (pool.external.has(login) || !roles.spares(login.user(), begun.mark))) {
+      begun.latecomers.add(answer);
     } else if (askers.containsKey(login)) {
       askers.get(login).add(answer);
     } else if (waiting.size() >= MAX_WAITING
@@ -115,9 +121,10 @@ final class LoginChecks {
   }
 
   private void startNext() {
-    if (running < MAX_RUNNING && !waiting.isEmpty()) {
-      running++;
-      new Check(waiting.remove()).start();
+    if (running.size() < MAX_RUNNING && !waiting.isEmpty()) {
+      Check next = new Check(waiting.remove());
+      running.put(next.login, next);
+      next.start();
     }
   }
 
@@ -128,6 +135,10 @@ final class LoginChecks {
     private final boolean knowsRoles = roles.isCurrent();
     private final RoleReader.Standing standing;
     private final boolean isWatched;
+
+    /** Those for whom it began too early. They share the next. */
+    private final List<Consumer<Note>> latecomers = new ArrayList<>();
+
     private @Nullable Authentication exchange;
     private boolean hasMadeRoom;
     private boolean isOver;
@@ -273,10 +284,13 @@ final class LoginChecks {
     private void finish(Note answer) {
       if (!isOver) {
         isOver = true;
-        running--;
+        running.remove(login);
         passwordChars -= login.password().length();
         Objects.requireNonNull(askers.remove(login)).forEach(asker -> asker.accept(answer));
         startNext();
+        if (!latecomers.isEmpty()) {
+          check(login, next -> latecomers.forEach(asker -> asker.accept(next)));
+        }
       }
     }
   }

@@ -177,6 +177,9 @@ final class Profiles {
     boolean canCheckClient = settings.remove(CAN_CHECK_CLIENT) != null;
     boolean isGuarded = settings.remove(GUARDS_SET_CONFIG) != null;
     guardsSetConfig = pool.isMirrored(connection.login) ? isGuarded : guardsSetConfig;
+    if (pool.watchOf(connection).graph().hasLoginTriggers()) {
+      settings.put(Profile.HAS_LOGIN_TRIGGERS, "on");
+    }
     Map<String, String> defaults = new HashMap<>();
     Map<String, String> builtIn = SessionSql.settingsIn(afterReset, 3);
     for (List<@Nullable String> row : afterReset) {

@@ -29,6 +29,9 @@ public record Profile(
   /** Among the settings: the words, with blanks between, that extensions' settings start with. */
   public static final String TAKEN_PREFIXES = "tidemark.taken_prefixes";
 
+  /** Among the settings, if the database has a login trigger. */
+  public static final String HAS_LOGIN_TRIGGERS = "tidemark.has_login_triggers";
+
   /** Among the settings, and a session's changes to them: the id of its {@code current_user}. */
   public static final String ROLE_ID = "tidemark.role_id";
 

@@ -23,7 +23,7 @@ import tidemark.passthrough.wire.RoleNews;
 /**
  * The logins that PostgreSQL is known to have accepted in the last few seconds, so that only the
  * first crosses to home. Home's news of roles keeps them good, and has one tried again when its
- * role changes. A password that another service checks admits for a few seconds only. Those for
+ * role changes. A password that another service may check is tried for each new client. Those for
  * which the news cannot vouch are tried again every few seconds.
  *
  * <p>A login that nothing has confirmed for ten seconds has <b>lapsed</b>. Its sessions stay open,
@@ -56,7 +56,8 @@ final class Admissions {
     }
   }
 
-  private record Waiter(Runnable onEnd, Reply<LoginShare> reply) {}
+  private record Waiter(
+      long sinceNanos, boolean isRepeat, Runnable onEnd, Reply<LoginShare> reply) {}
 
   private final Gateway gateway;
   private final Scheduler scheduler;
@@ -75,7 +76,7 @@ final class Admissions {
     scheduler.repeat(TICK_NANOS, this::tick);
   }
 
-  void logIn(PostgresLogin login, Runnable onEnd, Reply<LoginShare> reply) {
+  void logIn(PostgresLogin login, boolean isRepeat, Runnable onEnd, Reply<LoginShare> reply) {
     if (login.password().isEmpty() && passwordsSeen.containsKey(roleOf(login))) {
       reply.fail(Note.PasswordWanted.error());
       return;
@@ -83,12 +84,34 @@ final class Admissions {
     Known known = Objects.requireNonNullElseGet(logins.get(login), () -> new Known(login));
     logins.putLast(login, known);
     known.usedNanos = scheduler.nowNanos();
-    known.waiters.add(new Waiter(onEnd, reply));
-    if (known.admitsUnasked()) {
-      known.admitWaiters();
+    Waiter waiter = new Waiter(known.usedNanos, isRepeat, onEnd, reply);
+    if (known.admitsUnasked() && !known.needsNewTry(waiter, known.confirmedNanos)) {
+      known.admit(waiter);
     } else {
+      known.waiters.add(waiter);
       known.check();
     }
+  }
+
+  /**
+   * Home reads the roles again before it answers. The reply is empty if SCRAM no longer applies.
+   */
+  void fetchVerifier(Role role, Reply<String> reply) {
+    new Question(
+            gateway,
+            answer -> {
+              switch (answer) {
+                case Note.PasswordWanted wanted -> reply.succeed(wanted.verifier());
+                case Note.Refused refused -> reply.fail(refused.reason());
+                case Note.Lost _ -> reply.fail(homeIsSilent());
+                default -> reply.succeed("");
+              }
+            })
+        .ask(new Note.Check(new PostgresLogin(role.user(), role.database(), "", Map.of())));
+  }
+
+  private static SqlException homeIsSilent() {
+    return new SqlException("57P03", "the login cannot be checked: home does not answer");
   }
 
   /** Takes a login as accepted for the next ten minutes, without asking. */
@@ -232,6 +255,13 @@ final class Admissions {
           && ageNanos() < GOOD_NANOS;
     }
 
+    /** Whether its token may have been withdrawn, or its defaults changed, since some time. */
+    private boolean needsNewTry(Waiter waiter, long asOfNanos) {
+      return waiter.sinceNanos > asOfNanos
+          && ((watch.mayExpire() && !waiter.isRepeat)
+              || gateway.sharedTokens.loginsAlteredNanos() > asOfNanos);
+    }
+
     private boolean isDue() {
       long nowNanos = scheduler.nowNanos();
       if (isAwaited || (isInDoubt && !sessions.isEmpty() && failingSinceNanos != 0)) {
@@ -309,10 +339,7 @@ final class Admissions {
         }
         case Note.NoNewSessions barred -> keepOpenSessions(barred, askedNanos);
         case Note.Refused refused -> onRefused(refused);
-        default ->
-            refuse(
-                new SqlException("57P03", "the login cannot be checked: home does not answer"),
-                false);
+        default -> refuse(homeIsSilent(), false);
       }
     }
 
@@ -364,14 +391,11 @@ final class Admissions {
                           && !other.login.password().equals(login.password()));
     }
 
-    private void admitWaiters() {
+    private void admit(Waiter waiter) {
       SharedToken shared = gateway.sharedTokens.of(roleOf(login));
-      for (Waiter waiter : waiters) {
-        LoginShare admission = new LoginShare(this, shared, waiter.onEnd, scheduler.nowNanos());
-        sessions.add(admission);
-        waiter.reply.succeed(admission);
-      }
-      waiters.clear();
+      LoginShare admission = new LoginShare(this, shared, waiter.onEnd, scheduler.nowNanos());
+      sessions.add(admission);
+      waiter.reply.succeed(admission);
     }
 
     private void accept(Note.Admitted answer, long askedNanos) {
@@ -399,7 +423,18 @@ final class Admissions {
       passwordsSeen.remove(roleOf(login));
       acceptedNanos = asOfNanos;
       confirm(asOfNanos);
-      admitWaiters();
+      List<Waiter> all = List.copyOf(waiters);
+      waiters.clear();
+      for (Waiter waiter : all) {
+        if (needsNewTry(waiter, askedNanos)) {
+          waiters.add(waiter);
+        } else {
+          admit(waiter);
+        }
+      }
+      if (!waiters.isEmpty()) {
+        check();
+      }
     }
 
     private void refuse(SqlException reason, boolean endsLogin) {

@@ -15,9 +15,13 @@ import tidemark.sql.imprint.Imprint;
  *
  * @param wholeTables the names of those in which it may have changed any row; null for all
  * @param imprints what it did to others
+ * @param altersLogins whether it may have changed what new sessions of some role start with
  */
 public record Committed(
-    long token, @Nullable Collection<String> wholeTables, List<Imprint> imprints) {
+    long token,
+    @Nullable Collection<String> wholeTables,
+    List<Imprint> imprints,
+    boolean altersLogins) {
 
   void writeTo(ByteWriter out) {
     out.varLong(token).bool(wholeTables == null);
@@ -32,6 +36,7 @@ public record Committed(
               .varLong(imprint.table().primaryKey().id())
               .bytes(bounds.toBytes());
         });
+    out.bool(altersLogins);
   }
 
   /** An imprint counts for its whole table unless the catalog has the sender's copy of that. */
@@ -49,6 +54,6 @@ public record Committed(
         imprints.add(Imprint.readFrom(new ByteReader(sent.bounds), table));
       }
     }
-    return new Committed(token, isAnything ? null : whole, imprints);
+    return new Committed(token, isAnything ? null : whole, imprints, in.bool());
   }
 }

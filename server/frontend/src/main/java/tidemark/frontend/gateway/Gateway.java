@@ -132,14 +132,28 @@ public final class Gateway {
    * Finds out whether PostgreSQL takes a login. The caller has to {@link LoginShare#leave} in the
    * end.
    *
+   * @param isRepeat whether the client's connection has logged in with this password before
    * @param onEnd called on the loop when the login has ended
    */
-  public void logIn(PostgresLogin login, Executor loop, Runnable onEnd, Reply<LoginShare> reply) {
-    Reply<LoginShare> onLoop =
-        Reply.of(
-            admission -> loop.execute(() -> reply.succeed(admission)),
-            error -> loop.execute(() -> reply.fail(error)));
-    scheduler.execute(() -> admissions.logIn(login, () -> loop.execute(onEnd), onLoop));
+  public void logIn(
+      PostgresLogin login,
+      boolean isRepeat,
+      Executor loop,
+      Runnable onEnd,
+      Reply<LoginShare> reply) {
+    scheduler.execute(
+        () -> admissions.logIn(login, isRepeat, () -> loop.execute(onEnd), on(loop, reply)));
+  }
+
+  /** Asks home for a role's verifier as it is now. It is empty if SCRAM no longer applies. */
+  public void fetchVerifier(String user, String database, Executor loop, Reply<String> reply) {
+    scheduler.execute(() -> admissions.fetchVerifier(new Role(user, database), on(loop, reply)));
+  }
+
+  private static <T> Reply<T> on(Executor loop, Reply<T> reply) {
+    return Reply.of(
+        value -> loop.execute(() -> reply.succeed(value)),
+        error -> loop.execute(() -> reply.fail(error)));
   }
 
   /** For SCRAM, just after a login has been told that it needs a password. Empty if unknown. */

@@ -43,6 +43,7 @@ public final class SharedTokens {
   private final Set<Peer> tardy = new HashSet<>();
 
   private long lastNumber;
+  private volatile long loginsAlteredNanos = Long.MIN_VALUE;
 
   /** Any thread may call the suppliers. */
   public SharedTokens(
@@ -76,7 +77,21 @@ public final class SharedTokens {
             token -> !roles.contains(token.getKey()) && token.getValue().forAny(nowNanos) == 0);
   }
 
+  /**
+   * When the site last confirmed a write that {@linkplain Committed#altersLogins alters logins}.
+   */
+  long loginsAlteredNanos() {
+    return loginsAlteredNanos;
+  }
+
+  private void noteLogins(Committed write) {
+    if (write.altersLogins()) {
+      loginsAlteredNanos = scheduler.nowNanos();
+    }
+  }
+
   private boolean tell(Role role, Committed write, Runnable onHeard) {
+    noteLogins(write);
     List<Peer> peers = neighbours.get();
     if (!peers.isEmpty()) {
       scheduler.execute(() -> send(role, write, peers, onHeard));
@@ -125,6 +140,7 @@ public final class SharedTokens {
     // The role's first session here may be just about to log in.
     SharedToken token = of(new Role(in.string(), in.string()));
     Committed write = Committed.readFrom(in, catalog.get());
+    noteLogins(write);
     Stream.of(token, echo)
         .filter(Objects::nonNull)
         .forEach(each -> each.note(write, scheduler.nowNanos()));

@@ -44,6 +44,7 @@ import tidemark.frontend.routing.state.LoopShare;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
+import tidemark.passthrough.wire.PostgresLogin;
 
 /** Answers one connection's requests, one at a time and in order. */
 final class HttpConnection extends ChannelInboundHandlerAdapter implements Client {
@@ -66,6 +67,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private long waitingBytes;
   private @Nullable Received current;
   private @Nullable HttpQuery query;
+
+  /** The last that PostgreSQL took. Later requests with it go on as an open session would. */
+  private @Nullable BasicLogin lastLogin;
 
   /** If so it gets one answer, and runs no query. */
   private boolean isBeyondLimit;
@@ -351,13 +355,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     long startNanos = routing.nowNanos();
     Logins.open(
         routing,
-        login.user(),
-        database,
-        login.password(),
-        parameters,
+        new PostgresLogin(login.user(), database, login.password(), parameters),
+        login.equals(lastLogin),
         this::wake,
         Reply.of(
             session -> {
+              lastLogin = login;
               session.countWait(routing.nowNanos() - startNanos);
               guarded(() -> startQuery(session, asked));
               advance();

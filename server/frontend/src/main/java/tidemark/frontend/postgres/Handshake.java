@@ -85,6 +85,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   private boolean awaitsHome;
   private @Nullable StartupOptions startup;
   private @Nullable ScramExchange scram;
+  private String offeredVerifier = "";
 
   Handshake(SqlPort port, Channel channel) {
     this.port = port;
@@ -279,10 +280,8 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     Connection connection = new Connection(port, channel, Objects.requireNonNull(account));
     Logins.open(
         Objects.requireNonNull(port.routing),
-        options.user,
-        database(),
-        password,
-        options.settings,
+        new PostgresLogin(options.user, database(), password, options.forPostgres()),
+        /* isRepeat= */ false,
         connection::wake,
         Reply.of(session -> onAdmitted(connection, session), this::onNotAdmitted));
   }
@@ -319,15 +318,42 @@ final class Handshake extends ByteToMessageDecoder implements Client {
       if (verifier.isEmpty() || scram != null) {
         askInClear();
       } else {
+        offeredVerifier = verifier;
         offer(ScramExchange.ofRole(verifier, certificate()));
       }
     } else if (scram != null && refusal.is("28P01")) {
-      // The verifier was a moment old, and the same password may have been given a new salt.
-      askInClear();
+      onScramFailed();
     } else {
-      LOG.info("No login on {}: {}", this, refusal.state());
-      refuse(refusal);
+      turnAway(refusal);
     }
+  }
+
+  private void turnAway(SqlException refusal) {
+    LOG.info("No login on {}: {}", this, refusal.state());
+    refuse(refusal);
+  }
+
+  /**
+   * The password is wrong, unless the verifier was replaced a moment ago. A proof says nothing
+   * under another salt, and clients take no second exchange, so only then is it asked for.
+   */
+  private void onScramFailed() {
+    String user = Objects.requireNonNull(startup).user;
+    awaitsHome = true;
+    Reply<String> judge =
+        Reply.of(
+            newest -> {
+              awaitsHome = false;
+              if (newest.equals(offeredVerifier)) {
+                turnAway(Users.wrongPassword(user));
+              } else {
+                askInClear();
+              }
+            },
+            this::turnAway);
+    Objects.requireNonNull(port.routing)
+        .gateway()
+        .fetchVerifier(user, database(), channel.eventLoop(), judge);
   }
 
   private void askInClear() {
@@ -379,8 +405,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
 
   private void onRoleProof(ScramExchange exchange, @Nullable String signature) {
     if (signature == null) {
-      // The password may have changed in the last second, which only PostgreSQL can tell.
-      askInClear();
+      onScramFailed();
     } else {
       sendSasl(SASL_FINAL, signature);
       logInToPostgres(PostgresLogin.passwordOf(exchange.keys()));

@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.builtin.Identity;
@@ -28,8 +30,13 @@ final class StartupOptions {
   /** The settings that it asks for, in the order in which they take effect. */
   final SequencedMap<String, String> settings = new LinkedHashMap<>();
 
+  /** The switches that give the values which a later {@code DateStyle} has replaced. */
+  private final StringBuilder earlierDateStyles = new StringBuilder();
+
   /** Protocol extensions that it asks for. Tidemark knows none. */
   final List<String> extensions = new ArrayList<>();
+
+  private @Nullable String dateStyle;
 
   StartupOptions(Fields fields) {
     SequencedMap<String, String> given = new LinkedHashMap<>();
@@ -57,10 +64,25 @@ final class StartupOptions {
     return database.isEmpty() || database.equals(Identity.DATABASE);
   }
 
+  /** A {@code DateStyle} keeps the half that it leaves out, so PostgreSQL has to get each one. */
+  Map<String, String> forPostgres() {
+    Map<String, String> parameters = new LinkedHashMap<>(settings);
+    if (!earlierDateStyles.isEmpty()) {
+      parameters.put("options", earlierDateStyles.toString());
+    }
+    return parameters;
+  }
+
   private void set(String name, String value) {
     String folded = Comparisons.lower(name);
     if (OF_LOGIN.contains(folded) || folded.startsWith(EXTENSION)) {
       throw State.unrecognized(name);
+    }
+    if (folded.equals("datestyle")) {
+      if (dateStyle != null) {
+        earlierDateStyles.append(" --datestyle=" + dateStyle.replaceAll("[\\s\\\\]", "\\\\$0"));
+      }
+      dateStyle = value;
     }
     settings.putLast(name, value);
   }

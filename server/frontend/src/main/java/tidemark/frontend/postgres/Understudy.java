@@ -24,6 +24,7 @@ import tidemark.frontend.routing.state.Repeats;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.wire.Output;
 import tidemark.origin.Backend;
+import tidemark.passthrough.wire.PostgresLogin;
 
 /**
  * Plays a client and its connection with no socket, so that the protocol's code is compiled before
@@ -63,7 +64,12 @@ public final class Understudy {
     }
     List<Router> opened = new ArrayList<>();
     Reply<Router> reply = Reply.of(opened::add, _ -> {});
-    Logins.open(port.routing, ROLE, Offstage.LOGIN.database(), "", Map.of(), () -> {}, reply);
+    Logins.open(
+        port.routing,
+        new PostgresLogin(ROLE, Offstage.LOGIN.database(), "", Map.of()),
+        /* isRepeat= */ false,
+        () -> {},
+        reply);
     return opened.getFirst();
   }
 

@@ -21,7 +21,6 @@ import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Note.Need;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
-import tidemark.testkit.KnownBug;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 
@@ -76,10 +75,14 @@ class GatewayTest {
             (_, stream) -> new Admitting(stream, answer));
     PostgresLogin login = new PostgresLogin("app", "shop", "", Map.of());
     for (int i = 0; i < 100; i++) {
-      gateway.logIn(login, node, () -> {}, Reply.of(sessions::add, _ -> {}));
+      logIn(login, false);
     }
     world.runFor(SECONDS);
     assertEquals(100, sessions.size());
+  }
+
+  private void logIn(PostgresLogin login, boolean isRepeat) {
+    gateway.logIn(login, isRepeat, node, () -> {}, Reply.of(sessions::add, _ -> {}));
   }
 
   /** Gives the SQLSTATEs that come back within a millisecond. */
@@ -119,17 +122,41 @@ class GatewayTest {
   }
 
   @Test
-  @KnownBug(failsWith = "sessions of the token")
   void aTokenThatHasJustBeenWithdrawnAdmitsNoNewSession() {
     PostgresLogin login = new PostgresLogin("web", "shop", "token", Map.of());
     sessions.clear();
     for (Note next :
         List.of(admitted(Note.Watch.ROLE_ONLY), Note.Refused.of(new SqlException("28000", "")))) {
       answer = next;
-      gateway.logIn(login, node, () -> {}, Reply.of(sessions::add, _ -> {}));
+      logIn(login, false);
       world.runFor(SECONDS);
     }
     assertEquals(1, sessions.size(), "sessions of the token");
+  }
+
+  @Test
+  void norDoesATryThatHadBegunBeforeTheClientCame() {
+    PostgresLogin login = new PostgresLogin("web", "shop", "token", Map.of());
+    sessions.clear();
+    answer = admitted(Note.Watch.ROLE_ONLY);
+    logIn(login, false);
+    world.runFor(60 * MILLIS);
+    answer = Note.Refused.of(new SqlException("28000", ""));
+    logIn(login, false);
+    world.runFor(SECONDS);
+    assertEquals(1, sessions.size());
+  }
+
+  @Test
+  void aConnectionThatRepeatsItsTokenDoesNotWaitForHome() {
+    PostgresLogin login = new PostgresLogin("web", "shop", "token", Map.of());
+    sessions.clear();
+    answer = admitted(Note.Watch.ROLE_ONLY);
+    logIn(login, false);
+    world.runFor(SECONDS);
+    logIn(login, true);
+    world.runFor(MILLIS);
+    assertEquals(2, sessions.size());
   }
 
   @Test

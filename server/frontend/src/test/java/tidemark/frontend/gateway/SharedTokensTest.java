@@ -28,7 +28,10 @@ class SharedTokensTest {
     long startNanos = world.nowNanos();
     AtomicBoolean mayReply = new AtomicBoolean();
     here.of(APP)
-        .share(new Committed(token, null, List.of()), writer.nowNanos(), () -> mayReply.set(true));
+        .share(
+            new Committed(token, null, List.of(), false),
+            writer.nowNanos(),
+            () -> mayReply.set(true));
     assertTrue(world.runUntil(mayReply::get, SECONDS));
     return world.nowNanos() - startNanos;
   }

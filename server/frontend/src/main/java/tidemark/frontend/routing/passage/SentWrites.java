@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
@@ -36,6 +37,8 @@ final class SentWrites {
   private static final int MAX_STATEMENTS = 32;
   private static final int MAX_IMPRINTS = 32;
   private static final int MAX_MESSAGE_BYTES = 8 << 10;
+  private static final Pattern ALTERS_LOGINS =
+      Pattern.compile("(?i)alter\\s++(role|user|database)\\b");
 
   /**
    * @param bind null for a Query
@@ -44,16 +47,23 @@ final class SentWrites {
 
   private final List<Sent> sent = new ArrayList<>(0);
   private boolean isComplete = true;
+  private boolean altersLogins;
 
   void clear() {
     sent.clear();
     isComplete = true;
+    altersLogins = false;
   }
 
   /** Notes a Query, a Bind or a FunctionCall. */
   void add(WaitingMessage request, RoutedNamespace namespace) {
     RoutedStatement prepared = request.type == 'B' ? namespace.get(request.statement) : null;
     Text text = request.type == 'Q' ? request.text() : prepared == null ? null : prepared.text;
+    altersLogins |=
+        text != null
+            && !text.traits().onlyReads
+            && !text.traits().onlyMutates
+            && ALTERS_LOGINS.matcher(text.sql).find();
     if (text != null && !text.traits().writes && text.sql.length() <= Limits.STATEMENT_CHARS) {
       return;
     }
@@ -81,11 +91,11 @@ final class SentWrites {
         List<Imprint> imprints = new ArrayList<>();
         if (sent.stream()
             .allMatch(write -> addImprints(write, targets, basis, imprints, wholeTables))) {
-          return new Committed(token, wholeTables, imprints);
+          return new Committed(token, wholeTables, imprints, altersLogins);
         }
       }
     }
-    return new Committed(token, names, List.of());
+    return new Committed(token, names, List.of(), altersLogins);
   }
 
   /** Gives false if it may have changed any row of some table. */

@@ -327,6 +327,17 @@ class RevokedLoginsTest {
   }
 
   @Test
+  void aWithdrawnTokenAdmitsNobodyAndEndsNoSession() throws Exception {
+    try (Session open = newRole("t_withdrawn", "guests, by_token")) {
+      directory.validTokens.remove("t_withdrawn");
+      SQLException refusal =
+          assertThrows(SQLException.class, () -> logIn("t_withdrawn", "t_withdrawn"));
+      assertEquals("28000", refusal.getSQLState());
+      assertTrue(open.jdbc().isValid(30));
+    }
+  }
+
+  @Test
   void aLongTokenLogsIn() throws Exception {
     String token = "t".repeat(60_000);
     directory.validTokens.add(token);

@@ -72,6 +72,14 @@ class StrictLoginsTest {
         assertThrows(SQLException.class, () -> roleAfter("ann", "wrong", "")).getSQLState());
   }
 
+  /** Asked for its password, a client that demands binding would give an error of its own. */
+  @Test
+  void aWrongPasswordIsNotAskedForInClear() {
+    assertEquals(
+        "28P01",
+        assertThrows(SQLException.class, () -> roleAfter("ann", "wrong", BOUND)).getSQLState());
+  }
+
   @Test
   void aChangedPasswordReplacesTheOldOne() throws Exception {
     assertEquals("bob", roleAfter("bob", "old", BOUND));

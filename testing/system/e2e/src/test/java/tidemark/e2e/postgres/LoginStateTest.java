@@ -1,0 +1,127 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.testkit.KnownBug;
+import tidemark.testkit.Postgres;
+
+/** A session starts with what PostgreSQL would give it. */
+class LoginStateTest {
+  private static final String ELSEWHERE = " FROM pg_sleep(0)";
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    Path programs = Postgres.versions().getLast();
+    String schema = "CREATE TABLE item (id int PRIMARY KEY); GRANT SELECT ON item TO PUBLIC";
+    fronted = Fronted.start(dir, programs, "", 10, 2, schema, "--site-nodes=eu=2");
+    fronted.trustEveryone();
+    fronted.awaitLocal("SELECT id FROM item");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  @AfterEach
+  void dropLoginTrigger() throws Exception {
+    fronted.direct("DROP FUNCTION IF EXISTS greet CASCADE");
+  }
+
+  private static RawClient connect(String user, String... options) throws IOException {
+    return new RawClient(fronted.port(Fronted.FAR), user, options);
+  }
+
+  private static String ask(RawClient client, String sql) throws IOException {
+    return RawClient.valuesIn(client.run(sql));
+  }
+
+  private static String askOnce(int port, String sql, String user, String... options)
+      throws IOException {
+    try (RawClient client = new RawClient(port, user, options)) {
+      return ask(client, sql);
+    }
+  }
+
+  /** Makes a role, and a trigger that runs some statements as it logs in. */
+  private static void greet(String role, String statements) throws Exception {
+    assumeTrue(fronted.direct("SELECT current_setting('server_version_num')").compareTo("17") > 0);
+    fronted.direct(
+        """
+        CREATE ROLE %s LOGIN;
+        CREATE FUNCTION greet() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+          IF session_user = '%1$s' THEN %s; END IF; END $$;
+        CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()
+        """
+            .formatted(role, statements));
+  }
+
+  @Test
+  void eachDateStyleKeepsTheHalfThatItLeavesOut() throws Exception {
+    String[] both = {"options", "-c DateStyle=SQL,\\ DMY", "DateStyle", "ISO"};
+    for (int port : new int[] {fronted.server().port(), fronted.port(Fronted.FAR)}) {
+      assertEquals("ISO, DMY", askOnce(port, "SHOW DateStyle", "app", both));
+      String date = "RESET ALL; SELECT '01/02/2027'::date" + ELSEWHERE;
+      assertEquals("2027-02-01", askOnce(port, date, "app", both));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLE app", "DATABASE shop"})
+  void itHasTheDefaultsThatItsSiteHasJustConfirmed(String target) throws Exception {
+    try (RawClient admin = connect("tidemark")) {
+      for (String value : new String[] {"1s", "2s", "3s", "4s"}) {
+        assertEquals("", ask(admin, "ALTER %s SET lock_timeout = '%s'".formatted(target, value)));
+        assertEquals(value, askOnce(fronted.port(Fronted.FAR), "SHOW lock_timeout", "app"));
+        assertEquals(value, askOnce(fronted.port("eu-2"), "SHOW lock_timeout", "app"));
+      }
+    } finally {
+      fronted.direct("ALTER %s RESET lock_timeout".formatted(target));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the default is an old one")
+  void itHasTheDefaultsThatItsTokenCovers() throws Exception {
+    fronted.direct("CREATE ROLE moved LOGIN");
+    for (int i = 1; i <= 20; i++) {
+      fronted.direct("ALTER ROLE moved SET lock_timeout = " + i);
+      String token = fronted.direct("SELECT pg_current_wal_insert_lsn()");
+      assertEquals(
+          i + "ms",
+          askOnce(fronted.port(Fronted.FAR), "SHOW lock_timeout", "moved", "tidemark.token", token),
+          "the default is an old one");
+    }
+  }
+
+  @Test
+  void aLoginTriggerSeesTheApplicationsName() throws Exception {
+    greet("portal", "PERFORM set_config('app.tenant', current_setting('application_name'), false)");
+    for (String name : new String[] {"a", "b"}) {
+      try (RawClient client = connect("portal", "application_name", name)) {
+        assertEquals(name, ask(client, "SHOW app.tenant"));
+        assertEquals(name, ask(client, "SELECT current_setting('app.tenant')" + ELSEWHERE));
+      }
+    }
+  }
+
+  @Test
+  void andMayRefuseByIt() throws Exception {
+    greet("picky", "ASSERT current_setting('application_name') = 'known'");
+    connect("picky", "application_name", "known").close();
+    assertThrows(IOException.class, () -> connect("picky", "application_name", "strange"));
+  }
+}
