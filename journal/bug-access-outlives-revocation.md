@@ -51,7 +51,7 @@ query a round trip and a new backend.
 
 That was later built and measured, in two lines: neither a site nor home reused its last try of a password in clear. A withdrawn token was then refused at once. But to log in and read one row took
 122 ms in place of 6 at a site 80 ms away, and 291 in place of 5 at 250 ms (medians of 30). Each HTTP query logs in, so none of such a role would stay in the site. It was taken back, since the 9 s are promised, and a session
-that the token has opened goes on anyway. Asking only for SQL logins would leave HTTP open to the same token. `GatewayTest.aTokenThatHasJustBeenWithdrawnAdmitsNoNewSession` is expected to fail.
+that the token has opened goes on anyway. Asking only for SQL logins would leave HTTP open to the same token. It was [fixed after all](bug-withdrawn-token-admitted.md).
 
 Home at first read the grants of the mirrored database only, so a revoked `CONNECT` on another did not end a session whose token had expired. It now reads them all. A change to the grants of any
 database therefore has every login tried again, as a reload does.

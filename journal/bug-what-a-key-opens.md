@@ -33,5 +33,4 @@ A cache that is broken into still sees the tokens of its own clients, and can us
 
 ## Asking for the password
 
-A failed SCRAM proof still falls back to asking for the password. That gives nothing away: whoever can pose as a cache can ask for the password in any case, and a
-client that sets `require_auth` or demands channel binding refuses both.
+A failed SCRAM proof fell back to asking for the password. That was [fixed later](bug-wrong-proof-asked-for-the-password.md).
