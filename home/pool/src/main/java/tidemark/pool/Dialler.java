@@ -30,6 +30,7 @@ import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.postgres.connect.Tls;
 
 /** Opens connections, to the first of the URL's hosts that is the primary. */
 final class Dialler {
@@ -63,7 +64,7 @@ final class Dialler {
     this.scheduler = scheduler;
     this.url = url;
     this.requiresPassword = requiresPassword;
-    tls = new Tls(url);
+    tls = new Tls(url.parameters());
     slowWork = task -> url.machine().start("pool-dialler", task);
   }
 
@@ -186,6 +187,11 @@ final class Dialler {
     private @Nullable ServerConnection connection;
     private @Nullable Authentication authentication;
     private boolean isOver;
+    private boolean isSecure;
+    private boolean hasHeardRequest;
+
+    /** Set if this is the second try at its host, with TLS if the first had none or the reverse. */
+    private @Nullable SqlException firstRefusal;
 
     Attempt(
         PostgresLogin login,
@@ -250,7 +256,7 @@ final class Dialler {
                 var _ = channel.close();
               });
       channel.closeFuture().addListener(_ -> url.succession().leave(channel));
-      if (tls.isWanted()) {
+      if (tls.isTriedFirst() == (firstRefusal == null)) {
         opened.awaitByte(answer -> onTlsAnswer(opened, answer));
         opened.sendNow(sslRequest());
       } else {
@@ -260,8 +266,8 @@ final class Dialler {
 
     private void onTlsAnswer(ServerConnection opened, int answer) {
       if (answer == 'S') {
-        slowly(tls::load, context -> shakeHands(opened, context));
-      } else if (answer == 'N' && !tls.isRequired()) {
+        slowly(() -> tls.contextFor(host), context -> shakeHands(opened, context));
+      } else if (answer == 'N' && tls.isOptional()) {
         startUp(opened, null);
       } else {
         tryNextHost(unreachable("it does not take TLS"));
@@ -288,6 +294,7 @@ final class Dialler {
     }
 
     private void startUp(ServerConnection opened, @Nullable X509Certificate certificate) {
+      isSecure = certificate != null;
       String binding = url.parameters().getOrDefault("channel_binding", "prefer");
       authentication = new Authentication(login, certificate, binding);
       onExchange.accept(authentication);
@@ -317,6 +324,8 @@ final class Dialler {
         case 'E' -> {
           if (message.field('C').equals("57P03")) {
             tryNextHost(message.asError());
+          } else if (message.field('C').equals("28000") && !hasHeardRequest) {
+            onNotAdmitted(message.asError());
           } else {
             fail(message.asError());
           }
@@ -326,7 +335,21 @@ final class Dialler {
       }
     }
 
+    /** The rules of {@code pg_hba.conf} may differ with TLS and without. No password was sent. */
+    private void onNotAdmitted(SqlException refusal) {
+      if (firstRefusal != null) {
+        fail(firstRefusal);
+      } else if (!tls.isOptional() || isSecure != tls.isTriedFirst()) {
+        fail(refusal);
+      } else if (giveUp()) {
+        Attempt second = new Attempt(login, more, hostIndex, hostsLeft, onExchange, reply);
+        second.firstRefusal = refusal;
+        second.start();
+      }
+    }
+
     private void authenticate(ServerConnection opened, FramedMessage request) {
+      hasHeardRequest = true;
       Authentication exchange = Objects.requireNonNull(authentication);
       opened.pause();
       slowly(

@@ -49,12 +49,15 @@ class DiallerTest {
       host all hashed 127.0.0.1/32 md5
       hostssl all sealed 127.0.0.1/32 scram-sha-256
       hostssl all certified 127.0.0.1/32 scram-sha-256 clientcert=verify-ca
+      hostnossl all bare 127.0.0.1/32 scram-sha-256
       host all salted,odd 127.0.0.1/32 scram-sha-256
       """;
 
   private static Postgres server;
   private static EventLoopScheduler scheduler;
   private static Path folder;
+  private static X509Bundle authority;
+  private static X509Bundle own;
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
@@ -62,16 +65,18 @@ class DiallerTest {
     server = Postgres.startLogical(Postgres.versions().getLast());
     try (Connection admin = admin();
         Statement sql = admin.createStatement()) {
-      for (String role : List.of("trusted", "clear", "sealed", "salted", "certified", "odd")) {
+      for (String role :
+          List.of("trusted", "clear", "sealed", "salted", "certified", "odd", "bare")) {
         sql.execute("CREATE ROLE " + role + " LOGIN PASSWORD 'sécret'");
       }
       sql.execute("SET password_encryption = md5; CREATE ROLE hashed LOGIN PASSWORD 'sécret'");
       sql.execute("ALTER SYSTEM SET ssl = on");
       sql.execute("ALTER SYSTEM SET ssl_ca_file = 'authority.crt'");
     }
-    X509Bundle authority = authority("right");
+    authority = authority("right");
+    Files.writeString(folder.resolve("edited"), "\uFEFF" + authority.getCertificatePEM());
     authority("wrong");
-    X509Bundle own =
+    own =
         new CertificateBuilder()
             .subject("CN=server")
             .addSanIpAddress("127.0.0.1")
@@ -84,6 +89,7 @@ class DiallerTest {
     Files.writeString(folder.resolve("home.key"), own.getPrivateKeyPEM());
     Files.writeString(
         folder.resolve("edited.key"), "\uFEFF" + own.getPrivateKeyPEM().replace("\n", "\r\n"));
+    Files.write(folder.resolve("home.der"), own.getKeyPair().getPrivate().getEncoded());
     X509Bundle rsa = new CertificateBuilder().subject("CN=home").rsa2048().buildIssuedBy(authority);
     Files.writeString(folder.resolve("rsa.crt"), rsa.getCertificatePEM());
     try (JcaPEMWriter pkcs1 =
@@ -96,6 +102,7 @@ class DiallerTest {
         List.of(
             key,
             folder.resolve("home.key"),
+            folder.resolve("home.der"),
             folder.resolve("edited.key"),
             folder.resolve("rsa.key"))) {
       Files.setPosixFilePermissions(each, PosixFilePermissions.fromString("rw-------"));
@@ -133,6 +140,9 @@ class DiallerTest {
     "salted, '', 127.0.0.1, sslmode=prefer, 28T01",
     "trusted, any, 127.0.0.1, sslmode=prefer, 28000",
     "sealed, sécret, 127.0.0.1, sslmode=disable, 28000",
+    "bare, wrong, 127.0.0.1, sslmode=prefer, 28P01",
+    "nobody, any, 127.0.0.1, sslmode=prefer, 28000",
+    "nobody, any, 127.0.0.1, sslmode=allow, 28000",
     "sealed, sécret, 127.0.0.1, sslmode=require&channel_binding=require, in",
     "certified, sécret, 127.0.0.1, sslmode=require&sslcert=$/home.crt&sslkey=$/home.key, 28000",
     "clear, sécret, 127.0.0.1, sslmode=require&channel_binding=require, 08004",
@@ -163,13 +173,82 @@ class DiallerTest {
     String url =
         "postgresql://certified:sécret@127.0.0.1:%d/postgres?sslcert=$/%s&sslkey=$/%s&sslmode=%s"
             .formatted(server.port(), certificate, key, mode);
-    String found = "in";
+    String found = openLink(url);
+    assertTrue(found.startsWith(outcome), found);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "sealed, sslmode=require&sslrootcert=$/right, true",
+    "sealed, sslmode=require&sslrootcert=$/wrong, false",
+    "sealed, sslmode=require&sslrootcert=$/wrong&sslcert=$/home.crt&sslkey=$/home.key, false",
+    "sealed, sslmode=require&sslrootcert=$/wrong&sslcert=$/home.crt&sslkey=$/home.der, false",
+    "sealed, sslmode=require&sslrootcert=$/right&sslcert=$/home.crt&sslkey=$/home.der, true",
+    "sealed, sslmode=require&sslrootcert=$/missing, true",
+    "sealed, sslmode=verify-ca&sslrootcert=$/missing, false",
+    "sealed, sslmode=verify-full&sslrootcert=$/edited, true",
+    "sealed, sslrootcert=system, false",
+    "sealed, sslmode=allow, true",
+    "bare, sslmode=allow, true",
+    "bare, sslmode=prefer, true",
+    "bare, sslmode=require, false"
+  })
+  void thePoolAndHomesOwnConnectionsAgreeWithLibpq(String role, String parameters, boolean getsIn)
+      throws Exception {
+    assertBoth(getsIn, role, "127.0.0.1", parameters);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "CN=127.0.0.1, , , 127.0.0.1, true",
+    "CN=127.0.0.1, db.example, , 127.0.0.1, true",
+    "CN=server, 127.0.0.1, , 127.0.0.1, true",
+    "CN=127.0.0.1, , 127.0.0.2, 127.0.0.1, false",
+    "CN=localhost, , 127.0.0.2, localhost, true",
+    "CN=localhost, db.example, , localhost, false"
+  })
+  void bothLookForTheHostInTheCertificateAsLibpqDoes(
+      String subject, String name, String address, String host, boolean getsIn) throws Exception {
+    CertificateBuilder certificate = new CertificateBuilder().subject(subject);
+    if (name != null) {
+      certificate.addSanDnsName(name);
+    }
+    if (address != null) {
+      certificate.addSanIpAddress(address);
+    }
+    try {
+      serveWith(certificate.buildIssuedBy(authority));
+      assertBoth(getsIn, "sealed", host, "sslmode=verify-full&sslrootcert=$/right");
+    } finally {
+      serveWith(own);
+    }
+  }
+
+  private static void serveWith(X509Bundle certificate) throws Exception {
+    server.stop();
+    Files.writeString(server.data().resolve("server.crt"), certificate.getCertificatePEM());
+    Files.writeString(server.data().resolve("server.key"), certificate.getPrivateKeyPEM());
+    server.resume();
+  }
+
+  private static void assertBoth(boolean getsIn, String role, String host, String parameters)
+      throws Exception {
+    String pool = logIn(dialler(host, server.port(), parameters), role, "sécret");
+    String link =
+        openLink(
+            "postgresql://%s:sécret@%s:%d/postgres?%s"
+                .formatted(role, host, server.port(), parameters));
+    assertEquals(
+        List.of(getsIn, getsIn), List.of(pool.equals("in"), link.equals("in")), pool + ", " + link);
+  }
+
+  private static String openLink(String url) {
     try {
       Link.open(PostgresUrl.parse(url.replace("$", folder.toString()), _ -> null)).close();
+      return "in";
     } catch (SQLException e) {
-      found = Link.describe(e);
+      return Link.describe(e);
     }
-    assertTrue(found.startsWith(outcome), found);
   }
 
   /** Each is changed, or left alone, by another step of PostgreSQL's preparation. */

@@ -215,11 +215,6 @@ public final class Link implements AutoCloseable {
   }
 
   private static void translate(String parameter, String value, Properties properties) {
-    if (parameter.equals("sslrootcert") && value.equals("system")) {
-      properties.setProperty("sslfactory", "org.postgresql.ssl.DefaultJavaSSLFactory");
-      properties.setProperty("sslmode", "verify-full");
-      return;
-    }
     properties.putIfAbsent(
         switch (parameter) {
           case "channel_binding" -> "channelBinding";

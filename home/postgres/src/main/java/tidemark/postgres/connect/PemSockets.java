@@ -3,22 +3,22 @@ package tidemark.postgres.connect;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
-import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Properties;
 import org.postgresql.ssl.BaseX509KeyManager;
+import org.postgresql.ssl.DefaultJavaSSLFactory;
 import org.postgresql.ssl.WrappedFactory;
 import tidemark.transport.tls.Pem;
 
-/** TLS with a key of home's in any PEM form. The driver itself reads only RSA keys in PKCS #8. */
+/**
+ * Has the driver follow {@link Tls}, with a key of home's in any PEM form. The driver itself reads
+ * only RSA keys in PKCS #8.
+ */
 public final class PemSockets extends WrappedFactory {
-  private static final String TRUSTS_SYSTEM = "trustsSystem";
-
   private static final class UnusableFile extends IOException {
     private static final long serialVersionUID = 1;
 
@@ -37,19 +37,18 @@ public final class PemSockets extends WrappedFactory {
   public PemSockets(Properties properties) throws IOException {
     SslContextBuilder builder = SslContextBuilder.forClient().sslProvider(SslProvider.JDK);
     try {
-      BaseX509KeyManager.validateKeyFilePermissions(Path.of(properties.getProperty("sslkey")));
-      Pem own =
-          new Pem(read(properties, "sslcert", "postgresql.crt"), read(properties, "sslkey", ""));
-      builder.keyManager(own.key(), own.chain());
+      if (properties.containsKey("sslkey")) {
+        Path key = keyFile(properties);
+        BaseX509KeyManager.validateKeyFilePermissions(key);
+        Path certificate = Tls.file(properties.getProperty("sslcert"), "postgresql.crt");
+        Pem own = new Pem(Tls.read(certificate), Tls.read(key));
+        builder.keyManager(own.key(), own.chain());
+      }
     } catch (IOException | SQLException e) {
       throw new UnusableFile("sslcert and sslkey", e);
     }
     try {
-      if (!properties.getProperty("sslmode", "").startsWith("verify")) {
-        builder.trustManager(InsecureTrustManagerFactory.INSTANCE);
-      } else if (!properties.containsKey(TRUSTS_SYSTEM)) {
-        builder.trustManager(Pem.parseCertificates(read(properties, "sslrootcert", "root.crt")));
-      }
+      builder.trustManager(new Tls(properties).issuers());
     } catch (IOException e) {
       throw new UnusableFile("sslrootcert", e);
     }
@@ -58,25 +57,33 @@ public final class PemSockets extends WrappedFactory {
 
   /** The driver's properties, with this as its factory unless the key is in DER or PKCS #12. */
   static Properties in(Properties given) {
-    if (!hasPemKey(given)) {
-      return given;
-    }
+    Tls tls = new Tls(given);
     Properties properties = new Properties();
     properties.putAll(given);
-    // The only other factory that a link names is the one with Java's own authorities.
-    if (properties.setProperty("sslfactory", PemSockets.class.getName()) != null) {
-      properties.setProperty(TRUSTS_SYSTEM, "true");
+    properties.setProperty("sslmode", tls.modeInEffect());
+    properties.setProperty("sslhostnameverifier", ServerName.class.getName());
+    if (!hasDriversKey(given)) {
+      properties.setProperty("sslfactory", PemSockets.class.getName());
+    } else if (tls.trustsSystem()) {
+      properties.setProperty("sslfactory", DefaultJavaSSLFactory.class.getName());
     }
     return properties;
   }
 
-  private static boolean hasPemKey(Properties properties) {
-    try {
-      return properties.containsKey("sslkey")
-          && read(properties, "sslkey", "").contains("-----BEGIN");
-    } catch (IOException _) {
-      return false;
+  private static boolean hasDriversKey(Properties properties) {
+    if (!properties.containsKey("sslkey")) {
+      return Files.exists(keyFile(properties));
     }
+    try {
+      return !Tls.read(keyFile(properties)).contains("-----BEGIN");
+    } catch (IOException _) {
+      // The driver reports that only if the server asks for a certificate.
+      return true;
+    }
+  }
+
+  private static Path keyFile(Properties properties) {
+    return Tls.file(properties.getProperty("sslkey"), "postgresql.pk8");
   }
 
   /** The driver says only that it could not make this. */
@@ -87,15 +94,5 @@ public final class PemSockets extends WrappedFactory {
       }
     }
     return failure;
-  }
-
-  private static String read(Properties properties, String parameter, String defaultName)
-      throws IOException {
-    String given = properties.getProperty(parameter);
-    Path file =
-        given != null
-            ? Path.of(given)
-            : Path.of(System.getProperty("user.home"), ".postgresql", defaultName);
-    return new String(Files.readAllBytes(file), StandardCharsets.UTF_8);
   }
 }

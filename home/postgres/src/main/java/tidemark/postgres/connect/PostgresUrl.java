@@ -113,15 +113,6 @@ public record PostgresUrl(
     return new PostgresUrl(others, database, user, password, parameters, succession, machine);
   }
 
-  public String sslMode() {
-    return parameters.getOrDefault("sslmode", "prefer");
-  }
-
-  /** A file, or {@code system} for the authorities that Java trusts. */
-  public @Nullable String sslRootCert() {
-    return parameters.get("sslrootcert");
-  }
-
   @Override
   public String toString() {
     return "postgresql://" + user + "@" + hostList() + "/" + database;

@@ -19,7 +19,7 @@ class PostgresUrlTest {
     PostgresUrl url =
         parse("postgres://a%20b:se+c@r%2Fet@one,[::1]:6543/my%20db?sslmode=verify-full");
     assertEquals("se+c@r/et", url.password());
-    assertEquals("verify-full", url.sslMode());
+    assertEquals("verify-full", url.parameters().get("sslmode"));
     assertEquals("postgresql://a b@one:5432,[::1]:6543/my db", url.toString());
   }
 
