@@ -13,6 +13,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import tidemark.net.Network.Lane;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
+import tidemark.testkit.LiveObjects;
 import tidemark.transport.emulator.EmulatedLink;
 import tidemark.transport.emulator.LinkConditions;
 
@@ -83,6 +84,26 @@ class BetweenSitesTest {
       assertArrayEquals(randomBytes(index * 13, index), message);
       assertTrue(seen.add(index), "delivered twice");
     }
+  }
+
+  @Test
+  void aStreamThatHasBeenReadIsLetGo() throws Exception {
+    String reader = "tidemark.transport.quic.QuicSession$StreamReader";
+    long pid = ProcessHandle.current().pid();
+    connect(LinkConditions.of(2, 0));
+    long before = LiveObjects.count(pid, reader);
+    assertTrue(before > 0, "the shared stream stays open");
+    int count = 300;
+    for (int i = 0; i < count; i++) {
+      db.send(cache.peer, Lane.AWAITED, randomBytes(i * 13, i));
+      cache.send(replica, Lane.AWAITED, randomBytes(i * 13, i));
+    }
+    for (int i = 0; i < count; i++) {
+      var _ = cache.receive();
+      var _ = db.receive();
+    }
+    long kept = LiveObjects.count(pid, reader) - before;
+    assertTrue(kept < count / 10, kept + " streams are kept");
   }
 
   @Test

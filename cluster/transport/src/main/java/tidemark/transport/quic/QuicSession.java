@@ -7,6 +7,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownReadComplete;
 import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicConnectionCloseEvent;
 import io.netty.handler.codec.quic.QuicConnectionPathStats;
@@ -173,6 +174,14 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
         } else {
           onEnvelope(envelope);
         }
+      }
+    }
+
+    /** The library keeps a stream that has ended until this side closes it too. */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+      if (event instanceof ChannelInputShutdownReadComplete) {
+        var _ = context.close();
       }
     }
 
