@@ -23,7 +23,7 @@ fell back to PostgreSQL, and were refused there.
 
 Other work shared those cores, and the old build was not run at the lower load, so this does not show what each fix gains, nor that they are enough.
 
-**What is left.** A cache that has too little processor for 1.5 s still passes its reads on, and PostgreSQL may refuse them. Letting them wait 3 s, as at a warming cache, was not tried.
+**What is left.** A cache that has too little processor for 1.5 s still passes its reads on, and PostgreSQL may refuse them. They now [wait for it](bug-short-stall-refused-reads.md) for up to 3 s.
 
 **Cost.** The compiler can again take a loop's core for some milliseconds, which [the work on the tail](tail.md) had avoided.
 

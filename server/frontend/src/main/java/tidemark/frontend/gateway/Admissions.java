@@ -393,7 +393,8 @@ final class Admissions {
 
     private void admit(Waiter waiter) {
       SharedToken shared = gateway.sharedTokens.of(roleOf(login));
-      LoginShare admission = new LoginShare(this, shared, waiter.onEnd, scheduler.nowNanos());
+      LoginShare admission =
+          new LoginShare(this, shared, gateway.respite, waiter.onEnd, scheduler.nowNanos());
       sessions.add(admission);
       waiter.reply.succeed(admission);
     }

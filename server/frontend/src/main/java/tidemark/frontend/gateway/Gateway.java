@@ -32,6 +32,7 @@ public final class Gateway {
     POSTGRES
   }
 
+  public final Respite respite;
   final Scheduler scheduler;
   final SiteEnd tunnel;
   final SharedTokens sharedTokens;
@@ -62,6 +63,7 @@ public final class Gateway {
     this.scheduler = scheduler;
     this.knownMode = knownMode;
     mode = knownMode.get();
+    respite = new Respite(scheduler.nowNanos());
     tunnel = new SiteEnd(scheduler, network, replicas, leader, random, this::onReachable);
     admissions = new Admissions(this);
     scheduler.repeat(TICK_NANOS, this::tick);
@@ -78,6 +80,14 @@ public final class Gateway {
   /** Whether the pool has answered lately, whatever the log is doing. */
   public boolean isReachable() {
     return isReachable;
+  }
+
+  /** Whether a read that would fall back now had better wait for its site. */
+  public boolean holdsBack(LoginShare session) {
+    long nowNanos = nowNanos();
+    return isReachable
+        && (respite.holdsBack(nowNanos)
+            || (session.crowds(/* fallsBack= */ true, nowNanos) && respite.covers(nowNanos)));
   }
 
   /** Opens a session's stream. If a read cannot be served now, the stream's only reply says so. */

@@ -16,6 +16,7 @@ public final class LoginShare {
   private final Admissions.Known known;
 
   private final SharedToken sharedToken;
+  private final Respite respite;
 
   private long answeredNanos = -Scheduler.SECONDS;
 
@@ -28,7 +29,13 @@ public final class LoginShare {
   /** What it waits for PostgreSQL with, if anything. */
   private Note.@Nullable Need away;
 
-  LoginShare(Admissions.Known known, SharedToken sharedToken, Runnable onEnd, long admittedNanos) {
+  LoginShare(
+      Admissions.Known known,
+      SharedToken sharedToken,
+      Respite respite,
+      Runnable onEnd,
+      long admittedNanos) {
+    this.respite = respite;
     this.admittedNanos = admittedNanos;
     this.sharedToken = sharedToken;
     this.known = known;
@@ -85,33 +92,41 @@ public final class LoginShare {
     return readers;
   }
 
-  /**
-   * Counts it as waiting for PostgreSQL. A connection that has carried nothing lately but its own
-   * kind has nobody to be kept free for.
-   */
+  /** Counts it as waiting for PostgreSQL. */
   void goAway(Note.Need need, long nowNanos) {
-    Occupancy occupancy = known.occupancy;
-    boolean fallsBack = need == Note.Need.FALLBACK;
-    boolean getsAnswers =
-        leftNanos - answeredNanos <= Scheduler.SECONDS && occupancy.hasAnswers(nowNanos);
+    comeBack();
+    readers =
+        crowds(need == Note.Need.FALLBACK, nowNanos)
+            ? Note.Readers.CROWDED
+            : known.occupancy.hasAnswers(nowNanos) ? Note.Readers.SOME : Note.Readers.NONE;
     hasWritten |= need == Note.Need.WRITE;
     leftNanos = nowNanos;
-    comeBack();
     away = need;
-    occupancy.count(fallsBack, 1);
-    boolean crowds =
-        (getsAnswers || (fallsBack && hasWritten))
-            && occupancy.isCrowded(fallsBack, known.sessions.size());
-    readers =
-        crowds
-            ? Note.Readers.CROWDED
-            : occupancy.hasAnswers(nowNanos) ? Note.Readers.SOME : Note.Readers.NONE;
+    count(1);
+  }
+
+  /**
+   * A connection that has carried nothing lately but its own kind has nobody to be kept free for.
+   */
+  boolean crowds(boolean fallsBack, long nowNanos) {
+    Occupancy occupancy = known.occupancy;
+    boolean getsAnswers =
+        leftNanos - answeredNanos <= Scheduler.SECONDS && occupancy.hasAnswers(nowNanos);
+    return (getsAnswers || (fallsBack && hasWritten))
+        && occupancy.isCrowded(fallsBack, known.sessions.size());
   }
 
   public void comeBack() {
     if (away != null) {
-      known.occupancy.count(away == Note.Need.FALLBACK, -1);
+      count(-1);
       away = null;
+    }
+  }
+
+  private void count(int change) {
+    known.occupancy.count(away == Note.Need.FALLBACK, change);
+    if (away == Note.Need.FALLBACK) {
+      respite.count(change);
     }
   }
 

@@ -34,8 +34,8 @@ final class Occupancy {
     return nowNanos - answeredNanos <= Scheduler.SECONDS;
   }
 
-  /** Whether those that it has counted leave too few of so many. */
+  /** Whether one more would leave too few of so many. */
   boolean isCrowded(boolean byFallbacks, int connections) {
-    return (byFallbacks ? fallingBack : away).get() > FEW && away.get() > connections * 3 / 4;
+    return (byFallbacks ? fallingBack : away).get() >= FEW && away.get() >= connections * 3 / 4;
   }
 }

@@ -44,8 +44,11 @@ public final class Router extends RoutedSession {
   /** How long a read waits for the site, if PostgreSQL can be reached. */
   private static final long SITE_WAIT_NANOS = 1_500 * Scheduler.MILLIS;
 
-  /** A warming site is slow for its own queues, and PostgreSQL has no room for all of them. */
-  private static final long WARMING_WAIT_NANOS = 3 * Scheduler.SECONDS;
+  /** How long it waits if PostgreSQL has no room for it: at a warming site, or in a respite. */
+  private static final long LONG_WAIT_NANOS = 3 * Scheduler.SECONDS;
+
+  /** How soon a read that is held back tries a ready site again. */
+  private static final long RETRY_NANOS = 200 * Scheduler.MILLIS;
 
   private static final long LOOK_NANOS = 50 * Scheduler.MILLIS;
 
@@ -78,6 +81,9 @@ public final class Router extends RoutedSession {
   private boolean willLook;
   private boolean awaitsOthers;
   private boolean isCancelled;
+
+  /** When a respite last kept the group at the front from falling back; 0 if it has run since. */
+  private long heldNanos;
 
   Router(Routing routing, LoginShare admission, State initial, Runnable wake) {
     super(routing, admission, initial, wake);
@@ -283,6 +289,7 @@ public final class Router extends RoutedSession {
       state.raiseToken(admission.sharedToken().forAll(startNanos));
     }
     boolean mayBeRepeated = waitingSinceNanos == 0 && isPlain();
+    heldNanos = 0;
     LocalRun run = new LocalRun(this, passage, state, impatience());
     try {
       // PostgreSQL knows nothing of the site's error, and would run what has to be skipped.
@@ -291,6 +298,12 @@ public final class Router extends RoutedSession {
       }
       run.run(group);
     } catch (SqlException reason) {
+      if (run.reads.hasFallenBack && isHeldBack()) {
+        group.forEach(WaitingMessage::forgetFailures);
+        heldNanos = routing.nowNanos() | 1;
+        beginWaiting(false);
+        return false;
+      }
       LocalRun recalled = recall(run, group);
       if (recalled == null) {
         if (run.current != null) {
@@ -368,17 +381,38 @@ public final class Router extends RoutedSession {
     if (waitedNanos == 0) {
       return null;
     }
-    long limitNanos = state.settings.nanosOf("statement_timeout");
-    if (isCancelled || (limitNanos > 0 && waitedNanos > limitNanos)) {
+    if (isCancelled || hasTimedOut()) {
       return new SessionStatements.Refusal(
           Reasons.cancelled(isCancelled ? "user request" : "statement timeout"));
     }
     boolean isStuck =
-        waitedNanos > (routing.backend.isWarming() ? WARMING_WAIT_NANOS : SITE_WAIT_NANOS)
+        waitedNanos > (routing.backend.isWarming() ? LONG_WAIT_NANOS : SITE_WAIT_NANOS)
             || (waitedNanos > LOOK_NANOS && !routing.backend.isReady());
-    return (isStuck && routing.gateway.isReachable()) || waitedNanos + earlierNanos > PATIENCE_NANOS
+    return (isStuck && routing.gateway.isReachable() && !isHeldBack())
+            || waitedNanos + earlierNanos > PATIENCE_NANOS
         ? Reasons.because("the site could not prove a fresh answer in time")
         : null;
+  }
+
+  private boolean hasTimedOut() {
+    long limitNanos = state.settings.nanosOf("statement_timeout");
+    return limitNanos > 0 && waitedNanos() > limitNanos;
+  }
+
+  /** Whether the group at the front is to wait for the site, since PostgreSQL might refuse it. */
+  private boolean isHeldBack() {
+    return overdue == 0
+        && !isCancelled
+        && !hasTimedOut()
+        && !passage.isOpen()
+        && waitedNanos() + earlierNanos < LONG_WAIT_NANOS
+        && routing.gateway.holdsBack(admission)
+        && inbox.requests().stream().noneMatch(this::mayWrite);
+  }
+
+  private boolean mayWrite(WaitingMessage request) {
+    Text text = passage.textOf(request);
+    return request.isOfCopy() || request.type == 'F' || (text != null && !text.traits().hasNoWrite);
   }
 
   private long waitedNanos() {
@@ -392,13 +426,7 @@ public final class Router extends RoutedSession {
 
   /** Has the groups behind a waiting one ask for their rows too. */
   private void awaitSite(LocalRun run, List<WaitingMessage> requests, int start) {
-    if (waitingSinceNanos == 0) {
-      waitingSinceNanos = routing.nowNanos() | 1;
-    }
-    awaitsOthers = run.reads.awaitsOthers;
-    if (!willLook) {
-      lookLater();
-    }
+    beginWaiting(run.reads.awaitsOthers);
     run.reads.isAhead = true;
     try {
       for (int i = 0, length;
@@ -412,6 +440,16 @@ public final class Router extends RoutedSession {
     }
   }
 
+  private void beginWaiting(boolean isForOthers) {
+    if (waitingSinceNanos == 0) {
+      waitingSinceNanos = routing.nowNanos() | 1;
+    }
+    awaitsOthers = isForOthers;
+    if (!willLook) {
+      lookLater();
+    }
+  }
+
   private void lookLater() {
     willLook = true;
     var _ = routing.loop.schedule(this::look, LOOK_NANOS, TimeUnit.NANOSECONDS);
@@ -420,7 +458,11 @@ public final class Router extends RoutedSession {
   /** Trying each waiting group again would cost a cold site more than all its other reads. */
   private void look() {
     willLook = false;
-    if (awaitsOthers || impatience() != null) {
+    boolean mayRetry =
+        heldNanos != 0
+            && (!isHeldBack()
+                || (routing.backend.isReady() && routing.nowNanos() - heldNanos > RETRY_NANOS));
+    if (awaitsOthers || mayRetry || impatience() != null) {
       wake.run();
     } else if (waitingSinceNanos != 0 && !isOver()) {
       lookLater();
@@ -460,6 +502,7 @@ public final class Router extends RoutedSession {
     overdue = Math.max(0, overdue - group.size());
     inbox.remove(group.size());
     waitingSinceNanos = 0;
+    heldNanos = 0;
     earlierNanos = 0;
     isCancelled = false;
   }

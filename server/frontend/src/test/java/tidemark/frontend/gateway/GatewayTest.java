@@ -1,6 +1,8 @@
 package tidemark.frontend.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.core.Scheduler.MILLIS;
 import static tidemark.core.Scheduler.SECONDS;
 
@@ -188,6 +190,31 @@ class GatewayTest {
   @Test
   void theyMayTakeAllIfTheSiteAnswersNothingOnThem() {
     assertEquals(List.of(), open(sessions, Need.FALLBACK));
+  }
+
+  @Test
+  void aStallHoldsReadsBackUntilPostgresAnswersPromptly() {
+    LoginShare next = sessions.getLast();
+    open(sessions.subList(0, Respite.LEAST_WINDOW - 1), Need.FALLBACK);
+    assertFalse(gateway.holdsBack(next));
+    open(sessions.subList(0, Respite.LEAST_WINDOW), Need.FALLBACK);
+    assertTrue(gateway.holdsBack(next));
+    gateway.respite.onAnswer(0);
+    assertFalse(gateway.holdsBack(next));
+    gateway.respite.onAnswer(SECONDS);
+    assertTrue(gateway.holdsBack(next));
+  }
+
+  @Test
+  void aLongOneIsShedAndOnlyCalmBringsAnotherRespite() {
+    LoginShare next = sessions.getLast();
+    open(sessions.subList(0, Respite.LEAST_WINDOW), Need.FALLBACK);
+    for (long nanos = 0; nanos < 20 * SECONDS; nanos += SECONDS) {
+      assertEquals(nanos < Respite.LENGTH_NANOS, gateway.holdsBack(next));
+      world.runFor(SECONDS);
+    }
+    world.runFor(Respite.CALM_NANOS);
+    assertTrue(gateway.holdsBack(next));
   }
 
   @Test

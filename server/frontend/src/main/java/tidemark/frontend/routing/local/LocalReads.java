@@ -350,8 +350,12 @@ public final class LocalReads {
     if (error == null) {
       return fetch.peek();
     }
-    // A site sheds to spare home, which passing through would not.
-    if (error.state().equals(SqlState.OVERLOADED)) {
+    if (impatience instanceof SessionStatements.Refusal) {
+      throw impatience;
+    }
+    // A site sheds to spare home, which passing through would not, unless a respite paces it.
+    boolean isShed = error.state().equals(SqlState.OVERLOADED);
+    if (isShed && !routing.gateway.respite.covers(routing.nowNanos())) {
       throw new SessionStatements.Refusal(error);
     }
     if (error.state().equals(SqlState.FEATURE_NOT_SUPPORTED)
@@ -365,7 +369,7 @@ public final class LocalReads {
       verdict.pace.onTooSlow(Objects.requireNonNull(fetch.call), routing.nowNanos());
       throw error;
     }
-    hasFallenBack = error.state().equals(SqlState.READ_REFUSED);
+    hasFallenBack = isShed || error.state().equals(SqlState.READ_REFUSED);
     // The message of an error in running it may quote a row.
     throw hasFallenBack
         ? error

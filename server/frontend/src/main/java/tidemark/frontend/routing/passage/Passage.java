@@ -582,6 +582,10 @@ public final class Passage implements Pipe.Listener {
     owesToken &= settled.token() == 0;
     hasFallenBack &= !settled.doings().mayHaveWritten();
     catchUp = hasFallenBack ? new CatchUp(settled.token(), sentNanos) : null;
+    if (hasFallenBack) {
+      Routing routing = client.routing;
+      routing.gateway.respite.onAnswer(routing.nowNanos() - sentNanos - routing.leastTripNanos);
+    }
     recorder.onSettled(settled.token(), settled.doings().isRepeatable());
     // The last CommandComplete has yet to come.
     Awaited.Request<Outbound.Sent> last = awaited.first();

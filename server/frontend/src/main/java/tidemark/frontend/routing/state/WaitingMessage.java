@@ -71,6 +71,16 @@ public class WaitingMessage extends Request {
     fetches[index] = fetch;
   }
 
+  /** Has the next run ask again for what it was refused. */
+  public void forgetFailures() {
+    for (int i = 0; i < fetches.length; i++) {
+      Fetch<?> fetch = fetches[i];
+      if (fetch != null && fetch.error() != null) {
+        fetches[i] = null;
+      }
+    }
+  }
+
   @Override
   protected void onRemoved() {
     for (Fetch<?> fetch : fetches) {
