@@ -11,6 +11,12 @@ public final class Heap {
     return heap.maxMemory() - heap.totalMemory() + heap.freeMemory();
   }
 
+  /** A budget for what each event loop has its own of, so that all take one part in so many. */
+  public static long loopShareBytes(int parts) {
+    Runtime heap = Runtime.getRuntime();
+    return heap.maxMemory() / parts / heap.availableProcessors();
+  }
+
   /**
    * Whether the collector has fallen behind. A full heap stops every thread that allocates, so
    * those that make much garbage are to ease off first.

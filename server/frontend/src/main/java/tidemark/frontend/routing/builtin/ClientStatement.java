@@ -95,7 +95,7 @@ final class ClientStatement extends RoutedStatement {
         && settings.isolation.startsWith("read ")
         && answered.parameterTypes().equals(writtenTypes)) {
       PlainQuery query = answered.plainUnder(settings);
-      precedent = query == null ? null : new Precedent(settings, null, query);
+      precedent = query == null ? null : new Precedent(settings, query);
     }
   }
 

@@ -68,14 +68,14 @@ final class LocalPlanner {
     statement.requireReadAsUnder(state.settings);
     Planned planned = plan(statement.text, 0, statement);
     Verdict verdict = planned.verdict();
-    if (verdict != null && !verdict.equals(statement.verdict)) {
+    if (verdict != null && !verdict.equals(statement.verdict())) {
       if ((statement.resultType != 0
               && statement.resultType != verdict.resultType
               && planned.phrase() == null)
           || (statement.toldTypes != null && !statement.toldTypes.equals(verdict.parameterOids))) {
         throw because("its types have changed since it was prepared");
       }
-      statement.verdict = verdict;
+      statement.keep(verdict);
     }
     return planned;
   }

@@ -121,7 +121,7 @@ public final class LocalReads {
   Verdict verdictOn(Statement.Plannable query, @Nullable RoutedStatement statement) {
     Catalog catalog = requireCatalog();
     Verdicts.View view = state.settings.view(routing.verdicts);
-    Verdict verdict = statement == null ? null : statement.verdict;
+    Verdict verdict = statement == null ? null : statement.verdict();
     if (verdict == null
         || verdict.catalogVersion != catalog.version()
         || !verdict.view.equals(view)) {

@@ -129,16 +129,15 @@ public final class Repeats {
     PostgresSettings settings = client.state.settings;
     if (settings.isolation.startsWith("read ")) {
       for (RoutedStatement statement : called) {
-        Verdict verdict = Objects.requireNonNull(statement.verdict);
-        statement.precedent =
-            new Precedent(settings, verdict, Objects.requireNonNull(verdict.plain()));
+        statement.precedent = new Precedent(settings, null);
       }
     }
   }
 
   private static boolean isPlain(RoutedStatement statement) {
-    return statement.verdict != null
-        && statement.verdict.plain() != null
+    Verdict verdict = statement.verdict();
+    return verdict != null
+        && verdict.plain() != null
         && statement.text.phrase(0) == null
         && statement.text.statements().getFirst().token() == 0;
   }
@@ -235,21 +234,17 @@ public final class Repeats {
     return isNext;
   }
 
-  @SuppressWarnings("ReferenceEquality") // Any change makes a new object.
   private @Nullable PlainQuery queryOf(String name, boolean describes) {
     int slot = name.hashCode() & (SLOTS - 1);
     int bit = 1 << slot;
     if ((filled & bit) == 0 || !name.equals(known[3 * slot])) {
       RoutedStatement statement = client.namespace.get(name);
-      Precedent precedent = statement == null ? null : statement.precedent;
-      if (statement == null
-          || precedent == null
-          || precedent.settings() != state.settings
-          || precedent.verdict() != statement.verdict) {
+      PlainQuery query = statement == null ? null : statement.answeredUnder(state.settings);
+      if (statement == null || query == null) {
         return null;
       }
       known[3 * slot] = name;
-      known[3 * slot + 1] = precedent.query();
+      known[3 * slot + 1] = query;
       known[3 * slot + 2] = statement.text;
       filled |= bit;
       described = statement.hasToldColumns() ? described | bit : described & ~bit;

@@ -30,8 +30,7 @@ public class RoutedStatement {
   /** Whether a connection to PostgreSQL may have it. */
   public boolean wasSent;
 
-  /** The last that it had, to spare a look-up. */
-  public @Nullable Verdict verdict;
+  private Verdict.@Nullable Handle handle;
 
   public @Nullable Precedent precedent;
 
@@ -45,6 +44,33 @@ public class RoutedStatement {
     this.id = id;
     this.name = name;
     this.text = text;
+  }
+
+  /** The last that it had, if that is still at hand. */
+  public @Nullable Verdict verdict() {
+    return handle == null ? null : handle.verdict;
+  }
+
+  public void keep(Verdict verdict) {
+    forgetVerdict();
+    handle = verdict.handle;
+  }
+
+  private void forgetVerdict() {
+    if (handle != null) {
+      handle = null;
+      precedent = null;
+    }
+  }
+
+  /** What a run has answered it with under these very settings, if that still holds. */
+  @SuppressWarnings("ReferenceEquality") // Any change makes a new object.
+  @Nullable PlainQuery answeredUnder(PostgresSettings settings) {
+    if (precedent == null || precedent.settings != settings) {
+      return null;
+    }
+    Verdict verdict = verdict();
+    return verdict == null ? precedent.query : verdict.plain();
   }
 
   /** Whether preparing it under these settings might give its literals other values. */
@@ -70,10 +96,10 @@ public class RoutedStatement {
       Integer[] types = new Integer[Short.toUnsignedInt(body.getShort())];
       Arrays.setAll(types, _ -> body.getInt());
       toldTypes = List.of(types);
-      verdict = null;
+      forgetVerdict();
     } else if (reply.type() == 'T' && resultType == 0 && text.traits().isData) {
       resultType = reply.resultType();
-      verdict = null;
+      forgetVerdict();
     }
   }
 
@@ -99,7 +125,7 @@ public class RoutedStatement {
   /**
    * Under what a run has answered a statement.
    *
-   * @param verdict null in the built-in database
+   * @param query null in front of PostgreSQL, where its verdict has that
    */
-  public record Precedent(PostgresSettings settings, @Nullable Verdict verdict, PlainQuery query) {}
+  public record Precedent(PostgresSettings settings, @Nullable PlainQuery query) {}
 }

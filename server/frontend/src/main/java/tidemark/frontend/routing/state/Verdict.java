@@ -20,6 +20,13 @@ import tidemark.sql.syntax.Lexemes;
 public final class Verdict {
   static final long NO_CATALOG = -1;
 
+  /** How a prepared statement refers to one. Its plan counts in no connection's memory. */
+  static final class Handle {
+    /** Null once its loop has let go of it. */
+    @Nullable Verdict verdict;
+  }
+
+  final Handle handle = new Handle();
   public final Verdicts.View view;
   public final long catalogVersion;
   public final Served served;
@@ -50,6 +57,7 @@ public final class Verdict {
   private @Nullable PlainQuery plain;
 
   Verdict(Verdicts.View view, long catalogVersion, Served served, RowFormat.Recent formats) {
+    handle.verdict = this;
     this.view = view;
     this.catalogVersion = catalogVersion;
     this.served = served;
@@ -65,6 +73,7 @@ public final class Verdict {
 
   /** A copy that has met nothing yet. */
   Verdict(Verdict other, long catalogVersion) {
+    handle.verdict = this;
     view = other.view;
     this.catalogVersion = catalogVersion;
     served = other.served;
@@ -75,6 +84,20 @@ public final class Verdict {
     parameterTypes = other.parameterTypes;
     resultType = other.resultType;
     tables = other.tables;
+  }
+
+  /** A read that waits must know its verdict again, though the loop has made a new copy. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Verdict verdict
+        && served.equals(verdict.served)
+        && view.equals(verdict.view)
+        && catalogVersion == verdict.catalogVersion;
+  }
+
+  @Override
+  public int hashCode() {
+    return served.hashCode();
   }
 
   /** Whether the query is about Tidemark or the session, and not about the database. */

@@ -6,8 +6,10 @@ import java.time.ZoneId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Heap;
 import tidemark.core.SqlException;
 import tidemark.core.TimeZones;
 import tidemark.frontend.routing.state.Proofs.Question;
@@ -64,14 +66,16 @@ public final class Verdicts {
   private static final Cache<Key, View> VIEWS =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_VIEWS).build();
 
+  private static final Plans TABLELESS = new Plans(Catalog.EMPTY, Proofs.MAX_BYTES);
+
   private final RowFormat.Recent formats;
   private final Cache<Question, Verdict> verdicts =
       Caffeine.newBuilder()
           .executor(Runnable::run)
-          .maximumWeight(Proofs.MAX_BYTES)
+          .maximumWeight(Math.min(Proofs.MAX_BYTES, Heap.loopShareBytes(8)))
           .<Question, Verdict>weigher(Proofs::bytesOf)
+          .removalListener((_, gone, _) -> Objects.requireNonNull(gone).handle.verdict = null)
           .build();
-  private final Plans tableless = new Plans(Catalog.EMPTY, Proofs.MAX_BYTES);
   private Proofs proofs = new Proofs(Catalog.EMPTY);
 
   Verdicts(RowFormat.Recent formats) {
@@ -104,7 +108,7 @@ public final class Verdicts {
 
   /** For a query that calls only the session's functions, which no catalog has a say in. */
   public Verdict onOwn(Shape shape, View view) {
-    return onOwn(shape, (Query) tableless.plan(shape), view);
+    return onOwn(shape, (Query) TABLELESS.plan(shape), view);
   }
 
   public Verdict onOwn(Shape shape, Query plan, View view) {

@@ -1,19 +1,25 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
+import tidemark.testkit.LiveObjects;
 
 /** What becomes of queries that cost a site much. */
 class SlowPlansTest {
   private static final int ROUNDS = 5;
+  private static final int MANY = 1_000;
 
   private static Fronted fronted;
 
@@ -79,6 +85,41 @@ class SlowPlansTest {
             return hasReason(far, "%to_char%", "this pattern of to_char");
           });
     }
+  }
+
+  @Test
+  void longTextsThatNeverComeAgainAreNotAllKept() throws Exception {
+    String sql = "SELECT count(*) FROM item WHERE id = 1 /* %d " + "x".repeat(4_000) + " */";
+    try (Session far = fronted.far()) {
+      for (int i = 0; i < 3 * MANY; i++) {
+        assertEquals("1", far.read(sql.formatted(i)));
+      }
+      assertKeepsFew("tidemark.frontend.routing.text.Text");
+    }
+  }
+
+  @Test
+  void preparedStatementsKeepNoPlansBeyondTheBudget() throws Exception {
+    String sql = "SELECT id AS n%d FROM item WHERE id = ? AND '" + "x".repeat(2_000) + "' <> ''";
+    try (Connection far =
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/shop?prepareThreshold=1"
+                .formatted(fronted.port(Fronted.FAR)),
+            "app",
+            "secret")) {
+      // They stay open until their connection closes.
+      for (int i = 0; i < MANY; i++) {
+        PreparedStatement statement = far.prepareStatement(sql.formatted(i));
+        statement.setInt(1, 1);
+        assertTrue(statement.executeQuery().next());
+      }
+      assertKeepsFew("tidemark.sql.plan.Served");
+    }
+  }
+
+  private static void assertKeepsFew(String className) throws Exception {
+    long kept = LiveObjects.count(fronted.cluster().node(Fronted.FAR).pid(), className);
+    assertTrue(kept > 0 && kept < MANY, kept + " are kept");
   }
 
   private static String sourceOf(Session far, String sql, String answer) throws Exception {
