@@ -29,7 +29,8 @@ public record Fingerprint(String relations, String hash) {
           "xmin FROM pg_seclabel",
           "xmin FROM pg_shseclabel",
           // These bear only on answers that sites keep from PostgreSQL.
-          "xmin FROM pg_collation WHERE oid >= 16384",
+          "xmin FROM pg_collation",
+          "xmin FROM pg_type WHERE oid < 16384",
           "xmin FROM pg_constraint WHERE conrelid = 0",
           "xmin FROM pg_tablespace",
           "xmin FROM pg_opclass WHERE oid >= 16384",

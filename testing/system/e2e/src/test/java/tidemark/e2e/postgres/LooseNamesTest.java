@@ -160,6 +160,8 @@ class LooseNamesTest {
           """
           tablespace FROM pg_tables WHERE tablename = 'far' | ALTER TABLESPACE attic RENAME TO cellar
           indexdef FROM pg_indexes WHERE tablename = 'far' | ALTER OPERATOR CLASS own USING hash RENAME TO mine
+          collowner FROM pg_collation WHERE collname = 'ucs_basic' | ALTER COLLATION ucs_basic OWNER TO app
+          typowner FROM pg_type WHERE typname = 'point' | ALTER TYPE point OWNER TO app
           """)
   void norOneThatOnlyASuperuserCanMake(String query, String change) throws Exception {
     String sql = "SELECT " + query;
