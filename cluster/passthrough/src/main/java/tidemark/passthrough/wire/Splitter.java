@@ -57,6 +57,11 @@ public final class Splitter {
     return queuedBytes;
   }
 
+  /** Whether the bytes that are left are no use until more have come. */
+  public boolean isStarved() {
+    return isStarved;
+  }
+
   /** Whether it has given out all that it was given, and that ended with a whole message. */
   public boolean isBetweenMessages() {
     return queuedBytes == 0 && restBytes == 0;

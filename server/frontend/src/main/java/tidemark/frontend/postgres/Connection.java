@@ -297,7 +297,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
       leave(SqlPort.fatal(Clients.shuttingDown()));
     } else {
       // A client may send all before it reads anything, so it is read while its answers wait.
-      if (reading == session.isFull()) {
+      if (reading == (session.isFull() || (session.isBehind() && channel.isWritable()))) {
         reading = !reading;
         channel.config().setAutoRead(reading);
       }

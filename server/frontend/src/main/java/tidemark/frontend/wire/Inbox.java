@@ -130,6 +130,11 @@ public final class Inbox<R extends Request> {
     return requests.size() - head >= limits.requests || bytes >= limits.bytes;
   }
 
+  /** Whether much has come that it has yet to cut, as when messages are short and many. */
+  public boolean isBehind() {
+    return splitter.queuedBytes() >= limits.bytes && !splitter.isStarved();
+  }
+
   /** Whether waiting for more requests could not add to the group at the front. */
   public boolean holdsWholeGroup() {
     return groupEnds > 0 || isFull() || violation != null;

@@ -75,6 +75,11 @@ public abstract class ClientSession<M extends WaitingMessage> {
     return inbox.isFull();
   }
 
+  /** Whether the client sends faster than its steps take. */
+  public final boolean isBehind() {
+    return inbox.isBehind();
+  }
+
   /** Takes one step, unless it has to wait for the client, the backend or home. */
   public boolean step(Output out) {
     return !isOver && (isReplying() || advance(out)) && write(out);

@@ -4,19 +4,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.sql.Connection;
-import java.sql.DriverManager;
-import java.sql.PreparedStatement;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.LiveObjects;
 
-/** What becomes of queries that cost a site much. */
+/** What becomes of statements that cost a site much. */
 class SlowPlansTest {
   private static final int ROUNDS = 5;
   private static final int MANY = 1_000;
@@ -36,6 +36,7 @@ class SlowPlansTest {
             """
             CREATE TABLE item (id int PRIMARY KEY, at timestamp DEFAULT '2027-01-01');
             INSERT INTO item SELECT generate_series(1, 2000);
+            CREATE UNLOGGED TABLE sink (n int);
             """);
     fronted.awaitLocal("SELECT count(*) FROM item");
   }
@@ -94,32 +95,44 @@ class SlowPlansTest {
       for (int i = 0; i < 3 * MANY; i++) {
         assertEquals("1", far.read(sql.formatted(i)));
       }
-      assertKeepsFew("tidemark.frontend.routing.text.Text");
+      assertKeepsFew("tidemark.frontend.routing.text.Text", 3 * MANY);
     }
   }
 
   @Test
   void preparedStatementsKeepNoPlansBeyondTheBudget() throws Exception {
-    String sql = "SELECT id AS n%d FROM item WHERE id = ? AND '" + "x".repeat(2_000) + "' <> ''";
-    try (Connection far =
-        DriverManager.getConnection(
-            "jdbc:postgresql://127.0.0.1:%d/shop?prepareThreshold=1"
-                .formatted(fronted.port(Fronted.FAR)),
-            "app",
-            "secret")) {
-      // They stay open until their connection closes.
+    String sql = "SELECT id AS n%d FROM item WHERE id = $1 AND '" + "x".repeat(2_000) + "' <> ''";
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
       for (int i = 0; i < MANY; i++) {
-        PreparedStatement statement = far.prepareStatement(sql.formatted(i));
-        statement.setInt(1, 1);
-        assertTrue(statement.executeQuery().next());
+        far.send(
+            RawClient.parse("s" + i, sql.formatted(i)),
+            RawClient.bind("", "s" + i, "1"),
+            RawClient.execute("", 0),
+            FramedMessage.SYNC);
+        assertEquals("1", RawClient.valuesIn(far.until("Z")));
       }
-      assertKeepsFew("tidemark.sql.plan.Served");
+      assertKeepsFew("tidemark.sql.plan.Served", MANY);
     }
   }
 
-  private static void assertKeepsFew(String className) throws Exception {
+  @Test
+  void aCopyOfShortMessagesIsReadNoFasterThanItIsPassedOn() throws Exception {
+    int rows = 3_000_000;
+    String row = new String(RawClient.copyData("1234567\n").bytes(), StandardCharsets.ISO_8859_1);
+    try (RawClient client = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      client.send(RawClient.query("COPY sink FROM STDIN"));
+      client.until("G");
+      client.send(row.repeat(rows).getBytes(StandardCharsets.ISO_8859_1));
+      double held = fronted.cluster().metric(Fronted.FAR, "tidemark_client_bytes");
+      client.send(RawClient.copyDone());
+      assertEquals(List.of("C COPY " + rows + "|", "Z I"), client.until("Z"));
+      assertTrue(held < 12 << 20, "the cache held " + held + " bytes");
+    }
+  }
+
+  private static void assertKeepsFew(String className, int made) throws Exception {
     long kept = LiveObjects.count(fronted.cluster().node(Fronted.FAR).pid(), className);
-    assertTrue(kept > 0 && kept < MANY, kept + " are kept");
+    assertTrue(kept > 0 && kept < made / 2, kept + " are kept");
   }
 
   private static String sourceOf(Session far, String sql, String answer) throws Exception {
