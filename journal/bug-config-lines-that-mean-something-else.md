@@ -11,7 +11,7 @@ of a key counts. A pattern that matches no table is no error, since the table ma
 
 **Fix.** A comment after a value, a key that is set twice and a table in quotes are each an error that names the cause. A blank
 table is none. Taking the comment or the quotes off would load more files, but a path may have ` #` in it, and a cache's
-`"Orders"` means something. `restore` ignores `lost+found`.
+`"Orders"` [seemed](bug-paths-and-tables-taken-as-written.md) to mean something. `restore` ignores `lost+found`.
 
 **Cost.** A node whose file has such a line no longer starts until it is mended. A table with a quote in its name has to be
 matched with `*`.

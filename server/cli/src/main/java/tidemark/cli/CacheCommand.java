@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.disk.Disk;
 import tidemark.disk.file.FileDisk;
@@ -91,7 +92,16 @@ final class CacheCommand extends NodeCommand {
   static final class TableName implements ITypeConverter<String> {
     @Override
     public String convert(String written) {
-      return written.strip().replaceFirst("^public\\.", "");
+      String name = written.strip().replaceFirst("^public\\.", "");
+      if (name.matches("\"[^\",]+\"")) {
+        return name.replace("\"", "");
+      }
+      if (!name.matches("\".+\"\\.\".+\"") && name.matches(".*[\\s;%*'\"].*")) {
+        throw new TypeConversionException(
+            "put commas between tables, and name each in full, in double quotes if it has a space: "
+                + name);
+      }
+      return name;
     }
   }
 

@@ -6,6 +6,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.security.Security;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -106,6 +107,7 @@ public final class Main {
         });
     root.getCommandSpec().usageMessage().description(DESCRIPTION).footer(FOOTER);
     return root.setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Path.class, new PlainPath())
         .setExpandAtFiles(false)
         .setParameterExceptionHandler((error, _) -> reportMisuse(error))
         .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command));

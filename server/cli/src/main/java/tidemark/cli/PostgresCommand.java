@@ -63,6 +63,7 @@ public final class PostgresCommand {
         Requirements.restrictions(link, server, verdicts)
             .forEach(restriction -> System.out.println("note: " + restriction));
       }
+      url.hosts().forEach(host -> noteIfUnseen(url, host));
       System.out.println(lacks.isEmpty() ? "Nothing is lacking." : describe(lacks));
       return lacks.isEmpty() ? 0 : 1;
     }
@@ -101,13 +102,15 @@ public final class PostgresCommand {
   }
 
   @Command(description = "Remove all that Tidemark has made there. Stop the home nodes first.")
-  void remove(@Mixin Target target) throws SQLException, InterruptedException {
+  int remove(@Mixin Target target) throws SQLException, InterruptedException {
     PostgresUrl url = target.url();
     try (Link link = connect(url)) {
       boolean isClean = Installation.remove(link, System.out::println);
       if (Installation.removeFromStandbys(url, System.out::println) && isClean) {
         System.out.printf("Nothing of Tidemark's is left in %s%n", url);
+        return 0;
       }
+      return 1;
     } catch (Installation.Unfinished e) {
       Installation.removeFromStandbys(url, System.out::println);
       throw e;
@@ -128,6 +131,16 @@ public final class PostgresCommand {
     List<Lack> lacks = Requirements.all(link, url, filter);
     if (!lacks.isEmpty()) {
       throw new UserError("cannot run in front of %s yet.%n%s", url, describe(lacks));
+    }
+  }
+
+  private static void noteIfUnseen(PostgresUrl url, PostgresUrl.Host host) {
+    try {
+      Link.openUnguarded(url, host).close();
+    } catch (SQLException e) {
+      System.out.printf(
+          "note: cannot log in at %s, so home may not see it take over: %s%n",
+          host, Link.describe(e));
     }
   }
 

@@ -42,13 +42,17 @@ public final class TableOptions {
     return tables.stream().filter(table -> !table.isBlank()).toList();
   }
 
-  /** A name in quotes would match no table, and so exclude none. */
+  /** A name in quotes, or several in one, would match no table, and so exclude none. */
   static final class Unquoted implements ITypeConverter<String> {
     @Override
     public String convert(String table) {
       if (table.contains("\"") || table.contains("'")) {
         throw new TypeConversionException(
             "write %s without quotes, and with its capitals".formatted(table));
+      }
+      if (table.strip().matches(".*[\\s;%].*")) {
+        throw new TypeConversionException(
+            "put commas between tables, and * for any text or odd character: " + table);
       }
       return table;
     }

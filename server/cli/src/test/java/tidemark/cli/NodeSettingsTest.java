@@ -124,6 +124,8 @@ class NodeSettingsTest {
           exclude = logs;exclude = cards  | 'exclude' is set twice
           exclude = "logs,cards"          | without quotes
           include = 'logs'                | without quotes
+          exclude = logs cards            | commas between tables
+          exclude = log%                  | commas between tables
           """)
   void aFileThatWouldMeanSomethingElseIsAnError(String lines, String explanation)
       throws IOException {
@@ -135,6 +137,39 @@ class NodeSettingsTest {
             CommandLine.ParameterException.class,
             () -> line.parseArgs("--name=db-1", "--data-dir=" + dir, "--config=" + file));
     assertTrue(error.getMessage().contains(explanation), error.getMessage());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          db    | data-dir =                  | is empty
+          db    | data-dir = "/var/lib/db-1"  | without quotes
+          db    | data-dir = ~/db-1           | in full
+          cache | data-dir = '/var/cache/eu'  | without quotes
+          cache | exclude = logs cards        | commas between tables
+          cache | exclude = "logs,cards"      | commas between tables
+          cache | exclude = *_log             | commas between tables
+          """)
+  void soIsAPathOrATableThatWouldBeTakenAsWritten(String role, String line, String explanation)
+      throws IOException {
+    Path file = Files.writeString(dir.resolve("node.conf"), line);
+    Exception error =
+        assertThrows(
+            CommandLine.ParameterException.class,
+            () -> Main.commandLine(role).parseArgs(role, "--config=" + file));
+    assertTrue(error.getMessage().contains(explanation), error.getMessage());
+  }
+
+  @Test
+  void aCacheTakesAnOddNameInQuotes() {
+    CommandLine line = new CommandLine(new CacheCommand());
+    line.parseArgs("--exclude=\"old cards\",\"a.b\".\"c\"");
+    assertEquals(
+        Set.of("old cards", "\"a.b\".\"c\""),
+        line.getCommandSpec().findOption("--exclude").getValue());
   }
 
   @Test
