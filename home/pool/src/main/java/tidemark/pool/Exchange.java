@@ -675,6 +675,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       case 'C' -> {
         String tag = FramedMessage.string(message.body());
         preparations.onCompleted(tag);
+        if (tag.equals("ROLLBACK")) {
+          transcript().wasUndone = true;
+        }
         if (FINDS_NONE.contains(tag)) {
           owner.expectRows();
         }
@@ -686,6 +689,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       case 'G' -> takesCopyData = true;
       case 'E' -> {
         takesCopyData = false;
+        transcript().wasUndone = true;
         failedUnasked = sent.onAnswer != null;
         cancel.end();
         if (Cancel.isStumble(message)) {

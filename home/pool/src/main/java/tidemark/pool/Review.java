@@ -265,6 +265,7 @@ final class Review {
           && row.get(1) != null
           && row.get(2) == null
           && residue.isAsReset(name, value)
+          && !wasSet(name, value)
           && !(name.equals("role") && isAnotherUser)) {
         found.remove(name);
       }
@@ -280,26 +281,43 @@ final class Review {
         .keySet()
         .removeIf(
             name -> name.startsWith("tidemark.") && !(hasRole && name.equals(Profile.ROLE_ID)));
-    List<String> empty =
+    List<String> maybeReset =
         rows.stream()
             .filter(row -> row.get(2) == null)
             .map(SessionSql::nameIn)
-            .filter(
-                name -> "".equals(found.get(name)) && !residue.profile.settings().containsKey(name))
+            .filter(name -> mayBeAsReset(name, found.get(name)))
             .toList();
-    if (empty.isEmpty()) {
+    if (maybeReset.isEmpty()) {
       adopt(found, staleness);
       return;
     }
     // A library that defines the setting may refuse an empty value, and never refuses a reset.
     connection.ask(
-        SessionSql.resetSettings(empty),
+        SessionSql.resetSettings(maybeReset),
         reply,
         reset -> {
           SessionSql.settingsIn(reset)
               .forEach((name, value) -> found.replace(name, value, Profile.AS_RESET));
           adopt(found, staleness);
         });
+  }
+
+  /** Only a trial shows the default of a custom setting that the login's profile lacks. */
+  private boolean mayBeAsReset(String name, @Nullable String value) {
+    return value != null
+        && !residue.profile.settings().containsKey(name)
+        && (value.isEmpty() || (name.contains(".") && !wasSet(name, value)));
+  }
+
+  /**
+   * Whether a custom setting that has its default was set to that, and so must not follow a reload.
+   * PostgreSQL does not say.
+   */
+  private boolean wasSet(String name, String value) {
+    return name.contains(".")
+        && !reach.has(Effect.RESETS)
+        && (value.equals(state.settings.get(name))
+            || (transcript.code.setsForGood(name) && !transcript.wasUndone));
   }
 
   private void adopt(Map<String, String> found, @Nullable String staleness) {

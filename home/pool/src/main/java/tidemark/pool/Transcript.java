@@ -25,6 +25,9 @@ final class Transcript {
   /** Whether the client has set the one setting of Tidemark's own that it may. */
   boolean setsStaleness;
 
+  /** Whether any of it has failed or been rolled back. */
+  boolean wasUndone;
+
   /** Whether it has used a statement that the connection shares among sessions. */
   boolean hasShared;
 

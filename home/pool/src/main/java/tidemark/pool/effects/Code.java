@@ -104,6 +104,10 @@ public final class Code {
     return Collections.unmodifiableSet(readSettings);
   }
 
+  public boolean setsForGood(String setting) {
+    return settings.contains(setting);
+  }
+
   public boolean sets(String setting) {
     return settings.contains(setting) || localSettings.contains(setting);
   }

@@ -19,6 +19,9 @@ public enum Effect {
   /** For a while at least, it may change how PostgreSQL finds the end of a string or a name. */
   CHANGES_SYNTAX,
 
+  /** It may give a custom setting its default again. */
+  RESETS,
+
   /** It changes any setting, the role included, until its transaction ends. */
   SETS_LOCALLY,
   /** A routine or a block sets {@code tidemark.max_staleness}, which the site cannot see. */

@@ -186,7 +186,7 @@ final class TextScan {
       case "set", "reset" -> takeSet(statement);
       case "discard" -> {
         code.set("all", false);
-        code.effects.add(Effect.RELEASES);
+        code.effects.addAll(Set.of(Effect.RELEASES, Effect.RESETS));
       }
       case "declare" -> addIf(statement.has("hold"), Effect.HOLDS);
       case "listen", "prepare" -> code.effects.add(Effect.HOLDS);
@@ -212,6 +212,8 @@ final class TextScan {
       code.addUnreadable();
     } else if (command.setting() != null) {
       set(command.setting(), command.isLocal());
+      boolean resets = statement.at(0).is("reset") || statement.has("default");
+      addIf(resets && command.setting().matches("(?i)all|.*\\..*"), Effect.RESETS);
     }
   }
 
@@ -302,6 +304,7 @@ final class TextScan {
         scope.size() == 1
             && (scope.at(0).is("true")
                 || (scope.at(0).isString() && scope.at(0).text().matches("true|t")));
+    addIf(arguments.get(1).has("null"), Effect.RESETS);
     Lexeme first = name.at(0);
     if (isAlone(name) && first.kind() == Lexer.Kind.PARAMETER && first.text().length() < 7) {
       code.nameParameters.add(

@@ -110,6 +110,7 @@ record CatalogGraphTest(Path programs) {
           Effect.READS_UNREAD_STATE,
           Effect.NEEDS_OWN_TRANSACTION,
           Effect.RUNS_ROUTINES,
+          Effect.RESETS,
           Effect.CHANGES_SYNTAX,
           Effect.CHANGES_MEANINGS);
 

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.KnownBug;
 
@@ -43,19 +45,26 @@ class CarriedStateTest {
               PERFORM worth('1'); RETURN NEW; END$$;
             CREATE TRIGGER audit AFTER INSERT ON post FOR EACH ROW EXECUTE FUNCTION audit('post_audit');
             CREATE TABLE job (command text);
+            CREATE FUNCTION zone() RETURNS text LANGUAGE sql AS $$SELECT current_setting('shop.zone')$$;
             CREATE FUNCTION obey() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE NEW.command; RETURN NEW; END';
             """);
     fronted.direct(
         "CREATE FUNCTION alike(text, text) RETURNS real AS '$libdir/pg_trgm', 'similarity' LANGUAGE c IMMUTABLE");
-    try (var admin = fronted.admin();
-        var statement = admin.jdbc().createStatement()) {
-      statement.execute("SET shop.region = ''");
-      statement.execute("ALTER SYSTEM SET shop.region = 'eu'");
-    }
+    setOnServer("shop.region", "eu");
+    setOnServer("shop.zone", "old");
+    setOnServer("shop.lane", "old");
     fronted.direct("ALTER ROLE app SET shop.aisle = 'eu'");
     fronted.direct("ALTER SYSTEM SET autovacuum = off");
     fronted.trustEveryone();
     fronted.awaitLocal("SELECT id FROM item");
+  }
+
+  private static void setOnServer(String name, String value) throws SQLException {
+    try (var admin = fronted.admin();
+        var statement = admin.jdbc().createStatement()) {
+      statement.execute("SET %s = ''".formatted(name));
+      statement.execute("ALTER SYSTEM SET %s = '%s'".formatted(name, value));
+    }
   }
 
   @AfterAll
@@ -98,6 +107,27 @@ class CarriedStateTest {
       runEach(client, "SELECT set_config('shop.region', '', false)" + ELSEWHERE);
       takeConnection();
       assertEquals("t", ask(client, "SELECT current_setting('shop.region') = ''" + ELSEWHERE));
+    }
+  }
+
+  /** The catalog's code names only the first, so the login's profile lacks the second. */
+  @ParameterizedTest
+  @ValueSource(strings = {"shop.zone", "shop.lane"})
+  void aSettingFollowsAReloadUnlessItWasSetEvenToItsDefault(String name) throws Exception {
+    String set = "SET work_mem = '8MB'; SET %s = 'old'".formatted(name);
+    String read = "SELECT current_setting('%s')".formatted(name) + ELSEWHERE;
+    try (RawClient setter = connect();
+        RawClient resetter = connect();
+        RawClient undoer = connect()) {
+      runEach(setter, set + " / SET work_mem = '9MB'");
+      runEach(resetter, set + " / RESET work_mem; RESET " + name);
+      runEach(undoer, "BEGIN; " + set + " / ROLLBACK");
+      setOnServer(name, "new");
+      fronted.direct("SELECT pg_reload_conf()");
+      for (RawClient follower : List.of(resetter, undoer)) {
+        Eventually.expect("the reload", () -> ask(follower, read).equals("new"));
+      }
+      assertEquals("old", ask(setter, read));
     }
   }
 
