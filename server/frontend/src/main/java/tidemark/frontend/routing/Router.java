@@ -69,6 +69,9 @@ public final class Router extends RoutedSession {
   /** When the group at the front began to wait for the site; 0 if it has not. */
   private long waitingSinceNanos;
 
+  /** What the shared token asked of every statement when that group's turn came. */
+  private long sharedTs;
+
   /** How many requests were queued when an earlier one had waited in vain. */
   private int overdue;
 
@@ -285,12 +288,13 @@ public final class Router extends RoutedSession {
     followProfile();
     long startNanos = turnNanos();
     triedNanos = startNanos;
-    if (waitingSinceNanos == 0 && !passage.keepsToken()) {
-      state.raiseToken(admission.sharedToken().forAll(startNanos));
+    if (waitingSinceNanos == 0) {
+      sharedTs = passage.keepsToken() ? 0 : admission.sharedToken().forAll(startNanos);
+      state.raiseToken(sharedTs);
     }
     boolean mayBeRepeated = waitingSinceNanos == 0 && isPlain();
     heldNanos = 0;
-    LocalRun run = new LocalRun(this, passage, state, impatience());
+    LocalRun run = new LocalRun(this, passage, state, sharedTs, impatience());
     try {
       // PostgreSQL knows nothing of the site's error, and would run what has to be skipped.
       if (!state.skipsToSync) {
@@ -351,7 +355,7 @@ public final class Router extends RoutedSession {
         || (failed.current.kind() != Kind.READ && !wantsDescription)) {
       return null;
     }
-    LocalRun run = new LocalRun(this, passage, state, impatience());
+    LocalRun run = new LocalRun(this, passage, state, sharedTs, impatience());
     try {
       if (wantsDescription) {
         new Recall(routing, run).describe(group, passage);

@@ -66,16 +66,26 @@ public final class LocalRun extends Run<WaitingMessage> {
 
   private final Routing routing;
 
+  /**
+   * Each statement has this token at least, even if the one before it has cleared the session's.
+   */
+  private final long sharedTs;
+
   /** The portals that were bound, and then neither run nor closed. */
   private int unexecuted;
 
   private @Nullable Recall recall;
 
   public LocalRun(
-      RoutedSession client, Passage passage, State before, @Nullable RuntimeException impatience) {
+      RoutedSession client,
+      Passage passage,
+      State before,
+      long sharedTs,
+      @Nullable RuntimeException impatience) {
     super(client, before.copy());
     routing = client.routing;
     this.passage = passage;
+    this.sharedTs = sharedTs;
     PostgresSettings local = passage.isInTransaction() ? passage.transaction.localSettings() : null;
     if (local != null) {
       state.outcomes = new State.Outcomes(state.settings, state.settings);
@@ -144,6 +154,9 @@ public final class LocalRun extends Run<WaitingMessage> {
     if (state.skipsToSync || position > 0) {
       return super.take(request);
     }
+    if ("QPBDE".indexOf(request.type) >= 0) {
+      state.raiseToken(sharedTs);
+    }
     if (recall != null && recall.take(request)) {
       return Progress.DONE;
     }
@@ -199,6 +212,7 @@ public final class LocalRun extends Run<WaitingMessage> {
 
   @Override
   protected boolean execute(WaitingMessage query, int index) {
+    state.raiseToken(sharedTs);
     boolean isAlone = query.text().statements().size() == 1;
     Planned planned = planner.plan(query.text(), index, null);
     Verdict verdict = planned.verdict();

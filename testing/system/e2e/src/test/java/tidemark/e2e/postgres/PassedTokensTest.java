@@ -177,6 +177,19 @@ class PassedTokensTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"SELECT tidemark.use_token(''), false", "RESET ALL, true"})
+  void soDoesOneThatClearsItsTokenBesideTheRead(String clearing, boolean isSimple)
+      throws Exception {
+    try (RawClient sibling = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      last(sibling, READ);
+      fronted.cluster().fault("stall", "eu");
+      // A block counts for every table.
+      last(client, "DO 'BEGIN UPDATE item SET n = n + 1 WHERE id = 1; END'");
+      assertEquals(fronted.direct(READ), ask(sibling, isSimple, clearing, READ).getLast());
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({"REPEATABLE READ, true", "REPEATABLE READ, false", "SERIALIZABLE, true"})
   void aTokenThatIsLaterThanTheSnapshotFailsTheNextRead(String level, boolean isSimple)
       throws Exception {
