@@ -42,7 +42,7 @@ final class Outcomes {
    * @param isInGroup whether the end of the last group has yet to be sent
    */
   Loss ofLoss(boolean wasOpen, Hold hold, boolean isInGroup) {
-    return Loss.of(wasOpen, hold, stake(isInGroup));
+    return Loss.of(wasOpen, reckoning.hasConfirmedState() ? Hold.PIN : hold, stake(isInGroup));
   }
 
   /** The error with which a session ends for any other reason. */

@@ -54,6 +54,9 @@ final class Reckoning {
 
   private boolean mayHaveCommitted;
 
+  /** Whether a statement has been confirmed that may have left the session a setting or a lock. */
+  private boolean hasConfirmedState;
+
   /** The token for the commit that the next reply tells of; 0 if it tells of none. */
   private long coveredToken;
 
@@ -69,6 +72,11 @@ final class Reckoning {
   /** Whether all that has run is proved to have left the database as it was. */
   boolean isHarmless() {
     return deed == Deed.QUERIES && queries.stream().allMatch(presumptions::isHarmless);
+  }
+
+  /** Home tells of such state only as the transaction ends, so the site could not bring it back. */
+  boolean hasConfirmedState() {
+    return hasConfirmedState;
   }
 
   void onError() {
@@ -89,6 +97,7 @@ final class Reckoning {
     // A write whose rows are fetched in parts has run before it has a tag.
     if (!tag.isEmpty() || reply.type() == 's' || reply.type() == 'V') {
       noteRun(text);
+      hasConfirmedState |= traits.mayLeaveState();
     }
     mayHaveCommitted |= tag.startsWith("COMMIT") || tag.equals("CALL") || tag.equals("DO");
     if (tag.equals("ROLLBACK") && !mayHaveCommitted && traits.beginsWithEnd && traits.isInert) {
@@ -226,5 +235,6 @@ final class Reckoning {
     hasFailed = false;
     hasRolledBack = false;
     mayHaveCommitted = false;
+    hasConfirmedState = false;
   }
 }

@@ -227,6 +227,11 @@ public final class Traits {
     return hasNoWrite && routines.stream().allMatch(Traits::isKnownToRead);
   }
 
+  /** Whether it may leave its session something that an error after it would not undo. */
+  public boolean mayLeaveState() {
+    return commits || changesSession || !routines.stream().allMatch(Traits::isKnownToRead);
+  }
+
   static boolean isKnownToRead(String builtIn) {
     return SteadyFunctions.NAMES.contains(builtIn) || UNSTEADY_READS.contains(builtIn);
   }

@@ -413,6 +413,32 @@ class OutcomesTest {
     assertTrue(lines.toString().contains("after"), lines::toString);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"BEGIN / SET work_mem = '8MB' / COMMIT", "SELECT pg_try_advisory_lock(2)"})
+  void aLossEndsASessionWhoseStateWasConfirmedInTheSameGroup(String steps) throws Exception {
+    for (String sql : steps.split(" / ", -1)) {
+      client.send(parse("", sql), bind("", ""), execute("", 0), FramedMessage.FLUSH);
+      client.until("C");
+    }
+    fronted.cluster().fault("cut", "eu");
+    client.send(parse("", "SELECT random()"), bind("", ""), execute("", 0), FramedMessage.SYNC);
+    String reply = client.until("E").getLast();
+    assertTrue(reply.matches(".*FATAL.*C0800[67].*"), reply);
+  }
+
+  @Test
+  void butASettingThatTheSiteHasConfirmedIsKept() throws Exception {
+    for (String sql : List.of("BEGIN", "SET app.tenant = 'b'", "COMMIT")) {
+      client.send(parse("", sql), bind("", ""), execute("", 0), FramedMessage.FLUSH);
+      client.until("C");
+    }
+    fronted.cluster().fault("cut", "eu");
+    client.send(parse("", "SELECT random()"), bind("", ""), execute("", 0), FramedMessage.SYNC);
+    assertEquals(List.of("72000"), answers(client));
+    assertEquals("b", last(client, "SHOW app.tenant"));
+  }
+
   @Test
   void aLossAfterARollbackThatWasAnsweredLeavesNoDoubt() throws Exception {
     last(client, "BEGIN; INSERT INTO receipt DEFAULT VALUES");
