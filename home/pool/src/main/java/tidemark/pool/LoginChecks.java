@@ -68,7 +68,7 @@ final class LoginChecks {
   void answer(Note question, Consumer<Note> answer) {
     switch (question) {
       case Note.Check check -> roles.afterNextLook(() -> check(check.login(), answer));
-      case Note.AskRoles ask -> answer.accept(new Note.Roles(roles.newsSince(ask.since())));
+      case Note.AskRoles ask -> roles.tellNews(ask, news -> answer.accept(new Note.Roles(news)));
       default -> throw ByteReader.malformed();
     }
   }
@@ -80,10 +80,9 @@ final class LoginChecks {
         && !known.watch.mayExpire()
         && known.profile.isMirrored()
         && ageOf(known) < SHARED_NANOS
-        && roles.spares(login.user(), known.mark)) {
+        && isUnchanged(login, known.mark)) {
       answer.accept(admitted(known));
-    } else if (begun != null
-        && (pool.external.has(login) || !roles.spares(login.user(), begun.mark))) {
+    } else if (begun != null && (pool.external.has(login) || !isUnchanged(login, begun.mark))) {
       begun.latecomers.add(answer);
     } else if (askers.containsKey(login)) {
       askers.get(login).add(answer);
@@ -102,6 +101,10 @@ final class LoginChecks {
       }
       startNext();
     }
+  }
+
+  private boolean isUnchanged(PostgresLogin login, long since) {
+    return roles.isCurrent() && roles.spares(login.user(), since);
   }
 
   private Note admitted(Passed check) {

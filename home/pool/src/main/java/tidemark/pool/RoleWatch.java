@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
+import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.RoleNews;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
@@ -93,12 +94,21 @@ final class RoleWatch implements AutoCloseable {
     return new RoleNews(mark, 0, allChanged, changed).spares(role, since);
   }
 
-  RoleNews newsSince(long since) {
-    askedNanos = scheduler.nowNanos();
+  void tellNews(Note.AskRoles ask, Consumer<RoleNews> then) {
+    long cameNanos = scheduler.nowNanos();
+    askedNanos = cameNanos;
     isWanted = true;
+    if (ask.awaitsLook()) {
+      afterNextLook(() -> then.accept(newsSince(ask.since(), cameNanos)));
+    } else {
+      then.accept(newsSince(ask.since(), cameNanos));
+    }
+  }
+
+  private RoleNews newsSince(long since, long cameNanos) {
     Map<String, Long> later = new HashMap<>(changed);
     later.values().removeIf(when -> when <= Math.max(since, allChanged));
-    return new RoleNews(mark, scheduler.nowNanos() - lookedNanos, allChanged, later);
+    return new RoleNews(mark, Math.max(0, cameNanos - lookedNanos), allChanged, later);
   }
 
   /**

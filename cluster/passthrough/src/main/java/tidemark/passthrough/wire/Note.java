@@ -73,8 +73,12 @@ public sealed interface Note {
    */
   record NoNewSessions(Refused refusal, long mark, long role) implements Note {}
 
-  /** Asks, as a stream's only message, which roles have changed since a mark. */
-  record AskRoles(long since) implements Note {}
+  /**
+   * Asks, as a stream's only message, which roles have changed since a mark.
+   *
+   * @param awaitsLook whether home is to look at them again first
+   */
+  record AskRoles(long since, boolean awaitsLook) implements Note {}
 
   /** The answer. */
   record Roles(RoleNews news) implements Note {}
@@ -305,7 +309,7 @@ public sealed interface Note {
       }
       case NoNewSessions barred ->
           out.int8('X').bytes(barred.refusal.error).int64(barred.mark).varLong(barred.role);
-      case AskRoles ask -> out.int8('N').int64(ask.since);
+      case AskRoles ask -> out.int8('N').int64(ask.since).bool(ask.awaitsLook);
       case Roles roles -> roles.news.writeTo(out.int8('R'));
       case PasswordWanted wanted -> out.int8('w').string(wanted.verifier);
       case Open open -> {
@@ -374,7 +378,7 @@ public sealed interface Note {
               in.varLong(),
               in.bytes());
       case 'X' -> new NoNewSessions(new Refused(in.bytes(), 0), in.int64(), in.varLong());
-      case 'N' -> new AskRoles(in.int64());
+      case 'N' -> new AskRoles(in.int64(), in.bool());
       case 'R' -> new Roles(RoleNews.readFrom(in));
       case 'w' -> new PasswordWanted(in.string());
       case 'o' ->

@@ -10,7 +10,7 @@ import tidemark.core.ByteWriter;
  * PostgreSQL's roles. Each home process starts at a random one, so it knows no other's.
  *
  * @param mark of the newest look
- * @param ageNanos how long ago that look began
+ * @param ageNanos how long before the question came that look began; 0 if it began after
  * @param allChanged the look that last found something which bears on every role
  * @param changed the same for single roles, if it came after the mark that was asked about
  */

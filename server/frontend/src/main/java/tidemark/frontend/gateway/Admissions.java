@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
@@ -22,9 +23,10 @@ import tidemark.passthrough.wire.RoleNews;
 
 /**
  * The logins that PostgreSQL is known to have accepted in the last few seconds, so that only the
- * first crosses to home. Home's news of roles keeps them good, and has one tried again when its
- * role changes. A password that another service may check is tried for each new client. Those for
- * which the news cannot vouch are tried again every few seconds.
+ * first is tried there. Home's news of roles keeps them good, and has one tried again when its role
+ * changes. A client that needs later news than the last waits for home to look. A password that
+ * another service may check is tried for each new client. Those for which the news cannot vouch are
+ * tried again every few seconds.
  *
  * <p>A login that nothing has confirmed for ten seconds has <b>lapsed</b>. Its sessions stay open,
  * but get no rows and no connection until it is confirmed again. They end if PostgreSQL refuses it,
@@ -37,6 +39,7 @@ final class Admissions {
   private static final long URGENT_NANOS = 500 * Scheduler.MILLIS;
   private static final long RECHECK_NANOS = 4 * Scheduler.SECONDS;
   private static final long LATE_NEWS_NANOS = 6 * Scheduler.SECONDS;
+  private static final long LOOK_NANOS = 4_500 * Scheduler.MILLIS;
   private static final long TICK_NANOS = 400 * Scheduler.MILLIS;
 
   private static final long UNUSED_NANOS = 600 * Scheduler.SECONDS;
@@ -49,6 +52,9 @@ final class Admissions {
   /** Further unused logins are forgotten rather than tried again. */
   private static final int MAX_UNUSED_TRIED = 64;
 
+  /** Further clients share tries. */
+  private static final int MAX_LOOKS_AWAITED = 256;
+
   private record Asked(long untilNanos, long triedNanos, String verifier) {
     Asked and(Asked other) {
       Asked newer = other.triedNanos >= triedNanos ? other : this;
@@ -56,8 +62,35 @@ final class Admissions {
     }
   }
 
-  private record Waiter(
-      long sinceNanos, boolean isRepeat, Runnable onEnd, Reply<LoginShare> reply) {}
+  /** It is told once. */
+  private static final class Waiter {
+    final long sinceNanos;
+    final boolean isRepeat;
+    final long asOfNanos;
+    final Runnable onEnd;
+    @Nullable Reply<LoginShare> reply;
+
+    Waiter(
+        long sinceNanos,
+        boolean isRepeat,
+        long asOfNanos,
+        Runnable onEnd,
+        Reply<LoginShare> reply) {
+      this.sinceNanos = sinceNanos;
+      this.isRepeat = isRepeat;
+      this.asOfNanos = asOfNanos;
+      this.onEnd = onEnd;
+      this.reply = reply;
+    }
+
+    void tell(Consumer<Reply<LoginShare>> outcome) {
+      Reply<LoginShare> untold = reply;
+      reply = null;
+      if (untold != null) {
+        outcome.accept(untold);
+      }
+    }
+  }
 
   private final Gateway gateway;
   private final Scheduler scheduler;
@@ -69,6 +102,7 @@ final class Admissions {
   private final Map<Role, Asked> passwordsSeen = new ConcurrentHashMap<>();
 
   private int newsAwaited;
+  private int looksAwaited;
 
   Admissions(Gateway gateway) {
     this.gateway = gateway;
@@ -76,21 +110,30 @@ final class Admissions {
     scheduler.repeat(TICK_NANOS, this::tick);
   }
 
-  void logIn(PostgresLogin login, boolean isRepeat, Runnable onEnd, Reply<LoginShare> reply) {
+  void logIn(
+      PostgresLogin login,
+      boolean isRepeat,
+      long asOfNanos,
+      Runnable onEnd,
+      Reply<LoginShare> reply) {
     if (login.password().isEmpty() && passwordsSeen.containsKey(roleOf(login))) {
       reply.fail(Note.PasswordWanted.error());
       return;
     }
+    Known known = use(login);
+    Waiter waiter = new Waiter(known.usedNanos, isRepeat, asOfNanos, onEnd, reply);
+    if (known.admitsUnasked() && !known.needsNewTry(waiter, known.confirmedNanos)) {
+      known.admitOnceSeen(waiter);
+    } else {
+      known.tryFor(waiter);
+    }
+  }
+
+  private Known use(PostgresLogin login) {
     Known known = Objects.requireNonNullElseGet(logins.get(login), () -> new Known(login));
     logins.putLast(login, known);
     known.usedNanos = scheduler.nowNanos();
-    Waiter waiter = new Waiter(known.usedNanos, isRepeat, onEnd, reply);
-    if (known.admitsUnasked() && !known.needsNewTry(waiter, known.confirmedNanos)) {
-      known.admit(waiter);
-    } else {
-      known.waiters.add(waiter);
-      known.check();
-    }
+    return known;
   }
 
   /**
@@ -121,6 +164,7 @@ final class Admissions {
     known.usedNanos = scheduler.nowNanos();
     known.acceptedNanos = known.usedNanos + UNUSED_NANOS;
     known.confirmedNanos = known.acceptedNanos;
+    known.seenNanos = known.acceptedNanos;
     logins.put(login, known);
   }
 
@@ -179,7 +223,7 @@ final class Admissions {
                 }
               }
             })
-        .ask(new Note.AskRoles(Arrays.stream(marks).min().orElseThrow()));
+        .ask(new Note.AskRoles(Arrays.stream(marks).min().orElseThrow(), /* awaitsLook= */ false));
   }
 
   final class Known {
@@ -194,6 +238,9 @@ final class Admissions {
 
     /** As of when the role is known to be unchanged. */
     private volatile long confirmedNanos;
+
+    /** As of when its defaults are known, which news shows even where it cannot vouch. */
+    private long seenNanos;
 
     /** Whether home has last said that it cannot reach PostgreSQL, and knows of no change. */
     private volatile boolean isOutOfReach;
@@ -292,6 +339,7 @@ final class Admissions {
       }
       if (news.spares(login.user(), since)) {
         mark = news.mark();
+        seenNanos = Math.max(seenNanos, askedNanos - news.ageNanos());
         if (!watch.needsTries()) {
           confirm(askedNanos - news.ageNanos());
         }
@@ -391,12 +439,53 @@ final class Admissions {
                           && !other.login.password().equals(login.password()));
     }
 
+    private void tryFor(Waiter waiter) {
+      waiters.add(waiter);
+      check();
+    }
+
+    private void admitOnceSeen(Waiter waiter) {
+      if (waiter.asOfNanos <= seenNanos) {
+        admit(waiter);
+      } else if (looksAwaited < MAX_LOOKS_AWAITED) {
+        askForLook(waiter);
+      } else {
+        tryFor(waiter);
+      }
+    }
+
+    /** A look costs PostgreSQL far less than a try, and all logins share it. */
+    private void askForLook(Waiter waiter) {
+      looksAwaited++;
+      long askedNanos = scheduler.nowNanos();
+      long since = mark;
+      scheduler.schedule(LOOK_NANOS, () -> waiter.tell(reply -> reply.fail(homeIsSilent())));
+      new Question(
+              gateway,
+              answer -> {
+                looksAwaited--;
+                if (answer instanceof Note.Roles(RoleNews news)
+                    && news.ageNanos() == 0
+                    && news.spares(login.user(), since)
+                    && this.equals(logins.get(login))) {
+                  seenNanos = Math.max(seenNanos, askedNanos);
+                  admit(waiter);
+                } else {
+                  use(login).tryFor(waiter);
+                }
+              })
+          .ask(new Note.AskRoles(since, /* awaitsLook= */ true));
+    }
+
     private void admit(Waiter waiter) {
-      SharedToken shared = gateway.sharedTokens.of(roleOf(login));
-      LoginShare admission =
-          new LoginShare(this, shared, gateway.respite, waiter.onEnd, scheduler.nowNanos());
-      sessions.add(admission);
-      waiter.reply.succeed(admission);
+      waiter.tell(
+          reply -> {
+            SharedToken shared = gateway.sharedTokens.of(roleOf(login));
+            LoginShare admission =
+                new LoginShare(this, shared, gateway.respite, waiter.onEnd, scheduler.nowNanos());
+            sessions.add(admission);
+            reply.succeed(admission);
+          });
     }
 
     private void accept(Note.Admitted answer, long askedNanos) {
@@ -424,13 +513,15 @@ final class Admissions {
       passwordsSeen.remove(roleOf(login));
       acceptedNanos = asOfNanos;
       confirm(asOfNanos);
+      // Home shares an earlier try only if a later look has found its role unchanged.
+      seenNanos = Math.max(seenNanos, askedNanos);
       List<Waiter> all = List.copyOf(waiters);
       waiters.clear();
       for (Waiter waiter : all) {
         if (needsNewTry(waiter, askedNanos)) {
           waiters.add(waiter);
         } else {
-          admit(waiter);
+          admitOnceSeen(waiter);
         }
       }
       if (!waiters.isEmpty()) {
@@ -439,7 +530,7 @@ final class Admissions {
     }
 
     private void refuse(SqlException reason, boolean endsLogin) {
-      waiters.forEach(waiter -> waiter.reply.fail(reason));
+      waiters.forEach(waiter -> waiter.tell(reply -> reply.fail(reason)));
       waiters.clear();
       if (endsLogin || profile == null) {
         logins.remove(login, this);

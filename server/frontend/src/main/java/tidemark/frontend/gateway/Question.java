@@ -30,7 +30,8 @@ final class Question implements Pipe.Listener {
   void ask(Note question) {
     pipe = gateway.open(gateway.scheduler, PATIENCE_NANOS, this);
     pipe.write(question.message().bytes());
-    if (question instanceof Note.Check) {
+    if (question instanceof Note.Check
+        || (question instanceof Note.AskRoles ask && ask.awaitsLook())) {
       gateway.scheduler.schedule(
           CHECK_NANOS,
           () ->

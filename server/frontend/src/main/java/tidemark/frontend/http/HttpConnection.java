@@ -353,7 +353,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
     Map<String, String> parameters = new HashMap<>(asked.settings());
     parameters.put("client_encoding", "UTF8");
     long startNanos = routing.nowNanos();
-    Logins.open(
+    Logins.openForQuery(
         routing,
         new PostgresLogin(login.user(), database, login.password(), parameters),
         login.equals(lastLogin),

@@ -281,7 +281,6 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     Logins.open(
         Objects.requireNonNull(port.routing),
         new PostgresLogin(options.user, database(), password, options.forPostgres()),
-        /* isRepeat= */ false,
         connection::wake,
         Reply.of(session -> onAdmitted(connection, session), this::onNotAdmitted));
   }

@@ -67,7 +67,6 @@ public final class Understudy {
     Logins.open(
         port.routing,
         new PostgresLogin(ROLE, Offstage.LOGIN.database(), "", Map.of()),
-        /* isRepeat= */ false,
         () -> {},
         reply);
     return opened.getFirst();

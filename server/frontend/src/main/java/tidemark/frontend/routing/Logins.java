@@ -9,6 +9,7 @@ import tidemark.core.SqlException;
 import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.routing.local.SessionStatements;
 import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.state.State;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 
@@ -22,11 +23,18 @@ public final class Logins {
   private final Routing routing;
   private final PostgresLogin asked;
   private final boolean isRepeat;
+  private final long asOfNanos;
   private final Runnable wake;
   private final Reply<Router> reply;
 
   private Logins(
-      Routing routing, PostgresLogin asked, boolean isRepeat, Runnable wake, Reply<Router> reply) {
+      Routing routing,
+      PostgresLogin asked,
+      boolean isRepeat,
+      long asOfNanos,
+      Runnable wake,
+      Reply<Router> reply) {
+    this.asOfNanos = asOfNanos;
     this.routing = routing;
     this.asked = asked;
     this.isRepeat = isRepeat;
@@ -35,16 +43,42 @@ public final class Logins {
   }
 
   /**
-   * Logs in. Fails with {@link Note.PasswordWanted#error} if it lacks only that.
+   * Logs in. Fails with {@link Note.PasswordWanted#error} if it lacks only that. The session keeps
+   * its defaults for life, so they have to be those of this moment, which takes a round trip.
    *
    * @param asked with the parameters of the start-up message
-   * @param isRepeat whether the client's connection has logged in with this password before
    * @param wake called when what the session waits for has come. It must not call the session
    *     before it returns.
    */
   public static void open(
+      Routing routing, PostgresLogin asked, Runnable wake, Reply<Router> reply) {
+    new Logins(routing, asked, /* isRepeat= */ false, routing.nowNanos(), wake, reply)
+        .logIn(/* showsName= */ false);
+  }
+
+  /**
+   * The same for a single query, whose defaults may be as old as its rows.
+   *
+   * @param isRepeat whether the client's connection has logged in with this password before
+   */
+  public static void openForQuery(
       Routing routing, PostgresLogin asked, boolean isRepeat, Runnable wake, Reply<Router> reply) {
-    new Logins(routing, asked, isRepeat, wake, reply).logIn(/* showsName= */ false);
+    new Logins(routing, asked, isRepeat, oldestFor(routing, asked.parameters()), wake, reply)
+        .logIn(/* showsName= */ false);
+  }
+
+  private static long oldestFor(Routing routing, Map<String, String> parameters) {
+    String bound = parameters.get(State.STALENESS);
+    String token = parameters.get(State.TOKEN);
+    try {
+      State.Staleness staleness =
+          bound == null ? State.Staleness.DEFAULT : State.Staleness.of(bound);
+      long oldestNanos = routing.nowNanos() - staleness.limitNanos();
+      return token == null ? oldestNanos : Math.max(oldestNanos, routing.catalogSinceNanos(token));
+    } catch (SqlException malformed) {
+      // It is refused once its password has been checked.
+      return routing.nowNanos();
+    }
   }
 
   /**
@@ -69,6 +103,7 @@ public final class Logins {
     routing.gateway.logIn(
         new PostgresLogin(asked.user(), asked.database(), asked.password(), Map.copyOf(shared)),
         isRepeat,
+        asOfNanos,
         routing.loop,
         wake,
         Reply.of(

@@ -23,6 +23,7 @@ import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Note.Need;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
+import tidemark.passthrough.wire.RoleNews;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 
@@ -84,7 +85,8 @@ class GatewayTest {
   }
 
   private void logIn(PostgresLogin login, boolean isRepeat) {
-    gateway.logIn(login, isRepeat, node, () -> {}, Reply.of(sessions::add, _ -> {}));
+    long asOfNanos = node.nowNanos() - (isRepeat ? 2 * SECONDS : 0);
+    gateway.logIn(login, isRepeat, asOfNanos, node, () -> {}, Reply.of(sessions::add, _ -> {}));
   }
 
   /** Gives the SQLSTATEs that come back within a millisecond. */
@@ -159,6 +161,34 @@ class GatewayTest {
     logIn(login, true);
     world.runFor(MILLIS);
     assertEquals(2, sessions.size());
+  }
+
+  @Test
+  void aKnownLoginNeedsOnlyNewsFromAfterItCame() {
+    PostgresLogin login = new PostgresLogin("app", "shop", "", Map.of());
+    sessions.clear();
+    for (long ageNanos : new long[] {0, 1}) {
+      answer = new Note.Roles(new RoleNews(0, ageNanos, 0, Map.of()));
+      logIn(login, false);
+      world.runFor(SECONDS);
+      assertEquals(1, sessions.size());
+    }
+  }
+
+  @Test
+  void aNewSessionIsRefusedInTimeIfHomeIsSilent() {
+    world.links().cutSite("eu");
+    gateway.logIn(
+        sessions.getFirst().login(),
+        false,
+        node.nowNanos(),
+        node,
+        () -> {},
+        Reply.of(sessions::add, refusal -> refusals.add(refusal.state())));
+    world.runFor(5 * SECONDS);
+    assertEquals(List.of("57P03"), refusals);
+    world.runFor(20 * SECONDS);
+    assertEquals(List.of("57P03"), refusals);
   }
 
   @Test

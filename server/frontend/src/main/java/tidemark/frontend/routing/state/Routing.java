@@ -2,6 +2,7 @@ package tidemark.frontend.routing.state;
 
 import io.netty.util.concurrent.EventExecutor;
 import java.util.SplittableRandom;
+import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,7 @@ import tidemark.core.SqlException;
 import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.queries.Tallies;
 import tidemark.origin.Backend;
+import tidemark.origin.LogSight;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.imprint.Targets;
@@ -17,6 +19,7 @@ import tidemark.sql.syntax.GivenToken;
 
 /** What the sessions of one event loop share in front of PostgreSQL. */
 public final class Routing extends LoopShare {
+  private record Redefinition(UUID history, long ts) {}
 
   public final EventExecutor loop;
   public final Gateway gateway;
@@ -31,6 +34,8 @@ public final class Routing extends LoopShare {
   public final RandomGenerator random;
 
   private @Nullable Targets targets;
+  private @Nullable Redefinition lastRedefinition;
+  private long catalogSeenNanos;
 
   /** The least time in which PostgreSQL has answered a group. */
   public long leastTripNanos = Long.MAX_VALUE;
@@ -126,6 +131,27 @@ public final class Routing extends LoopShare {
       session.demandProofFromNow();
     }
     return GivenToken.resolve(givenToken, text, origin);
+  }
+
+  /**
+   * A time before which every change of the catalog, or of a role's defaults, that a token covers
+   * had been confirmed. Throws 22023 if it is no token.
+   */
+  public long catalogSinceNanos(String token) {
+    long given = GivenToken.parse(token);
+    LogSight sight = backend.sight(0, State.Staleness.DEFAULT.limitNanos());
+    Origin origin = sight == null ? null : sight.catalog().origin();
+    if (sight == null
+        || GivenToken.isOfUnknownServer(given, token, origin)
+        || GivenToken.resolve(given, token, origin) > sight.closedTs()) {
+      return nowNanos();
+    }
+    Redefinition last = new Redefinition(sight.history(), sight.redefinedTs());
+    if (!last.equals(lastRedefinition)) {
+      lastRedefinition = last;
+      catalogSeenNanos = nowNanos();
+    }
+    return catalogSeenNanos;
   }
 
   /** Of the newest catalog; null if the log has not reached this timestamp. */

@@ -1,12 +1,17 @@
 package tidemark.e2e.postgres;
 
 import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.Stream;
 import tidemark.harness.DevCluster;
@@ -71,6 +76,19 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
 
   int port(String node) {
     return cluster.node(node).sqlPort();
+  }
+
+  /** A query over HTTP, at the far site. */
+  HttpResponse<String> post(String login, String body) throws Exception {
+    String basic = Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8));
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      return client.send(
+          HttpRequest.newBuilder(cluster.url(Fronted.FAR, "/v1/query"))
+              .header("Authorization", "Basic " + basic)
+              .POST(HttpRequest.BodyPublishers.ofString(body))
+              .build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
   }
 
   Session far() throws SQLException {

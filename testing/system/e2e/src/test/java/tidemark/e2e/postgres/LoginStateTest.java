@@ -2,6 +2,7 @@ package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
@@ -13,7 +14,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** A session starts with what PostgreSQL would give it. */
@@ -94,7 +94,6 @@ class LoginStateTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the default is an old one")
   void itHasTheDefaultsThatItsTokenCovers() throws Exception {
     fronted.direct("CREATE ROLE moved LOGIN");
     for (int i = 1; i <= 20; i++) {
@@ -104,6 +103,49 @@ class LoginStateTest {
           i + "ms",
           askOnce(fronted.port(Fronted.FAR), "SHOW lock_timeout", "moved", "tidemark.token", token),
           "the default is an old one");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ROLE app", "DATABASE shop", "ROLE ALL", "ROLE app IN DATABASE shop"})
+  void itHasTheDefaultsThatWereJustSetElsewhere(String target) throws Exception {
+    try {
+      for (int i = 1; i <= 10; i++) {
+        fronted.direct("ALTER %s SET app.tenant = %d".formatted(target, i));
+        try (RawClient client = connect("app")) {
+          assertEquals("" + i, ask(client, "SHOW app.tenant"));
+          assertEquals("" + i, ask(client, "SELECT current_setting('app.tenant')" + ELSEWHERE));
+        }
+      }
+    } finally {
+      fronted.direct("ALTER %s RESET app.tenant".formatted(target));
+    }
+  }
+
+  /** One token is in the site's log already, and the other outruns it. */
+  @ParameterizedTest
+  @ValueSource(strings = {"logged", "position", "strong"})
+  void aQueryOverHttpHasTheDefaultsThatItAsksFor(String how) throws Exception {
+    fronted.direct("CREATE ROLE %s_web LOGIN".formatted(how));
+    try (RawClient reader = connect("app")) {
+      for (int i = 1; i <= 10; i++) {
+        fronted.direct("ALTER ROLE %s_web SET app.tenant = 't%d'".formatted(how, i));
+        String demand =
+            switch (how) {
+              case "logged" -> {
+                ask(reader, "SET tidemark.max_staleness = 0");
+                ask(reader, "SELECT id FROM item");
+                yield "\"token\": \"" + ask(reader, "SHOW tidemark.token");
+              }
+              case "position" ->
+                  "\"token\": \"" + fronted.direct("SELECT pg_current_wal_insert_lsn()");
+              default -> "\"max_staleness\": \"0";
+            };
+        String request =
+            "{\"sql\": \"SELECT current_setting('app.tenant')\", %s\"}".formatted(demand);
+        String answer = fronted.post(how + "_web:any", request).body();
+        assertTrue(answer.contains("\"t%d\"".formatted(i)), answer);
+      }
     }
   }
 

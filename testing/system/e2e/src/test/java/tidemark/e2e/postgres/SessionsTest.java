@@ -7,10 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -20,7 +16,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -649,16 +644,17 @@ class SessionsTest {
 
   @Test
   void theHttpPortAndAHomeNodeServeTheSameWay() throws Exception {
-    assertEquals(401, post("app:wrong", "{\"sql\": \"SELECT 1\"}").statusCode());
+    assertEquals(401, fronted.post("app:wrong", "{\"sql\": \"SELECT 1\"}").statusCode());
     String write =
         "{\"sql\": \"UPDATE item SET name = $1 WHERE id = ANY($2) RETURNING id, name, true\","
             + " \"params\": [\"é\", [1]]}";
-    assertTrue(post("app:secret", write).body().contains("\"rows\":[[1,\"é\",true]]"));
+    assertTrue(fronted.post("app:secret", write).body().contains("\"rows\":[[1,\"é\",true]]"));
     assertTrue(
-        post("app:secret", "{\"sql\": \"SELECT min(name) FROM names\"}")
+        fronted
+            .post("app:secret", "{\"sql\": \"SELECT min(name) FROM names\"}")
             .body()
             .contains("\"source\":\"postgres\""));
-    assertEquals(400, post("app:secret", "{\"sql\": \"BEGIN; SELECT 1\"}").statusCode());
+    assertEquals(400, fronted.post("app:secret", "{\"sql\": \"BEGIN; SELECT 1\"}").statusCode());
     try (Session home =
         new Session(Fronted.connect(fronted.port("db-1"), "shop", "app", "secret"))) {
       home.write("UPDATE item SET name = 'home' WHERE id = 1");
@@ -672,9 +668,9 @@ class SessionsTest {
     String atSite = "\"source\":\"node\"";
     Eventually.expect(
         "the site to answer with a short array",
-        () -> post("app:secret", read.formatted(",7".repeat(10))).body().contains(atSite));
+        () -> fronted.post("app:secret", read.formatted(",7".repeat(10))).body().contains(atSite));
 
-    String answer = post("app:secret", read.formatted(",7".repeat(90_000))).body();
+    String answer = fronted.post("app:secret", read.formatted(",7".repeat(90_000))).body();
     assertTrue(answer.contains("\"rows\":[[\"one\"]]"), answer);
     assertTrue(answer.contains("\"source\":\"postgres\""), answer);
   }
@@ -686,21 +682,9 @@ class SessionsTest {
     Files.writeString(rules, "host shop trusted 127.0.0.1/32 trust\n" + Files.readString(rules));
     fronted.direct("SELECT pg_reload_conf(), pg_sleep(0.5)");
 
-    assertEquals(200, post("trusted:any", "{\"sql\": \"SELECT 1\"}").statusCode());
+    assertEquals(200, fronted.post("trusted:any", "{\"sql\": \"SELECT 1\"}").statusCode());
     try (Session session = new Session(logIn("trusted", ""))) {
       assertEquals("trusted", session.read("SELECT current_user"));
-    }
-  }
-
-  private static HttpResponse<String> post(String login, String body) throws Exception {
-    String basic = Base64.getEncoder().encodeToString(login.getBytes(StandardCharsets.UTF_8));
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      return client.send(
-          HttpRequest.newBuilder(fronted.cluster().url(Fronted.FAR, "/v1/query"))
-              .header("Authorization", "Basic " + basic)
-              .POST(HttpRequest.BodyPublishers.ofString(body))
-              .build(),
-          HttpResponse.BodyHandlers.ofString());
     }
   }
 }
