@@ -55,6 +55,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
     if (!origin.definitions().roles().containsKey(viewer.role())) {
       throw Refusal.because("the site does not know the role " + viewer.role() + " yet");
     }
+    Proof.requireUnalteredBuiltIns(origin.definitions());
     List<String> path = viewer.searchPath();
     if (path.contains("information_schema")) {
       throw Refusal.because("its search path has information_schema");

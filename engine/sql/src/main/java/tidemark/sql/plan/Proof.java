@@ -61,6 +61,7 @@ final class Proof {
 
   Served serve(Shape shape, Function<Shape, Plan> plans) {
     REQUIRED.forEach(this::require);
+    requireUnalteredBuiltIns(definitions);
     if (shape.sql().contains(NameLookup.UNGUARDED)) {
       throw Refusal.because("it has a zero byte");
     }
@@ -101,6 +102,12 @@ final class Proof {
         readsMonthFirst(),
         compilation.readsNewerForms(),
         definitions.zones());
+  }
+
+  static void requireUnalteredBuiltIns(Definitions definitions) {
+    if (definitions.routines().containsKey(Definitions.ALTERED_BUILT_INS)) {
+      throw Refusal.because("a superuser has altered a built-in function or operator");
+    }
   }
 
   /** The schemas that PostgreSQL searches after its own. */

@@ -66,8 +66,8 @@ public record Fingerprint(String relations, String hash) {
           "xmin FROM pg_policy",
           "xmin FROM pg_inherits",
           "xmin FROM pg_namespace WHERE nspname NOT LIKE 'pg\\_t%'",
-          "xmin FROM pg_proc WHERE oid >= 16384 OR proacl IS NOT NULL",
-          "xmin FROM pg_operator WHERE oid >= 16384",
+          "xmin FROM pg_proc",
+          "xmin FROM pg_operator",
           "ARRAY[xmin, xmax] FROM pg_publication_rel");
 
   private static final String QUERY =

@@ -72,6 +72,26 @@ final class RoutineReader {
           """;
 
   /**
+   * Whether a superuser may have replaced, renamed or moved a built-in function or operator. Its
+   * old name is nowhere to be read, so this bears on all queries. {@code initdb} notes the initial
+   * rights after its last change to a function. A later change is harmless if the function still
+   * has the name of its C code, or if new rights explain it and the name is a built-in one.
+   */
+  private static final String HAS_ALTERED_BUILT_INS =
+      """
+      EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+        WHERE p.oid < 10000
+          AND p.xmin::text::int8 > (SELECT min(xmin::text::int8) FROM pg_init_privs)
+          AND NOT (pronamespace = 'pg_catalog'::regnamespace AND (
+            lanname = 'internal' AND strpos(prosrc, proname) > 0
+            OR proacl IS NOT NULL AND (proname ~ '^(pg|txid)_|_description$' OR lanname = 'internal'
+              AND (provolatile = 'v' OR proname ~ '^(current_setting|%s)$'))))
+        UNION ALL SELECT FROM pg_operator
+        WHERE oid < 10000 AND oprnamespace <> 'pg_catalog'::regnamespace)
+      """
+          .formatted(SteadyFunctions.NAMES.stream().sorted().collect(Collectors.joining("|")));
+
+  /**
    * A domain's check counts as a cast, since a literal can meet it anywhere. Where a cast or a
    * check may read the clock without naming a function, {@code now} stands in. A routine that only
    * a value of an alien type can call up is left out, as no answer with such a value is kept.
@@ -135,8 +155,14 @@ final class RoutineReader {
         coalesce(array_agg(prosrc ORDER BY oid) FILTER (WHERE kind = 'plpgsql'), '{}'),
         name IN (SELECT proname::text FROM pg_proc WHERE oid < 16384)
       FROM bounded GROUP BY name
+      UNION ALL SELECT '%4$s', true, '{}', '{}', false WHERE %5$s
       """
-              .formatted(Definitions.CASTS, MAX_SOURCE_CHARS, MAX_CHARS);
+              .formatted(
+                  Definitions.CASTS,
+                  MAX_SOURCE_CHARS,
+                  MAX_CHARS,
+                  Definitions.ALTERED_BUILT_INS,
+                  HAS_ALTERED_BUILT_INS);
 
   /**
    * The types of which no site ever has a value to compute on. It has those of domains and enums,
@@ -209,9 +235,8 @@ final class RoutineReader {
           + Fingerprint.hashOf(
               "xmin FROM pg_type WHERE typrelid = 0 AND typinput <> 'array_in'::regproc AND typnamespace"
                   + IS_LASTING,
-              "xmin FROM pg_proc WHERE (oid >= 16384 OR proacl IS NOT NULL) AND pronamespace"
-                  + IS_LASTING,
-              "xmin FROM pg_operator WHERE oid >= 16384 AND oprnamespace" + IS_LASTING,
+              "xmin FROM pg_proc WHERE pronamespace" + IS_LASTING,
+              "xmin FROM pg_operator WHERE oprnamespace" + IS_LASTING,
               "xmin FROM pg_cast WHERE oid >= 16384",
               "xmin FROM pg_opclass WHERE oid >= 16384",
               "xmin FROM pg_constraint WHERE conrelid = 0",

@@ -1,0 +1,23 @@
+# A site ran its own code for a built-in function that had been replaced
+
+**Found by** a tester of the core, as a lead.
+
+**How it showed.** A superuser replaced `md5` and `lpad` with `CREATE OR REPLACE FUNCTION pg_catalog...`, renamed `upper`, and moved `reverse` to another schema. The site went on giving
+the old values, even with the commit's token. `REVOKE` was already obeyed.
+
+**Cause.** Home read only the functions and operators that users had made, and the rights on the others.
+
+**Fix.** Home hashes all rows of `pg_proc` and `pg_operator`. A built-in function counts as altered if its row was written after `initdb` noted the initial rights, and an operator if it has left `pg_catalog`.
+While any is, sites run and keep no query, and `tidemark.queries` says why. Two kinds of change do not count, so that hardened servers keep their caches: new rights on a function whose name is still a built-in one, and any change
+to a function that is still C code of its own name, such as `LEAKPROOF`. Putting such a function back therefore brings the reads back.
+
+| option | why not |
+|---|---|
+| Pass through only the queries that name the function | A renamed function's old name is nowhere in the catalog, and operators and keywords call functions without naming them. |
+| Ship each version's list of functions | It would have to follow every fork of PostgreSQL. |
+
+A renaming is told by the new name. So it would pass if a superuser chose a part of the function's C name, or gave it both rights and a name that looks built in, such as `pg_old`. The site would then answer a call for which PostgreSQL gives `42883`.
+
+**Cost.** All reads leave the sites while a built-in function is altered. That includes new rights on the few that we cannot tell from altered ones, such as those in SQL. The two catalogs were already scanned whole.
+
+**Test.** `AlteredBuiltInsTest`.

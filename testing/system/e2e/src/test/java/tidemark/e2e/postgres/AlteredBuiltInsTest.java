@@ -1,0 +1,94 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.harness.Eventually;
+
+/** Sites have their own code for the built-in routines, which a superuser can change. */
+class AlteredBuiltInsTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE word (id int PRIMARY KEY, w text, n numeric);
+      INSERT INTO word VALUES (1, 'ab', 2.5);
+      CREATE SCHEMA attic;
+      """;
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted = Fronted.start(dir, 2, 8, SCHEMA);
+    fronted.trustEveryone();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    if (fronted != null) {
+      fronted.close();
+    }
+  }
+
+  /** Sites run all but {@code to_hex}, whose answer they keep. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          md5(w) | CREATE OR REPLACE FUNCTION pg_catalog.md5(text) RETURNS text RETURN 'x' | CREATE OR REPLACE FUNCTION pg_catalog.md5(text) RETURNS text LANGUAGE internal IMMUTABLE STRICT AS 'md5_text'
+          to_hex(id) | CREATE OR REPLACE FUNCTION pg_catalog.to_hex(int) RETURNS text RETURN 'x' | CREATE OR REPLACE FUNCTION pg_catalog.to_hex(int) RETURNS text LANGUAGE internal IMMUTABLE STRICT AS 'to_hex32'
+          upper(w) | ALTER FUNCTION upper(text) RENAME TO louder | ALTER FUNCTION louder RENAME TO upper
+          lower(w) | GRANT ALL ON FUNCTION lower(text) TO app; ALTER FUNCTION lower(text) RENAME TO softer | ALTER FUNCTION softer RENAME TO lower
+          reverse(w) | ALTER FUNCTION reverse(text) SET SCHEMA attic | ALTER FUNCTION attic.reverse SET SCHEMA pg_catalog
+          n * n | ALTER OPERATOR * (numeric, numeric) SET SCHEMA attic | ALTER OPERATOR attic.* (numeric, numeric) SET SCHEMA pg_catalog
+          """)
+  void aChangeIsObeyedUntilItIsUndone(String value, String change, String undoing)
+      throws Exception {
+    String sql = "SELECT " + value + " FROM word";
+    String blames =
+        "SELECT count(*) > 0 FROM tidemark.queries WHERE strpos(query, '%s') > 0 AND why_not_local LIKE '%%altered a built-in%%'"
+            .formatted(value);
+    fronted.awaitLocal(sql);
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app");
+        RawClient direct = new RawClient(fronted.server().port(), "app")) {
+      List<String> before = direct.run(sql);
+      fronted.direct(change);
+      try {
+        assertNotEquals(before, direct.run(sql));
+        far.run(
+            "SET tidemark.token = '" + fronted.direct("SELECT pg_current_wal_insert_lsn()") + "'");
+        Eventually.expect(
+            "the change to be blamed",
+            () -> {
+              assertEquals(direct.run(sql), far.run(sql));
+              return RawClient.valuesIn(far.run(blames)).equals("t");
+            });
+      } finally {
+        fronted.direct(undoing);
+      }
+    }
+    fronted.awaitLocal(sql);
+  }
+
+  @Test
+  void theUsualChangesLeaveReadsInTheSite() throws Exception {
+    fronted.direct(
+        """
+        REVOKE EXECUTE ON FUNCTION pg_sleep, pg_sleep_for, shobj_description, txid_current, stddev(int) FROM PUBLIC;
+        GRANT EXECUTE ON FUNCTION pg_stat_reset TO app;
+        ALTER FUNCTION textlike LEAKPROOF;
+        CREATE TABLE later (id int PRIMARY KEY);
+        ALTER TABLE later OWNER TO app""");
+    fronted.awaitLocal("SELECT count(*) FROM later, word WHERE w LIKE 'a%'");
+  }
+}
