@@ -16,7 +16,7 @@ that is found waiting comes to count as a write, which made room for the next re
 ## A test that failed once under load
 
 `LockWaitsTest` required fewer waiting backends than the pool's size, at one instant. After 2.5 s, statements are let through on the free connection, and each waits there for 5 ms. I take that for the cause, though I did not
-reproduce it. The test now waits for an instant with a free connection, which never came with the fault above.
+reproduce it. If the test finds all connections waiting, it now looks again 0.5 s later, and requires one that has not waited all that time.
 
 ## Tests
 

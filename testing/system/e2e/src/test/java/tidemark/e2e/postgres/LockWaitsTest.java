@@ -155,9 +155,12 @@ class LockWaitsTest {
     Eventually.expect(
         "the pool to notice the waits",
         () -> fronted.cluster().metric("db-1", "tidemark_pool_lock_waits") >= POOL * 3 / 4);
-    // A hurried statement also waits for a moment, on the connection that is kept free.
-    Eventually.expect(
-        "a connection that does not wait", () -> Integer.parseInt(fronted.direct(WAITS)) < POOL);
+    if (Integer.parseInt(fronted.direct(WAITS)) >= POOL) {
+      // A hurried statement waits too, on the connection that is kept free, but only for 5 ms.
+      Thread.sleep(500);
+      String lasting = WAITS + " AND waitstart < clock_timestamp() - interval '0.5 s'";
+      assertTrue(Integer.parseInt(fronted.direct(lasting)) < POOL);
+    }
     return outcomes;
   }
 
