@@ -21,7 +21,7 @@ final class Clearances {
   /** Such a statement stands alone and is short, so a longer text is not read twice. */
   private static final int MAX_APART_CHARS = 1_000;
 
-  private final Map<String, String> reported;
+  private final ServerConnection connection;
   private final Preparations.Line line;
   private final Map<String, Clearance> statements = new HashMap<>();
   private final Map<String, Clearance> portals = new HashMap<>();
@@ -31,9 +31,8 @@ final class Clearances {
   private List<Insertion> inserted = List.of();
   private String asked = "";
 
-  /** Takes the parameters that PostgreSQL reports for the connection. */
-  Clearances(Map<String, String> reported, Preparations.Line line) {
-    this.reported = reported;
+  Clearances(ServerConnection connection, Preparations.Line line) {
+    this.connection = connection;
     this.line = line;
   }
 
@@ -180,12 +179,16 @@ final class Clearances {
     return (int) FramedMessage.toText(bytes).codePoints().count();
   }
 
-  /** A text is left alone if PostgreSQL might find its strings' ends elsewhere than we do. */
+  /**
+   * A text is left alone if PostgreSQL would refuse our blocks, or might find its strings' ends
+   * elsewhere than we do.
+   */
   private Clearance find(String sql) {
     Clearance clearance = Clearance.of(sql);
-    if (clearance.insertions().isEmpty()) {
-      return clearance;
+    if (clearance.insertions().isEmpty() || connection.residue().lacksPlpgsql()) {
+      return Clearance.NONE;
     }
+    Map<String, String> reported = connection.reported;
     boolean conforms = "on".equals(reported.get("standard_conforming_strings"));
     boolean isUtf8 = "UTF8".equals(reported.get("client_encoding"));
     return sql.chars().allMatch(c -> (conforms || c != '\\') && (isUtf8 || c < 0x80))

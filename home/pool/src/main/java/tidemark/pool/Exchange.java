@@ -137,7 +137,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     this.site = site;
     this.owner = owner;
     preparations = new Preparations(pool, connection, state, this);
-    clearances = new Clearances(connection.reported, this);
+    clearances = new Clearances(connection, this);
 
     cancel = new Cancel(pool.scheduler, this::requestCancel);
     connection.handOver(this);

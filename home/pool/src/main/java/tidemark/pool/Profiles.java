@@ -34,6 +34,9 @@ final class Profiles {
   private static final String CAN_CHECK_CLIENT = "tidemark.can_check_client";
   private static final String GUARDS_SET_CONFIG = "tidemark.guards_set_config";
 
+  /** Among the settings: the ids of its role and of any owners, if they may not run a DO. */
+  static final String LACK_PLPGSQL = "tidemark.lack_plpgsql";
+
   /**
    * Rows of a name, a value, where that comes from, and the built-in value. The session's own
    * timeout must not fail the query, so it is read first. PostgreSQL does not list custom settings,
@@ -77,6 +80,12 @@ final class Profiles {
         UNION ALL SELECT '%15$s', 'yes', NULL, NULL FROM pg_catalog.pg_proc
           WHERE proname OPERATOR(pg_catalog.=) 'set_config' AND proacl IS NOT NULL
             AND oid OPERATOR(pg_catalog.<) 16384
+        UNION ALL SELECT '%17$s', CASE WHEN NOT pg_catalog.has_language_privilege('public', extname, 'USAGE')
+            THEN (SELECT pg_catalog.string_agg(id::pg_catalog.text, ' ' ORDER BY id)
+              FROM (SELECT refobjid FROM pg_catalog.pg_shdepend WHERE deptype OPERATOR(pg_catalog.=) 'o'
+                UNION SELECT %14$s::pg_catalog.oid) AS owners (id)
+              WHERE NOT pg_catalog.has_language_privilege(id, extname, 'USAGE')) END, NULL, NULL
+          FROM pg_catalog.pg_extension WHERE extname OPERATOR(pg_catalog.=) 'plpgsql'
         UNION ALL SELECT '%12$s', 'yes', NULL, NULL FROM pg_catalog.pg_settings
           WHERE name OPERATOR(pg_catalog.=) 'dynamic_shared_memory_type'
             AND 'windows' OPERATOR(pg_catalog.<>) ALL (enumvals)
@@ -98,7 +107,8 @@ final class Profiles {
               Profile.ROLE_ID,
               SessionSql.ROLE_ID,
               GUARDS_SET_CONFIG,
-              SessionSql.idOfRole("SESSION_USER"));
+              SessionSql.idOfRole("SESSION_USER"),
+              LACK_PLPGSQL);
 
   private static final Pattern CUSTOM_NAME = Pattern.compile("(?U)\\w++(?:\\.\\w++)++");
 

@@ -183,6 +183,13 @@ final class Residue {
     return !profile.settings().getOrDefault("role", "none").equals("none");
   }
 
+  /** Whether the role that acts is known to have no right to run a {@code DO}. */
+  boolean lacksPlpgsql() {
+    String ids = profile.settings().get(Profiles.LACK_PLPGSQL);
+    return ids != null
+        && Stream.of(ids.split(" ")).anyMatch(id -> id.equals(valueOf(Profile.ROLE_ID)));
+  }
+
   boolean hasFixedTypes() {
     return typesFixedBy != null;
   }

@@ -163,16 +163,33 @@ class SessionsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "permission denied for language plpgsql")
   void anOwnerWhoMayNotUsePlpgsqlCanDropAColumn() throws Exception {
+    dropColumnWithoutPlpgsql("confined", "confined", "", "");
+  }
+
+  @Test
+  void soCanASessionThatHasTakenSuchAnOwnersRole() throws Exception {
+    dropColumnWithoutPlpgsql("taken", "app", "SET ROLE taken", "");
+  }
+
+  @Test
+  @KnownBug(failsWith = "permission denied for language plpgsql")
+  void soCanATransactionThatHasJustTakenIt() throws Exception {
+    dropColumnWithoutPlpgsql("seized", "app", "", "SET LOCAL ROLE seized;");
+  }
+
+  private static void dropColumnWithoutPlpgsql(
+      String owner, String login, String earlier, String justBefore) throws Exception {
     fronted.direct(
         """
-        CREATE ROLE confined LOGIN PASSWORD 'secret' ROLE app;
-        CREATE TABLE confined (id int PRIMARY KEY, n int); ALTER TABLE confined OWNER TO confined;
-        GRANT USAGE ON LANGUAGE plpgsql TO app; REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC""");
-    try (Connection far = logIn("confined", "secret");
+        CREATE ROLE %s LOGIN PASSWORD 'secret' ROLE app;
+        CREATE TABLE confined (id int PRIMARY KEY, n int); ALTER TABLE confined OWNER TO %1$s;
+        GRANT USAGE ON LANGUAGE plpgsql TO app; REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC"""
+            .formatted(owner));
+    try (Connection far = logIn(login, "secret");
         Statement sql = far.createStatement()) {
-      sql.execute("ALTER TABLE confined DROP n");
+      sql.execute(earlier);
+      sql.execute(justBefore + "ALTER TABLE confined DROP n");
     } finally {
       fronted.direct("GRANT USAGE ON LANGUAGE plpgsql TO PUBLIC; DROP TABLE confined");
     }
