@@ -11,4 +11,4 @@ a directory's account. So a trigger that demands a name has to raise another cod
 
 **Cost.** In such a database each name has connections of its own, and its first login takes two tries. The trigger also runs for the try without a name.
 
-**Tests.** `LoginStateTest.aLoginTriggerSeesTheApplicationsName` and `andMayRefuseByIt`.
+**Tests.** `LoginStateTest.aLoginTriggerSeesTheApplicationsName` and `aLoginTriggerMayRefuseAnApplicationsName`.

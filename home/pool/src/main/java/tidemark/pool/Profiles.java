@@ -150,14 +150,25 @@ final class Profiles {
               Consumer<List<List<@Nullable String>>> conclude =
                   rows -> {
                     if (look != null && !graph.hasLoginTriggers()) {
-                      reply.succeed(profileOf(connection, reported, rows, rows));
+                      reply.succeed(profileOf(connection, reported, rows, rows, Holdings.NONE));
                       return;
                     }
                     // What a login trigger has set is the session's own, since a reset undoes it.
                     connection.ask(
                         "BEGIN;" + SessionSql.RESET_ROLES + "RESET ALL;" + query + ";ROLLBACK",
                         reply,
-                        reset -> reply.succeed(profileOf(connection, reported, rows, reset)));
+                        reset ->
+                            connection.ask(
+                                SessionSql.HOLDINGS,
+                                reply,
+                                held ->
+                                    reply.succeed(
+                                        profileOf(
+                                            connection,
+                                            reported,
+                                            rows,
+                                            reset,
+                                            Holdings.in(held)))));
                   };
               connection.ask(query, reply, conclude);
             });
@@ -179,7 +190,8 @@ final class Profiles {
       ServerConnection connection,
       Map<String, String> reported,
       List<List<@Nullable String>> asStarted,
-      List<List<@Nullable String>> afterReset) {
+      List<List<@Nullable String>> afterReset,
+      Holdings fromLogin) {
     Map<String, String> settings = SessionSql.settingsIn(afterReset);
     Map<String, String> preset = SessionSql.settingsIn(asStarted);
     preset.entrySet().removeAll(settings.entrySet());
@@ -189,6 +201,9 @@ final class Profiles {
     guardsSetConfig = pool.isMirrored(connection.login) ? isGuarded : guardsSetConfig;
     if (pool.watchOf(connection).graph().hasLoginTriggers()) {
       settings.put(Profile.HAS_LOGIN_TRIGGERS, "on");
+    }
+    if (fromLogin.hasTemporaries()) {
+      settings.put(Profile.HAS_TEMPORARIES, "on");
     }
     Map<String, String> defaults = new HashMap<>();
     Map<String, String> builtIn = SessionSql.settingsIn(afterReset, 3);
@@ -215,6 +230,7 @@ final class Profiles {
             Map.copyOf(preset));
     connection.residue =
         new Residue(server, profile, beneath, connection.startedWith, canCheckClient);
+    connection.residue.fromLogin = fromLogin.equals(Holdings.NONE) ? null : fromLogin;
     return profile;
   }
 }

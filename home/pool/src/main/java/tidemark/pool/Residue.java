@@ -79,6 +79,9 @@ final class Residue {
   /** Whether a routine may mean something else here than it would on a new connection. */
   private boolean hasOwnRoutines;
 
+  /** What a login trigger has left for its first session, if anything. */
+  @Nullable Holdings fromLogin;
+
   Residue(
       String server,
       Profile profile,
@@ -266,6 +269,11 @@ final class Residue {
       state.onMoved(newName);
     }
     session = state.session;
+    if (fromLogin != null) {
+      isPrivate = true;
+      state.hold(fromLogin, CatalogGraph.onLogin());
+      fromLogin = null;
+    }
     Restoration change = changeTo(state);
     if (!isAnothers) {
       return change;

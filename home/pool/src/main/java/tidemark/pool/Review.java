@@ -184,23 +184,16 @@ final class Review {
     }
     token = Math.max(issued, leastToken);
     if (reach.has(Effect.HOLDS) || (reach.has(Effect.RELEASES) && state.holdsAnything())) {
-      connection.ask(SessionSql.HOLDINGS, reply, rows -> onHoldings(rows.getFirst()));
+      connection.ask(SessionSql.HOLDINGS, reply, rows -> onHoldings(Holdings.in(rows)));
     } else {
       readSettings(reach.has(Effect.CHANGES_SETTINGS));
     }
   }
 
-  private void onHoldings(List<@Nullable String> row) {
+  private void onHoldings(Holdings found) {
     // Once it has had temporary tables, PostgreSQL refuses a connection another temp_buffers.
-    residue.isPrivate |= "t".equals(row.get(0));
-    state.hasTemporaries = "t".equals(row.get(1));
-    state.hasPrepared = "t".equals(row.get(2));
-    state.holdsMore = "t".equals(row.get(3));
-    if (state.hasTemporaries || state.hasPrepared) {
-      state.retained.add(transcript.code);
-    } else {
-      state.retained = new Code();
-    }
+    residue.isPrivate |= found.hasTemporarySchema();
+    state.hold(found, transcript.code);
     readSettings(reach.has(Effect.CHANGES_SETTINGS));
   }
 

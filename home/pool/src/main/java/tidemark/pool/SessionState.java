@@ -69,6 +69,20 @@ final class SessionState {
     hidden = hidden.afterMoving();
   }
 
+  /**
+   * @param maker the code that has just run, and so may have made them
+   */
+  void hold(Holdings found, Code maker) {
+    hasTemporaries = found.hasTemporaries();
+    hasPrepared = found.hasPrepared();
+    holdsMore = found.hasMore();
+    if (hasTemporaries || hasPrepared) {
+      retained.add(maker);
+    } else {
+      retained = new Code();
+    }
+  }
+
   boolean holdsAnything() {
     return hasTemporaries || hasPrepared || holdsMore;
   }

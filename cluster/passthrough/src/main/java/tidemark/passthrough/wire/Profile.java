@@ -32,6 +32,9 @@ public record Profile(
   /** Among the settings, if the database has a login trigger. */
   public static final String HAS_LOGIN_TRIGGERS = "tidemark.has_login_triggers";
 
+  /** Among the settings, if such a trigger makes temporary objects. */
+  public static final String HAS_TEMPORARIES = "tidemark.has_temporaries";
+
   /** Among the settings, and a session's changes to them: the id of its {@code current_user}. */
   public static final String ROLE_ID = "tidemark.role_id";
 

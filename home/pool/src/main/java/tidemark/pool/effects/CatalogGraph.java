@@ -149,6 +149,13 @@ public final class CatalogGraph {
     return hasRoutinesAnywhere;
   }
 
+  /** What the login triggers run. */
+  public static Code onLogin() {
+    Code code = new Code();
+    code.use(Use.CALL, ON_LOGIN);
+    return code;
+  }
+
   public boolean hasLoginTriggers() {
     return nodes.containsKey(new Name(Use.CALL, ON_LOGIN));
   }

@@ -24,6 +24,7 @@ import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Profile;
 import tidemark.passthrough.wire.Splitter;
 
 /**
@@ -102,6 +103,7 @@ public final class Passage implements Pipe.Listener {
             client.routing, client.namespace, client.reporter, awaited, reckoning.ownChanges);
     outcomes = new Outcomes(awaited, outbound, reckoning);
     descriptions = new Descriptions(client.routing);
+    hasTemporaries = client.state.settings.profile.settings().containsKey(Profile.HAS_TEMPORARIES);
     session = client.routing.random.nextLong();
   }
 

@@ -160,8 +160,22 @@ class LoginStateTest {
     }
   }
 
+  /** The temporary table hides the one that the site has. */
   @Test
-  void andMayRefuseByIt() throws Exception {
+  void whatALoginTriggerMakesIsItsSessionsAlone() throws Exception {
+    greet("shopper", "CREATE TEMP TABLE item (id int); INSERT INTO item VALUES (0)");
+    for (int i = 1; i <= 5; i++) {
+      try (RawClient client = connect("shopper")) {
+        assertEquals("0", ask(client, "SELECT sum(id) FROM item"));
+        client.run("INSERT INTO item VALUES (%d)".formatted(i));
+        askOnce(fronted.port(Fronted.FAR), "SELECT 1" + ELSEWHERE, "app");
+        assertEquals("" + i, ask(client, "SELECT sum(id) FROM item"));
+      }
+    }
+  }
+
+  @Test
+  void aLoginTriggerMayRefuseAnApplicationsName() throws Exception {
     greet("picky", "ASSERT current_setting('application_name') = 'known'");
     connect("picky", "application_name", "known").close();
     assertThrows(IOException.class, () -> connect("picky", "application_name", "strange"));

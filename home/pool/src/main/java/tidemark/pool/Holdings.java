@@ -1,0 +1,15 @@
+package tidemark.pool;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** What a connection has that cannot move to another, as {@link SessionSql#HOLDINGS} finds it. */
+record Holdings(
+    boolean hasTemporarySchema, boolean hasTemporaries, boolean hasPrepared, boolean hasMore) {
+  static final Holdings NONE = new Holdings(false, false, false, false);
+
+  static Holdings in(List<List<@Nullable String>> rows) {
+    List<Boolean> row = rows.getFirst().stream().map("t"::equals).toList();
+    return new Holdings(row.get(0), row.get(1), row.get(2), row.get(3));
+  }
+}
