@@ -1,6 +1,6 @@
-# Two rights that a pooled session does not have as PostgreSQL gives them (open)
+# Two rights that a pooled session did not have as PostgreSQL gives them
 
-Both came of reading the code, and I showed both on the real system. Their tests in `CleanConnectionsTest` are expected to fail.
+Both came of reading the code, and I showed both on the real system. Their tests are in `CleanConnectionsTest`.
 
 ## A routine that another role has compiled
 
@@ -16,7 +16,15 @@ I worked out three tests for when to do that:
 | The type's schema is not open to all, and the login may take another role | That is nearly every application that takes a role for each request, which [must not cost a backend](bug-plans-of-another-role.md). |
 | Some role may call the routine and not use the schema | It takes a check for each routine, schema and role whenever any of them changes, and still holds for most such applications. |
 
-I built none. Revoke `EXECUTE` on a function to keep a role from it. The test is `aRoleRunsNoRoutineThatDeclaresATypeWhichItMayNotUse`.
+The third was built later, as `TypeRights`. The graph notes the schema or the name by which each routine declares a type. After a transaction that may have run such a routine, the pool asks whether a role of the login, or the owner of a
+`SECURITY DEFINER` routine, could run it and not use that schema. If so, the connection is private. It asks once for each connection and routine, since a later change of the catalog or of the roles keeps the connection from others anyway.
+
+At first `pg_database_owner` counted too. Every owner of a database is its member, so ordinary applications lost their sharing, and an older test caught that. It is left out now. It only stands for the owner in grants,
+and an owner who takes it as a role gains nothing that was not the owner's own.
+
+**Cost.** One query for each connection and routine. Where the answer is yes, an application with more sessions than connections pays for a new backend at most loans that run the routine. Revoking `EXECUTE` from that role avoids it.
+
+The tests are `aRoleRunsNoRoutineThatDeclaresATypeWhichItMayNotUse`, `aRoutineThatNoSuchRoleCanRunCostsNoBackend` and `norDoesAnyRoutineOfAnOwnerWhoHasNoOtherRole`.
 
 ## A role that may not call `current_setting`
 

@@ -1,8 +1,10 @@
 package tidemark.pool;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -78,6 +80,9 @@ final class Residue {
 
   /** Whether a routine may mean something else here than it would on a new connection. */
   private boolean hasOwnRoutines;
+
+  /** Those that {@link TypeRights} has looked into. */
+  private final Set<Reach.Declared> checked = new HashSet<>();
 
   /** What a login trigger has left for its first session, if anything. */
   @Nullable Holdings fromLogin;
@@ -197,7 +202,18 @@ final class Residue {
     return typesFixedBy != null;
   }
 
-  /** Its roles' rights have changed, and PostgreSQL does not look again at what they allowed. */
+  /** Gives those that are new here, unless no other session can have it anyway. */
+  Set<Reach.Declared> takeUnchecked(Set<Reach.Declared> declared) {
+    if (isPrivate || checked.containsAll(declared)) {
+      return Set.of();
+    }
+    Set<Reach.Declared> unchecked = new HashSet<>(declared);
+    unchecked.removeAll(checked);
+    checked.addAll(unchecked);
+    return unchecked;
+  }
+
+  /** Its roles' rights differ or have changed, and PostgreSQL does not check them again. */
   void outdate() {
     hasOwnRoutines = true;
   }

@@ -183,6 +183,10 @@ final class Review {
       return;
     }
     token = Math.max(issued, leastToken);
+    TypeRights.check(connection, reach, this::readState);
+  }
+
+  private void readState() {
     if (reach.has(Effect.HOLDS) || (reach.has(Effect.RELEASES) && state.holdsAnything())) {
       connection.ask(SessionSql.HOLDINGS, reply, rows -> onHoldings(Holdings.in(rows)));
     } else {

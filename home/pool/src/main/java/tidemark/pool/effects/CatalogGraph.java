@@ -58,6 +58,9 @@ public final class CatalogGraph {
   /** The names by which routines declare their variables. */
   final Set<String> declaredTypes = new HashSet<>();
 
+  /** By the routines' names. */
+  private final Map<String, Set<Reach.Declared>> declarations = new HashMap<>();
+
   /** The routines that have a node for {@link Use#GIVE}. */
   private final List<String> runners = new ArrayList<>();
 
@@ -85,6 +88,17 @@ public final class CatalogGraph {
   /** What is run by one use of a name. */
   Code node(Use use, String name) {
     return nodes.computeIfAbsent(new Name(use, name), _ -> new Code());
+  }
+
+  void addDeclarations(String routine, long id, Code source) {
+    declaredTypes.addAll(source.typeNames);
+    for (Name name : source.names) {
+      if (name.use() == Use.DECLARE) {
+        declarations
+            .computeIfAbsent(routine, _ -> new HashSet<>())
+            .add(new Reach.Declared(id, name.name()));
+      }
+    }
   }
 
   /** Call it once all nodes are there. */
@@ -297,7 +311,8 @@ public final class CatalogGraph {
           reach.effects.addAll(OF_UNKNOWN_TARGET);
         }
       }
-      case CALL, GIVE, DECLARE -> {}
+      case CALL, GIVE -> reach.declared.addAll(declarations.getOrDefault(name.name(), Set.of()));
+      case DECLARE -> {}
     }
   }
 }

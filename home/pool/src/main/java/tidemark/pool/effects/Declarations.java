@@ -25,8 +25,8 @@ final class Declarations {
   /** The last names of those that may be types of the user's, and so may be altered. */
   final Set<String> usersTypes = new HashSet<>();
 
-  /** The names of those types, or of their tables, that the search path has to find. */
-  final Set<String> unqualified = new HashSet<>();
+  /** The names by which those are found: their schemas', or else their own or their tables'. */
+  final Set<String> roots = new HashSet<>();
 
   Declarations(Lexemes source) {
     boolean isDeclaring = false;
@@ -49,9 +49,7 @@ final class Declarations {
         if (end > at || isOfOther || !BUILT_IN.contains(type.at(at).keyword())) {
           usersTypes.add(type.at(end).text());
           boolean isOfColumn = isOfOther && type.at(end + 2).is("type");
-          if (end == at || (isOfColumn && end == at + 2)) {
-            unqualified.add(type.at(at).text());
-          }
+          roots.add(type.at(Math.max(at, end - (isOfColumn ? 4 : 2))).text());
         }
         at = end;
       }

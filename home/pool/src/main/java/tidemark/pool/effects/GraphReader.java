@@ -218,7 +218,7 @@ final class GraphReader {
           case "aggregate" -> new Code();
           default -> CompiledRoutines.ofInterpreted(row.getString(5));
         };
-    graph.declaredTypes.addAll(code.typeNames);
+    graph.addDeclarations(name, row.getLong(1), code);
     if (row.getBoolean(10)) {
       graph.node(Use.READ, CatalogGraph.FIELDS).use(Use.CALL, name);
     }

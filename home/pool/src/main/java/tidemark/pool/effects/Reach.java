@@ -10,10 +10,14 @@ import org.jspecify.annotations.Nullable;
 public final class Reach {
   private static final int MAX_WRITTEN = 64;
 
+  /** A routine, and a schema or a type by which it declares a variable. */
+  public record Declared(long routine, String name) {}
+
   final Set<Effect> effects = EnumSet.noneOf(Effect.class);
   final Set<String> written = new HashSet<>();
   final Set<String> settings = new HashSet<>();
   final Set<String> localSettings = new HashSet<>();
+  final Set<Declared> declared = new HashSet<>();
 
   public boolean has(Effect effect) {
     return effects.contains(effect);
@@ -36,7 +40,12 @@ public final class Reach {
     return Collections.unmodifiableSet(localSettings);
   }
 
+  public Set<Declared> declared() {
+    return Collections.unmodifiableSet(declared);
+  }
+
   public void add(Reach other) {
+    declared.addAll(other.declared);
     effects.addAll(other.effects);
     written.addAll(other.written);
     settings.addAll(other.settings);

@@ -127,7 +127,7 @@ final class TextScan {
       Declarations declared = new Declarations(scan.tokens);
       scan.addIf(!declared.usersTypes.isEmpty(), Effect.FIXES_TYPES);
       code.typeNames.addAll(declared.usersTypes);
-      declared.unqualified.forEach(type -> code.use(Use.DECLARE, type));
+      declared.roots.forEach(root -> code.use(Use.DECLARE, root));
     }
     // Which statements its callers have prepared is not known here.
     scan.giveUpIf(code.has(Effect.RUNS_PREPARED));

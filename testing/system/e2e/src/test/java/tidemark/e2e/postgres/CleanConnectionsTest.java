@@ -68,6 +68,15 @@ class CleanConnectionsTest {
             GRANT ALL ON item, item_id_seq, payroll.pay TO PUBLIC;
             CREATE FUNCTION top_pay() RETURNS int LANGUAGE plpgsql
               AS 'DECLARE i item%ROWTYPE; BEGIN RETURN (SELECT max(amount) FROM payroll.pay); END';
+            CREATE FUNCTION shaped() RETURNS text LANGUAGE plpgsql AS $$DECLARE p payroll.pay; BEGIN RETURN 'ran'; END$$;
+            CREATE FUNCTION payroll.inside() RETURNS text LANGUAGE plpgsql AS $$DECLARE p payroll.pay; BEGIN RETURN 'ran'; END$$;
+            CREATE FUNCTION payroll.behind() RETURNS text LANGUAGE plpgsql AS $$DECLARE p payroll.pay; BEGIN RETURN 'ran'; END$$;
+            CREATE FUNCTION payroll.stamp() RETURNS trigger LANGUAGE plpgsql AS $$DECLARE p payroll.pay; BEGIN RETURN NEW; END$$;
+            CREATE VIEW shown AS SELECT payroll.behind(); CREATE TABLE stamped (id text);
+            CREATE TRIGGER stamp BEFORE INSERT ON stamped FOR EACH ROW EXECUTE FUNCTION payroll.stamp();
+            GRANT SELECT ON shown TO PUBLIC; GRANT ALL ON stamped TO PUBLIC;
+            SET search_path = payroll;
+            CREATE FUNCTION public.on_path() RETURNS text LANGUAGE plpgsql AS $$DECLARE p pay; BEGIN RETURN 'ran'; END$$;
             CREATE SCHEMA acme; CREATE SCHEMA globex;
             CREATE TABLE acme.account (balance numeric(12, 0)); CREATE TABLE globex.account (balance numeric(12, 2));
             SET search_path = acme;
@@ -142,19 +151,46 @@ class CleanConnectionsTest {
     }
   }
 
-  @Test
-  @KnownBug(failsWith = "expected: <42501> but was: <ran>")
-  void aRoleRunsNoRoutineThatDeclaresATypeWhichItMayNotUse() throws Exception {
-    fronted.direct(
-        "CREATE FUNCTION shaped() RETURNS text LANGUAGE plpgsql AS $$DECLARE p payroll.pay; BEGIN RETURN 'ran'; END$$");
-    String request = "SET LOCAL ROLE %s; SELECT shaped()" + ELSEWHERE;
-    String answer = "";
-    // The traces of that migration can cost a connection for a while.
-    for (int i = 0; i < 100 && !answer.equals("ran"); i++) {
-      askOnce("web", request.formatted("staff"));
-      answer = askOnce("web", request.formatted("visitor"));
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT shaped() FROM pg_sleep(0)                | 42501
+          SELECT on_path() FROM pg_sleep(0)               | 42704
+          SELECT shown.* FROM shown, pg_sleep(0)          | 42501
+          INSERT INTO stamped VALUES ('ran') RETURNING id | 42501
+          """)
+  void aRoleRunsNoRoutineThatDeclaresATypeWhichItMayNotUse(String sql, String refusal)
+      throws Exception {
+    String request = "SET LOCAL ROLE %s; SET LOCAL search_path = public, payroll; " + sql;
+    awaitSharing("SELECT pg_backend_pid()");
+    for (int i = 0; i < 3; i++) {
+      assertEquals("ran", askOnce("web", request.formatted("staff")));
+      assertEquals(refusal, askOnce("web", request.formatted("visitor")));
     }
-    assertEquals("42501", answer);
+  }
+
+  @Test
+  void aRoutineThatNoSuchRoleCanRunCostsNoBackend() throws Exception {
+    awaitSharing("SELECT payroll.inside() || pg_backend_pid()");
+  }
+
+  @Test
+  void norDoesAnyRoutineOfAnOwnerWhoHasNoOtherRole() throws Exception {
+    String sql = "SELECT shaped() || pg_backend_pid()";
+    Eventually.expect(
+        "two sessions on one backend", () -> askOnce("app", sql).equals(askOnce("app", sql)));
+  }
+
+  /** The traces of an earlier test's migration can cost a connection for a while. */
+  private static void awaitSharing(String sql) throws Exception {
+    Eventually.expect(
+        "two sessions on one backend",
+        () -> {
+          String first = askOnce("web", sql);
+          return !first.equals("42501") && first.equals(askOnce("web", sql));
+        });
   }
 
   @Test
