@@ -36,20 +36,28 @@ public final class HostWatch implements AutoCloseable {
 
   private static final Duration FIRST_LOOK = Duration.ofSeconds(3);
 
-  /**
-   * The control file's timeline would trail a promotion by a checkpoint. Any role sees that a WAL
-   * sender exists, and that one for a standby has no database.
-   */
-  private static final String LOOK =
+  /** The control file's timeline would trail a promotion by a checkpoint. */
+  private static final String TIMELINE_AND_SLOT =
       """
       SELECT CASE WHEN pg_is_in_recovery() THEN 0
         ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END,
-        count(*), count(*) FILTER (WHERE a.application_name NOT LIKE '%backup%'),
         EXISTS (SELECT FROM pg_replication_slots WHERE (SELECT NOT pg_is_in_recovery())
           AND database = current_database() AND slot_name = 'tidemark_' || datoid)
+      """;
+
+  /** Any role sees that a WAL sender exists, and that one for a standby has no database. */
+  private static final String LOOK =
+      TIMELINE_AND_SLOT
+          + """
+      , count(*), count(*) FILTER (WHERE a.application_name NOT LIKE '%backup%')
       FROM pg_stat_get_wal_senders() s, pg_stat_get_activity(s.pid) a
       WHERE (SELECT NOT pg_is_in_recovery()) AND a.datid IS NULL
       """;
+
+  /** For a role that may not count senders. With none, a host that refuses us casts doubt. */
+  private static final String BARE_LOOK = TIMELINE_AND_SLOT + ", 0, 0";
+
+  private static final String DENIED = "42501";
 
   /** Tools that check on a server connect as a replica does, but only for a moment. */
   private static final Duration STEADY = Duration.ofSeconds(1);
@@ -65,13 +73,14 @@ public final class HostWatch implements AutoCloseable {
   private record Look(long timeline, int followers, int replicas, boolean hasSlot) {
     static Look read(ResultSet row) throws SQLException {
       return new Look(
-          row.getLong(1), (int) row.getLong(2), (int) row.getLong(3), row.getBoolean(4));
+          row.getLong(1), (int) row.getLong(3), (int) row.getLong(4), row.getBoolean(2));
     }
   }
 
   private final PostgresUrl url;
   private final ScheduledExecutorService threads;
   private final AtomicInteger unseen;
+  private volatile boolean areSendersHidden;
 
   /** The run of a server to which the newest connection to each host has led. */
   private final Map<Host, String> newest = new ConcurrentHashMap<>();
@@ -102,17 +111,10 @@ public final class HostWatch implements AutoCloseable {
     }
   }
 
-  /** Only a new connection shows where a name or an address leads now. */
   private void redial() {
-    try {
+    try (AddressWatch address = new AddressWatch(url)) {
       while (true) {
-        try (Link link = Link.open(url)) {
-          url.succession().onReached(link.primary());
-          link.hangUp();
-        } catch (SQLException e) {
-          LOG.debug("Cannot reach {}", url, e);
-          url.succession().onReached("");
-        }
+        address.dial();
         hasDialled.complete(true);
         url.machine().sleep(REDIAL_PERIOD);
       }
@@ -156,7 +158,7 @@ public final class HostWatch implements AutoCloseable {
           // The name of a host that has been replaced may come to stand for another server.
           for (boolean isWorthKeeping = true; isWorthKeeping; isFirst = false) {
             standby.beginLook();
-            Look look = link.one(LOOK, Look::read);
+            Look look = look(link);
             long timeline = look.timeline;
             if (timeline != 0) {
               Reign reign = new Reign(system, timeline);
@@ -184,7 +186,11 @@ public final class HostWatch implements AutoCloseable {
           standby.endLook(false);
         } catch (SQLException e) {
           LOG.debug("Cannot watch {}", host, e);
-          url.succession().onLook(host, !isLetIn && isRefusal(e) ? Succession.Role.HIDDEN : null);
+          if (isLetIn && DENIED.equals(e.getSQLState())) {
+            url.succession().onDenied(host, Link.describe(e));
+          } else {
+            url.succession().onLook(host, !isLetIn && isRefusal(e) ? Succession.Role.HIDDEN : null);
+          }
           standby.endLook(false);
           noteLook(isFirst);
           isFirst = false;
@@ -196,8 +202,23 @@ public final class HostWatch implements AutoCloseable {
     }
   }
 
+  private Look look(Link link) throws SQLException {
+    if (!areSendersHidden) {
+      try {
+        return link.one(LOOK, Look::read);
+      } catch (SQLException e) {
+        if (!DENIED.equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+    }
+    Look bare = link.one(BARE_LOOK, Look::read);
+    areSendersHidden = true;
+    return bare;
+  }
+
   /** Whether it is the word of a server that is neither starting nor stopping, or of its TLS. */
-  private static boolean isRefusal(SQLException failure) {
+  static boolean isRefusal(SQLException failure) {
     String state = failure.getSQLState();
     // The driver gives 08004 if it lacks the password that is asked for, or is refused TLS.
     return state != null
@@ -213,7 +234,7 @@ public final class HostWatch implements AutoCloseable {
     }
     String message = String.valueOf(failure.getMessage());
     return failure instanceof CertificateException
-        || message.contains("HostnameVerifier")
+        || message.contains("hostnameverifier")
         || message.contains("Received fatal alert")
         || isAboutCertificate(failure.getCause());
   }
@@ -227,7 +248,7 @@ public final class HostWatch implements AutoCloseable {
   }
 
   /** Where a role may not ask, all hosts are taken to be of one system. */
-  private static long system(Link link) throws SQLException {
+  static long system(Link link) throws SQLException {
     return link.one(
             "SELECT has_function_privilege('pg_control_system()', 'EXECUTE')",
             row -> row.getBoolean(1))

@@ -172,7 +172,8 @@ public final class Link implements AutoCloseable {
       Map.Entry<String, Long> found = startAndTimeline();
       if (found.getValue() != 0) {
         primary = found.getKey();
-        url.succession().onDialled(host, primary, found.getValue(), url.machine().nowNanos());
+        Succession.Reign reign = new Succession.Reign(HostWatch.system(this), found.getValue());
+        url.succession().onDialled(host, primary, reign, url.machine().nowNanos());
       }
       if (!primary.isEmpty()
           && !url.succession().identify(this, primary, url.machine().nowNanos())) {

@@ -54,7 +54,7 @@ public final class Succession {
   /** Names are cached, so for a while a moved one may lead to either server. */
   private static final long DISPLACED_NANOS = TimeUnit.SECONDS.toNanos(60);
 
-  private record Dialled(String server, long timeline, long nanos) {}
+  private record Dialled(String server, Reign reign, long nanos) {}
 
   /** The server is empty until it is known. */
   private record Use(Host host, String server, Runnable end) {}
@@ -87,6 +87,9 @@ public final class Succession {
 
   private volatile String reachedServer = "";
   private boolean hasLearned;
+
+  /** What each host has said that lets the watch in, but refuses its query. */
+  private final Map<Host, String> denials = new HashMap<>();
 
   private final Followers followers = new Followers();
 
@@ -167,7 +170,7 @@ public final class Succession {
   }
 
   public synchronized boolean allows(Host host) {
-    return isLatest(host) && rival(host) == null;
+    return !denials.containsKey(host) && isLatest(host) && rival(host) == null;
   }
 
   private boolean isLatest(Host host) {
@@ -223,6 +226,11 @@ public final class Succession {
   /** Why a primary that runs is not used; null if there is no such one. */
   public synchronized @Nullable String objection() {
     String why = null;
+    for (Map.Entry<Host, String> denial : denials.entrySet()) {
+      why =
+          "%s is not used, since home cannot watch it for a failover: %s. Grant its role that right"
+              .formatted(denial.getKey(), denial.getValue());
+    }
     for (Host host : withRole(Role.PRIMARY)) {
       Host rival = rival(host);
       Host ruler = isIncumbent(host) ? null : ruler(host);
@@ -297,17 +305,21 @@ public final class Succession {
 
   /**
    * Notes where a new connection to a host has led, and ends those that are on a server which is
-   * not to be used. A lower timeline is that of a former primary, to which the host has strayed.
+   * not to be used. A lower timeline may be that of a former primary, to which the host has
+   * strayed, or that of a restored one, to which it has moved. So the higher is used only if it is
+   * dialled again.
    */
-  void onDialled(Host host, String server, long timeline, long nowNanos) {
+  void onDialled(Host host, String server, Reign reign, long nowNanos) {
     List<Use> ended = new ArrayList<>();
     synchronized (this) {
       displaced.values().removeIf(since -> nowNanos - since > DISPLACED_NANOS);
-      Dialled now = new Dialled(server, timeline, nowNanos);
+      Dialled now = new Dialled(server, reign, nowNanos);
       Dialled last = servers.getOrDefault(host, now);
       boolean isOther = !last.server.equals(server);
-      if (isOther && timeline < last.timeline && nowNanos - last.nanos < DISPLACED_NANOS) {
-        displaced.putIfAbsent(server, nowNanos);
+      if (isOther && last.reign.follows(reign) && nowNanos - last.nanos < DISPLACED_NANOS) {
+        if (displaced.putIfAbsent(server, nowNanos) == null) {
+          uses.values().removeIf(use -> use.host.equals(host) && ended.add(use));
+        }
       } else {
         if (isOther) {
           LOG.info("{} has restarted, or now leads to another server", host);
@@ -316,6 +328,16 @@ public final class Succession {
         servers.put(host, now);
       }
       uses.values().removeIf(use -> displaced.containsKey(use.server) && ended.add(use));
+    }
+    ended.forEach(use -> use.end.run());
+  }
+
+  /** Ends the use of a server to which its host no longer leads. */
+  void onLeft(String server, long nowNanos) {
+    List<Use> ended = new ArrayList<>();
+    synchronized (this) {
+      displaced.put(server, nowNanos);
+      uses.values().removeIf(use -> use.server.equals(server) && ended.add(use));
     }
     ended.forEach(use -> use.end.run());
   }
@@ -330,6 +352,7 @@ public final class Succession {
       Map<Host, Past> before = pasts();
       followers.onLook(host, found.streamingStandbys);
       watched.put(host, found);
+      denials.remove(host);
       boolean isPromoted = roles.put(host, Role.PRIMARY) == Role.STANDBY;
       Host successor = successors.get(host);
       if (!found.reign.equals(reigns.get(host))) {
@@ -401,10 +424,19 @@ public final class Succession {
   void onLook(Host host, @Nullable Role role) {
     synchronized (this) {
       roles.compute(host, (_, _) -> role);
+      denials.remove(host);
     }
     if (role != Role.STANDBY) {
       endForbiddenUses();
     }
+  }
+
+  void onDenied(Host host, String error) {
+    synchronized (this) {
+      roles.put(host, Role.HIDDEN);
+      denials.put(host, error);
+    }
+    endForbiddenUses();
   }
 
   private void endForbiddenUses() {

@@ -225,9 +225,13 @@ class SuccessionTest {
   private final List<String> ended = new ArrayList<>();
 
   private boolean dial(String server, long timeline) {
+    return dial(server, new Reign(1, timeline));
+  }
+
+  private boolean dial(String server, Reign reign) {
     Object connection = new Object();
     succession.enter(connection, A, () -> ended.add(server));
-    succession.onDialled(A, server, timeline, 0);
+    succession.onDialled(A, server, reign, 0);
     return succession.identify(connection, server, 0);
   }
 
@@ -239,11 +243,19 @@ class SuccessionTest {
   }
 
   @Test
-  void aHostThatStraysToAFormerPrimaryKeepsItsServer() {
+  void aHostThatLeadsToALowerTimelineKeepsItsServerOnlyIfItLeadsThereAgain() {
     assertTrue(dial("real", 2));
     assertFalse(dial("former", 1));
+    assertEquals(List.of("real", "former"), ended);
     assertTrue(dial("real", 2));
-    assertEquals(List.of(), ended);
+    assertFalse(dial("former", 1));
+    assertEquals(List.of("real", "former"), ended);
+  }
+
+  @Test
+  void aHostThatMovesToAnotherSystemIsFollowedWhateverItsTimeline() {
+    assertTrue(dial("blue", new Reign(1, 2)) && dial("green", new Reign(7, 1)));
+    assertEquals(List.of("blue"), ended);
   }
 
   @Test

@@ -155,6 +155,42 @@ class FormerPrimaryTest extends MirrorTest {
   }
 
   @Test
+  void isLeftOnceItsAddressLeadsToAServerThatRefusesUsButNotForRefusingUsItself() throws Exception {
+    discardServerAfterwards();
+    Postgres standby = closing(server.startStandby());
+    MovingAddress address = closing(new MovingAddress(server.port()));
+    PostgresUrl url = url().at(List.of(new PostgresUrl.Host("127.0.0.1", address.port())));
+    closing(new HostWatch(url));
+    Link link = closing(Link.open(url));
+    Wait.until("a dial", () -> !url.succession().reachedServer().isEmpty());
+    administer("ALTER ROLE app NOLOGIN");
+    Wait.until("a refusal", () -> url.succession().reachedServer().isEmpty());
+    link.execute("SELECT pg_sleep(3)");
+
+    standby.promote();
+    address.moveTo(standby.port());
+    Wait.until("the old server to be left", () -> link.jdbc().isClosed());
+  }
+
+  @Test
+  void isLeftByARoleThatMayNotCountSendersAndNotUsedByOneThatCannotWatch() throws Exception {
+    discardServerAfterwards();
+    Client owner = connect("tidemark");
+    owner.run("REVOKE EXECUTE ON FUNCTION pg_stat_get_wal_senders, pg_walfile_name FROM PUBLIC");
+    Postgres standby = closing(server.startStandby());
+    PostgresUrl url = url(standby);
+    closing(new HostWatch(url));
+    String why = assertThrows(SQLException.class, () -> Link.open(url)).getMessage();
+    assertTrue(why.contains("pg_walfile_name"), why);
+
+    owner.run("GRANT EXECUTE ON FUNCTION pg_walfile_name TO app");
+    Wait.until("the primary", () -> url.succession().objection() == null);
+    Link.open(url).close();
+    standby.promote();
+    Wait.until("the promotion", () -> !url.succession().allows(url.hosts().getFirst()));
+  }
+
+  @Test
   @KnownBug(failsWith = "the old primary is still used")
   void isNotUsedWhenItsSuccessorWasNeverInReach() throws Exception {
     discardServerAfterwards();

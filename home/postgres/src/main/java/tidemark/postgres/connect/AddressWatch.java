@@ -1,0 +1,80 @@
+package tidemark.postgres.connect;
+
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.jdbc.PgStatement;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds where a URL's name or address leads now, which only a new connection shows. One thread uses
+ * it.
+ */
+final class AddressWatch implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AddressWatch.class);
+  private static final String CANCELLED = "57014";
+  private static final int CANCEL_AFTER_MILLIS = 50;
+
+  private final PostgresUrl url;
+
+  /** To the server that last let us in. */
+  private @Nullable Link last;
+
+  AddressWatch(PostgresUrl url) {
+    this.url = url;
+  }
+
+  void dial() {
+    try {
+      Link link = Link.open(url);
+      close();
+      last = link;
+      url.succession().onReached(link.primary());
+    } catch (SQLException e) {
+      LOG.debug("Cannot reach {}", url, e);
+      url.succession().onReached("");
+      // A server that is short of connections may be too busy for the test.
+      boolean isRefused =
+          HostWatch.isRefusal(e) && !String.valueOf(e.getSQLState()).startsWith("53");
+      if (isRefused
+          && last != null
+          && !last.primary().isEmpty()
+          && missesCancel(last)
+          && missesCancel(last)) {
+        LOG.warn("{} now leads to another server, which says: {}", url, Link.describe(e));
+        url.succession().onLeft(last.primary(), url.machine().nowNanos());
+        close();
+      }
+    }
+  }
+
+  /**
+   * A server that refuses a login does not say which it is. But a cancel needs no login, and goes
+   * to the address, so it arrives only if that still leads to the link's server.
+   */
+  private boolean missesCancel(Link link) {
+    try (Statement statement = link.jdbc().createStatement()) {
+      statement.unwrap(PgStatement.class).setQueryTimeoutMs(CANCEL_AFTER_MILLIS);
+      statement.execute("SELECT pg_sleep(0.75)");
+      return true;
+    } catch (SQLException e) {
+      if (!CANCELLED.equals(e.getSQLState())) {
+        close();
+      }
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {
+    if (last != null) {
+      try (Link link = last) {
+        link.hangUp();
+      } catch (SQLException e) {
+        LOG.debug("Cannot hang up on {}", url, e);
+      }
+      last = null;
+    }
+  }
+}
