@@ -6,8 +6,8 @@
 
 **Cause.** A host whose query failed counted as dead. With no host known as a primary, every one was allowed.
 
-**Fix.** The watch does without the senders if it may not count them, and then takes none to be streaming. A host that refuses the rest of the query is not used, and the error names the function. `postgres check` gives the same error.
+**Fix.** The watch [no longer counts senders](bug-hidden-promotion.md). A host that refuses its query counts as one that refuses the login, and the error names the function. `postgres check` gives the same error.
 
 **Cost.** A URL with several hosts now needs `pg_walfile_name`, `pg_current_wal_lsn` and `pg_is_in_recovery`, which every role has unless they were revoked.
 
-**Test.** `FormerPrimaryTest.isLeftByARoleThatMayNotCountSendersAndNotUsedByOneThatCannotWatch`.
+**Test.** `FormerPrimaryTest.isNotUsedByARoleThatCannotWatch`.

@@ -6,14 +6,14 @@
 
 **Cause.** The driver reports a bad certificate as a lost connection, so that host counted as dead. And WAL senders were only counted, so any replica made up the number.
 
-**Fix.** A failure that is about a certificate, on either side, now counts as a refusal. And `Followers` remembers how many more senders a primary has had than the listed hosts could explain. That many must stream as well while a host refuses home.
+**Fix.** A failure that is about a certificate, on either side, now counts as a refusal. And while a listed host refuses home, no other is used, unless it is a former primary, which is often fenced in that way.
 
-We first thought of noticing any fall in the count. By reasoning, that stops a primary for good whenever a base backup ends, a tool checks on the server, or another listed standby dies. So only a surplus counts, and only one that has lasted a second, among senders whose
-name does not say `backup`.
+We first kept the count, and remembered how many more senders a primary had had than the listed hosts could explain. That failed for a home node which started after the promotion, and for a replica that came later.
+Either shows one sender and one host that refuses home, just as if that host streamed. A role without `pg_read_all_stats` cannot match senders to hosts, and behind a proxy nobody can. Since the count proves nothing, we deleted it.
 
-**Cost.** While a listed host refuses home, the loss of an unlisted replica fails statements too, until it is back or the login is mended. Nothing changes while every listed host lets home in.
+The fix for TLS then lost the case of a wrong name for a while, since the driver's message has the verifier's class in it, which had changed. The test caught that.
 
-**What has no fix.** A home node that starts after the promotion sees one sender and one host that refuses it, exactly as it would if that host streamed and there were no other replica. A server tells nothing of its state before the login. Addresses would
-tell them apart only for a role with `pg_read_all_stats`, and not behind a proxy or on one machine.
+**Cost.** A listed standby that refuses home's login, even for lack of connections, fails all statements until it lets home in, is stopped or is taken out of the URL. The error quotes it. Home keeps its connection to a standby, so only a restart of either brings that about.
+Unlike [silence](bug-successor-out-of-reach.md#what-has-no-fix), a refusal does not come of losing a machine.
 
-**Tests.** `FormerPrimaryTest.isNotUsedOnceAStandbyWhoseCertificateWeRejectHasLeftIt` and `SuccessionTest.aReplicaThatTheUrlDoesNotListDoesNotStandInForAHostThatTurnsUsAway`.
+**Tests.** In `FormerPrimaryTest`, `isNotUsedBesideAStandbyWhoseCertificateWeReject` and `isNotUsedWhileItsSuccessorTurnsUsAwayThoughAnotherReplicaStreams`, and `SuccessionTest.noOtherHostIsUsedWhileOneTurnsUsAway`.

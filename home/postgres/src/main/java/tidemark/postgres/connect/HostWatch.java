@@ -1,12 +1,10 @@
 package tidemark.postgres.connect;
 
 import java.security.cert.CertificateException;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
@@ -37,7 +35,7 @@ public final class HostWatch implements AutoCloseable {
   private static final Duration FIRST_LOOK = Duration.ofSeconds(3);
 
   /** The control file's timeline would trail a promotion by a checkpoint. */
-  private static final String TIMELINE_AND_SLOT =
+  private static final String LOOK =
       """
       SELECT CASE WHEN pg_is_in_recovery() THEN 0
         ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END,
@@ -45,22 +43,7 @@ public final class HostWatch implements AutoCloseable {
           AND database = current_database() AND slot_name = 'tidemark_' || datoid)
       """;
 
-  /** Any role sees that a WAL sender exists, and that one for a standby has no database. */
-  private static final String LOOK =
-      TIMELINE_AND_SLOT
-          + """
-      , count(*), count(*) FILTER (WHERE a.application_name NOT LIKE '%backup%')
-      FROM pg_stat_get_wal_senders() s, pg_stat_get_activity(s.pid) a
-      WHERE (SELECT NOT pg_is_in_recovery()) AND a.datid IS NULL
-      """;
-
-  /** For a role that may not count senders. With none, a host that refuses us casts doubt. */
-  private static final String BARE_LOOK = TIMELINE_AND_SLOT + ", 0, 0";
-
   private static final String DENIED = "42501";
-
-  /** Tools that check on a server connect as a replica does, but only for a moment. */
-  private static final Duration STEADY = Duration.ofSeconds(1);
 
   private static final Duration CHORE_PERIOD = Duration.ofSeconds(1);
 
@@ -70,17 +53,11 @@ public final class HostWatch implements AutoCloseable {
   }
 
   /** A standby has the timeline 0. */
-  private record Look(long timeline, int followers, int replicas, boolean hasSlot) {
-    static Look read(ResultSet row) throws SQLException {
-      return new Look(
-          row.getLong(1), (int) row.getLong(3), (int) row.getLong(4), row.getBoolean(2));
-    }
-  }
+  private record Look(long timeline, boolean hasSlot) {}
 
   private final PostgresUrl url;
   private final ScheduledExecutorService threads;
   private final AtomicInteger unseen;
-  private volatile boolean areSendersHidden;
 
   /** The run of a server to which the newest connection to each host has led. */
   private final Map<Host, String> newest = new ConcurrentHashMap<>();
@@ -153,27 +130,23 @@ public final class HostWatch implements AutoCloseable {
           long system = system(link);
           String server = link.serverStart();
           newest.put(host, server);
-          int replicas = -1;
-          long replicasNanos = 0;
+          boolean isNew = true;
           // The name of a host that has been replaced may come to stand for another server.
           for (boolean isWorthKeeping = true; isWorthKeeping; isFirst = false) {
             standby.beginLook();
-            Look look = look(link);
+            Look look = link.one(LOOK, row -> new Look(row.getLong(1), row.getBoolean(2)));
             long timeline = look.timeline;
             if (timeline != 0) {
               Reign reign = new Reign(system, timeline);
-              url.succession()
-                  .onPrimary(host, new Primary(server, reign, look.followers, look.hasSlot));
-              if (look.replicas != replicas) {
-                replicas = look.replicas;
-                replicasNanos = url.machine().nowNanos();
-              } else if (url.machine().nowNanos() - replicasNanos > STEADY.toNanos()) {
-                url.succession().onSteadyFollowers(host, replicas, Set.copyOf(url.hosts()).size());
-              }
+              url.succession().onPrimary(host, new Primary(server, reign, look.hasSlot));
             } else {
               url.succession().onLook(host, Succession.Role.STANDBY);
+              if (isNew) {
+                url.succession().onStandbyDialled(host);
+              }
             }
-            standby.endLook(timeline == 0 || url.succession().hasHiddenHost());
+            isNew = false;
+            standby.endLook(timeline == 0);
             noteLook(isFirst);
             if (timeline == 0 && url.machine().nowNanos() - choreNanos > CHORE_PERIOD.toNanos()) {
               choreNanos = url.machine().nowNanos();
@@ -186,10 +159,10 @@ public final class HostWatch implements AutoCloseable {
           standby.endLook(false);
         } catch (SQLException e) {
           LOG.debug("Cannot watch {}", host, e);
-          if (isLetIn && DENIED.equals(e.getSQLState())) {
-            url.succession().onDenied(host, Link.describe(e));
+          if (isLetIn ? DENIED.equals(e.getSQLState()) : isRefusal(e)) {
+            url.succession().onRefused(host, Link.describe(e));
           } else {
-            url.succession().onLook(host, !isLetIn && isRefusal(e) ? Succession.Role.HIDDEN : null);
+            url.succession().onLook(host, null);
           }
           standby.endLook(false);
           noteLook(isFirst);
@@ -200,21 +173,6 @@ public final class HostWatch implements AutoCloseable {
     } catch (InterruptedException _) {
       standby.endLook(false);
     }
-  }
-
-  private Look look(Link link) throws SQLException {
-    if (!areSendersHidden) {
-      try {
-        return link.one(LOOK, Look::read);
-      } catch (SQLException e) {
-        if (!DENIED.equals(e.getSQLState())) {
-          throw e;
-        }
-      }
-    }
-    Look bare = link.one(BARE_LOOK, Look::read);
-    areSendersHidden = true;
-    return bare;
   }
 
   /** Whether it is the word of a server that is neither starting nor stopping, or of its TLS. */

@@ -174,6 +174,8 @@ public final class Link implements AutoCloseable {
         primary = found.getKey();
         Succession.Reign reign = new Succession.Reign(HostWatch.system(this), found.getValue());
         url.succession().onDialled(host, primary, reign, url.machine().nowNanos());
+      } else {
+        url.succession().onStandbyDialled(host);
       }
       if (!primary.isEmpty()
           && !url.succession().identify(this, primary, url.machine().nowNanos())) {

@@ -5,10 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/**
- * Lets any thread have one host looked at now, for as long as it answers and can tell of a
- * promotion. That is a standby, or the primary of one that cannot be asked.
- */
+/** Lets any thread have one host looked at now, for as long as it answers and is a standby. */
 final class Standby {
   /** One that takes longer counts as out of reach, until it answers. */
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(1);

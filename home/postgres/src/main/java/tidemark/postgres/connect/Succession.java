@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,8 +25,8 @@ import tidemark.postgres.connect.PostgresUrl.Host;
  * <p>A copy that is started as a primary has no later timeline, and looks just like the real one.
  * So a host takes over only with some sign that it has the right: see {@link #mayBegin}.
  *
- * <p>A host that runs but turns the watch away could be that successor. So a primary is then used
- * only while enough standbys stream from it for that host to be among them.
+ * <p>A host that runs but turns the watch away could be that successor. So no other is used until
+ * it lets the watch in.
  *
  * <p>A host's name or address may also be moved to another server, while connections to the old one
  * live on. Those are closed once a new connection has shown that. Thread-safe.
@@ -46,7 +47,7 @@ public final class Succession {
    * @param server its run
    * @param hasSlot whether it has Tidemark's, which no base backup and no rewound server does
    */
-  record Primary(String server, Reign reign, int streamingStandbys, boolean hasSlot) {}
+  record Primary(String server, Reign reign, boolean hasSlot) {}
 
   /** What is to outlast a restart about a host that has been a primary. */
   record Past(Reign reign, @Nullable Host successor) {}
@@ -62,12 +63,10 @@ public final class Succession {
   /** As each host was when it was last seen as a primary, so that an outage revives nobody. */
   private final Map<Host, Reign> reigns = new HashMap<>();
 
-  /** What a look has found a host to be. One that is down or silent has none. */
+  /** What a look has found a host to be. One that is down, silent or refuses us has none. */
   enum Role {
     PRIMARY,
-    STANDBY,
-    /** Its server has refused the login. */
-    HIDDEN
+    STANDBY
   }
 
   /** In the order in which they came within reach. */
@@ -88,10 +87,8 @@ public final class Succession {
   private volatile String reachedServer = "";
   private boolean hasLearned;
 
-  /** What each host has said that lets the watch in, but refuses its query. */
-  private final Map<Host, String> denials = new HashMap<>();
-
-  private final Followers followers = new Followers();
+  /** What each host has said that runs, but refuses the watch's login or its query. */
+  private final Map<Host, String> refusals = new LinkedHashMap<>();
 
   private final Map<Object, Use> uses = new LinkedHashMap<>();
 
@@ -170,7 +167,7 @@ public final class Succession {
   }
 
   public synchronized boolean allows(Host host) {
-    return !denials.containsKey(host) && isLatest(host) && rival(host) == null;
+    return isLatest(host) && rival(host) == null;
   }
 
   private boolean isLatest(Host host) {
@@ -201,35 +198,24 @@ public final class Succession {
         || (there != null && watched.containsKey(one) && seen(one).server.equals(there.server));
   }
 
-  /** A hidden host that may have taken over from this one; null if there is none. */
+  /** A host that refuses the watch, and may have taken over from this one; null if none does. */
   private @Nullable Host rival(Host host) {
-    Host hidden = null;
-    int expected = 0;
-    for (Map.Entry<Host, Role> other : roles.entrySet()) {
-      boolean isPredecessor = successors.containsKey(other.getKey());
-      if (other.getValue() == Role.STANDBY) {
-        expected++;
-      } else if (other.getValue() == Role.HIDDEN
-          && !other.getKey().equals(host)
-          && !isPredecessor) {
-        expected++;
-        hidden = other.getKey();
+    for (Host other : refusals.keySet()) {
+      // A former primary is often fenced in that way.
+      if (!other.equals(host) && !successors.containsKey(other)) {
+        return other;
       }
     }
-    return followers.mayInclude(host, expected) ? null : hidden;
-  }
-
-  synchronized boolean hasHiddenHost() {
-    return roles.containsValue(Role.HIDDEN);
+    return null;
   }
 
   /** Why a primary that runs is not used; null if there is no such one. */
   public synchronized @Nullable String objection() {
     String why = null;
-    for (Map.Entry<Host, String> denial : denials.entrySet()) {
-      why =
-          "%s is not used, since home cannot watch it for a failover: %s. Grant its role that right"
-              .formatted(denial.getKey(), denial.getValue());
+    for (Host host : refusals.keySet()) {
+      if (rival(host) != null) {
+        why = "%s does not let home watch for a failover: %s".formatted(host, refusals.get(host));
+      }
     }
     for (Host host : withRole(Role.PRIMARY)) {
       Host rival = rival(host);
@@ -243,8 +229,8 @@ public final class Succession {
             "%s is not used, since %s has replaced it. To go back to it, restart home with a URL that does not list the latter"
                 .formatted(host, ruler);
       } else if (rival != null) {
-        return "%s may have taken over from %s, since it refuses Tidemark's login and a standby has stopped streaming. Let that login in, or take it out of the URL"
-            .formatted(rival, host);
+        return "%s may have taken over from %s, and does not let home ask: %s. Mend that, or take it out of the URL"
+            .formatted(rival, host, refusals.get(rival));
       }
     }
     return why;
@@ -332,14 +318,17 @@ public final class Succession {
     ended.forEach(use -> use.end.run());
   }
 
+  /** A host that has moved to a standby is about to have it promoted, so its primary is left. */
+  void onStandbyDialled(Host host) {
+    end(use -> use.host.equals(host) && !use.server.isEmpty());
+  }
+
   /** Ends the use of a server to which its host no longer leads. */
   void onLeft(String server, long nowNanos) {
-    List<Use> ended = new ArrayList<>();
     synchronized (this) {
       displaced.put(server, nowNanos);
-      uses.values().removeIf(use -> use.server.equals(server) && ended.add(use));
     }
-    ended.forEach(use -> use.end.run());
+    end(use -> use.server.equals(server));
   }
 
   public synchronized void leave(Object connection) {
@@ -350,9 +339,8 @@ public final class Succession {
     boolean isChanged;
     synchronized (this) {
       Map<Host, Past> before = pasts();
-      followers.onLook(host, found.streamingStandbys);
       watched.put(host, found);
-      denials.remove(host);
+      refusals.remove(host);
       boolean isPromoted = roles.put(host, Role.PRIMARY) == Role.STANDBY;
       Host successor = successors.get(host);
       if (!found.reign.equals(reigns.get(host))) {
@@ -396,7 +384,6 @@ public final class Succession {
   private void begin(Host host, boolean isPromoted) {
     reigns.put(host, seen(host).reign);
     successors.remove(host);
-    followers.forget(host);
     noteSuccessors();
     // A standby that has missed a promotion or an upgrade gets no timeline that shows it.
     if (isPromoted && isIncumbent(host)) {
@@ -415,34 +402,32 @@ public final class Succession {
     }
   }
 
-  /** So many replicas have streamed from a primary for a while, with no backup among them. */
-  synchronized void onSteadyFollowers(Host host, int count, int listedHosts) {
-    boolean isExact = roles.size() == listedHosts && !hasHiddenHost();
-    followers.onSurplus(host, count - (listedHosts - withRole(Role.PRIMARY).size()), isExact);
-  }
-
   void onLook(Host host, @Nullable Role role) {
     synchronized (this) {
       roles.compute(host, (_, _) -> role);
-      denials.remove(host);
+      refusals.remove(host);
     }
     if (role != Role.STANDBY) {
       endForbiddenUses();
     }
   }
 
-  void onDenied(Host host, String error) {
+  void onRefused(Host host, String error) {
     synchronized (this) {
-      roles.put(host, Role.HIDDEN);
-      denials.put(host, error);
+      roles.remove(host);
+      refusals.put(host, error);
     }
     endForbiddenUses();
   }
 
   private void endForbiddenUses() {
+    end(use -> !allows(use.host));
+  }
+
+  private void end(Predicate<Use> isOver) {
     List<Use> ended = new ArrayList<>();
     synchronized (this) {
-      uses.values().removeIf(use -> !allows(use.host) && ended.add(use));
+      uses.values().removeIf(use -> isOver.test(use) && ended.add(use));
     }
     ended.forEach(use -> use.end.run());
   }

@@ -37,11 +37,11 @@ class SuccessionTest {
   }
 
   private void see(Host host, String server, long system, long timeline) {
-    succession.onPrimary(host, new Primary(server, new Reign(system, timeline), 0, false));
+    succession.onPrimary(host, new Primary(server, new Reign(system, timeline), false));
   }
 
   private void seeWithSlot(Host host, String server, long system, long timeline) {
-    succession.onPrimary(host, new Primary(server, new Reign(system, timeline), 0, true));
+    succession.onPrimary(host, new Primary(server, new Reign(system, timeline), true));
   }
 
   private void assertUsed(Host host) {
@@ -77,7 +77,7 @@ class SuccessionTest {
   @CsvSource({"1, 1, false", "1, 1, true", "9, 2, false"})
   void aCopyThatHasRunBesideThePrimaryNeverTakesOver(long system, long timeline, boolean hasSlot)
       throws IOException {
-    Primary copy = new Primary("b", new Reign(system, timeline), 0, hasSlot);
+    Primary copy = new Primary("b", new Reign(system, timeline), hasSlot);
     seeWithSlot(A, "a", 1, 1);
     succession.onPrimary(B, copy);
     assertUsed(A);
@@ -166,22 +166,18 @@ class SuccessionTest {
   }
 
   @Test
-  void aReplicaThatTheUrlDoesNotListDoesNotStandInForAHostThatTurnsUsAway() {
+  void noOtherHostIsUsedWhileOneTurnsUsAway() {
     succession.onLook(B, Role.STANDBY);
-    stream(3);
-    stream(2);
-    succession.onLook(B, Role.HIDDEN);
-    stream(2);
+    seeWithSlot(A, "a", 1, 1);
+    succession.onRefused(A, "too many connections");
     assertUsed(A);
-    stream(1);
+    succession.onRefused(B, "wrong password");
+    assertFalse(succession.allows(A) || succession.allows(B));
+    assertTrue(succession.objection().contains("wrong password"), succession.objection());
+    seeWithSlot(A, "a", 1, 1);
     assertFalse(succession.allows(A));
     succession.onLook(B, Role.STANDBY);
     assertUsed(A);
-  }
-
-  private void stream(int replicas) {
-    succession.onPrimary(A, new Primary("a", new Reign(1, 1), replicas, true));
-    succession.onSteadyFollowers(A, replicas, 2);
   }
 
   @Test
@@ -200,7 +196,7 @@ class SuccessionTest {
   void aFormerPrimaryThatTurnsUsAwayCastsNoDoubt() {
     see(A, "a", 1, 1);
     see(B, "b", 1, 2);
-    succession.onLook(A, Role.HIDDEN);
+    succession.onRefused(A, "no entry");
     assertUsed(B);
   }
 

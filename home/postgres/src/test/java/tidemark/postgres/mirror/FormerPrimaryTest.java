@@ -55,29 +55,42 @@ class FormerPrimaryTest extends MirrorTest {
   }
 
   @Test
-  void isNotUsedOnceAStandbyThatTurnsUsAwayHasLeftIt() throws Exception {
+  void isNotUsedWhileItsSuccessorTurnsUsAwayThoughAnotherReplicaStreams() throws Exception {
     discardServerAfterwards();
     Postgres standby = closing(server.startStandby());
+    standby.promote();
     standby.stop();
     Files.writeString(standby.data().resolve("pg_hba.conf"), "host all all 127.0.0.1/32 reject\n");
     standby.resume();
-    Wait.until("the standby", () -> "1".equals(app.select(SENDERS)));
+    closing(server.startStandby());
+    Wait.until("the other replica", () -> "1".equals(app.select(SENDERS)));
+
     PostgresUrl url = url(standby);
     closing(new HostWatch(url));
-    Link link = closing(Link.open(url));
-
-    standby.promote();
-    Wait.until("the standby to leave", () -> "0".equals(app.select(SENDERS)));
-    Wait.until("the doubt", () -> !url.succession().confirm(url.hosts().getFirst()).get());
-    assertThrows(SQLException.class, link::serverStart);
     String why = assertThrows(SQLException.class, () -> Link.open(url)).getMessage();
     assertTrue(why.contains(standby.port() + " may have taken over"), why);
   }
 
+  @Test
+  void isLeftOnceAStandbyTurnsUsAway() throws Exception {
+    discardServerAfterwards();
+    Postgres standby = closing(server.startStandby());
+    PostgresUrl url = url(standby);
+    closing(new HostWatch(url));
+    Link link = closing(Link.open(url));
+
+    standby.stop();
+    Files.writeString(standby.data().resolve("pg_hba.conf"), "host all all 127.0.0.1/32 reject\n");
+    standby.resume();
+    Wait.until("the primary to be left", () -> link.jdbc().isClosed());
+    standby.stop();
+    Wait.until("the end of the doubt", () -> url.succession().objection() == null);
+    Link.open(url).close();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void isNotUsedOnceAStandbyWhoseCertificateWeRejectHasLeftIt(boolean isOnlyMisnamed)
-      throws Exception {
+  void isNotUsedBesideAStandbyWhoseCertificateWeReject(boolean isOnlyMisnamed) throws Exception {
     discardServerAfterwards();
     String trusted = certify(server, "127.0.0.1");
     configure("ssl", "on");
@@ -87,7 +100,6 @@ class FormerPrimaryTest extends MirrorTest {
     standby.resume();
     Path roots = server.data().resolve("roots.crt");
     Files.writeString(roots, isOnlyMisnamed ? trusted + other : trusted);
-    Wait.until("the standby", () -> "1".equals(app.select(SENDERS)));
     PostgresUrl plain = url(standby);
     PostgresUrl url =
         new PostgresUrl(
@@ -99,10 +111,8 @@ class FormerPrimaryTest extends MirrorTest {
             plain.succession(),
             plain.machine());
     closing(new HostWatch(url));
-    Link.open(url).close();
-
-    standby.promote();
-    Wait.until("the doubt", () -> !url.succession().confirm(url.hosts().getFirst()).get());
+    String why = assertThrows(SQLException.class, () -> Link.open(url)).getMessage();
+    assertTrue(why.contains(standby.port() + " may have taken over"), why);
   }
 
   /** Gives the new certificate. */
@@ -154,6 +164,25 @@ class FormerPrimaryTest extends MirrorTest {
     assertThrows(SQLException.class, () -> Link.open(url), "a cached name leads back");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void isLeftOnceItsAddressLeadsToAStandbyThatIsYetToBePromoted(boolean isListed) throws Exception {
+    discardServerAfterwards();
+    Postgres standby = closing(server.startStandby());
+    MovingAddress address = closing(new MovingAddress(server.port()));
+    PostgresUrl.Host moving = new PostgresUrl.Host("127.0.0.1", address.port());
+    PostgresUrl.Host other = new PostgresUrl.Host("127.0.0.1", standby.port());
+    PostgresUrl url = url().at(isListed ? List.of(moving, other) : List.of(moving));
+    closing(new HostWatch(url));
+    Link link = closing(Link.open(url));
+
+    address.moveTo(standby.port());
+    Wait.until("the old server to be left", () -> link.jdbc().isClosed());
+    standby.promote();
+    Wait.until("the new one", () -> !url.succession().reachedServer().isEmpty());
+    assertEquals(String.valueOf(standby.port()), closing(Link.open(url)).setting("port"));
+  }
+
   @Test
   void isLeftOnceItsAddressLeadsToAServerThatRefusesUsButNotForRefusingUsItself() throws Exception {
     discardServerAfterwards();
@@ -173,10 +202,10 @@ class FormerPrimaryTest extends MirrorTest {
   }
 
   @Test
-  void isLeftByARoleThatMayNotCountSendersAndNotUsedByOneThatCannotWatch() throws Exception {
+  void isNotUsedByARoleThatCannotWatch() throws Exception {
     discardServerAfterwards();
     Client owner = connect("tidemark");
-    owner.run("REVOKE EXECUTE ON FUNCTION pg_stat_get_wal_senders, pg_walfile_name FROM PUBLIC");
+    owner.run("REVOKE EXECUTE ON FUNCTION pg_walfile_name FROM PUBLIC");
     Postgres standby = closing(server.startStandby());
     PostgresUrl url = url(standby);
     closing(new HostWatch(url));
