@@ -49,5 +49,6 @@ public final class PoolService {
     BiFunction<Peer, Stream, Stream.Listener> accept =
         (peer, stream) -> new Lease(pool, convoys, checks, peer.site(), stream);
     tunnel = new HomeEnd(thread, network, url.machine().random(), pool.queue::grant, accept);
+    tunnel.startingWhile(() -> !timeline.canMakeTokens());
   }
 }

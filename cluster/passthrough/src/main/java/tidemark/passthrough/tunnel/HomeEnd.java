@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import tidemark.core.ByteReader;
@@ -34,6 +35,7 @@ public final class HomeEnd implements Network.Receiver {
   private final Map<Long, Link> byCaller = new LinkedHashMap<>();
   private final Map<Long, Link> byEpoch = new HashMap<>();
   private boolean isLeaving;
+  private BooleanSupplier isStarting = () -> false;
 
   public HomeEnd(
       Scheduler scheduler,
@@ -48,6 +50,11 @@ public final class HomeEnd implements Network.Receiver {
     this.accept = accept;
     network.listen(Service.POSTGRES, this);
     scheduler.repeat(Stream.TICK_NANOS, () -> List.copyOf(byCaller.values()).forEach(Link::tick));
+  }
+
+  /** Has the sites prefer any other replica for as long as this holds. */
+  public void startingWhile(BooleanSupplier condition) {
+    isStarting = condition;
   }
 
   /** Has the sites open no more streams here, from their next ping on. */
@@ -113,7 +120,14 @@ public final class HomeEnd implements Network.Receiver {
       }
       List<Long> grants = grant.apply(peer, ping.wishes());
       send(
-          new TunnelMessage.Pong(caller, ping.sentNanos(), epoch, isLeaving, stalled, grants),
+          new TunnelMessage.Pong(
+              caller,
+              ping.sentNanos(),
+              epoch,
+              isLeaving,
+              isStarting.getAsBoolean(),
+              stalled,
+              grants),
           Lane.REQUEST);
     }
 

@@ -1,5 +1,6 @@
 package tidemark.passthrough.tunnel;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -131,9 +132,16 @@ public final class SiteEnd implements Network.Receiver {
 
   private @Nullable Link best() {
     Link preferred = links.get(leader.get().name());
-    return preferred != null && preferred.isSound()
-        ? preferred
-        : links.values().stream().filter(Link::isSound).findFirst().orElse(null);
+    if (preferred != null && preferred.isSound() && !preferred.isStarting) {
+      return preferred;
+    }
+    // One that is starting may wait for a third replica for as long as that is down.
+    return links.values().stream()
+        .filter(Link::isSound)
+        .min(
+            Comparator.comparing((Link link) -> link.isStarting)
+                .thenComparing(link -> !link.equals(preferred)))
+        .orElse(null);
   }
 
   @Override
@@ -160,6 +168,7 @@ public final class SiteEnd implements Network.Receiver {
     private long answeredPingNanos;
     private long heardNanos;
     private boolean isSuspect = true;
+    private boolean isStarting;
 
     Link(Peer replica) {
       this.replica = replica;
@@ -213,6 +222,7 @@ public final class SiteEnd implements Network.Receiver {
         answeredPingNanos = pong.sentNanos();
         heardNanos = scheduler.nowNanos();
         isSuspect = pong.isLeaving();
+        isStarting = pong.isStarting();
         if (epoch != pong.epoch()) {
           epoch = pong.epoch();
           endAll();

@@ -27,6 +27,7 @@ sealed interface TunnelMessage {
    *
    * @param epoch names home's memory of the caller, and is never used again once that is lost
    * @param isLeaving whether it wants no more streams
+   * @param isStarting whether new streams would have to wait, so that any other replica is better
    * @param stalled those of the overdue streams for which PostgreSQL is running nothing
    */
   record Pong(
@@ -34,6 +35,7 @@ sealed interface TunnelMessage {
       long sentNanos,
       long epoch,
       boolean isLeaving,
+      boolean isStarting,
       List<Long> stalled,
       List<Long> grants)
       implements TunnelMessage {}
@@ -68,7 +70,8 @@ sealed interface TunnelMessage {
               .int64(pong.caller)
               .varLong(pong.sentNanos)
               .int64(pong.epoch)
-              .bool(pong.isLeaving)
+              .bool(pong.isLeaving())
+              .bool(pong.isStarting())
               .list(pong.stalled, (stream, to) -> to.varLong(stream))
               .list(pong.grants, (grant, to) -> to.varLong(grant));
       case Segment segment ->
@@ -100,6 +103,7 @@ sealed interface TunnelMessage {
               in.int64(),
               in.varLong(),
               in.int64(),
+              in.bool(),
               in.bool(),
               in.list(ByteReader::varLong),
               in.list(ByteReader::varLong));

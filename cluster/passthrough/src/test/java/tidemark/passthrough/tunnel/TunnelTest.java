@@ -338,4 +338,37 @@ class TunnelTest {
     rig.world.runFor(2 * SECONDS);
     assertTrue(rig.accepted.getFirst().hasEnded);
   }
+
+  @Test
+  void aReplicaThatIsStartingGetsStreamsOnlyIfNoOtherAnswers() {
+    World world = new World(1);
+    List<String> takers = new ArrayList<>();
+    SimNode starting = world.start("db-1", "home");
+    SimNode survivor = world.start("db-2", "home");
+    for (SimNode home : List.of(starting, survivor)) {
+      new HomeEnd(
+              home,
+              home,
+              world.newRandom(),
+              (_, wishes) -> wishes,
+              (_, stream) -> {
+                takers.add(home.self().name());
+                End end = new End();
+                end.stream = stream;
+                return end;
+              })
+          .startingWhile(() -> home.equals(starting));
+    }
+    SimNode node = world.start("eu-1", "eu");
+    List<Peer> replicas = List.of(starting.self(), survivor.self());
+    SiteEnd site = new SiteEnd(node, node, replicas, starting::self, world.newRandom(), () -> {});
+    site.setWanted(true);
+    for (int i = 0; i < 2; i++) {
+      world.runFor(2 * SECONDS);
+      Objects.requireNonNull(site.open(new End())).write(new byte[1]);
+      world.runFor(SECONDS);
+      survivor.freeze();
+    }
+    assertEquals(List.of("db-2", "db-1"), takers);
+  }
 }
