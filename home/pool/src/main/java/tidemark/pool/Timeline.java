@@ -26,7 +26,10 @@ public interface Timeline {
    */
   long tokenOf(String serverStart, long position);
 
-  /** The token that a position will have if its server is the next that the mirror seals on. */
+  /**
+   * The token that a position will have if its server is the next that the mirror seals on, or has
+   * already by another home node's word.
+   */
   long foreseenToken(long position);
 
   /**

@@ -49,6 +49,16 @@ class TokenMakingTest {
   }
 
   @Test
+  @KnownBug(failsWith = "the next reply waits too")
+  void withNoLeaderOnlyTheFirstReplyWaits() {
+    tokens.await("new", 16, given::add);
+    world.runFor(3 * Scheduler.SECONDS);
+    tokens.await("new", 64, given::add);
+    world.runFor(Scheduler.SECONDS);
+    assertEquals(2, given.size(), "the next reply waits too");
+  }
+
+  @Test
   void aTokenStaysGoodIfItsServerLosesTheEndOfItsLog() {
     long issued = tokens.of(SEALED, 800);
     assertTrue(tokens.of(SEALED, 400) >= issued);

@@ -15,6 +15,7 @@ import tidemark.origin.CommitLog;
 import tidemark.origin.Database;
 import tidemark.pool.Timeline;
 import tidemark.postgres.connect.Positions;
+import tidemark.postgres.connect.SharedOffset;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.sql.catalog.Origin;
 
@@ -26,6 +27,7 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   private final Database database;
   private final Mirror mirror;
   private final Positions positions;
+  private final SharedOffset shared;
   private final Consumer<String> hurryFeed;
 
   /** The sites for which a seal is about to be asked. */
@@ -45,6 +47,7 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   /** Call it on the scheduler's thread. */
   public MirrorTimeline(
       Positions positions,
+      SharedOffset shared,
       Scheduler scheduler,
       Database database,
       Mirror mirror,
@@ -52,6 +55,7 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
       Consumer<String> hurryFeed) {
     this.scheduler = scheduler;
     this.positions = positions;
+    this.shared = shared;
     this.database = database;
     this.mirror = mirror;
     this.hurryFeed = hurryFeed;
@@ -106,6 +110,7 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
     Origin stored = database.catalog().origin();
     if (stored != null) {
       origin = stored;
+      shared.onStored(stored);
     }
     closedTs = database.closedTs();
   }
@@ -132,7 +137,8 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   public long foreseenToken(long position) {
     // In this order, a timestamp that has leapt already comes with its own offset.
     long closed = closedTs;
-    return Math.max(closed + 1, Objects.requireNonNull(origin).foreseenToken(position, closed));
+    long foreseen = Objects.requireNonNull(origin).foreseenToken(position, closed);
+    return Math.max(Math.max(closed, position + shared.heard()) + 1, foreseen);
   }
 
   @Override

@@ -197,6 +197,7 @@ public final class ReplicaRole {
                   postgres.url(),
                   new MirrorTimeline(
                       new Positions(postgres.url()),
+                      Objects.requireNonNull(hostWatch).offset(),
                       scheduler,
                       store.database(),
                       Objects.requireNonNull(mirror),

@@ -17,17 +17,20 @@ final class AddressWatch implements AutoCloseable {
   private static final int CANCEL_AFTER_MILLIS = 50;
 
   private final PostgresUrl url;
+  private final SharedOffset offset;
 
   /** To the server that last let us in. */
   private @Nullable Link last;
 
-  AddressWatch(PostgresUrl url) {
+  AddressWatch(PostgresUrl url, SharedOffset offset) {
     this.url = url;
+    this.offset = offset;
   }
 
   void dial() {
     try {
       Link link = Link.open(url);
+      shareOffset(link);
       close();
       last = link;
       url.succession().onReached(link.primary());
@@ -46,6 +49,20 @@ final class AddressWatch implements AutoCloseable {
         url.succession().onLeft(last.primary(), url.machine().nowNanos());
         close();
       }
+    }
+  }
+
+  void shareOffset() {
+    if (last != null) {
+      shareOffset(last);
+    }
+  }
+
+  private void shareOffset(Link link) {
+    try {
+      offset.exchangeOver(link);
+    } catch (SQLException e) {
+      LOG.debug("Cannot share the offset at {}", url, e);
     }
   }
 

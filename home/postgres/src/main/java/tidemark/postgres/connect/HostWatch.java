@@ -58,6 +58,7 @@ public final class HostWatch implements AutoCloseable {
   private final PostgresUrl url;
   private final ScheduledExecutorService threads;
   private final AtomicInteger unseen;
+  private final SharedOffset offset = new SharedOffset();
 
   /** The run of a server to which the newest connection to each host has led. */
   private final Map<Host, String> newest = new ConcurrentHashMap<>();
@@ -88,12 +89,19 @@ public final class HostWatch implements AutoCloseable {
     }
   }
 
+  public SharedOffset offset() {
+    return offset;
+  }
+
   private void redial() {
-    try (AddressWatch address = new AddressWatch(url)) {
+    try (AddressWatch address = new AddressWatch(url, offset)) {
       while (true) {
         address.dial();
         hasDialled.complete(true);
-        url.machine().sleep(REDIAL_PERIOD);
+        for (long i = REDIAL_PERIOD.dividedBy(PERIOD); i > 0; i--) {
+          url.machine().sleep(PERIOD);
+          address.shareOffset();
+        }
       }
     } catch (InterruptedException _) {
       // The watch is closed.

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import tidemark.cache.CacheNode;
@@ -157,8 +158,8 @@ final class Deployment {
                     node,
                     setup.streamLimits(),
                     Requirements.streamName(intake.lineage())));
-    Runnable serve =
-        () -> {
+    Consumer<HostWatch> serve =
+        watch -> {
           Environment environment = Environment.on(node, node::wallMicros, world.newRandom());
           Replica replica = new Replica(node.self().name(), environment, STORE, metrics, upstream);
           consensus.join(node, replica, new MemoryStorage());
@@ -170,7 +171,13 @@ final class Deployment {
                   node,
                   url,
                   new MirrorTimeline(
-                      new Positions(url), node, replica, mirror, node.self().name(), feed::hurry),
+                      new Positions(url),
+                      watch.offset(),
+                      node,
+                      replica,
+                      mirror,
+                      node.self().name(),
+                      feed::hurry),
                   setup.poolSize(),
                   Credentials.insecure(),
                   metrics);
@@ -179,8 +186,8 @@ final class Deployment {
         .start(
             "main",
             () -> {
-              var _ = new HostWatch(url);
-              node.execute(serve);
+              HostWatch watch = new HostWatch(url);
+              node.execute(() -> serve.accept(watch));
             });
   }
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** Tokens and outcomes, in front of a primary with a standby that may take over. */
@@ -164,6 +165,66 @@ class FailoverTokensTest {
     cluster.fault("stall", "eu");
     String token = last(stalled, "BEGIN; UPDATE t SET n = 2; COMMIT; SHOW tidemark.token");
     assertEquals("2", last(far, "/* tidemark.token=%s */ %s".formatted(token, READ)));
+  }
+
+  /** Each restart raises the offset once the mirror has sealed. */
+  private void restartTwice(DevCluster cluster) throws Exception {
+    for (int n = 1; n <= 2; n++) {
+      primary.stop();
+      primary.resume();
+      direct(primary, "UPDATE t SET n = " + n);
+      awaitLocal(cluster, Integer.toString(n));
+    }
+  }
+
+  private RawClient openSnapshot(DevCluster cluster) throws Exception {
+    RawClient reader = connect(cluster, Fronted.FAR);
+    assertEquals("2", last(reader, READ + " AND random() < 2"));
+    assertEquals("2", last(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ; " + READ));
+    return reader;
+  }
+
+  @Test
+  void aHomeNodeThatHasMissedTwoRestartsGivesATokenThatIsNewerThanASnapshot(@TempDir Path dir)
+      throws Exception {
+    DevCluster cluster = startCluster(dir, "--sites=eu=20", "--db-nodes=3");
+    awaitLocal(cluster, "0");
+    String follower = cluster.metric("db-1", "tidemark_db_leader") == 0 ? "db-1" : "db-2";
+    RawClient writer = connect(cluster, follower);
+    writeOncePossible(writer, 0);
+    cluster.fault("cut", follower);
+    restartTwice(cluster);
+
+    RawClient reader = openSnapshot(cluster);
+    writeOncePossible(writer, 3);
+    assertEquals(
+        "40001", last(reader, "/* tidemark.token=%s */ %s".formatted(tokenOf(writer), READ)));
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <2>")
+  void soDoesOneThatOutlivesTheOthersBeforeItHearsOfThem(@TempDir Path dir) throws Exception {
+    DevCluster cluster = startCluster(dir, "--sites=eu=20", "--db-nodes=3");
+    awaitLocal(cluster, "0");
+    String survivor = cluster.metric("db-1", "tidemark_db_leader") == 0 ? "db-1" : "db-2";
+    writeOncePossible(connect(cluster, survivor), 0);
+    cluster.fault("cut", survivor);
+    cluster.fault("pause", survivor);
+    restartTwice(cluster);
+    RawClient far = connect(cluster, Fronted.FAR);
+    writeOncePossible(far, 2);
+    cluster.fault("kill", survivor.equals("db-1") ? "db-2" : "db-1");
+    cluster.fault("kill", "db-3");
+    cluster.fault("resume", survivor);
+
+    RawClient writer = connect(cluster, survivor);
+    writeOncePossible(writer, 2);
+    RawClient reader = connect(cluster, survivor);
+    String handed = "/* tidemark.token=%s */ " + READ;
+    last(reader, "BEGIN ISOLATION LEVEL REPEATABLE READ");
+    last(reader, handed.formatted(tokenOf(far)));
+    writeOncePossible(writer, 3);
+    assertEquals("40001", last(reader, handed.formatted(tokenOf(writer))));
   }
 
   @Test
