@@ -97,6 +97,27 @@ class KeptAnswersTest {
     }
   }
 
+  /** The log may be late for one write, but a site that left for each could not pass a row. */
+  @Test
+  void itStaysInTheSiteRightAfterSuchAWrite() throws Exception {
+    String sql = "SELECT same(id) FROM item WHERE id = 1";
+    try (Session far = fronted.far()) {
+      Eventually.expect(
+          "five reads in a row to stay in the site",
+          () -> {
+            fronted.awaitLocal(sql);
+            for (int round = 0; round < 5; round++) {
+              far.read("UPDATE other SET n = n + 1 RETURNING n");
+              assertEquals("1", far.read(sql));
+              if (!far.source().equals("node")) {
+                return false;
+              }
+            }
+            return true;
+          });
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -58,8 +58,9 @@ class SlowPlansTest {
           () ->
               sourceOf(far, sql.formatted(2000, ++calls), "2000").equals("postgres")
                   && hasReason(far, "%repeat%", "longer than a trip to PostgreSQL"));
-      // On a busy machine even a cheap call can use up its brief try. One good round might be the
-      // end of the shape's rest, but a row of them cannot.
+      // Speed decides neither call: one needs too much memory, and the other does too little work
+      // to be timed. But any read leaves if the log is late. One good round might be the end of the
+      // shape's rest, and a row of them cannot.
       Eventually.expect(
           "cheap calls to stay in the site, each just after a costly one has left",
           () -> {

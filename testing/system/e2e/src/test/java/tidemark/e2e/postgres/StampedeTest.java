@@ -127,6 +127,28 @@ class StampedeTest {
     }
   }
 
+  /** Only PostgreSQL describes a write, so these share no trip. */
+  @Test
+  void connectionsThatPrepareOneWriteTogetherAreAllAnswered() throws Exception {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      List<Callable<String>> both = new ArrayList<>();
+      for (int i = 0; i < CONNECTIONS; i++) {
+        Session session = fronted.far();
+        both.add(
+            () -> {
+              try (session) {
+                return describe(session, "UPDATE item SET n = ?")
+                    + " "
+                    + describe(session, "UPDATE item SET m = ?");
+              }
+            });
+      }
+      for (Future<String> answers : threads.invokeAll(both)) {
+        assertEquals("int8 42703", answers.get());
+      }
+    }
+  }
+
   private static String describe(Session session, String sql) {
     try (PreparedStatement statement = session.jdbc().prepareStatement(sql)) {
       return statement.getParameterMetaData().getParameterTypeName(1);
