@@ -16,6 +16,9 @@
 | Each column's least and greatest value | Conditions are code that runs on one row, so it takes a second evaluator over intervals, whose mistakes would be stale answers. One outlier defeats it. |
 | Test the rows that the cache holds | It does in effect: such a cache makes the result again from its own pages, with no trip. |
 
-None of these was built. A result that is ended needlessly costs one run.
+We built the first, by lifting the limits on the rows that a commit lists. The result then outlived an update of 5,000 rows, but was still ended by one of 20,000 or 60,000, with 16 MB of memory and with 1 GB.
+We did not find which later bound ended it. Five tests of how bulk commits are carried failed too, so we took it out.
+
+No short record can do in general. To keep the result of `WHERE n = k` just when no row has come to `k`, for every `k`, a cache must be told the set of new values. A result that is ended needlessly costs one run.
 
 **Test.** `NeedlessEndsTest.aBulkUpdateOfRowsThatFailItsConditionEndsNoResult`, as an expected failure.

@@ -22,7 +22,9 @@ two texts. An edit changes neither of the first two. Now take any set of texts t
 | Have PostgreSQL sort all stored texts, and send ranks | Every write of a text would need a search in PostgreSQL before its seal. Parameters and computed texts have no rank. |
 | Have PostgreSQL confirm each order that a query used | It is the round trip of passing the query through. |
 
-The last is the only proof, and it would take nearly every list out of the sites for the sake of a locale that somebody has changed by hand. `--audit` makes that trip for a share of the reads.
+The last is the only proof, and it would take nearly every list out of the sites for the sake of a locale that somebody has changed by hand. We built it, by having nodes refuse every locale of the C library. The load was 1,000 reads of one city's first
+20 names among 200 cities, 20 ms from home, beside ten writes a second to the table. Reads answered in the cache fell from 994 to 25, and the median rose from 0.3 to 31 ms. Kept answers did not help, since any write to the table ends them.
+A site would no longer answer ordinary reads, so we took it out. `--audit` makes that trip for a share of the reads.
 
 **Cost.** The sample is about three times as large. A node's first query that orders by a locale took 0.21 s in one run, and 0.14 s before.
 

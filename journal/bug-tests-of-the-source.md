@@ -11,4 +11,9 @@ can use up a brief try of 5 ms. These tests asserted the source of a single read
 | `KeptAnswersTest` | The log was late for one token. A query was compared before the site had an earlier test's migration. Autovacuum could analyze a table before the test did. A reader was stopped before it had met a kept answer. | It waits for each condition, and the table has no autovacuum. Another query waits for the log, so the kept answer is still judged by one read. |
 | `AuditTest` | A read that fell back gave PostgreSQL's answer with no audit, and none followed. A late audit of one test could be counted in the other. | It reads until a difference is counted, and the tests have an order. |
 
+**A wrong guess.** The cheap call cannot lose its try, since a run is timed only from 20,000 rows' worth of work, and it does a few thousand at most. The costly one needs more than 32 MB, so it leaves however fast the machine is.
+We stopped the cache for 20 ms in every 22, and all of 100 cheap calls stayed and all of 100 costly ones left. So the one read had left for another reason, such as a late log, which the rounds allow for.
+
+`KeptAnswersTest.itStaysInTheSiteRightAfterSuchAWrite` has the same rounds, for a read that must itself wait for the log.
+
 Our first rewrite let one good try pass, which a reviewer judged weaker than before. Every answer is still compared on every try. We reasoned about these causes, and did not make the old tests fail.

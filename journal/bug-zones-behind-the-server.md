@@ -25,6 +25,18 @@ gives no sign of it, and only a new session reads the files, so the 2 s bound wo
 years would take over 2 s each time. Passing such reads through would not help either. A pooled connection keeps the rules that it has used, as any session of
 PostgreSQL does. A restart of PostgreSQL ends both.
 
+We then built the glance each second, and both it and passing through failed. Each column is one run on a busy machine, with Dubai's file changed under a running PostgreSQL 18:
+
+| | each minute | each second |
+|---|---|---|
+| A change of this year shows in the site after | 33 s | 3.7 s, which is still over the bound |
+| A change in 2034 shows within 20 s | No | No |
+| PostgreSQL's cores, with no client at work | 0.06 | 0.22 |
+| A new session's read that is passed through afterwards | Old rules | Old rules |
+
+The last row is from a pooled connection that had used the zone. A site can keep such an answer, and it then lasts until its tables are written. Replacing the pool's connections at an update would narrow that.
+We did not build it, since connections that sessions hold cannot be replaced, and the first two rows would stand.
+
 **Cost.** PostgreSQL spends a tenth of a second each minute, and a few seconds each hour.
 
 **Test.** `ZoneReaderTest`, with `anUpdateShowsBeforeTheNextGlance` as an expected failure. It cannot change the machine's files, so it changes our side.
