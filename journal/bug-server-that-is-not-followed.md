@@ -10,7 +10,7 @@ snapshot, and `HeldSnapshot` compares only the numbers.
 
 **Fix.** It has two halves.
 
-- Tokens rise again. The mirror now raises the offset by whole steps of 2^32, so any node can foresee the next one (`Origin.nextOffset`), and uses it until the mirror has sealed. A site does so too for a `SHOW`, and holds back its replies only if home's token shows that it guessed too low.
+- Tokens rise again. The mirror now raises the offset by whole steps of 2^32, so any node can foresee the next one (`Origin.nextOffset`), and uses it until the mirror has sealed. A site does so too for a `SHOW`, and [fails it](bug-missed-two-restarts.md) only if home's token shows that it guessed too low.
 - A foreseen offset is no proof, since a node that is cut off may have missed a restart. So a reply still waits, but only until the leader has shown that no site can be reading (`Mirror.proveSilence`): it has given no proof of freshness for 2.1 s, none is awaited, and a majority confirms that it still leads.
   Any later proof comes of a heartbeat that follows the write.
 
@@ -24,6 +24,15 @@ snapshot, and `HeldSnapshot` compares only the numbers.
 
 **Cost.** In that state each reply waits for one round of Raft.
 
-**What is left.** A home node with no majority cannot tell two dead nodes from a cut, behind which they may be sealing on the new server. Its replies still wait 2.1 s each after a restart of PostgreSQL, and so do those to a follower's own clients. Only the last two options would end that.
+## What is left
+
+A home node with no majority still waits 2.1 s for each reply after a restart of PostgreSQL, until a second node is back. We measured 2.12 to 2.21 s with two of three killed.
+`TokenMakingTest.withNoLeaderOnlyTheFirstReplyWaits` is expected to fail.
+
+The wait must stay, because two dead nodes look like a cut, behind which they may be sealing and giving proofs. The foreseen token is too low if they have leapt twice, and then only time covers the write.
+Waiting just once is no help, since they can begin to seal at any moment. Their [word through PostgreSQL](bug-missed-two-restarts.md) comes up to half a second after their first proof, so its absence proves nothing.
+To make it a proof, every new leader would have to hold back its own proofs until a cut-off node must have looked. That would lengthen each ordinary failover, for the sake of speed while three things are broken.
+
+We had written that a follower's own clients wait too. That came of reading, and was wrong, since they use the leader's pool as a site does. With the mirror unable to follow, their writes took 0.04 to 0.13 s, and the leader's own 0.03 to 0.21 s.
 
 **Tests.** `UnfollowedServerTest`, `TokenMakingTest` and `OutagesTest.onlyAHomeThatHasProvedNothingForLongProvesThatNoSiteReads`.

@@ -507,10 +507,14 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     } else if (pool.tokens.doubts(guard.token())) {
       look(
           look -> {
-            if (look != null
-                && pool.tokens.isAhead(
-                    guard.token(), look.server(), SessionSql.position(look.position()))) {
+            if (look == null) {
+              return;
+            }
+            long position = SessionSql.position(look.position());
+            if (pool.tokens.isAhead(guard.token(), look.server(), position)) {
               clearances.runUnseen(guard.sql());
+            } else if (pool.tokens.isUnforeseen(guard.token(), look.server(), position)) {
+              owner.lose();
             }
           });
     }

@@ -299,20 +299,29 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
 
   private void onRestored(
       ServerConnection lent, List<List<@Nullable String>> rows, boolean doubtsToken) {
-    if (doubtsToken
-        && pool.tokens.isAhead(
-            opening().token(),
-            lent.residue().server,
-            SessionSql.position(rows.getLast().getFirst()))) {
+    SqlException refusal =
+        doubtsToken
+            ? refusalOfToken(lent.residue().server, SessionSql.position(rows.getLast().getFirst()))
+            : null;
+    if (refusal != null) {
       connection = null;
       pool.giveBack(lent, false);
-      refuse(
-          new SqlException(
-              SqlState.INVALID_PARAMETER_VALUE,
-              "the token %d is ahead of PostgreSQL's log".formatted(opening().token())));
+      refuse(refusal);
     } else {
       start(lent);
     }
+  }
+
+  private @Nullable SqlException refusalOfToken(String server, long position) {
+    long token = opening().token();
+    if (pool.tokens.isAhead(token, server, position)) {
+      return new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the token %d is ahead of PostgreSQL's log".formatted(token));
+    }
+    return pool.tokens.isUnforeseen(token, server, position)
+        ? Pool.notSent("this home node is too far behind the others for the session's token")
+        : null;
   }
 
   private void refuseToRestore(SqlException error) {

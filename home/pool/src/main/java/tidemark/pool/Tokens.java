@@ -3,6 +3,7 @@ package tidemark.pool;
 import java.util.function.LongConsumer;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
+import tidemark.sql.catalog.Origin;
 
 /**
  * Makes tokens of positions in PostgreSQL's log. A restored or promoted server uses old positions
@@ -125,6 +126,14 @@ final class Tokens {
   boolean isAhead(long token, String server, long position) {
     long newest = of(server, position);
     return newest != 0 && token > newest;
+  }
+
+  /**
+   * Whether it has a higher offset than this replica can foresee. A snapshot that covers it would
+   * seem to cover later writes too.
+   */
+  boolean isUnforeseen(long token, String server, long position) {
+    return !knows(server) && token - timeline.foreseenToken(position) > Origin.LEAP / 2;
   }
 
   private final class Wait {

@@ -39,9 +39,6 @@ public final class Passage implements Pipe.Listener {
   /** Nearer than this, PostgreSQL answers sooner than the log brings a token. */
   private static final long FAR_NANOS = 5 * Scheduler.MILLIS;
 
-  /** After this, the bound on staleness has every read reflect a write, whatever its token. */
-  private static final long COVERED_NANOS = 2_100 * Scheduler.MILLIS;
-
   private final RoutedSession client;
   private final Awaited<Outbound.Sent> awaited =
       new Awaited<>(failed -> settleChanges(failed, false), this::withdrawChanges);
@@ -62,9 +59,6 @@ public final class Passage implements Pipe.Listener {
 
   private long reportedBytes;
   private long sentNanos;
-
-  /** Until when the replies wait, since one of them shows a token that covers too little. */
-  private @Nullable Long heldUntilNanos;
 
   /** What has come for the next ReadyForQuery. */
   private Note.@Nullable SoFar news;
@@ -375,11 +369,6 @@ public final class Passage implements Pipe.Listener {
     if (current == null || reckoning.awaitsNeighbours()) {
       return false;
     }
-    if (heldUntilNanos != null && client.routing.nowNanos() - heldUntilNanos < 0) {
-      client.wakeSoon();
-      return false;
-    }
-    heldUntilNanos = null;
     if (catchUp != null
         && hasFallenBack
         && !catchUp.isOver(
@@ -439,7 +428,8 @@ public final class Passage implements Pipe.Listener {
     }
     if (sent != null && (sent.isOurs() || isInUpdate) && reply.type() == 'D') {
       if (OwnSettings.isTooLow(reply, client.state.token)) {
-        heldUntilNanos = client.routing.nowNanos() + COVERED_NANOS;
+        // What follows would show a token that does not cover the session's writes.
+        onFailure(true, out);
       }
       return;
     }
