@@ -114,6 +114,10 @@ public final class CatalogReader {
 
   final Link link;
   final RoleTraces roleTraces = new RoleTraces();
+
+  /** As of the last reading, which the {@link Tripwires} watch for changes. */
+  volatile List<String> ownTypeNames = List.of();
+
   private final TableFilter filter;
   private final Section names = new Section();
   private final Section code = new Section();
@@ -238,6 +242,10 @@ public final class CatalogReader {
         names.list(batch, ordered.formatted("NOT IN"), row -> name(row, 1));
     Supplier<List<Name>> indexes = names.list(batch, ordered.formatted("IN"), row -> name(row, 1));
     RoutineReader routines = new RoutineReader(batch, code);
+    List<String> typeNames =
+        batch.list(
+            "SELECT DISTINCT typname FROM " + Fingerprint.OWN_TYPES + " ORDER BY 1",
+            row -> row.getString(1));
     batch.execute("COMMIT");
     Supplier<String> roleChanges = roleTraces.ask(batch);
     List<String> tracesAfter = TableTraces.ask(batch);
@@ -247,6 +255,7 @@ public final class CatalogReader {
     known = new Known(versions, columns, tables);
     names.onRead();
     code.onRead();
+    ownTypeNames = List.copyOf(typeNames);
     return new ServerCatalog(
         database.get(),
         schemas,

@@ -110,12 +110,12 @@ public final class Tripwires {
       boolean mayRolesHaveChanged,
       long endedNanos) {}
 
+  private final CatalogReader reader;
   private final Link link;
   private final RoleTraces roleTraces;
   private final Wires own;
   private final Runnable onFullLook;
   private final Set<Stir> stirs = EnumSet.noneOf(Stir.class);
-  private volatile List<String> typeNames = List.of();
   private long micros;
 
   /** That of a glance which no look has used yet. */
@@ -135,6 +135,7 @@ public final class Tripwires {
 
   /** It shares the reader's link, which can have only one. */
   public Tripwires(CatalogReader reader, Runnable onFullLook) throws SQLException {
+    this.reader = reader;
     link = reader.link;
     roleTraces = reader.roleTraces;
     this.onFullLook = onFullLook;
@@ -162,16 +163,11 @@ public final class Tripwires {
     onFullLook.run();
     currentNanos = System.nanoTime();
     Batch batch = new Batch();
-    List<String> names =
-        batch.list(
-            "SELECT DISTINCT typname FROM " + Fingerprint.OWN_TYPES + " ORDER BY 1",
-            row -> row.getString(1));
     List<String> tracesBefore = TableTraces.ask(batch);
     Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch, known.relations());
     Supplier<String> roles = areRolesDue ? roleTraces.ask(batch) : roleTraces::text;
     List<String> tracesAfter = TableTraces.ask(batch);
     batch.run(link);
-    typeNames = names;
     rolesNanos = areRolesDue ? currentNanos : rolesNanos;
     areRolesDue = false;
     String hash =
@@ -233,7 +229,7 @@ public final class Tripwires {
 
     /** Sets the one parameter of {@link #QUERY}. */
     public void bind(PreparedStatement statement, int index) throws SQLException {
-      List<String> names = typeNames;
+      List<String> names = reader.ownTypeNames;
       if (!names.equals(boundNames)) {
         // A type may have lost its name again before it was first asked after.
         smallCatalogs = "";

@@ -27,6 +27,10 @@ import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.stream.StreamLimits;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Definitions;
+import tidemark.sql.catalog.Table;
+import tidemark.store.intake.RowKey;
 import tidemark.testkit.Postgres;
 
 /**
@@ -174,6 +178,22 @@ abstract class MirrorTest {
   void assertStillMirrored(int indexId, String sql) throws SQLException {
     assertEquals(app.select(sql), home.select(sql), sql);
     assertNotNull(home.catalog().index(indexId), "it was copied again");
+  }
+
+  /** What the last seal has for the first row of {@code t}, if a name leads to its table. */
+  String sealedValue() {
+    Catalog catalog = home.intake.catalog();
+    if (!(catalog.origin().definitions().schemas().get("public").relations().get("t")
+        instanceof Definitions.Mirrored)) {
+      return "passed through";
+    }
+    Table table = catalog.requireTable("t");
+    // A partitioned table's rows begin with their partition's number.
+    int id = table.primaryKey().columns().getFirst();
+    Object[] key = new Object[id + 2];
+    key[id] = 1L;
+    byte[] row = home.intake.row(table, new RowKey(table.key(table.primaryKey(), key)));
+    return String.valueOf(table.decode(row, 0, row.length)[id + 1]);
   }
 
   int indexOf(String table) {

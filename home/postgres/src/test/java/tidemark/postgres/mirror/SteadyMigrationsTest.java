@@ -17,10 +17,6 @@ import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
-import tidemark.sql.catalog.Catalog;
-import tidemark.sql.catalog.Definitions;
-import tidemark.sql.catalog.Table;
-import tidemark.store.intake.RowKey;
 
 /**
  * While migrations never pause, a seal's catalog is later than its rows. No table may be served
@@ -219,21 +215,5 @@ class SteadyMigrationsTest extends MirrorTest {
 
   private void migrateOtherwise(Client superuser) throws SQLException {
     superuser.run("CREATE TABLE scratch%d ()".formatted(++scratchTables));
-  }
-
-  /** What the last seal has for the row, if a name leads to its table. */
-  private String sealedValue() {
-    Catalog catalog = home.intake.catalog();
-    if (!(catalog.origin().definitions().schemas().get("public").relations().get("t")
-        instanceof Definitions.Mirrored)) {
-      return "passed through";
-    }
-    Table table = catalog.requireTable("t");
-    // A partitioned table's rows begin with their partition's number.
-    int id = table.primaryKey().columns().getFirst();
-    Object[] key = new Object[id + 2];
-    key[id] = 1L;
-    byte[] row = home.intake.row(table, new RowKey(table.key(table.primaryKey(), key)));
-    return String.valueOf(table.decode(row, 0, row.length)[id + 1]);
   }
 }
