@@ -13,6 +13,7 @@ import tidemark.cache.fetch.CacheSettings;
 import tidemark.home.HomeLimits;
 import tidemark.origin.ReadResult;
 import tidemark.results.Source;
+import tidemark.testkit.KnownBug;
 
 /** Sites that fetch the same table at about the same time. All times are simulated. */
 class ColdSitesTest {
@@ -88,6 +89,35 @@ class ColdSitesTest {
       assertNull(reads.get(i).error);
       assertEquals("[[%d]]".formatted(100 + i % 100), Scene.text(reads.get(i).value));
     }
+  }
+
+  @Test
+  void aWarmSiteTakesMoreReadsThanHomeCould() {
+    assertEquals(0, failedReadsAfter(60_000));
+  }
+
+  @Test
+  @KnownBug(failsWith = "reads that failed")
+  void soDoesOneWhoseRowsTakeLongerToComeThanAReadMayWait() {
+    assertEquals(0, failedReadsAfter(1_000), "reads that failed");
+  }
+
+  /**
+   * A new site gets its rows slowly, and after so long 500 reads a second, of which home takes 50.
+   */
+  private static long failedReadsAfter(int millis) {
+    Scene slow = new Scene(0, 1, PINNED, new HomeLimits(50, 5_000, 1 << 20));
+    slow.loadHotels();
+    slow.start(0);
+    slow.pass(millis);
+    List<Scene.Pending<ReadResult>> reads = new ArrayList<>();
+    for (int i = 0; i < 6_000; i++) {
+      reads.add(slow.ask(0, Scene.price(i % 100, i / 100), 0, 0));
+      slow.pass(2);
+    }
+    slow.pass(5_000);
+    assertTrue(reads.stream().allMatch(read -> read.value != null || read.error != null));
+    return reads.stream().filter(read -> read.error != null).count();
   }
 
   @Test
