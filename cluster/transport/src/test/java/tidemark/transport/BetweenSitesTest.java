@@ -8,6 +8,7 @@ import static tidemark.transport.TestCluster.randomBytes;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import tidemark.net.Network.Lane;
@@ -104,6 +105,43 @@ class BetweenSitesTest {
     }
     long kept = LiveObjects.count(pid, reader) - before;
     assertTrue(kept < count / 10, kept + " streams are kept");
+  }
+
+  /** The library goes over every stream that waits, for each packet that it receives. */
+  @Test
+  void requestsThatFindTheWindowFullDoNotGetAStreamEach() throws Exception {
+    String stream = "io.netty.handler.codec.quic.QuicheQuicStreamChannel";
+    long pid = ProcessHandle.current().pid();
+    connect(LinkConditions.of(2, 0));
+    long before = LiveObjects.count(pid, stream);
+    link.cut();
+    sendLargeRequests(700);
+    TestNode.await(() -> db.counter("tidemark_network_dropped_total reason queue_full") > 0);
+    long waiting = LiveObjects.count(pid, stream) - before;
+    assertTrue(waiting < 10, waiting + " streams wait");
+  }
+
+  @Test
+  void andEachOfThemArrivesOnce() throws Exception {
+    connect(LinkConditions.of(2, 0));
+    int count = 400;
+    sendLargeRequests(count);
+    Set<Integer> seen = new HashSet<>();
+    while (seen.size() < count) {
+      byte[] message = cache.receive().message();
+      assertArrayEquals(randomBytes(message.length, message.length), message);
+      assertTrue(seen.add(message.length), "delivered twice");
+    }
+  }
+
+  /** In one turn, and each of another length. About 330 fill the window. */
+  private void sendLargeRequests(int count) {
+    List<byte[]> requests =
+        IntStream.range(66_000, 66_000 + count).mapToObj(n -> randomBytes(n, n)).toList();
+    db.run(
+        () ->
+            requests.forEach(
+                each -> db.network.send(cache.peer, Service.HOME, Lane.REQUEST, each)));
   }
 
   @Test

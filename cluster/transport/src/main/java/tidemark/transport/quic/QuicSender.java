@@ -24,7 +24,9 @@ import tidemark.transport.wire.NetworkCounters;
  *       they are paced.
  *   <li>Small requests go as datagrams too, and a little later on a shared stream. That stream is
  *       only a backstop, so a lost packet there holds up no other request.
- *   <li>Larger requests, and those that the link has no room to copy, get a stream each.
+ *   <li>Larger requests, and those that the link has no room to copy, get a stream for each parcel,
+ *       or wait on the shared one while QUIC's window is full. The library works on every open
+ *       stream again and again, so a stream for each request would let a flood stall it.
  *   <li>Awaited and bulk messages, and the largest requests, are paced.
  * </ul>
  */
@@ -42,6 +44,7 @@ final class QuicSender {
   private final ParcelPacker live =
       new ParcelPacker(messages -> sendAsDatagrams(Lane.LIVE, messages));
   private final ParcelPacker requests = new ParcelPacker(this::sendBothWays);
+  private final ParcelPacker uncopied = new ParcelPacker(this::writeApart);
   private final List<Envelope> dueOnBackstop = new ArrayList<>();
   private final Alarm liveAlarm;
   private final Alarm backstopAlarm;
@@ -91,8 +94,8 @@ final class QuicSender {
         live.add(message);
       } else if (copyRequests && bytes <= ParcelPacker.FULL_BYTES) {
         requests.add(message);
-      } else if (!write(isBlocked() ? null : openStream(channel), List.of(message), true)) {
-        traffic.dropped(NetworkCounters.Drop.QUEUE_FULL, 1);
+      } else {
+        uncopied.add(message);
       }
     }
     long gatherNanos = Redundancy.gatherNanos(share);
@@ -102,6 +105,7 @@ final class QuicSender {
       liveAlarm.setFor(System.nanoTime() + gatherNanos);
     }
     requests.finish();
+    uncopied.finish();
     datagrams.flush();
   }
 
@@ -134,10 +138,7 @@ final class QuicSender {
   }
 
   private void writeBackstop() {
-    if (backstop == null) {
-      backstop = openStream(channel);
-    }
-    if (!write(isBlocked() ? null : backstop, dueOnBackstop, false)) {
+    if (!writeShared(dueOnBackstop)) {
       traffic.dropped(NetworkCounters.Drop.QUEUE_FULL, dueOnBackstop.size());
     }
     dueOnBackstop.clear();
@@ -149,8 +150,17 @@ final class QuicSender {
     }
   }
 
-  private boolean isBlocked() {
-    return blockedBytes > MAX_BLOCKED_BYTES;
+  private void writeApart(List<Envelope> messages) {
+    if (!(blockedBytes > 0 ? writeShared(messages) : write(openStream(channel), messages, true))) {
+      traffic.dropped(NetworkCounters.Drop.QUEUE_FULL, messages.size());
+    }
+  }
+
+  private boolean writeShared(List<Envelope> frames) {
+    if (backstop == null) {
+      backstop = openStream(channel);
+    }
+    return blockedBytes <= MAX_BLOCKED_BYTES && write(backstop, frames, false);
   }
 
   private boolean write(@Nullable QuicStreamChannel stream, List<Envelope> frames, boolean last) {
