@@ -178,10 +178,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
 
   /**
    * Gives the rows of a query that should not fail, or else fails the reply. It is tried again,
-   * since a late cancel or the session's own timeout can fail it.
+   * since a late cancel or the session's own timeout can fail it. No transaction may be open.
    */
   void ask(String sql, Reply<?> reply, Consumer<List<List<@Nullable String>>> then) {
-    ask(sql, ATTEMPTS, reply, then);
+    // Under a session's defaults it could wait for every serializable write to end.
+    ask("SET TRANSACTION NOT DEFERRABLE;" + sql, ATTEMPTS, reply, then);
   }
 
   private void ask(

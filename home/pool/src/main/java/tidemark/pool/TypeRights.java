@@ -3,7 +3,9 @@ package tidemark.pool;
 import static tidemark.passthrough.wire.SettingSql.text;
 
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import tidemark.core.Reply;
 import tidemark.pool.effects.Reach;
 
 /**
@@ -32,15 +34,18 @@ final class TypeRights {
                     "('%d'::pg_catalog.oid, %s::pg_catalog.name)"
                         .formatted(it.routine(), text(it.name())))
             .collect(Collectors.joining(", "));
-    connection.query(
-        isUneven(rows, connection.login.user()),
-        outcome -> {
-          if (outcome.error() != null || !"f".equals(outcome.rows().getFirst().getFirst())) {
+    Consumer<Boolean> conclude =
+        isEven -> {
+          if (!isEven) {
             residue.outdate();
             residue.isPrivate = true;
           }
           then.run();
-        });
+        };
+    connection.ask(
+        isUneven(rows, connection.login.user()),
+        Reply.of(conclude, _ -> conclude.accept(false)),
+        found -> conclude.accept("f".equals(found.getFirst().getFirst())));
   }
 
   /**

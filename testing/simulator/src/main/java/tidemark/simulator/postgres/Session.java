@@ -213,6 +213,8 @@ final class Session {
     } else if (sql.equals("SET SESSION AUTHORIZATION DEFAULT")) {
       set("session_authorization", null, false);
       return new Outcome("SET", null);
+    } else if (sql.equals("SET TRANSACTION NOT DEFERRABLE")) {
+      return new Outcome("SET", null);
     } else if (sql.startsWith("SHOW ")) {
       String name = sql.substring("SHOW ".length());
       return new Outcome(
