@@ -44,6 +44,9 @@ final class Authentication {
   /** Set once the server has taken the password, or done without. */
   boolean hasPassed;
 
+  /** Set if that is what has then kept the login out. */
+  @Nullable ConnectionLimit limitMet;
+
   /** Set until the server has proved that it knows the password too. */
   private @Nullable ScramClient scram;
 

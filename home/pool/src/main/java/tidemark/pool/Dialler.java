@@ -327,6 +327,9 @@ final class Dialler {
           } else if (message.field('C').equals("28000") && !hasHeardRequest) {
             onNotAdmitted(message.asError());
           } else {
+            if (authentication != null) {
+              authentication.limitMet = ConnectionLimit.behind(message, login);
+            }
             fail(message.asError());
           }
         }

@@ -246,6 +246,16 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   }
 
   @Override
+  public void changeLine() {
+    if (topic != Queue.HURRIED) {
+      long sinceNanos = pool.queue.sinceNanos(this);
+      pool.queue.remove(this);
+      topic = pool.topicOf(Objects.requireNonNull(opener), opening().login());
+      pool.queue.add(this, sinceNanos);
+    }
+  }
+
+  @Override
   public long waitingBytes() {
     return input.queuedBytes();
   }

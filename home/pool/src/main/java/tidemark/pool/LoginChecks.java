@@ -230,15 +230,15 @@ final class LoginChecks {
 
     private void onFull(SqlException error) {
       Passed before = passed.get(login);
-      if (!hasMadeRoom) {
-        pool.spareOne();
-      }
-      if (!hasPassed() && !hasMadeRoom) {
+      boolean isKnown = hasPassed() && before != null && roles.spares(login.user(), before.mark);
+      ConnectionLimit limit = exchange == null ? null : exchange.limitMet;
+      boolean hasSpared = !hasMadeRoom && !(isKnown && limit != null) && pool.spareOne(limit);
+      if (hasPassed() ? hasSpared && !isKnown : !hasMadeRoom) {
         hasMadeRoom = true;
         pool.scheduler.schedule(ROOM_NANOS, this::start);
       } else if (!hasPassed()) {
         finish(Note.Refused.of(error));
-      } else if (before != null && roles.spares(login.user(), before.mark)) {
+      } else if (before != null && isKnown) {
         // Our own connections may be what fills the role's limit.
         admit(before.profile, before.server);
       } else {

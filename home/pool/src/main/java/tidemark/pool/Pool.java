@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
@@ -55,6 +56,9 @@ final class Pool {
   /** How long a session is likely to come back for what it left on its connection. */
   private static final long RETURN_NANOS = Scheduler.SECONDS;
 
+  /** For so long, a server or a limit that had no room is taken to have none. */
+  private static final long FULL_NANOS = 2 * RETURN_NANOS;
+
   /** A seal costs PostgreSQL a commit, so reads share one. */
   private static final long READ_SEAL_NANOS = 10 * Scheduler.MILLIS;
 
@@ -68,6 +72,9 @@ final class Pool {
 
     /** Moves it to the line of the {@link Queue#HURRIED}, if it can be. */
     boolean tryToHurry();
+
+    /** Moves it to the line that {@link #topicOf} now gives, unless it is hurried. */
+    void changeLine();
 
     void onLent(ServerConnection connection);
 
@@ -100,6 +107,9 @@ final class Pool {
 
   /** The longest idle first. */
   private final SequencedSet<ServerConnection> idle = new LinkedHashSet<>();
+
+  /** When each last refused a connection, if that was lately. */
+  private final Map<ConnectionLimit, Long> limitsMet = new HashMap<>();
 
   private final Set<String> readersOfSequences = new HashSet<>();
   private final Set<String> sitesToHurry = new HashSet<>();
@@ -224,7 +234,9 @@ final class Pool {
   int topicOf(Opener opener, PostgresLogin login) {
     return opener.topic(statements, watches.mirrored.graph())
         + (isMirrored(login) ? 0 : login.database().hashCode())
-        + (external.has(login) ? login.user().hashCode() : 0);
+        + (external.has(login) || limitsMet.containsKey(ConnectionLimit.ofRole(login))
+            ? login.user().hashCode()
+            : 0);
   }
 
   private void heedLocks(Borrower borrower) {
@@ -303,7 +315,20 @@ final class Pool {
     PostgresLogin login = borrower.opening().login();
     return lockWaits.holdsBack(borrower.topic())
         || (!isMirrored(login) && haveOthersTheirShare())
-        || (external.newestFor(login) == null && mayYetGetOne(login) && freeFor(borrower) == null);
+        || (external.newestFor(login) == null && mayYetGetOne(login) && freeFor(borrower) == null)
+        || (limitOn(login) != null && spareFor(login) == null && freeFor(borrower) == null);
+  }
+
+  /** The limit, if any, that has just refused such a login a connection. */
+  private @Nullable ConnectionLimit limitOn(PostgresLogin login) {
+    if (limitsMet.isEmpty()) {
+      return null;
+    }
+    long oldestNanos = scheduler.nowNanos() - FULL_NANOS;
+    return Stream.of(ConnectionLimit.ofRole(login), ConnectionLimit.ofDatabase(login))
+        .filter(limit -> limitsMet.getOrDefault(limit, oldestNanos) > oldestNanos)
+        .findFirst()
+        .orElse(null);
   }
 
   /** For a login whose tokens have all expired. Others may keep theirs for good. */
@@ -400,11 +425,16 @@ final class Pool {
     return count > 0;
   }
 
-  /** Gives up an idle connection, for something that PostgreSQL had no room for. */
-  void spareOne() {
-    if (!idle.isEmpty()) {
-      closeIdle(idle.getFirst());
-    }
+  /** Gives up an idle connection if it has one, for something that had no room. */
+  boolean spareOne(@Nullable ConnectionLimit limit) {
+    Optional<ServerConnection> spare = idleUnder(limit).findFirst();
+    spare.ifPresent(this::closeIdle);
+    return spare.isPresent();
+  }
+
+  /** Those that count against a limit, or against the server's own if it is null. */
+  private Stream<ServerConnection> idleUnder(@Nullable ConnectionLimit limit) {
+    return idle.stream().filter(each -> limit == null || limit.counts(each.login));
   }
 
   /** Whether anything would be lost if it stopped now, other than what pins idle sessions. */
@@ -463,7 +493,7 @@ final class Pool {
         lendIdle(free, next);
       } else if (external.newestFor(next.opening().login()) == null) {
         next.refuse(new SqlException("28000", "the session's password has expired: connect again"));
-      } else if (canDial()) {
+      } else if (canDialFor(next.opening().login())) {
         count++;
         dial(next, Runnable::run);
       } else if (!serveOutOfTurn(true)
@@ -545,7 +575,7 @@ final class Pool {
   }
 
   private boolean canDialFor(PostgresLogin login) {
-    return canDial() && external.newestFor(login) != null;
+    return canDial() && external.newestFor(login) != null && limitOn(login) == null;
   }
 
   private boolean mayDial() {
@@ -580,12 +610,7 @@ final class Pool {
   /** Closes a connection that is of no use to a borrower, and says if it dials in its place. */
   private boolean replaceOneFor(Borrower borrower) {
     ServerConnection spare =
-        dialling.size() >= MAX_DIALLING
-            ? null
-            : idle.stream()
-                .filter(each -> each.reservedNanos <= scheduler.nowNanos())
-                .min(Comparator.comparing(each -> each.isPrivate() || external.has(each.login)))
-                .orElse(null);
+        dialling.size() >= MAX_DIALLING ? null : spareFor(borrower.opening().login());
     if (spare != null && mayDial()) {
       idle.remove(spare);
       dial(borrower, spare::leave);
@@ -596,6 +621,13 @@ final class Pool {
       closeIdle(spare);
     }
     return false;
+  }
+
+  private @Nullable ServerConnection spareFor(PostgresLogin login) {
+    return idleUnder(limitOn(login))
+        .filter(each -> each.reservedNanos <= scheduler.nowNanos())
+        .min(Comparator.comparing(each -> each.isPrivate() || external.has(each.login)))
+        .orElse(null);
   }
 
   /** Whether a borrower may have a connection of a login that is like its own. */
@@ -654,7 +686,13 @@ final class Pool {
               if (!exchanges.isEmpty() && exchanges.getLast().hasExpired(error)) {
                 external.onExpired(login, scheduler.nowNanos());
               }
-              onDialFailed(borrower, login, error);
+              ConnectionLimit limit = exchanges.isEmpty() ? null : exchanges.getLast().limitMet;
+              // To the pool, the mirrored database is as good as the whole server.
+              if (limit != null && (limit.isOfRole() || !isMirrored(login))) {
+                onLimitMet(borrower, limit, error);
+              } else {
+                onDialFailed(borrower, login, error);
+              }
             }));
   }
 
@@ -689,13 +727,32 @@ final class Pool {
     }
     if (isFull) {
       complain("PostgreSQL has no connection to spare: " + error.getMessage());
-      nextDialNanos = scheduler.nowNanos() + 2 * RETURN_NANOS;
+      nextDialNanos = scheduler.nowNanos() + FULL_NANOS;
+    }
+    onGone();
+  }
+
+  private void onLimitMet(Borrower borrower, ConnectionLimit limit, SqlException error) {
+    complain("PostgreSQL has no connection to spare: " + error.getMessage());
+    if (limitsMet.put(limit, scheduler.nowNanos()) == null) {
+      queue.all().stream()
+          .filter(each -> limit.counts(each.opening().login()))
+          .forEach(Borrower::changeLine);
+    }
+    if (stopsDialling(borrower)) {
+      if (connectedLogins().anyMatch(limit::counts)) {
+        queue.add(borrower, scheduler.nowNanos() - Queue.MAX_WAIT_NANOS / 2);
+        borrower.changeLine();
+      } else {
+        borrower.refuse(error);
+      }
     }
     onGone();
   }
 
   private void tick() {
     long nowNanos = scheduler.nowNanos();
+    limitsMet.values().removeIf(metNanos -> nowNanos - metNanos > MAX_IDLE_NANOS);
     watches.tick(() -> connectedLogins().map(PostgresLogin::database).collect(Collectors.toSet()));
     lockWaits.update(lent.size() - pinned.size(), this::onLockWait);
     if (lockWaits.count() > 0) {

@@ -221,8 +221,11 @@ final class Queue<T extends Queue.Waiter> {
   }
 
   boolean hasWaitedLong(T waiter) {
-    Long sinceNanos = Objects.requireNonNull(lines.get(Line.of(waiter))).get(waiter);
-    return scheduler.nowNanos() - Objects.requireNonNull(sinceNanos) > SHORT_WAIT_NANOS;
+    return scheduler.nowNanos() - sinceNanos(waiter) > SHORT_WAIT_NANOS;
+  }
+
+  long sinceNanos(T waiter) {
+    return Objects.requireNonNull(Objects.requireNonNull(lines.get(Line.of(waiter))).get(waiter));
   }
 
   /** Reads leave connections for writes, and one site's reads leave some for the others'. */

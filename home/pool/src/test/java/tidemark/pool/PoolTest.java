@@ -205,6 +205,9 @@ class PoolTest {
     }
 
     @Override
+    public void changeLine() {}
+
+    @Override
     public void refuse(SqlException reason) {
       pool.withdraw(this);
       refusals.add(reason.state());
