@@ -18,6 +18,11 @@ that is found waiting comes to count as a write, which made room for the next re
 `LockWaitsTest` required fewer waiting backends than the pool's size, at one instant. After 2.5 s, statements are let through on the free connection, and each waits there for 5 ms. I take that for the cause, though I did not
 reproduce it. If the test finds all connections waiting, it now looks again 0.5 s later, and requires one that has not waited all that time.
 
+## Another that failed under load
+
+On a machine with three times as many busy threads as cores, the write to another row got `53000`. All hurried statements share the one free connection, and each was refused after 0.3 s in that line. Thirteen were ahead of it.
+I infer that cause, and showed it with four slow writes. A hurried statement now keeps its usual 3 s, unless its application's own pool is filling up, which is what the short wait was for.
+
 ## Tests
 
-`LockWaitsTest.otherRowsOfATableWithATriggerAreWrittenToo` and `aRoutineThatCouldCatchATimeoutIsNotHurried`.
+`LockWaitsTest.writesOfOtherRowsWaitTheirTurns`, `otherRowsOfATableWithATriggerAreWrittenToo` and `aRoutineThatCouldCatchATimeoutIsNotHurried`.

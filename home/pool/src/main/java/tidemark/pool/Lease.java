@@ -239,9 +239,14 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
             .mayBeHurried(pool.statements, pool.watches.mirrored.graph())) {
       return false;
     }
+    // Only an application whose own pool is filling up gains by an early refusal.
+    long sinceNanos =
+        opening().readers() == Note.Readers.CROWDED
+            ? pool.scheduler.nowNanos()
+            : pool.queue.patientSinceNanos(this);
     pool.queue.remove(this);
     topic = Queue.HURRIED;
-    pool.queue.add(this, pool.scheduler.nowNanos());
+    pool.queue.add(this, sinceNanos);
     return true;
   }
 

@@ -224,6 +224,11 @@ final class Queue<T extends Queue.Waiter> {
     return scheduler.nowNanos() - sinceNanos(waiter) > SHORT_WAIT_NANOS;
   }
 
+  /** When it should seem to have joined the hurried, so as to lose none of its time. */
+  long patientSinceNanos(T waiter) {
+    return Math.max(scheduler.nowNanos(), sinceNanos(waiter) + MAX_WAIT_NANOS - HURRIED_WAIT_NANOS);
+  }
+
   long sinceNanos(T waiter) {
     return Objects.requireNonNull(Objects.requireNonNull(lines.get(Line.of(waiter))).get(waiter));
   }

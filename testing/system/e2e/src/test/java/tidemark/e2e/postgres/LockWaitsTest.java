@@ -116,6 +116,27 @@ class LockWaitsTest {
     }
   }
 
+  /** They have one connection between them. */
+  @Test
+  void writesOfOtherRowsWaitTheirTurns() throws Exception {
+    String sql = "UPDATE stock SET n = n FROM pg_sleep(0.2) WHERE id = ";
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+        Session holder = fronted.admin()) {
+      List<Session> others = List.of(fronted.far(), fronted.far(), fronted.far(), fronted.far());
+      holder.jdbc().setAutoCommit(false);
+      holder.read("SELECT n FROM stock WHERE id = 1 FOR UPDATE");
+      List<Future<String>> blocked = crowd(threads, sql + 1);
+      Eventually.expect(
+          "the refusal of those without a connection",
+          () -> blocked.stream().filter(Future::isDone).count() > POOL);
+      List<Future<String>> outcomes =
+          others.stream().map(other -> threads.submit(() -> outcomeOf(other, sql + 2))).toList();
+      assertEquals("4", written(outcomes));
+      holder.jdbc().commit();
+      written(blocked);
+    }
+  }
+
   @Test
   void aRoutineThatCouldCatchATimeoutIsNotHurried() throws Exception {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
