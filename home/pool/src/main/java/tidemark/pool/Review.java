@@ -293,7 +293,8 @@ final class Review {
         SessionSql.resetSettings(maybeReset),
         reply,
         reset -> {
-          SessionSql.settingsIn(reset)
+          // A reset that takes set_config gives a row too.
+          SessionSql.settingsIn(reset.stream().filter(row -> row.size() > 1).toList())
               .forEach((name, value) -> found.replace(name, value, Profile.AS_RESET));
           adopt(found, staleness);
         });

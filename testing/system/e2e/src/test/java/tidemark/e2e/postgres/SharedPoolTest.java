@@ -99,6 +99,15 @@ class SharedPoolTest {
     }
   }
 
+  /** The pool cannot spell this name in a {@code RESET} of its own. */
+  @Test
+  void aSettingWithAnUnusualNameIsReset() throws Exception {
+    RawClient client = open("app");
+    ask(client, "BEGIN; SELECT set_config('app.größe', 'x', true)" + ELSEWHERE);
+    assertEquals("", ask(client, "COMMIT"));
+    assertEquals("t", ask(client, "SELECT current_setting('app.größe') = ''" + ELSEWHERE));
+  }
+
   @Test
   void thePoolsOwnQueriesWaitForNoSafeSnapshot() throws Exception {
     fronted.direct(
