@@ -29,3 +29,6 @@ What can be chosen is how late. The site waits out 4 s of silence, and a shorter
 pause of home or the link, with `08007`. So the promise names the case: a later failure ends such a statement within 5 s
 of that failure. `TunnelTest.aStreamWhoseHomeIsLostAfterVouchingForItEndsWithinFiveSeconds` is expected to fail.
 [One deadline](one-deadline.md) has the mechanism.
+
+That wording also counted a pipeline's time behind statements that failed because home was out of reach. We sent 256 pipelines of up to 300 reads, cold reads, writes and transactions, 0 to 6 s after the only home node had been
+paused or killed, in front of PostgreSQL and of the built-in database. The slowest had its last answer after 4.3 s.

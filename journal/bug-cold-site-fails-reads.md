@@ -1,6 +1,6 @@
 # A cold site fails reads, and caches that come or go stall theirs
 
-**Found by** the engineers who measured [cold starts](cold-start.md) and [changes of caches](interchangeable-caches.md) on several machines. We could not show either on one, in one run on ten shared cores.
+**Found by** the engineers who measured [cold starts](cold-start.md) and [changes of caches](interchangeable-caches.md) on several machines. A first run on one machine, with ten shared cores, showed neither.
 
 A site 250 ms away had two empty caches, and got 3,000 searches a second over 1.2M rows on 3,000 new connections. Another site was warm, with 500 searches and 50 writes a second.
 
@@ -11,5 +11,12 @@ A site 250 ms away had two empty caches, and got 3,000 searches a second over 1.
 | The warm site | Every read stayed local, with a p99 of 5 ms, and no write failed. |
 | One cache is stopped, started, and a third is added | No read at its neighbour failed, and the slowest took 20 ms. |
 
-The first runs had 28 times the rows and ten times the reads, so this does not show that they would now pass. A new cache that stayed [overloaded](cost-of-a-routed-read.md) was put down to its starved compiler, whose priority
-[is no longer lowered](bug-first-bulk-update-refused-reads.md). That run was not repeated.
+The first runs had 28 times the rows and ten times the reads, so this does not show that they would now pass.
+
+**With a cache on two cores it showed,** and did not end with the load. That was [a bug of the link](bug-flood-of-streams.md), which is fixed. Such a cache can carry 18,000 searches a second when it is warm. Started cold under
+them, in a run that escaped that bug, it had its rows after 6 s and refused nothing, but 6,800 reads found no free connection in 5 s. One that had too little processor for them even when warm answered next to nothing, and the other site lost no read or write.
+
+**What has no fix.** Until its rows have come, a site's reads need home or PostgreSQL. If there are more than those can take, and the rows take longer than the 5 s that a read may wait, some must fail. [Cold starts](cold-start.md) lists what was
+done to shorten that time. `ColdSitesTest.soDoesOneWhoseRowsTakeLongerToComeThanAReadMayWait` is expected to fail.
+
+**Warmth** was never seen to be wrong about the indexes that a cache had planned. It cannot count one that nobody has read yet, so a site that is at 100% can get colder when new queries come. `pin` names such tables ahead.

@@ -11,5 +11,12 @@
 
 **Cause.** Only a heartbeat that is sent after a reading of the catalog can confirm it, so those that are on their way are void.
 
-**Why it stays.** They could be used as [a late catalog](bug-catalog-ahead-of-rows.md) is, withholding what has changed. But the altered table would then be out for the whole lag, where now it mostly stays, and
-a changed view or role would still withhold all. That was reasoned and not built. The doubling lasts as long as the lag, and failed no statement here.
+**What was tried.** After a reading, home waited for one more glance at the tripwires, and kept every heartbeat that had been sent since they last tripped. In the plain case that saved them. We did not keep it:
+
+- A test got it to seal a type's later name with earlier rows. The wires missed that rename, which was [a bug of its own](bug-renamed-type-unseen.md), and we did not run the attempt again after that fix. But it would make freshness rest on
+  the wires over a further stretch of time, in code that the simulator does not run.
+- One temporary table trips a wire, and voided the heartbeats as before.
+
+Using them as [a late catalog](bug-catalog-ahead-of-rows.md) is used would take the altered table out for the whole lag, where now it mostly stays. That was not built. The doubling lasts as long as the lag, and failed no statement here.
+
+**Tests.** `LaggingMigrationsTest.theHeartbeatsSinceAMigrationAreStillSealed` is expected to fail. `noSealHasTheLaterCatalogWithEarlierRows` is the one that the attempt failed.

@@ -19,6 +19,8 @@ That run also showed the same warning three times a second in home's log. It is 
 
 **Cost.** One more query in each reading of the catalog. Reads are passed through as soon as the right goes, where they used to stay until the next connection.
 
-**What is left.** If no home node has a stream open at that moment, nothing of ours has the right, and PostgreSQL refuses both ways of dropping a slot. Only someone who has it can mend that.
+**What is left.** If no home node has a stream open at that moment, nothing of ours has the right, and PostgreSQL refuses both ways of dropping a slot. We tried, on 15 and 18, to drop, advance and consume the slot, to drop it
+through a replication connection and through a `SECURITY DEFINER` function of the role's own, and to set `max_slot_wal_keep_size`. All were refused. A superuser's function did drop it, but Tidemark is set up without a superuser, and that
+would leave the role a right which its administrator had just withdrawn.
 
 **Tests.** `HarmTest.aRoleThatLosesReplicationWhileItIsFollowingLeavesNoSlot`, which failed before. `aRoleThatLosesReplicationWhileHomeIsDownLeavesNoSlot` is expected to fail.
