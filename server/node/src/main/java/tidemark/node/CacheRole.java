@@ -34,12 +34,16 @@ final class CacheRole implements Role {
   private static final long CLOSE_SECONDS = 4;
   private static final long READ_SECONDS = 1;
 
+  /** A new cache draws no clients for so long, unless it has joined the log and seen its site. */
+  private static final long JOINING_NANOS = 15 * Scheduler.SECONDS;
+
   private final Peer self;
   private final List<Peer> replicas;
   private final SiteFeed feed;
   private final CacheNode cache;
   private final EventLoopScheduler scheduler;
   private final int threads;
+  private final long startNanos;
   private final @Nullable FaultyDisk disk;
   private final @Nullable TestimonyFile testimony;
   private volatile @Nullable Gateway gateway;
@@ -80,6 +84,7 @@ final class CacheRole implements Role {
     this.threads = threads;
     this.disk = disk == null ? null : new FaultyDisk(disk);
     scheduler = wiring.scheduler();
+    startNanos = scheduler.nowNanos();
     self = wiring.settings().self();
     replicas = wiring.settings().replicas();
     feed =
@@ -118,7 +123,9 @@ final class CacheRole implements Role {
   @Override
   public boolean canPassThrough() {
     Gateway way = gateway;
-    return way != null && mode() == Gateway.Mode.POSTGRES && way.isReachable();
+    return way != null
+        && way.isReachable()
+        && (mode() == Gateway.Mode.POSTGRES || scheduler.nowNanos() - startNanos > JOINING_NANOS);
   }
 
   @Override

@@ -186,7 +186,8 @@ public final class Gateway {
     if (mode == Mode.UNKNOWN) {
       mode = knownMode.get();
     }
-    tunnel.setWanted(mode == Mode.POSTGRES || !unopened.isEmpty());
+    // While the mirror cannot follow there is no log to join, and only the pool can tell the mode.
+    tunnel.setWanted(mode != Mode.BUILT_IN || !unopened.isEmpty());
     isReachable = tunnel.isReachable();
     List.copyOf(unopened).forEach(Pipe::tryToOpen);
     unopenedCount = unopened.size();

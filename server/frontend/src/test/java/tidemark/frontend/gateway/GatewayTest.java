@@ -126,6 +126,22 @@ class GatewayTest {
   }
 
   @Test
+  void oneThatCannotJoinLearnsItFromThePool() {
+    SimNode starting = world.start("eu-2", "eu");
+    Gateway fresh =
+        new Gateway(
+            starting,
+            starting,
+            List.of(home.self()),
+            home::self,
+            () -> Gateway.Mode.UNKNOWN,
+            new SharedTokens(starting, starting, List::of, () -> null),
+            world.newRandom());
+    world.runFor(2 * SECONDS);
+    assertEquals(Gateway.Mode.POSTGRES, fresh.mode());
+  }
+
+  @Test
   void aTokenThatHasJustBeenWithdrawnAdmitsNoNewSession() {
     PostgresLogin login = new PostgresLogin("web", "shop", "token", Map.of());
     sessions.clear();

@@ -1,0 +1,57 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.harness.Session;
+import tidemark.testkit.KnownBug;
+
+/** A cache that starts while the mirror cannot follow, and so cannot join the log. */
+class UnjoinedCacheTest {
+  private static final String READ = "SELECT count(*) FROM item";
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted = Fronted.start(dir, 20, 4, "CREATE TABLE item (id int PRIMARY KEY)");
+    fronted.awaitLocal(READ);
+    fronted.direct("ALTER SYSTEM SET synchronous_standby_names = 'gone'");
+    fronted.direct("SELECT pg_reload_conf()");
+    try (Session session = fronted.far()) {
+      Eventually.expect(
+          "seals to stop", () -> session.read(READ) != null && session.source().equals("postgres"));
+    }
+    fronted.cluster().fault("kill", Fronted.FAR);
+    fronted.cluster().fault("start", Fronted.FAR);
+    fronted.cluster().awaitReady(Fronted.FAR);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    if (fronted != null) {
+      fronted.close();
+    }
+  }
+
+  @Test
+  void itBecomesReadyAndPassesStatementsThrough() throws Exception {
+    try (Session session = fronted.far()) {
+      assertEquals("0", session.read(READ));
+      assertEquals("postgres", session.source());
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "has not heard from home")
+  void itAnswersOverHttpToo() throws Exception {
+    var response = fronted.post("app:secret", "{\"sql\": \"SELECT 1\"}");
+    assertEquals(200, response.statusCode(), response.body());
+  }
+}
