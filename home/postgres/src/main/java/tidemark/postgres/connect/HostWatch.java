@@ -128,6 +128,7 @@ public final class HostWatch implements AutoCloseable {
   private void watch(Host host, Chore chore) {
     long choreNanos = url.machine().nowNanos();
     boolean isFirst = true;
+    boolean isLost = false;
     Standby standby = new Standby(url.machine(), threads);
     url.succession().watchWith(standby);
     try {
@@ -143,6 +144,10 @@ public final class HostWatch implements AutoCloseable {
           for (boolean isWorthKeeping = true; isWorthKeeping; isFirst = false) {
             standby.beginLook();
             Look look = link.one(LOOK, row -> new Look(row.getLong(1), row.getBoolean(2)));
+            if (isLost) {
+              isLost = false;
+              LOG.info("Watching {} again", host);
+            }
             long timeline = look.timeline;
             if (timeline != 0) {
               Reign reign = new Reign(system, timeline);
@@ -166,7 +171,10 @@ public final class HostWatch implements AutoCloseable {
           }
           standby.endLook(false);
         } catch (SQLException e) {
-          LOG.debug("Cannot watch {}", host, e);
+          if (!isLost) {
+            isLost = true;
+            LOG.warn("Cannot watch {} for a failover: {}", host, Link.describe(e));
+          }
           if (isLetIn ? DENIED.equals(e.getSQLState()) : isRefusal(e)) {
             url.succession().onRefused(host, Link.describe(e));
           } else {

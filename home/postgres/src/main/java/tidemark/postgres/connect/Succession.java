@@ -98,7 +98,8 @@ public final class Succession {
 
   /**
    * Takes up what an earlier process or another home node knew. The first such word outweighs this
-   * process's own looks, which will be repeated. Any other counts only for later timelines.
+   * process's own looks, which will be repeated. Any other counts only for later timelines, and for
+   * a successor whose reign is news.
    */
   void learn(Map<Host, Past> pasts) {
     synchronized (this) {
@@ -108,12 +109,20 @@ public final class Succession {
         reigns.clear();
         successors.clear();
       }
+      List<Host> news =
+          pasts.entrySet().stream()
+              .filter(each -> isNews(each.getKey(), each.getValue().reign))
+              .map(Map.Entry::getKey)
+              .toList();
       pasts.forEach(
           (host, past) -> {
-            Reign own = reigns.get(host);
-            if (own == null || past.reign.follows(own)) {
+            if (news.contains(host)) {
               reigns.put(host, past.reign);
               successors.compute(host, (_, _) -> past.successor);
+            } else if (past.successor != null
+                && news.contains(past.successor)
+                && past.reign.equals(reigns.get(host))) {
+              successors.put(host, past.successor);
             }
           });
       noteSuccessors();
@@ -123,6 +132,11 @@ public final class Succession {
     }
     endForbiddenUses();
     onChange.run();
+  }
+
+  private boolean isNews(Host host, Reign reign) {
+    Reign own = reigns.get(host);
+    return own == null || reign.follows(own);
   }
 
   synchronized Map<Host, Past> pasts() {

@@ -123,6 +123,22 @@ class SuccessionTest {
   }
 
   @Test
+  void aRunningHomeNodeLearnsOfASuccessorOnTheSameTimeline() throws IOException {
+    see(A, "a", 1, 2);
+    String stale = file.text();
+    succession.onLook(B, Role.STANDBY);
+    see(B, "b", 1, 2);
+    String known = file.text();
+    Files.writeString(folder.resolve("TIMELINES"), stale);
+    restart();
+    see(A, "a", 1, 2);
+    file.learn(known);
+    file.learn(stale);
+    see(A, "a", 1, 2);
+    assertUsed(B);
+  }
+
+  @Test
   void aNewHomeTakesThePrimaryThatHasTheSlot() {
     see(B, "b", 1, 1);
     seeWithSlot(A, "a", 1, 1);

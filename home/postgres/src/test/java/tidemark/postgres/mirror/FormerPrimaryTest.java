@@ -232,6 +232,24 @@ class FormerPrimaryTest extends MirrorTest {
   }
 
   @Test
+  @KnownBug(failsWith = "the old primary is still used")
+  void isNotUsedForAMomentAfterItsAddressHasMoved() throws Exception {
+    discardServerAfterwards();
+    Postgres standby = closing(server.startStandby());
+    standby.promote();
+    // Any one move may be seen at once by chance.
+    for (int i = 0; i < 5; i++) {
+      MovingAddress address = closing(new MovingAddress(server.port()));
+      PostgresUrl url = url().at(List.of(new PostgresUrl.Host("127.0.0.1", address.port())));
+      closing(new HostWatch(url));
+      Link link = closing(Link.open(url));
+      address.moveTo(standby.port());
+      url.succession().confirm(url.hosts().getFirst()).get();
+      assertTrue(link.jdbc().isClosed(), "the old primary is still used");
+    }
+  }
+
+  @Test
   void losesItsSlotOnceThatHasRestedOnTheStandby() throws Exception {
     comeBackAsAStandbyWithTheSlot(0);
     AtomicLong nanos = new AtomicLong();
