@@ -21,8 +21,17 @@ A tester broke the first form of this in three ways.
 - A watch kept its connection to a standby whose name had moved. Each listed host is now dialled every second too.
 - Each dial ended with a reset, which PostgreSQL logged. It now says goodbye.
 
-**What is left.** For up to a second after the move, a home node that has not dialled since can confirm a write on the old server. Only a
-new connection for each write would close that, and any direct client with an open connection has the same gap for ever.
+**What is left.** For up to a second after the move, a home node that has not dialled since can confirm a write on the old server. Only a new connection shows where an address leads,
+so we built the one thing that could close that: each reply waited for a login that began after it. One client inserted rows, a standby was promoted, and the address moved 0.5 s later. These are single runs on a busy machine, with no TLS and no password.
+
+| | Writes lost before the move | Lost after it | Median write | Logins a second |
+|---|---|---|---|---|
+| A dial every second | 143 | 46 | 4.6 ms | 1.5 |
+| A login before each reply | 38 | 0 | 17.2 ms | 58 |
+| A dial every second, with the address [moved first](bug-address-moved-to-a-standby.md) and the promotion 2 s later | 0 | 0 | 4.5 ms | 1.4 |
+
+The attempt failed, since confirmed writes were still lost. The loss begins at the promotion, and until the address moves nothing that home can reach [shows it](bug-successor-out-of-reach.md#what-has-no-fix). The attempt only shortens that time,
+and has PostgreSQL start processes without pause for every user. So we took it out, and made the other order safe. `FormerPrimaryTest.isNotUsedForAMomentAfterItsAddressHasMoved` is expected to fail.
 
 **Cost.** One login a second from each home node, and one more to each host if there are several, which `log_connections` shows. A server of a lower timeline at the same address, as after a restore, is refused for up to a minute. An address that is moved back within a minute to a
 server that has not restarted is refused until that minute is over.

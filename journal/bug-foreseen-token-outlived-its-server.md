@@ -19,5 +19,10 @@ and no `40001`. Tokens now rise by one whenever a log that is known to be short 
 | Derive the offset from the server's start time | Clocks may go back, and timestamps have room for only eight years of seconds. |
 
 **What is left.** Only the node that foresaw a token knows of it. If that node dies between the two failovers, or the second server lacks over 16 MB, the token still gets `22023` until the log has passed it. A new session has no such token.
+`TokenMakingTest.aForeseenTokenOutlastsItsServerAndItsHomeNode` is expected to fail.
+
+We then built the second option in a narrow form: a node accepted any token within 16 MB of where it had first met the server, and padded the log to it. That test passed, and two others failed, since tokens that nobody had issued were accepted too.
+That cannot be avoided. With the second server and the node both gone, the survivors see the same whether the token was issued or made up. It would also have left the case of over 16 MB, so we took it out.
+Recording each foreseen token with a majority would not do either, since the node that foresees may have none. What remains is an error, and never a wrong row.
 
 **Tests.** `TokenMakingTest.aForeseenTokenStaysGoodIfItsServerIsReplacedBeforeAnySeal` and `tokensRiseWhileTheLogIsShortOfThem`.

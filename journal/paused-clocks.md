@@ -30,6 +30,10 @@ ages that proof by the same clock.
 With both clocks stopped and no message yet, the woken machine is in exactly the state in which it
 was paused, so it answers as it would have then. Only a round trip for each read would help.
 
+Take two runs that are alike until a read arrives at a cache that has a young proof. In the second, the machine is then paused for a minute while others write. Its memory, its clocks and its inbox are the same in both when it goes on.
+So it either answers at once in both, and is stale in the second, or waits for a message in both. Since any read may be that read, waiting means that no read is ever answered without the network, which is all that a cache is for.
+A client can have that trade for the reads that need it, as a strong read.
+
 No other witness helps. The processor's counter stops with the clocks. Packets that were sent meanwhile are lost or still
 on their way. A neighbour could be asked in less time than home, but that is still a message for every read, and it may
 have been paused too. `ClockJumpTest.noStaleReadIsServedJustAfterAFreezeThatStoppedBothClocks` is expected to fail.

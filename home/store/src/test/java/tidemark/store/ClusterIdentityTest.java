@@ -212,6 +212,25 @@ class ClusterIdentityTest {
   }
 
   @Test
+  @KnownBug(failsWith = "it waits for the third")
+  void withOneReplicaDownAnotherComesBackFromACrash() throws IOException {
+    startWithARow();
+    cluster.stop("db-1");
+    cluster.stop("db-2");
+    // A crash leaves no pass.
+    Files.delete(cluster.directory("db-2").resolve("PASS"));
+    cluster.start("db-2");
+    Database database = cluster.running.get("db-2").database();
+    DiskCluster.eventually(
+        () ->
+            database.history() != null
+                    || String.valueOf(database.obstacle()).contains("no answer from db-1")
+                ? 1
+                : null);
+    assertTrue(database.history() != null, "it waits for the third");
+  }
+
+  @Test
   void aLoneReplicaGrowsToThreeAndKeepsItsHistory() throws IOException {
     list(1);
     startWithARow();

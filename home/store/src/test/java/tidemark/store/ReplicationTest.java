@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
@@ -186,16 +188,7 @@ class ReplicationTest {
     for (int i = 1; i <= 50; i++) {
       label = cluster.run("INSERT INTO t VALUES ($1, '')", -i);
     }
-    for (String name : cluster.running.keySet()) {
-      cluster.select(name, label, "SELECT 1");
-      cluster.running.get(name).snapshot();
-      Path log = cluster.directory(name).resolve("raft/" + DataDirectory.GROUP + "/current");
-      DiskCluster.eventually(
-          () ->
-              Arrays.stream(log.toFile().list()).anyMatch(file -> file.startsWith("log_0-"))
-                  ? null
-                  : true);
-    }
+    snapshotAndPurge(label);
     cluster.start(behind);
     assertEquals("4050", cluster.select(behind, label, "SELECT count(*) FROM t"));
     cluster.stop(behind);
@@ -208,6 +201,50 @@ class ReplicationTest {
         "4049",
         cluster.select(
             behind, cluster.run("DELETE FROM t WHERE id = 0"), "SELECT count(*) FROM t"));
+  }
+
+  @Test
+  void aCopyThatIsCutOffEndsOnceTheCutHasHealed() throws IOException {
+    String lost = cluster.follower();
+    cluster.stop(lost);
+    FileUtils.deleteFully(cluster.directory(lost));
+    Random random = new Random(1);
+    byte[] noise = new byte[5_000];
+    long label = 0;
+    for (int batch = 0; batch < 100; batch++) {
+      List<Object[]> rows =
+          IntStream.range(40 * batch, 40 * batch + 40)
+              .mapToObj(
+                  id -> {
+                    random.nextBytes(noise);
+                    return new Object[] {id, HexFormat.of().formatHex(noise)};
+                  })
+              .toList();
+      cluster.write(whole(Sql.copy("INSERT INTO t VALUES ($1, $2)", rows)));
+      label = cluster.run("DELETE FROM t WHERE id = -1");
+    }
+    snapshotAndPurge(label);
+
+    cluster.start(lost);
+    Path incoming = cluster.directory(lost).resolve("raft/" + DataDirectory.GROUP + "/tmp");
+    DiskCluster.eventually(() -> Files.exists(incoming) ? true : null);
+    cluster.running.get(lost).setUnreachable(cluster.running.keySet());
+    LockSupport.parkNanos(4 * Scheduler.SECONDS);
+    cluster.running.get(lost).setUnreachable(Set.of());
+    assertEquals("4000", cluster.select(lost, label, "SELECT count(*) FROM t"));
+  }
+
+  private void snapshotAndPurge(long label) throws IOException {
+    for (String name : cluster.running.keySet()) {
+      cluster.select(name, label, "SELECT 1");
+      cluster.running.get(name).snapshot();
+      Path log = cluster.directory(name).resolve("raft/" + DataDirectory.GROUP + "/current");
+      DiskCluster.eventually(
+          () ->
+              Arrays.stream(log.toFile().list()).anyMatch(file -> file.startsWith("log_0-"))
+                  ? null
+                  : true);
+    }
   }
 
   @Test
