@@ -53,3 +53,5 @@ given away in one of two ways. Either ends the tenure, and a built-in database t
 
 Both were tested only against models of home and of the clock. What remains is a resumed home that overtakes a cache
 before any relay has probed it: by writing that much WAL, or because the hypervisor has moved both clocks on alike.
+`LogDeliveryTest.soDoesOneThatHasOvertakenTheCacheByThen` shows it in the model, and is expected to fail. To home it looks like a cut, and the cache's position like one of its own.
+Only something that differs with the two logs could tell, such as the running hash above. We have not built that, so this has a fix left to try.

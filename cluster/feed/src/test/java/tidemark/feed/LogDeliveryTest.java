@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.log.RowChange;
 import tidemark.net.Peer;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Links;
 import tidemark.testkit.Weather;
 
@@ -255,6 +256,20 @@ class LogDeliveryTest {
     scene.world.runFor(4 * SECONDS);
     scene.assertSettled();
     scene.running().forEach(cache -> assertEquals(2, cache.joins.size()));
+  }
+
+  @Test
+  @KnownBug(failsWith = "it keeps the lost log")
+  void soDoesOneThatHasOvertakenTheCacheByThen() {
+    Scene scene = Scene.of(3);
+    scene.world.runFor(10 * SECONDS);
+    scene.world.links().cutSite(SITE);
+    scene.world.runFor(SECONDS);
+    scene.home.resumeEarlier(3_000_000);
+    scene.world.runFor(4 * SECONDS);
+    scene.world.links().heal();
+    scene.world.runFor(4 * SECONDS);
+    scene.running().forEach(cache -> assertEquals(2, cache.joins.size(), "it keeps the lost log"));
   }
 
   @Test
