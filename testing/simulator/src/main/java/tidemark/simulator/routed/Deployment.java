@@ -75,13 +75,15 @@ final class Deployment {
   static final class Door {
     final SimNode node;
     final SqlPort port;
+    final BooleanSupplier hasCatalog;
 
     /** The writes that this process has confirmed to sessions that share a token, in that order. */
     final List<Integer> confirmed = new ArrayList<>();
 
-    Door(SimNode node, SqlPort port) {
+    Door(SimNode node, SqlPort port, BooleanSupplier hasCatalog) {
       this.node = node;
       this.port = port;
+      this.hasCatalog = hasCatalog;
     }
   }
 
@@ -242,6 +244,6 @@ final class Deployment {
             new KeptAnswers(1 << 20, metrics),
             new ExportedSnapshots(),
             random));
-    return new Door(node, port);
+    return new Door(node, port, () -> cache.catalogAt(0) != null);
   }
 }

@@ -30,8 +30,8 @@ final class Ledger {
   /** A setting that has never been given a value. */
   private static final String UNSET = "unset";
 
-  /** The earliest moments that a request may see, and how many writes its cache had confirmed. */
-  record Floors(int token, int fresh, int confirmed) {}
+  /** The earliest moments that a request may see, and what its cache had confirmed and learnt. */
+  record Floors(int token, int fresh, int confirmed, boolean hadCatalog) {}
 
   private final History history;
   private final Deployment.Door door;
@@ -69,7 +69,10 @@ final class Ledger {
 
   Floors floorsAt(long nowNanos) {
     return new Floors(
-        tokenMoment, history.confirmedBy(nowNanos - stalenessNanos), door.confirmed.size());
+        tokenMoment,
+        history.confirmedBy(nowNanos - stalenessNanos),
+        door.confirmed.size(),
+        door.hasCatalog.getAsBoolean());
   }
 
   boolean isInSnapshot() {
@@ -86,7 +89,7 @@ final class Ledger {
   void judge(List<Step> steps, Floors floors, boolean mayCommit, Line.Reply reply) {
     int notified = tokenMoment;
     tokenMoment = floors.token;
-    mayAct |= mayAct(steps);
+    mayAct |= mayAct(steps, floors.hadCatalog);
     for (int i = 0; i < reply.results().size(); i++) {
       take(steps.get(i), reply.results().get(i), floors);
     }
@@ -102,13 +105,15 @@ final class Ledger {
     mayAct &= reply.status() != 'I';
   }
 
-  private static boolean mayAct(List<Step> steps) {
+  private static boolean mayAct(List<Step> steps, boolean hadCatalog) {
     return steps.stream()
         .anyMatch(
             step ->
                 switch (step.meaning()) {
                   case Write _, Lock _ -> true;
                   case Plain.SHOW_LOCK -> true;
+                  // Only the catalog shows that a user's function does not write.
+                  case Read read -> !hadCatalog && read.query().query() == Query.TENANTS;
                   case SetTenant _ -> step.sql().startsWith("SELECT");
                   default -> false;
                 });
