@@ -20,6 +20,7 @@ final class Freshness {
   private final long[] sentNanos = new long[CAPACITY];
   private final long[] closedTs = new long[CAPACITY];
   private final long[] homeWallMicros = new long[CAPACITY];
+  private final long[] leftNanos = new long[CAPACITY];
   private Branch branch = Branch.none();
   private long branchAdoptedNanos;
   private long oldest;
@@ -63,6 +64,7 @@ final class Freshness {
     sentNanos[slot(end)] = proof.sentNanos();
     closedTs[slot(end)] = proof.closedTs();
     homeWallMicros[slot(end)] = proof.homeWallMicros();
+    leftNanos[slot(end)] = elapsedNanos - (nowNanos - proof.sentNanos());
     end++;
     oldest = Math.max(oldest, end - CAPACITY);
     ageByHomeClock(nowNanos);
@@ -72,7 +74,8 @@ final class Freshness {
             inOrder(sentNanos),
             inOrder(closedTs),
             inOrder(homeWallMicros),
-            elapsedNanos);
+            elapsedNanos,
+            inOrder(leftNanos));
     return true;
   }
 

@@ -11,9 +11,17 @@ import tidemark.protocol.Floor;
  * @param sentNanos when each probe was sent, by the probe clock
  * @param wallMicros when each arrived, by home's wall clock
  * @param heardNanos when the newest answer came, in plain elapsed time
+ * @param leftNanos when each probe was sent, in plain elapsed time
  */
-record Proofs(UUID history, long[] sentNanos, long[] closedTs, long[] wallMicros, long heardNanos) {
-  static final Proofs NONE = new Proofs(Floor.NO_HISTORY, new long[0], new long[0], new long[0], 0);
+record Proofs(
+    UUID history,
+    long[] sentNanos,
+    long[] closedTs,
+    long[] wallMicros,
+    long heardNanos,
+    long[] leftNanos) {
+  static final Proofs NONE =
+      new Proofs(Floor.NO_HISTORY, new long[0], new long[0], new long[0], 0, new long[0]);
 
   /** The part of a bound that is held back, in case this clock runs slow. */
   private static final int MARGIN_DIVISOR = 64;
@@ -39,7 +47,22 @@ record Proofs(UUID history, long[] sentNanos, long[] closedTs, long[] wallMicros
     return closedTs.length == 0 ? 0 : newestTs() + (elapsedNanos - heardNanos) / 1000;
   }
 
-  /** The same where timestamps are not times. */
+  /**
+   * Home's time when a message that is sent now can first arrive, going by the quickest probe. So
+   * it is after every write that has been confirmed, and an answer that is late does not move it.
+   */
+  long arrivalMicros(long elapsedNanos) {
+    long provedMicros = homeMicros(elapsedNanos);
+    long earliest = Long.MAX_VALUE;
+    for (int at = 0; at < closedTs.length; at++) {
+      long micros = Math.max(closedTs[at], wallMicros[at]) + (elapsedNanos - leftNanos[at]) / 1000;
+      // One that gives less is from before a clock jumped.
+      earliest = micros >= provedMicros ? Math.min(earliest, micros) : earliest;
+    }
+    return earliest == Long.MAX_VALUE ? provedMicros : earliest;
+  }
+
+  /** As {@link #homeMicros}, where timestamps are not times. */
   long homeWallMicros(long elapsedNanos) {
     return closedTs.length == 0
         ? 0

@@ -236,6 +236,11 @@ public final class SiteFeed implements Feed {
   }
 
   @Override
+  public long nowMicros() {
+    return isMirror ? homeMicros() : freshness.proofs().arrivalMicros(scheduler.nowNanos());
+  }
+
+  @Override
   public long homeMicros() {
     long nowNanos = scheduler.nowNanos();
     return isMirror

@@ -245,7 +245,7 @@ public final class CacheNode implements Backend {
 
   @Override
   public long nowMicros() {
-    return feed.homeMicros();
+    return feed.nowMicros();
   }
 
   @Override

@@ -94,12 +94,7 @@ final class Scene {
     world.links().setRoundTrip(SITE, ROUND_TRIP);
     SimNode db = world.start(MemoryDatabase.NAME, "home");
     replicas = List.of(db.self());
-    Database database =
-        MemoryDatabase.start(
-            db,
-            () -> 1_800_000_000_000_000L + world.nowNanos() / 1_000,
-            world.newRandom(),
-            dbMetrics);
+    Database database = MemoryDatabase.start(db, this::homeMicros, world.newRandom(), dbMetrics);
     feedServer = new FeedServer(db, db, database, dbMetrics);
     direct =
         new HomeServer(db, db, database, dbMetrics, limits, feedServer::hurry)
@@ -171,6 +166,10 @@ final class Scene {
 
   boolean isRelay(int node) {
     return feeds.get(node).isRelay();
+  }
+
+  long homeMicros() {
+    return 1_800_000_000_000_000L + world.nowNanos() / 1_000;
   }
 
   void pass(long millis) {
