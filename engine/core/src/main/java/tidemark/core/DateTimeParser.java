@@ -142,7 +142,7 @@ final class DateTimeParser {
     int whole = afterDigits(field, 0);
     parts.require(whole == 4 || whole == 6);
     long seconds = number(field, 2, 4) * 60L + number(field, 4, whole);
-    parts.setTime(number(field, 0, 2), seconds * MICROS_PER_SECOND + micros(field, whole));
+    parts.setTime(number(field, 0, 2), seconds, micros(field, whole));
   }
 
   /** {@code 10:30}, {@code 10:30:15.5}, or with no hours {@code 30:15.5}. */
@@ -166,7 +166,7 @@ final class DateTimeParser {
     long microsOfHour = (minutes * 60L + seconds) * MICROS_PER_SECOND + micros(field, end);
     parts.requireInRange(
         minutes < 60 && seconds <= 60 && DateTimeParts.fitsInDay(hours, microsOfHour));
-    parts.setTime(hours, microsOfHour);
+    parts.setTime(hours, minutes * 60L + seconds, micros(field, end));
   }
 
   /** A date; or once that is known, a zone's name, or a number that runs into its offset. */

@@ -35,6 +35,7 @@ final class DateTimeParts {
   private @Nullable LocalDate julianDate;
   private long hours;
   private long microsOfHour;
+  private long fractionMicros;
   private @Nullable ZoneId zone;
   private boolean afternoon;
   private boolean beforeChrist;
@@ -105,6 +106,12 @@ final class DateTimeParts {
     julianDate = LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, number);
   }
 
+  /** The fraction may have been rounded up to a whole second, which has no say in the offset. */
+  void setTime(long hours, long seconds, long fractionMicros) {
+    setTime(hours, seconds * MICROS_PER_SECOND + fractionMicros);
+    this.fractionMicros = fractionMicros;
+  }
+
   void setTime(long hours, long microsOfHour) {
     claim(TIME);
     this.hours = hours;
@@ -149,7 +156,8 @@ final class DateTimeParts {
     return DateTimes.checkedTimestamp(
         type == SqlType.TIMESTAMP
             ? local
-            : DateTimes.toInstant(local, zone == null ? sessionZone : zone));
+            : DateTimes.toInstant(local - fractionMicros, zone == null ? sessionZone : zone)
+                + fractionMicros);
   }
 
   static boolean fitsInDay(long hours, long microsOfHour) {

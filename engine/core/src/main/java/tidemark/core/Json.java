@@ -74,14 +74,25 @@ public final class Json {
    * keys of indexes are made with it.
    */
   public static @Nullable String member(String json, String key) {
-    String found = null;
+    List<String> values = valuesOf(json, key);
+    return values.isEmpty() ? null : values.getLast();
+  }
+
+  public static boolean repeatsKey(String json, String key) {
+    return valuesOf(json, key).size() > 1;
+  }
+
+  private static List<String> valuesOf(String json, String key) {
+    List<String> found = new ArrayList<>(1);
     Json in = new Json(json);
     if (in.take('{') && !in.take('}')) {
       do {
         boolean isWanted = unquote(in.value()).equals(key);
         in.take(':');
         String value = in.valueOfAnyDepth();
-        found = isWanted ? value : found;
+        if (isWanted) {
+          found.add(value);
+        }
       } while (in.take(','));
     }
     return found;

@@ -95,6 +95,7 @@ public record Windows(RowProducer rows, Map<WindowCall, Expr.Slot> calls, SavedS
     private int firstPeer;
     private int endOfPeers;
     private long peerGroups;
+    private int firstTiled;
 
     /** The aggregate of the rows from one position up to another. */
     private Aggregate.@Nullable Accumulator accumulator;
@@ -144,8 +145,7 @@ public record Windows(RowProducer rows, Map<WindowCall, Expr.Slot> calls, SavedS
         case DENSE_RANK -> peerGroups;
         case PERCENT_RANK -> size == 1 ? 0.0 : firstPeer / (size - 1.0);
         case CUME_DIST -> endOfPeers / (double) size;
-        case NTILE ->
-            argument(0, 0) instanceof Long buckets ? bucket(positive(buckets, "22014")) : null;
+        case NTILE -> tile();
         case LAG -> shifted(-1);
         case LEAD -> shifted(1);
         case FIRST_VALUE -> start < end ? argument(0, start) : null;
@@ -158,12 +158,21 @@ public record Windows(RowProducer rows, Map<WindowCall, Expr.Slot> calls, SavedS
       };
     }
 
+    /** As in PostgreSQL, the count starts at the first row whose argument is not null. */
+    private @Nullable Object tile() {
+      if (argument(0, firstTiled) instanceof Long buckets) {
+        return bucket(positive(buckets, "22014"), current - firstTiled);
+      }
+      firstTiled++;
+      return null;
+    }
+
     /** The first buckets each take one of the rows that are left over. */
-    private Object bucket(long buckets) {
+    private Object bucket(long buckets, int row) {
       long small = members.size() / buckets;
       long large = members.size() % buckets;
       long inLarge = large * (small + 1);
-      return 1 + (current < inLarge ? current / (small + 1) : large + (current - inLarge) / small);
+      return 1 + (row < inLarge ? row / (small + 1) : large + (row - inLarge) / small);
     }
 
     private @Nullable Object shifted(int direction) {

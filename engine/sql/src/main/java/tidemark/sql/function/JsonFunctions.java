@@ -195,15 +195,21 @@ final class JsonFunctions {
     if (path.isEmpty() && found.length() < json.length()) {
       throw Errors.unsupported("an empty path into JSON that has space around it");
     }
-    for (Object step : path) {
-      if (found == null || !(step instanceof String name)) {
+    boolean passesRepeatedKey = false;
+    for (int i = 0; i < path.size() && found != null; i++) {
+      if (!(path.get(i) instanceof String name)) {
         return null;
       }
+      passesRepeatedKey |= i < path.size() - 1 && Json.repeatsKey(found, name);
       boolean isIndex = found.startsWith("[") && name.matches("\\s*[+-]?0*\\d{1,9}");
       found =
           isIndex
               ? element(Json.elements(found), Long.parseLong(name.strip()))
               : Json.member(found, name);
+    }
+    // PostgreSQL would go on to try the earlier values of that key.
+    if (found == null && passesRepeatedKey) {
+      throw Errors.unsupported("a path that ends nowhere beyond a repeated key of JSON");
     }
     return found;
   }
