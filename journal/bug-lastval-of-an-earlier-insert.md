@@ -30,7 +30,7 @@ To carry them, home would have to read them before the connection goes, and plan
 | `setval` on the new connection | Not tried: it moves the sequence, so others would get ids twice. |
 | Pin a session that has advanced a sequence | Not tried: every client that inserts would hold a connection, as nothing says that it will never ask. |
 
-So the one way that plants both stalls other writers, and the other mends half the fault at a cost to every insert. I built neither. `CarriedStateTest.lastvalOutlastsAFullPool` is expected to fail.
+So the one way that plants both stalls other writers, and the other mends half the fault at a cost to every insert. The second was [built later](bug-lastval-in-a-full-pool.md).
 
 ## Tests
 

@@ -76,7 +76,7 @@ The wire of views and triggers trips too often to be treated alike, so [their tr
 Nothing sets `currval` without moving the sequence. Saving the value at each hand-over and putting it into
 later statements' text would cost every insert a query, which raises an error in the server's log whenever the
 insert gave its own id. So a connection with sequence state goes to another session only when the pool is
-full, and is wiped first. The first session then gets `55000`, and never another's value.
+full, and is wiped first. The first session then gets `55000`, and never another's value. `lastval()` has [since been carried](bug-lastval-in-a-full-pool.md).
 
 ## A client that hangs up
 

@@ -770,8 +770,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
               } else {
                 pool.hurry(site, false);
               }
+              pool.lastValues.onSettled(state.session, finding.reach());
               if (finding.reach().has(Effect.RECALLS_SEQUENCES)) {
-                pool.noteThatSequencesAreRead(connection.login);
+                pool.onSequencesRead(connection);
               }
               onSettled(finding.note(), finding.reach().has(Effect.ADVANCES_SEQUENCES));
             },

@@ -124,6 +124,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
       isWaiting = true;
       waitingSinceNanos = pool.scheduler.nowNanos();
       opener = Opener.of(message, input);
+      state().namesPlpgsqlSetting = opener.spells("plpgsql.");
       topic = pool.topicOf(opener, opening().login());
       loneRead = need() == Note.Need.WRITE ? null : LoneRead.of(opener);
       pool.borrow(this);
@@ -272,8 +273,10 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     lent.handOver(new Preparing());
     if (lent.residue == null) {
       pool.profiles.read(lent, Reply.of(_ -> onStarted(lent), this::refuseToRestore));
-    } else {
+    } else if (lent.isLastOf(state().session)) {
       restore(lent);
+    } else {
+      pool.lastValues.save(lent, () -> restore(lent));
     }
   }
 
@@ -300,10 +303,12 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
 
   private void restore(ServerConnection lent) {
     lent.statements.sweep(!lent.isLastOf(state().session), lent::closeUnseen);
+    long oldName = state().session;
     Restoration restoration = lent.residue().passTo(state(), pool.random.nextLong());
+    pool.lastValues.onRenamed(oldName, state().session);
     boolean doubtsToken = pool.tokens.doubts(opening().token());
     if (restoration.isEmpty() && !doubtsToken) {
-      start(lent);
+      plantAndStart(lent);
     } else {
       restoration.run(
           lent,
@@ -323,7 +328,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
       pool.giveBack(lent, false);
       refuse(refusal);
     } else {
-      start(lent);
+      plantAndStart(lent);
     }
   }
 
@@ -337,6 +342,10 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
     return pool.tokens.isUnforeseen(token, server, position)
         ? Pool.notSent("this home node is too far behind the others for the session's token")
         : null;
+  }
+
+  private void plantAndStart(ServerConnection lent) {
+    pool.lastValues.plant(lent, state().session, Objects.requireNonNull(opener), () -> start(lent));
   }
 
   private void refuseToRestore(SqlException error) {

@@ -49,6 +49,11 @@ record Opener(List<FramedMessage> messages, List<String> texts, boolean isWhole)
     return new Opener(messages, texts, isShort && endsGroup && rest.queuedBytes() == 0);
   }
 
+  /** Takes a word in lower case. */
+  boolean spells(String word) {
+    return texts.stream().anyMatch(sql -> Code.fold(sql).contains(word));
+  }
+
   /** The same for all that use the same tables in the same ways, and so may wait for one lock. */
   int topic(Statements statements, CatalogGraph graph) {
     return texts.stream()

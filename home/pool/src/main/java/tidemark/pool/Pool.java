@@ -90,6 +90,7 @@ final class Pool {
   final ExternalLogins external = new ExternalLogins();
   final Tickets tickets;
   final Profiles profiles = new Profiles(this);
+  final LastValues lastValues = new LastValues(this);
   final Statements statements = new Statements();
   final Queue<Borrower> queue;
   private final LockWaits lockWaits;
@@ -189,8 +190,10 @@ final class Pool {
     }
   }
 
-  void noteThatSequencesAreRead(PostgresLogin login) {
-    readersOfSequences.add(login.user());
+  /** Its session has what the connection was kept for. Its role's others are likely to ask too. */
+  void onSequencesRead(ServerConnection connection) {
+    connection.reservedNanos = 0;
+    readersOfSequences.add(connection.login.user());
   }
 
   /** Spares the session's next read the wait for a seal. */
@@ -289,7 +292,7 @@ final class Pool {
       connection.reservedNanos = nowNanos + RETURN_NANOS;
     }
     if (connection.isRetired) {
-      connection.leave(this::onGone);
+      lastValues.saveAndLeave(connection, this::onGone);
       return;
     }
     idle.add(connection);
@@ -408,7 +411,7 @@ final class Pool {
       if (residue != null && (roles.contains(each.login.user()) || residue.mayBeOfSuperuser())) {
         residue.outdate();
         each.statements.doubtShared();
-        // Its session may yet ask for lastval().
+        // Its session may yet ask for currval().
         residue.isPrivate |= residue.hasSequences();
         if (!residue.isPrivate) {
           retire(each);
@@ -466,7 +469,7 @@ final class Pool {
 
   private void closeIdle(ServerConnection connection) {
     idle.remove(connection);
-    connection.leave(this::onGone);
+    lastValues.saveAndLeave(connection, this::onGone);
   }
 
   private void onGone() {
@@ -563,7 +566,7 @@ final class Pool {
                   || !connection.isOpen()
                   || connection.isRetired
                   || connection.residue().hasOwnRoutines(look.graph())) {
-                connection.leave(replace);
+                lastValues.saveAndLeave(connection, replace);
               } else {
                 onReady(connection, borrower);
               }
@@ -591,11 +594,11 @@ final class Pool {
     for (ServerConnection each : idle) {
       if ((!each.isPrivate() || each.isLastOf(session))
           && external.areAlike(each.login, opening.login())) {
-        if (each.isLastOf(session)) {
+        if (each.isLastOf(session) && !each.residue().isBetterLeftBy(borrower.state())) {
           return each;
         }
         int fit = each.residue == null ? 0 : each.residue.fitFor(borrower.state());
-        // Its session would lose lastval(), which nothing can restore.
+        // Its session would lose currval(), which nothing can restore.
         boolean isMissed = each.residue != null && each.residue.hasSequences();
         fit = fit < 0 || (isMissed && canDialFor(opening.login())) ? -1 : isMissed ? 0 : fit + 1;
         if (fit > bestFit && each.reservedNanos <= scheduler.nowNanos()) {
@@ -613,7 +616,7 @@ final class Pool {
         dialling.size() >= MAX_DIALLING ? null : spareFor(borrower.opening().login());
     if (spare != null && mayDial()) {
       idle.remove(spare);
-      dial(borrower, spare::leave);
+      dial(borrower, replace -> lastValues.saveAndLeave(spare, replace));
       return true;
     }
     // PostgreSQL is full. One connection at a time is given up, for the next try.

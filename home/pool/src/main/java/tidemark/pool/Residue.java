@@ -72,6 +72,9 @@ final class Residue {
   private boolean mayAlwaysPlan;
   private boolean hasCompiled;
 
+  /** Whether a routine has loaded that library, or {@link LastValues} has or is going to. */
+  private boolean hasPlpgsql;
+
   /** Whether a routine's plan may give what a new plan would not. */
   private boolean hasOwnPlans;
 
@@ -151,9 +154,23 @@ final class Residue {
                             && !state.settings.containsKey(name)
                             && !state.defaults.containsKey(name));
     boolean resetsAlike = lacking(state.defaults).isEmpty() && resetsToRoleOf(state);
-    return isPrivate || showsOthersNames || !resetsAlike || hasCompiledOtherwise(state)
+    // Until the library is loaded, anyone may set its settings.
+    boolean mayRefuseSetting =
+        hasPlpgsql
+            && (state.namesPlpgsqlSetting
+                || state.settings.keySet().stream().anyMatch(name -> name.startsWith("plpgsql.")));
+    return isPrivate
+            || showsOthersNames
+            || !resetsAlike
+            || mayRefuseSetting
+            || hasCompiledOtherwise(state)
         ? -1
         : customNames;
+  }
+
+  /** Whether its own session, which has nothing to lose here, needs one without that library. */
+  boolean isBetterLeftBy(SessionState state) {
+    return hasPlpgsql && state.namesPlpgsqlSetting && !isPrivate && !hasSequences;
   }
 
   /** Whether its routines have been compiled under other settings than a session now has. */
@@ -244,6 +261,7 @@ final class Residue {
     hasRunUnreadCode |= reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE);
     isPrivate |= hasOwnRoutines || hasRunUnreadCode;
     hasSequences |= reach.has(Effect.ADVANCES_SEQUENCES);
+    hasPlpgsql |= hasCompiled || hasSequences;
     hasPlans |= reach.has(Effect.RUNS_ROUTINES);
     hasOwnPlans |=
         reach.has(Effect.FOLDS_STATE) || (hasPlans && reach.has(Effect.CHANGES_MEANINGS));

@@ -51,9 +51,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   /**
    * What a query of Tidemark's own gave.
    *
+   * @param info its last message of that level, or empty
    * @param status of the transaction afterwards
    */
-  record Outcome(List<List<@Nullable String>> rows, @Nullable SqlException error, char status) {}
+  record Outcome(
+      List<List<@Nullable String>> rows, String info, @Nullable SqlException error, char status) {}
 
   final Channel channel;
   final PostgresLogin login;
@@ -332,6 +334,7 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
     private final Consumer<Outcome> then;
     private final List<List<@Nullable String>> rows = new ArrayList<>();
     private final ByteWriter row = new ByteWriter();
+    private String info = "";
     private @Nullable SqlException error;
 
     OwnQuery(Consumer<Outcome> then) {
@@ -347,10 +350,11 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
             row.clear();
           }
         }
+        case 'N' -> info = message.field('V').equals("INFO") ? message.field('M') : info;
         case 'E' -> error = message.asError();
         case 'Z' -> {
           ownQuery = null;
-          then.accept(new Outcome(rows, error, message.status()));
+          then.accept(new Outcome(rows, info, error, message.status()));
         }
         default -> {}
       }

@@ -47,14 +47,17 @@ final class SessionSql {
       SELECT pg_catalog.pg_my_temp_schema() OPERATOR(pg_catalog.<>) 0,
         EXISTS (SELECT FROM pg_catalog.pg_depend
           WHERE refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass
-            AND refobjid OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()),
+            AND refobjid OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()
+            AND NOT EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) objid
+              AND relname OPERATOR(pg_catalog.=) '%s')),
         EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql),
         EXISTS (SELECT pg_catalog.pg_listening_channels())
           OR EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)
           OR EXISTS (SELECT FROM pg_catalog.pg_locks
             WHERE locktype OPERATOR(pg_catalog.=) 'advisory'
               AND pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid());
-      """;
+      """
+          .formatted(LastValues.SEQUENCE);
 
   private SessionSql() {}
 

@@ -37,6 +37,9 @@ final class SessionState {
   /** When its {@code statement_timeout} ends its present wait for a connection; 0 for never. */
   long deadlineNanos;
 
+  /** Whether what it waits with may set one of PL/pgSQL's settings. */
+  boolean namesPlpgsqlSetting;
+
   boolean hasTemporaries;
   boolean hasPrepared;
 

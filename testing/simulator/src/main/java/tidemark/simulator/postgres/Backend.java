@@ -216,7 +216,8 @@ public final class Backend implements Server.Worker {
 
   private void query(String text) {
     statements.remove("");
-    for (String sql : text.split(";", -1)) {
+    // The model has no sequences, so the pool's block that reads the last value finds none.
+    for (String sql : text.contains("pg_catalog.lastval()") ? new String[0] : text.split(";", -1)) {
       if (!sql.isBlank()) {
         steps.add(() -> executeUnlessFailed(sql.strip()));
       }

@@ -20,6 +20,7 @@ import tidemark.testkit.KnownBug;
 /** A session that has lost the pool's one connection gets its state back, or an error. */
 class CarriedStateTest {
   private static final String ELSEWHERE = " FROM pg_sleep(0)";
+  private static final String INSERT = "INSERT INTO item DEFAULT VALUES RETURNING id";
 
   private static Fronted fronted;
   private static int tests;
@@ -389,13 +390,116 @@ class CarriedStateTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT 1",
+        "SET default_transaction_read_only = on",
+        "BEGIN",
+        "SELECT count(*) FROM item, pg_sleep(0)"
+      })
+  void lastvalOutlastsAFullPool(String between) throws Exception {
+    try (RawClient client = connect();
+        RawClient other = connect()) {
+      String id = ask(client, INSERT);
+      String others = ask(other, INSERT);
+      runEach(client, between);
+      assertEquals(id, ask(client, "SELECT lastval()"));
+      runEach(client, "ROLLBACK");
+      assertEquals(others, ask(other, "SELECT lastval()"));
+      assertEquals(id, askBound(client, "SELECT lastval()"));
+      assertEquals("0", ask(other, "SELECT pg_my_temp_schema()"));
+      assertEquals(Long.parseLong(others) + 1, Long.parseLong(ask(other, INSERT)));
+    }
+  }
+
+  private static String askBound(RawClient client, String sql) throws IOException {
+    return RawClient.valuesIn(
+        client.exchange(
+            RawClient.parse("", sql),
+            RawClient.bind("", ""),
+            RawClient.execute("", 0),
+            FramedMessage.SYNC));
+  }
+
   @Test
-  @KnownBug(failsWith = "but was: <55000>")
-  void lastvalOutlastsAFullPool() throws Exception {
+  void itOutlastsAConnectionThatIsClosedToo() throws Exception {
     try (RawClient client = connect()) {
-      String id = ask(client, "INSERT INTO item DEFAULT VALUES RETURNING id");
+      // Unread code keeps the connection from others, so it is replaced.
+      runEach(client, "INSERT INTO post VALUES ('')");
+      String id = ask(client, INSERT);
       takeConnection();
       assertEquals(id, ask(client, "SELECT lastval()"));
+    }
+  }
+
+  @Test
+  void aCarriedValueNeverStandsForALaterOne() throws Exception {
+    try (RawClient client = connect()) {
+      ask(client, INSERT);
+      takeConnection();
+      String id = ask(client, INSERT);
+      assertEquals(id, ask(client, "SELECT lastval()"));
+      takeConnection();
+      assertEquals(id, ask(client, "SELECT lastval()"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DISCARD SEQUENCES", "DISCARD ALL", "DO 'BEGIN DISCARD SEQUENCES; END'"})
+  void norOutlivesADiscard(String discard) throws Exception {
+    try (RawClient client = connect()) {
+      ask(client, INSERT);
+      takeConnection();
+      runEach(client, discard);
+      assertEquals("55000", ask(client, "SELECT lastval()"));
+    }
+  }
+
+  @Test
+  void readingItLeavesNoLibraryThatRefusesASetting() throws Exception {
+    try (RawClient client = connect();
+        RawClient other = connect()) {
+      ask(other, INSERT);
+      runEach(client, "SET plpgsql.variable_conflict = error");
+      ask(other, INSERT);
+      assertEquals(
+          "error", ask(client, "SHOW plpgsql.variable_conflict; SELECT" + ELSEWHERE + " LIMIT 0"));
+    }
+  }
+
+  @Test
+  void theNextSessionDoesNotWaitForALockOnThatSequence() throws Exception {
+    try (RawClient client = connect();
+        RawClient migration = new RawClient(fronted.server().port(), "app")) {
+      ask(client, INSERT);
+      runEach(migration, "BEGIN / ALTER SEQUENCE item_id_seq CACHE 1");
+      takeConnection();
+    }
+  }
+
+  @Test
+  void aSessionThatHasAskedForItsIdLeavesTheConnectionToOthers() throws Exception {
+    try (RawClient client = connect();
+        RawClient other = connect()) {
+      ask(client, "SELECT nextval('item_id_seq'), lastval()");
+      ask(client, INSERT);
+      other.send(RawClient.query("SELECT 1" + ELSEWHERE));
+      // These outlast the other's patience.
+      for (long end = System.nanoTime() + 4_000_000_000L; System.nanoTime() < end; ) {
+        assertEquals(ask(client, INSERT), ask(client, "SELECT currval('item_id_seq')"));
+      }
+      assertEquals("1", RawClient.valuesIn(other.until("Z")));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "but was: <55000>")
+  void currvalOutlastsAFullPool() throws Exception {
+    try (RawClient client = connect()) {
+      String id = ask(client, INSERT);
+      takeConnection();
+      assertEquals(id, ask(client, "SELECT currval('item_id_seq')"));
     }
   }
 }

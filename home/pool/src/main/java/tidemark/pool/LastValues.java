@@ -1,0 +1,189 @@
+package tidemark.pool;
+
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.pool.effects.Effect;
+import tidemark.pool.effects.Reach;
+
+/**
+ * Carries {@code lastval()} between connections. It is read as a session loses its connection, and
+ * planted on another only if the session asks for it. Where either fails, so does the call.
+ */
+final class LastValues {
+  /** It is temporary, but none of the session's own. */
+  static final String SEQUENCE = "tidemark lastval";
+
+  private static final int MAX_SESSIONS = 50_000;
+  private static final long READ_NANOS = Scheduler.SECONDS;
+
+  /**
+   * Only an error says that there is none, and one that is not caught would be logged. The call
+   * locks its sequence, for which another session must not have to wait.
+   */
+  private static final String READ =
+      """
+      SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = 10;
+      DO $$BEGIN RAISE INFO '%', pg_catalog.lastval(); EXCEPTION WHEN OTHERS THEN NULL; END$$
+      """;
+
+  private static final class Reading {
+    /** Until when its answer is waited for; null once that has come. */
+    @Nullable Long dueNanos;
+
+    @Nullable Long value;
+  }
+
+  private final Pool pool;
+
+  /** By the names of sessions that have used no sequence since, the oldest first. */
+  private final SequencedMap<Long, Reading> readings = new LinkedHashMap<>();
+
+  /** The logins that have no PL/pgSQL. Each further try would be an error in the server's log. */
+  private final Set<List<String>> unable = new HashSet<>();
+
+  LastValues(Pool pool) {
+    this.pool = pool;
+  }
+
+  private static List<String> loginOf(ServerConnection connection) {
+    return List.of(connection.login.user(), connection.login.database());
+  }
+
+  private boolean mayHaveOne(ServerConnection connection) {
+    return connection.isOpen()
+        && connection.residue != null
+        && connection.residue.hasSequences()
+        && !unable.contains(loginOf(connection));
+  }
+
+  /** For a connection that its session is losing. If that ends first, nothing follows. */
+  void save(ServerConnection connection, Runnable then) {
+    if (!mayHaveOne(connection)) {
+      then.run();
+      return;
+    }
+    Reading reading = new Reading();
+    reading.dueNanos = pool.scheduler.nowNanos() + READ_NANOS;
+    readings.putLast(connection.residue().session, reading);
+    if (readings.size() > MAX_SESSIONS) {
+      readings.pollFirstEntry();
+    }
+    connection.query(
+        READ,
+        outcome -> {
+          SqlException error = outcome.error();
+          if (error != null && error.state().startsWith("42")) {
+            unable.add(loginOf(connection));
+          }
+          reading.dueNanos = null;
+          reading.value = outcome.info().matches("-?\\d+") ? Long.valueOf(outcome.info()) : null;
+          then.run();
+        });
+  }
+
+  /** Closes a connection on which nothing is under way, and whose session may come back. */
+  void saveAndLeave(ServerConnection connection, Runnable then) {
+    if (mayHaveOne(connection)) {
+      connection.handOver(new Leaving(connection, then));
+      connection.resume();
+      ServerConnection.closeSoon(pool.scheduler, connection.channel);
+    }
+    save(connection, () -> connection.leave(then));
+  }
+
+  void onRenamed(long oldName, long newName) {
+    Reading reading = readings.remove(oldName);
+    if (reading != null) {
+      readings.put(newName, reading);
+    }
+  }
+
+  /** Takes all that a session's transaction may have done. */
+  void onSettled(long session, Reach reach) {
+    if (mayChangeIt(reach)) {
+      readings.remove(session);
+    }
+  }
+
+  private static boolean mayChangeIt(Reach reach) {
+    return reach.has(Effect.ADVANCES_SEQUENCES) || reach.has(Effect.RESETS);
+  }
+
+  /**
+   * Gives a connection its session's value, if what that opens with asks for it. If the connection
+   * ends first, nothing follows.
+   */
+  void plant(ServerConnection connection, long session, Opener opener, Runnable then) {
+    Reading reading = readings.get(session);
+    if (reading == null || !asksForIt(connection, opener) || !mayPlant(connection)) {
+      then.run();
+    } else if (reading.dueNanos != null && pool.scheduler.nowNanos() - reading.dueNanos < 0) {
+      pool.scheduler.schedule(
+          Scheduler.MILLIS,
+          () -> {
+            if (connection.isOpen()) {
+              plant(connection, session, opener, then);
+            }
+          });
+    } else if (reading.value == null) {
+      then.run();
+    } else {
+      connection.query(
+          planting(reading.value),
+          outcome -> {
+            // No other session may find that sequence.
+            connection.isRetired |= outcome.error() == null;
+            then.run();
+          });
+    }
+  }
+
+  /** Only {@code nextval} sets it, and the session's own sequence must not move. */
+  private static String planting(long value) {
+    return """
+      SET TRANSACTION ISOLATION LEVEL READ COMMITTED, READ WRITE; SET LOCAL synchronous_commit = off;
+      CREATE TEMPORARY SEQUENCE "%1$s" MINVALUE -9223372036854775808 START %2$s;
+      SELECT pg_catalog.nextval('pg_temp."%1$s"')
+      """
+        .formatted(SEQUENCE, value);
+  }
+
+  private boolean asksForIt(ServerConnection connection, Opener opener) {
+    if (!opener.spells("lastval")) {
+      return false;
+    }
+    Reach reach = new Reach();
+    opener.texts().forEach(sql -> reach.add(reachOf(connection, sql)));
+    return reach.has(Effect.RECALLS_SEQUENCES) && !mayChangeIt(reach);
+  }
+
+  /** An event trigger must not fire, and a login whose token has expired gets no new connection. */
+  private boolean mayPlant(ServerConnection connection) {
+    Reach reach = reachOf(connection, "CREATE TEMPORARY SEQUENCE \"%s\"".formatted(SEQUENCE));
+    return !reach.has(Effect.RUNS_ROUTINES)
+        && !reach.has(Effect.RUNS_UNREAD_CODE)
+        && !pool.external.has(connection.login);
+  }
+
+  private Reach reachOf(ServerConnection connection, String sql) {
+    return pool.watchOf(connection).graph().reachOf(pool.statements.read(sql, true, true).code());
+  }
+
+  private record Leaving(ServerConnection connection, Runnable then)
+      implements ServerConnection.Listener {
+    @Override
+    public void onMessage(FramedMessage message) {}
+
+    @Override
+    public void onClosed() {
+      connection.close(then);
+    }
+  }
+}
