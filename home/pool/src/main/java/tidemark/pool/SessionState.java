@@ -20,6 +20,8 @@ final class SessionState {
   /** What its role and its database had set for it when it logged in. */
   final Map<String, String> defaults;
 
+  private final String applicationName;
+
   /** Whether reads are likely to wait for its writes, which are then each worth a seal. */
   final boolean isReadBack;
 
@@ -57,6 +59,7 @@ final class SessionState {
 
   SessionState(Note.Open opening) {
     defaults = opening.defaults();
+    applicationName = opening.applicationName();
     settings = opening.settings();
     session = opening.session();
     hidden = opening.hidden();
@@ -112,6 +115,10 @@ final class SessionState {
                 own.remove(name, value);
               }
             });
+    // A reset undoes what a login trigger has set, but not the name that the client has given.
+    if (!applicationName.isEmpty()) {
+      own.putIfAbsent("application_name", applicationName);
+    }
     settings = Map.copyOf(own);
   }
 

@@ -151,6 +151,7 @@ class PoolTest {
               Hidden.NOTHING,
               Map.of(),
               Map.of(),
+              "",
               Note.Need.WRITE,
               Note.Readers.NONE,
               0,

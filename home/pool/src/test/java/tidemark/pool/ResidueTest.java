@@ -29,6 +29,7 @@ class ResidueTest {
                 Hidden.NOTHING,
                 Map.of(),
                 Map.of(),
+                "",
                 Note.Need.WRITE,
                 Note.Readers.NONE,
                 0,

@@ -127,6 +127,7 @@ public sealed interface Note {
    * @param session lets it have the connection that it had last, as it left it
    * @param defaults its {@link Profile#defaults}
    * @param settings what it has changed since it started, or a login trigger has
+   * @param applicationName the one that it logged in with, which its connections lack; or empty
    * @param token one that it was handed, and without which it must not read; or 0
    * @param timeoutNanos its {@code statement_timeout}, or 0
    */
@@ -137,6 +138,7 @@ public sealed interface Note {
       Hidden hidden,
       Map<String, String> defaults,
       Map<String, String> settings,
+      String applicationName,
       Need need,
       Readers readers,
       long token,
@@ -318,6 +320,7 @@ public sealed interface Note {
         open.hidden.writeTo(out.int64(open.session));
         writeMap(open.defaults, out);
         writeMap(open.settings, out);
+        out.string(open.applicationName);
         out.int8(open.need.ordinal()).int8(open.readers.ordinal()).varLong(open.token);
         out.varLong(open.timeoutNanos);
       }
@@ -389,6 +392,7 @@ public sealed interface Note {
               Hidden.readFrom(in),
               readMap(in),
               readMap(in),
+              in.string(),
               in.oneOf(Need.values()),
               in.oneOf(Readers.values()),
               in.varLong(),

@@ -112,6 +112,7 @@ final class Audit implements Pipe.Listener {
             Hidden.NOTHING,
             question.settings.profile.defaults(),
             question.settings.changed,
+            "",
             Note.Need.FALLBACK,
             Note.Readers.NONE,
             token,

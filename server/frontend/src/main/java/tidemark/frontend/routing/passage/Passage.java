@@ -237,6 +237,7 @@ public final class Passage implements Pipe.Listener {
               hidden,
               state.settings.profile.defaults(),
               state.settingsOutside().changed,
+              client.initial.settings.changed.getOrDefault("application_name", ""),
               need,
               client.admission.readers(),
               token,

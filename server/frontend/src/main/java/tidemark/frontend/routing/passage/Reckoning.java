@@ -2,7 +2,6 @@ package tidemark.frontend.routing.passage;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -203,10 +202,7 @@ final class Reckoning {
   }
 
   private void adopt(Map<String, String> found, boolean hasSetStaleness, State state) {
-    Map<String, String> changed = new HashMap<>(client.initial.settings.changed);
-    // A reset undoes what a login trigger has set, but not the name that the client has given.
-    changed.keySet().retainAll(List.of("application_name"));
-    changed.putAll(found);
+    Map<String, String> changed = new HashMap<>(found);
     String staleness = changed.get(State.STALENESS);
     changed.keySet().removeIf(name -> Phrase.isOwn(name) && !name.equals(Profile.ROLE_ID));
     if (!changed.equals(state.settings.changed)) {

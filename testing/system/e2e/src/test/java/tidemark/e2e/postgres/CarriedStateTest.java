@@ -111,6 +111,16 @@ class CarriedStateTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"RESET ALL", "RESET application_name"})
+  void aPinnedSessionIsResetToTheNameThatItLoggedInWith(String reset) throws Exception {
+    try (RawClient client =
+        new RawClient(fronted.port(Fronted.FAR), "app", "application_name", "till")) {
+      runEach(client, "LISTEN news / SET application_name = other / " + reset);
+      assertEquals("till", ask(client, "SELECT current_setting('application_name')" + ELSEWHERE));
+    }
+  }
+
   /** The catalog's code names only the first, so the login's profile lacks the second. */
   @ParameterizedTest
   @ValueSource(strings = {"shop.zone", "shop.lane"})
