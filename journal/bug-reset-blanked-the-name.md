@@ -12,4 +12,4 @@
 
 **What is left.** For the rest of the transaction or message that has the reset, the name is empty. To mend that, each name would need connections of its own, and some applications put a process id in it.
 
-**Test.** `CarriedStateTest.aPinnedSessionIsResetToTheNameThatItLoggedInWith`.
+**Test.** `CarriedStateTest.aPinnedSessionIsResetToTheNameThatItLoggedInWith`. `itHasThatNameForTheRestOfItsTransactionToo` is expected to fail.

@@ -771,10 +771,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
                 pool.hurry(site, false);
               }
               pool.lastValues.onSettled(state.session, finding.reach());
-              if (finding.reach().has(Effect.RECALLS_SEQUENCES)) {
+              boolean usedSequences = finding.reach().has(Effect.ADVANCES_SEQUENCES);
+              if (finding.reach().has(Effect.RECALLS_SEQUENCES) && !usedSequences) {
                 pool.onSequencesRead(connection);
               }
-              onSettled(finding.note(), finding.reach().has(Effect.ADVANCES_SEQUENCES));
+              onSettled(finding.note(), usedSequences);
             },
             error -> {
               pool.complain("Cannot read a session's state: " + error.getMessage());

@@ -112,7 +112,9 @@ final class Pool {
   /** When each last refused a connection, if that was lately. */
   private final Map<ConnectionLimit, Long> limitsMet = new HashMap<>();
 
-  private final Set<String> readersOfSequences = new HashSet<>();
+  /** By role, how many more connections may be kept for a session that could ask for its id. */
+  private final Map<String, Integer> reservationsLeft = new HashMap<>();
+
   private final Set<String> sitesToHurry = new HashSet<>();
   private final LongAdder loans;
   private final LongAdder shed;
@@ -190,10 +192,14 @@ final class Pool {
     }
   }
 
-  /** Its session has what the connection was kept for. Its role's others are likely to ask too. */
+  /**
+   * Its session has come back for what an earlier transaction left. Each such call earns its role
+   * two reservations, so a role that seldom asks keeps few connections from others.
+   */
   void onSequencesRead(ServerConnection connection) {
     connection.reservedNanos = 0;
-    readersOfSequences.add(connection.login.user());
+    reservationsLeft.merge(
+        connection.login.user(), 2, (left, more) -> Math.min(left + more, 2 * size));
   }
 
   /** Spares the session's next read the wait for a seal. */
@@ -288,7 +294,9 @@ final class Pool {
     endLoan(connection);
     long nowNanos = scheduler.nowNanos();
     connection.releasedNanos = nowNanos;
-    if (usedSequences && readersOfSequences.contains(connection.login.user())) {
+    if (usedSequences && reservationsLeft.containsKey(connection.login.user())) {
+      reservationsLeft.computeIfPresent(
+          connection.login.user(), (_, left) -> left > 1 ? left - 1 : null);
       connection.reservedNanos = nowNanos + RETURN_NANOS;
     }
     if (connection.isRetired) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -118,6 +119,16 @@ class CarriedStateTest {
         new RawClient(fronted.port(Fronted.FAR), "app", "application_name", "till")) {
       runEach(client, "LISTEN news / SET application_name = other / " + reset);
       assertEquals("till", ask(client, "SELECT current_setting('application_name')" + ELSEWHERE));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <till> but was: <>")
+  void itHasThatNameForTheRestOfItsTransactionToo() throws Exception {
+    try (RawClient client =
+        new RawClient(fronted.port(Fronted.FAR), "app", "application_name", "till")) {
+      assertEquals(
+          "till", ask(client, "RESET ALL; SELECT current_setting('application_name')" + ELSEWHERE));
     }
   }
 
@@ -492,14 +503,36 @@ class CarriedStateTest {
   void aSessionThatHasAskedForItsIdLeavesTheConnectionToOthers() throws Exception {
     try (RawClient client = connect();
         RawClient other = connect()) {
-      ask(client, "SELECT nextval('item_id_seq'), lastval()");
-      ask(client, INSERT);
+      runEach(client, INSERT + " / SELECT lastval() / " + INSERT);
       other.send(RawClient.query("SELECT 1" + ELSEWHERE));
       // These outlast the other's patience.
       for (long end = System.nanoTime() + 4_000_000_000L; System.nanoTime() < end; ) {
         assertEquals(ask(client, INSERT), ask(client, "SELECT currval('item_id_seq')"));
       }
       assertEquals("1", RawClient.valuesIn(other.until("Z")));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "; SELECT lastval() LIMIT 0"})
+  void insertsThatDoNotComeBackForTheirIdsKeepNoConnection(String more) throws Exception {
+    List<RawClient> crowd = new ArrayList<>();
+    try (RawClient client = connect()) {
+      runEach(client, String.join(" / ", INSERT, "SELECT lastval()", INSERT, INSERT));
+      while (crowd.size() < 6) {
+        crowd.add(connect());
+      }
+      for (RawClient each : crowd) {
+        each.send(RawClient.query(INSERT + more));
+      }
+      for (RawClient each : crowd) {
+        assertEquals(
+            List.of(), each.until("Z").stream().filter(it -> it.startsWith("E ")).toList());
+      }
+    } finally {
+      for (RawClient each : crowd) {
+        each.close();
+      }
     }
   }
 
