@@ -26,6 +26,7 @@ final class RoleReader {
       """
       SELECT concat_ws(' ', pg_conf_load_time(), d.xmin,
           (SELECT sum(xmin::text::bigint + oid::bigint) FROM pg_extension),
+          (SELECT sum(xmin::text::bigint + oid::bigint) FROM pg_parameter_acl),
           (SELECT sum(xmin::text::bigint) FROM pg_database
             WHERE datacl IS NOT NULL OR NOT datallowconn OR datconnlimit = 0),
           (SELECT sum(xmin::text::bigint) FROM pg_db_role_setting
