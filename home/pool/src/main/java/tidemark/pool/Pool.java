@@ -303,6 +303,11 @@ final class Pool {
       lastValues.saveAndLeave(connection, this::onGone);
       return;
     }
+    if (connection.residue == null
+        || !"0".equals(connection.residue.valueOf("idle_session_timeout"))) {
+      // A message that has no answer stops that clock, which the site keeps for its sessions.
+      connection.sendNow(FramedMessage.FLUSH);
+    }
     idle.add(connection);
     connection.handOver(new Idle(connection));
     connection.resume();
