@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 record Holdings(
     boolean hasTemporarySchema, boolean hasTemporaries, boolean hasPrepared, boolean hasMore) {
   static final Holdings NONE = new Holdings(false, false, false, false);
+  static final Holdings ALL = new Holdings(true, true, true, true);
 
   static Holdings in(List<List<@Nullable String>> rows) {
     List<Boolean> row = rows.getFirst().stream().map("t"::equals).toList();

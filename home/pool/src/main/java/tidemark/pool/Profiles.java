@@ -40,7 +40,8 @@ final class Profiles {
   /**
    * Rows of a name, a value, where that comes from, and the built-in value. The session's own
    * timeout must not fail the query, so it is read first. PostgreSQL does not list custom settings,
-   * so any that a new session may have are asked for.
+   * so any that a new session may have are asked for. Some databases hide {@code pg_proc} and
+   * {@code pg_database}, so it reads neither.
    */
   private static final String QUERY =
       """
@@ -48,8 +49,8 @@ final class Profiles {
       WITH given (name) AS (SELECT pg_catalog.split_part(item, '=', 1)
         FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS item
         WHERE setrole OPERATOR(pg_catalog.=) ANY (SELECT 0 UNION SELECT %16$s)
-          AND setdatabase OPERATOR(pg_catalog.=) ANY (SELECT 0 UNION SELECT oid
-            FROM pg_catalog.pg_database WHERE datname OPERATOR(pg_catalog.=) CURRENT_CATALOG))
+          AND setdatabase OPERATOR(pg_catalog.=) ANY (SELECT 0 UNION SELECT datid
+            FROM pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())))
       SELECT %3$s, %4$s, origin, %5$s FROM (
         SELECT name, pg_catalog.current_setting(name), CASE
             WHEN context OPERATOR(pg_catalog.=) 'user'
@@ -77,9 +78,8 @@ final class Profiles {
         UNION ALL SELECT '%13$s', %14$s,
           CASE WHEN pg_catalog.current_setting('role') OPERATOR(pg_catalog.<>) 'none' THEN 'login' END,
           NULL
-        UNION ALL SELECT '%15$s', 'yes', NULL, NULL FROM pg_catalog.pg_proc
-          WHERE proname OPERATOR(pg_catalog.=) 'set_config' AND proacl IS NOT NULL
-            AND oid OPERATOR(pg_catalog.<) 16384
+        UNION ALL SELECT '%15$s', 'yes', NULL, NULL WHERE NOT pg_catalog.has_function_privilege('public',
+          'pg_catalog.set_config(pg_catalog.text, pg_catalog.text, pg_catalog.bool)', 'EXECUTE')
         UNION ALL SELECT '%17$s', CASE WHEN NOT pg_catalog.has_language_privilege('public', extname, 'USAGE')
             THEN (SELECT pg_catalog.string_agg(id::pg_catalog.text, ' ' ORDER BY id)
               FROM (SELECT refobjid FROM pg_catalog.pg_shdepend WHERE deptype OPERATOR(pg_catalog.=) 'o'

@@ -188,9 +188,21 @@ final class Review {
 
   private void readState() {
     if (reach.has(Effect.HOLDS) || (reach.has(Effect.RELEASES) && state.holdsAnything())) {
-      connection.ask(SessionSql.HOLDINGS, reply, rows -> onHoldings(Holdings.in(rows)));
+      connection.ask(
+          SessionSql.HOLDINGS,
+          Reply.of(reply::succeed, this::onHoldingsUnread),
+          rows -> onHoldings(Holdings.in(rows)));
     } else {
       readSettings(reach.has(Effect.CHANGES_SETTINGS));
+    }
+  }
+
+  /** If its role may not read the catalogs that would tell, it keeps its connection. */
+  private void onHoldingsUnread(SqlException error) {
+    if (error.is("42501")) {
+      onHoldings(Holdings.ALL);
+    } else {
+      reply.fail(error);
     }
   }
 

@@ -1,6 +1,7 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -11,6 +12,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.testkit.KnownBug;
 
 /** One role's limits and defaults keep no other session from the pool. */
 class SharedPoolTest {
@@ -106,6 +110,56 @@ class SharedPoolTest {
     ask(client, "BEGIN; SELECT set_config('app.größe', 'x', true)" + ELSEWHERE);
     assertEquals("", ask(client, "COMMIT"));
     assertEquals("t", ask(client, "SELECT current_setting('app.größe') = ''" + ELSEWHERE));
+  }
+
+  @Test
+  void aRestingConnectionOutlastsItsSessionsIdleTimeout() throws Exception {
+    fronted.direct(
+        "CREATE ROLE restless LOGIN; ALTER ROLE restless SET idle_session_timeout = '1s'");
+    try (RawClient client = connect("restless")) {
+      ask(client, "SELECT 1" + ELSEWHERE);
+    }
+    Thread.sleep(2_000);
+    assertEquals(
+        "1", fronted.direct("SELECT count(*) FROM pg_stat_activity WHERE usename = 'restless'"));
+  }
+
+  @Test
+  void aWithdrawnRightToAStartUpParameterKeepsNewSessionsOut() throws Exception {
+    String right = "SET ON PARAMETER session_replication_role";
+    fronted.direct("CREATE ROLE loader LOGIN; GRANT " + right + " TO loader");
+    try (RawClient earlier = connect("loader", "session_replication_role", "replica")) {
+      assertEquals("1", ask(earlier, "SELECT 1" + ELSEWHERE));
+      fronted.direct("REVOKE " + right + " FROM loader");
+      assertThrows(
+          IOException.class, () -> connect("loader", "session_replication_role", "replica"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_proc", "pg_database", "pg_locks", "pg_depend"})
+  void aRoleThatMayNotReadACatalogLogsInAndWrites(String catalog) throws Exception {
+    writeWithout(catalog);
+  }
+
+  @Test
+  @KnownBug(failsWith = "permission denied for view pg_settings")
+  void soDoesOneThatMayNotReadTheSettings() throws Exception {
+    writeWithout("pg_settings");
+  }
+
+  private void writeWithout(String catalog) throws Exception {
+    fronted.direct(
+        "CREATE ROLE without_%s LOGIN; GRANT SELECT ON %1$s TO app; REVOKE SELECT ON %1$s FROM PUBLIC"
+            .formatted(catalog));
+    try {
+      RawClient client = open("without_" + catalog);
+      String write = "UPDATE item SET n = 2 WHERE id = 2 AND pg_try_advisory_lock(%d) RETURNING n";
+      assertEquals("2", ask(client, write.formatted(catalog.hashCode())));
+      assertEquals("t", ask(client, "SELECT pg_advisory_unlock(%d)".formatted(catalog.hashCode())));
+    } finally {
+      fronted.direct("GRANT SELECT ON " + catalog + " TO PUBLIC");
+    }
   }
 
   @Test
