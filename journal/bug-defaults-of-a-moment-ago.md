@@ -37,7 +37,8 @@ news is later than the last change of the catalog in that log.
 | Over HTTP, wait for any token that is later than the news | Each response raises the token, so no busy client would stay in the site. |
 | Over HTTP, go by the version of the site's catalog | I built that first, and the test failed: a default is not in that catalog, so the version stays. The log does mark such a seal, for the sake of kept answers. |
 
-**Cost.** Each SQL login takes a round trip, which an application that connects for each request pays each time. None succeeds while home or PostgreSQL is out of reach, where a known one used to for 9 s.
+**Cost.** Each SQL login takes a round trip, which an application that connects for each request pays each time. To log in and read a table took 117 ms in place of 10 at a site 80 ms away (medians of 30, against the snapshot c7923c7b, on a busy machine).
+No login succeeds while home or PostgreSQL is out of reach, where a known one used to for 9 s.
 
 **Tests.** In `LoginStateTest`: `itHasTheDefaultsThatItsTokenCovers`, `itHasTheDefaultsThatWereJustSetElsewhere` and `aQueryOverHttpHasTheDefaultsThatItAsksFor`. In `GatewayTest`: `aKnownLoginNeedsOnlyNewsFromAfterItCame`
 and `aNewSessionIsRefusedInTimeIfHomeIsSilent`.

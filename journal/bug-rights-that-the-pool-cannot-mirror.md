@@ -23,6 +23,8 @@ At first `pg_database_owner` counted too. Every owner of a database is its membe
 and an owner who takes it as a role gains nothing that was not the owner's own.
 
 **Cost.** One query for each connection and routine. Where the answer is yes, an application with more sessions than connections pays for a new backend at most loans that run the routine. Revoking `EXECUTE` from that role avoids it.
+A tester of sessions showed that this includes logins that never take a role: a member of `pg_monitor`, a superuser, or any login if the owner of a `SECURITY DEFINER` routine lacks the schema. With 24 sessions on a pool of 6, 237 calls
+took 237 backends, against 2,759 on 6. With 150 sessions on 50, it was 3,097 calls against 5,400. We keep that cost, since leaving those roles out would let them run such a routine again.
 
 The tests are `aRoleRunsNoRoutineThatDeclaresATypeWhichItMayNotUse`, `aRoutineThatNoSuchRoleCanRunCostsNoBackend` and `norDoesAnyRoutineOfAnOwnerWhoHasNoOtherRole`.
 
@@ -30,4 +32,14 @@ The tests are `aRoleRunsNoRoutineThatDeclaresATypeWhichItMayNotUse`, `aRoutineTh
 
 It cannot log in, and gets `42501`. The pool reads a session's settings with that function, as the session's own role. `pg_settings` leaves out custom settings and the role, and spells values in other units. `SHOW` fails
 for a name that is not set, and gives its value in the client's encoding. So it would take a second way to read and decode all state, for use after a refusal, and I did not build that.
+
+A later attempt sought something to put in that function's place within the same queries. On PostgreSQL 18, as such a role, each failed:
+
+| Tried | Result |
+|---|---|
+| `query_to_xml('SHOW ...')` | `SHOW is not allowed in a non-volatile function` |
+| `pg_show_all_settings()` | It has neither custom settings nor the role. |
+| `SHOW` under `DECLARE`, `PREPARE` or `COPY` | A syntax error |
+
+A bare `SHOW` does work. That second way is still not built: it would be new code on the path that keeps tenants apart, to spare a rare and plain refusal. The site's own checks of tokens call the function too.
 The test is `aRoleThatMayNotCallCurrentSettingLogsIn`.

@@ -103,8 +103,11 @@ final class LoginChecks {
     }
   }
 
+  /** A login trigger may go by anything. */
   private boolean isUnchanged(PostgresLogin login, long since) {
-    return roles.isCurrent() && roles.spares(login.user(), since);
+    return roles.isCurrent()
+        && roles.spares(login.user(), since)
+        && !pool.watches.mirrored.graph().hasLoginTriggers();
   }
 
   private Note admitted(Passed check) {

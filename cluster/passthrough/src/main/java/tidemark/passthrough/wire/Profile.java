@@ -44,6 +44,11 @@ public record Profile(
    */
   public static final String AS_RESET = "\0";
 
+  /** A trigger may go by anything, so only a new login shows what a new session starts with. */
+  public boolean hasLoginTriggers() {
+    return settings.containsKey(HAS_LOGIN_TRIGGERS);
+  }
+
   /**
    * What an open session has once new ones start otherwise. A reload of the server's files reaches
    * it, and a role's new defaults do not.

@@ -306,6 +306,8 @@ final class Admissions {
     private boolean needsNewTry(Waiter waiter, long asOfNanos) {
       return waiter.sinceNanos > asOfNanos
           && ((watch.mayExpire() && !waiter.isRepeat)
+              || (Objects.requireNonNull(profile).hasLoginTriggers()
+                  && waiter.asOfNanos > asOfNanos)
               || gateway.sharedTokens.loginsAlteredNanos() > asOfNanos);
     }
 

@@ -11,7 +11,6 @@ import tidemark.frontend.routing.local.SessionStatements;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.passthrough.wire.PostgresLogin;
-import tidemark.passthrough.wire.Profile;
 
 /** Opens sessions in front of PostgreSQL. */
 public final class Logins {
@@ -108,8 +107,7 @@ public final class Logins {
         wake,
         Reply.of(
             admission -> {
-              if (own.containsKey(NAME)
-                  && admission.profile().settings().containsKey(Profile.HAS_LOGIN_TRIGGERS)) {
+              if (own.containsKey(NAME) && admission.profile().hasLoginTriggers()) {
                 admission.leave();
                 logIn(/* showsName= */ true);
               } else {

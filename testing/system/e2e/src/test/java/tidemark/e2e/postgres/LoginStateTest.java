@@ -160,6 +160,20 @@ class LoginStateTest {
     }
   }
 
+  @Test
+  void aLoginTriggerRunsAfterItsSessionHasCome() throws Exception {
+    fronted.direct(
+        "CREATE TABLE posting (tenant text PRIMARY KEY); INSERT INTO posting VALUES (''); GRANT SELECT ON posting TO PUBLIC");
+    greet("posted", "PERFORM set_config('app.tenant', tenant, false) FROM public.posting");
+    for (String tenant : new String[] {"a", "b", "c", "d", "e"}) {
+      fronted.direct("UPDATE posting SET tenant = '%s'".formatted(tenant));
+      try (RawClient client = connect("posted")) {
+        assertEquals(tenant, ask(client, "SHOW app.tenant"));
+        assertEquals(tenant, ask(client, "SELECT current_setting('app.tenant')" + ELSEWHERE));
+      }
+    }
+  }
+
   /** The temporary table hides the one that the site has. */
   @Test
   void whatALoginTriggerMakesIsItsSessionsAlone() throws Exception {
