@@ -154,8 +154,9 @@ class SharedPoolTest {
             .formatted(catalog));
     try {
       RawClient client = open("without_" + catalog);
-      String write = "UPDATE item SET n = 2 WHERE id = 2 AND pg_try_advisory_lock(%d) RETURNING n";
-      assertEquals("2", ask(client, write.formatted(catalog.hashCode())));
+      String lock = "pg_try_advisory_lock(" + catalog.hashCode() + ")";
+      assertEquals(
+          "2", ask(client, "UPDATE item SET n = 2 WHERE id = 2 AND " + lock + " RETURNING n"));
       assertEquals("t", ask(client, "SELECT pg_advisory_unlock(%d)".formatted(catalog.hashCode())));
     } finally {
       fronted.direct("GRANT SELECT ON " + catalog + " TO PUBLIC");
