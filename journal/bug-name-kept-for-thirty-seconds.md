@@ -7,9 +7,10 @@ primary alone, and strong reads gave the old row for 17 s. The manual promised a
 
 **Cause.** Home [logs in each second](bug-address-moved.md) to learn where its address leads, but the JVM keeps a name's address for 30 s and a failed look-up for 10 s, whatever their TTL. The test of that fix moved a proxy, and never a name.
 
-**Fix.** Every command turns both caches off as it starts, so each connection asks the system's resolver, as libpq does. That holds for the nodes' own names too. We weighed keeping names for a second, with the JVM's
-fall-back on a stale address while the resolver fails. That would have doubled the window in which writes are lost. The tester's case then lost no write.
+**Fix.** Every command has the JVM keep an address for a second, and no failure at all. One thread then looks the name up again, while the others use the last address, for up to a minute if the resolver fails. That holds for the nodes' own names too.
 
-**Cost.** Each home node makes a look-up a second for each host, and one for each new connection. None is made on a thread that serves clients. While the resolver is down, no new connection can be made to a name, where that used to take up to 30 s to show.
+We first kept nothing, so that each connection asked the resolver, as libpq does. A tester silenced the first of two name servers, which makes each look-up take 5 s. Writes then failed, and after a restart of PostgreSQL every login did.
+
+**Cost.** A moved name is noticed within two seconds, where a moved address takes one. Each home node makes a look-up a second for each host, none of them on a thread that serves clients.
 
 **Test.** `MovedNameTest`.

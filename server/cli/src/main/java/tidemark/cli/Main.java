@@ -82,7 +82,9 @@ public final class Main {
     // Netty would otherwise take a stack trace for one buffer in 128.
     System.getProperties().putIfAbsent("io.netty.leakDetection.level", "disabled");
     // The JVM would keep a name's address for 30 s, whatever its TTL, and a failover moves names.
-    Security.setProperty("networkaddress.cache.ttl", "0");
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    // While one thread waits for a slow or failed resolver, the others use the last address.
+    Security.setProperty("networkaddress.cache.stale.ttl", "60");
     Security.setProperty("networkaddress.cache.negative.ttl", "0");
     String command = args.length > 0 ? args[0] : "";
     if (command.equals("cache") || command.equals("db")) {

@@ -18,11 +18,12 @@ class MovedNameTest {
   static final class Program {
     private Program() {}
 
-    public static void main(String[] args) throws IOException {
+    public static void main(String[] args) throws IOException, InterruptedException {
       Main.main(new String[] {"jvm-options", "cache", "--no-such-flag"});
       Path hosts = Path.of(args[0]);
-      for (String line : List.of("", "127.0.0.1 " + NAME, "127.0.0.2 " + NAME)) {
+      for (String line : List.of("", "127.0.0.1 " + NAME, "127.0.0.2 " + NAME, "")) {
         Files.writeString(hosts, line);
+        Thread.sleep(1_100);
         try {
           System.out.println(InetAddress.getAllByName(NAME)[0].getHostAddress());
         } catch (UnknownHostException _) {
@@ -33,7 +34,8 @@ class MovedNameTest {
   }
 
   @Test
-  void aNameIsLookedUpAfreshEachTime(@TempDir Path dir) throws Exception {
+  void aNameIsLookedUpAfreshAfterASecondAndOutlastsAFailedLookUp(@TempDir Path dir)
+      throws Exception {
     String hosts = dir.resolve("hosts").toString();
     Path output = dir.resolve("output");
     Process program =
@@ -48,6 +50,7 @@ class MovedNameTest {
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
     assertEquals(0, program.waitFor());
-    assertEquals(List.of("unknown", "127.0.0.1", "127.0.0.2"), Files.readAllLines(output));
+    assertEquals(
+        List.of("unknown", "127.0.0.1", "127.0.0.2", "127.0.0.2"), Files.readAllLines(output));
   }
 }
