@@ -11,12 +11,14 @@ lacked home's role, and the old one was used without end. After a `pg_upgrade` i
 
 For a refusal, `AddressWatch` keeps its last good connection, sleeps on it, and sends a cancel to the address. A cancel needs no login, and takes effect only if the address still leads to that server. If two in a row are missed, the old server is left.
 
+We first left out a server that is short of connections, which may be too busy to cancel in time. A tester moved the address to such a one, and lost 66 writes. It is now tested too, with twice the patience. If that verdict is wrong, it costs the open connections, but the server is not barred.
+
 | Other option | Against it |
 |---|---|
 | Leave the server at any refusal | A changed password or an expired certificate would end every connection at once, on a healthy server. |
 | Go by the pool's own dials | They come only when a session needs a new connection. |
 
-**Cost.** Each home node holds one more connection. While its login is refused, the server logs one cancelled statement a second. A move to a server that refuses home is noticed after up to 3 s. An address that strays to a former primary
+**Cost.** Each home node holds one more connection. While its login is refused, the server logs one cancelled statement a second. A move to a server that refuses home is noticed after up to 3 s, or 4 s if it is full. An address that strays to a former primary
 for a moment now costs the open connections once.
 
 **Tests.** `FormerPrimaryTest.isLeftOnceItsAddressLeadsToAServerThatRefusesUsButNotForRefusingUsItself`, and `SuccessionTest`, whose test of a straying host used to demand that the connections be kept.

@@ -19,7 +19,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -341,8 +343,24 @@ class ClusterIdentityTest {
   }
 
   /** A PostgreSQL that never says anything. */
-  private record Silent(String database, List<String> hosts, String server)
+  private record Silent(String database, List<String> hosts, String server, Set<String> known)
       implements RemoteUpstream, Upstream.Follower {
+    Silent(String database, List<String> hosts, String server) {
+      this(database, hosts, server, new ConcurrentSkipListSet<>());
+    }
+
+    @Override
+    public String failovers() {
+      return String.join("", known);
+    }
+
+    @Override
+    public void learnMore(String failovers) {
+      if (!failovers.isEmpty()) {
+        known.add(failovers);
+      }
+    }
+
     @Override
     public Follower follow(Intake intake) {
       return this;
@@ -360,6 +378,19 @@ class ClusterIdentityTest {
 
   private void awaitAdmitted(String name) {
     DiskCluster.eventually(() -> cluster.running.get(name).database().leader());
+  }
+
+  @Test
+  void aRunningMirrorHearsOfTheOthersFailovers() throws IOException {
+    List<Silent> mirrors = new ArrayList<>();
+    for (String name : ALL) {
+      mirrors.add(new Silent("shop", List.of("pg:5432", "standby:5432"), "1"));
+      cluster.upstreams.put(name, mirrors.getLast());
+    }
+    cluster.startAll();
+    ALL.forEach(this::awaitAdmitted);
+    mirrors.getFirst().known.add("a promotion");
+    DiskCluster.eventually(() -> mirrors.getLast().known.contains("a promotion") ? 1 : null);
   }
 
   @Test

@@ -32,7 +32,7 @@ record LocatedMirror(Mirror mirror, PostgresUrl url, TimelineFile timelines)
 
   @Override
   public boolean isCutOff() {
-    return server().isEmpty() && url.succession().objection() == null;
+    return server().isEmpty() && !url.succession().isInDoubt();
   }
 
   @Override
@@ -42,6 +42,12 @@ record LocatedMirror(Mirror mirror, PostgresUrl url, TimelineFile timelines)
 
   @Override
   public void learn(String failovers) {
+    timelines.learn(failovers);
+  }
+
+  @Override
+  public void learnMore(String failovers) {
+    url.succession().trustOwnLooks();
     timelines.learn(failovers);
   }
 }

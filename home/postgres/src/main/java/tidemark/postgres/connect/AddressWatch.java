@@ -15,6 +15,10 @@ final class AddressWatch implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AddressWatch.class);
   private static final String CANCELLED = "57014";
   private static final int CANCEL_AFTER_MILLIS = 50;
+  private static final int SLEEP_MILLIS = 750;
+
+  /** A server that is short of connections may be busy, and gets this many times as long. */
+  private static final int PATIENCE_IF_FULL = 2;
 
   private final PostgresUrl url;
   private final SharedOffset offset;
@@ -37,16 +41,19 @@ final class AddressWatch implements AutoCloseable {
     } catch (SQLException e) {
       LOG.debug("Cannot reach {}", url, e);
       url.succession().onReached("");
-      // A server that is short of connections may be too busy for the test.
-      boolean isRefused =
-          HostWatch.isRefusal(e) && !String.valueOf(e.getSQLState()).startsWith("53");
-      if (isRefused
+      boolean isFull = String.valueOf(e.getSQLState()).startsWith("53");
+      int patience = isFull ? PATIENCE_IF_FULL : 1;
+      if (HostWatch.isRefusal(e)
           && last != null
           && !last.primary().isEmpty()
-          && missesCancel(last)
-          && missesCancel(last)) {
+          && missesCancel(last, patience)
+          && missesCancel(last, patience)) {
         LOG.warn("{} now leads to another server, which says: {}", url, Link.describe(e));
-        url.succession().onLeft(last.primary(), url.machine().nowNanos());
+        // The verdict on a busy server may be wrong, so a new connection may lead there again.
+        if (!isFull) {
+          url.succession().bar(last.primary(), url.machine().nowNanos());
+        }
+        url.succession().onLeft(last.primary());
         close();
       }
     }
@@ -70,10 +77,10 @@ final class AddressWatch implements AutoCloseable {
    * A server that refuses a login does not say which it is. But a cancel needs no login, and goes
    * to the address, so it arrives only if that still leads to the link's server.
    */
-  private boolean missesCancel(Link link) {
+  private boolean missesCancel(Link link, int patience) {
     try (Statement statement = link.jdbc().createStatement()) {
-      statement.unwrap(PgStatement.class).setQueryTimeoutMs(CANCEL_AFTER_MILLIS);
-      statement.execute("SELECT pg_sleep(0.75)");
+      statement.unwrap(PgStatement.class).setQueryTimeoutMs((long) patience * CANCEL_AFTER_MILLIS);
+      statement.execute("SELECT pg_sleep(" + patience * SLEEP_MILLIS / 1e3 + ")");
       return true;
     } catch (SQLException e) {
       if (!CANCELLED.equals(e.getSQLState())) {

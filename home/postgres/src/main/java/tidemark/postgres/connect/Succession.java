@@ -134,6 +134,11 @@ public final class Succession {
     onChange.run();
   }
 
+  /** From now on no word outweighs this process's own looks. */
+  public synchronized void trustOwnLooks() {
+    hasLearned = true;
+  }
+
   private boolean isNews(Host host, Reign reign) {
     Reign own = reigns.get(host);
     return own == null || reign.follows(own);
@@ -221,6 +226,12 @@ public final class Succession {
       }
     }
     return null;
+  }
+
+  /** Whether a host that refuses the watch may have taken over. */
+  public synchronized boolean isInDoubt() {
+    return refusals.keySet().stream().anyMatch(host -> !successors.containsKey(host))
+        && objection() != null;
   }
 
   /** Why a primary that runs is not used; null if there is no such one. */
@@ -337,11 +348,13 @@ public final class Succession {
     end(use -> use.host.equals(host) && !use.server.isEmpty());
   }
 
+  /** Refuses a server for a while, even if a host leads there. */
+  synchronized void bar(String server, long nowNanos) {
+    displaced.put(server, nowNanos);
+  }
+
   /** Ends the use of a server to which its host no longer leads. */
-  void onLeft(String server, long nowNanos) {
-    synchronized (this) {
-      displaced.put(server, nowNanos);
-    }
+  void onLeft(String server) {
     end(use -> use.server.equals(server));
   }
 

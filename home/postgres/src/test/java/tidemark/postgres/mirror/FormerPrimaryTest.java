@@ -183,8 +183,10 @@ class FormerPrimaryTest extends MirrorTest {
     assertEquals(String.valueOf(standby.port()), closing(Link.open(url)).setting("port"));
   }
 
-  @Test
-  void isLeftOnceItsAddressLeadsToAServerThatRefusesUsButNotForRefusingUsItself() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"NOLOGIN", "CONNECTION LIMIT 0"})
+  void isLeftOnceItsAddressLeadsToAServerThatRefusesUsButNotForRefusingUsItself(String bar)
+      throws Exception {
     discardServerAfterwards();
     Postgres standby = closing(server.startStandby());
     MovingAddress address = closing(new MovingAddress(server.port()));
@@ -192,7 +194,7 @@ class FormerPrimaryTest extends MirrorTest {
     closing(new HostWatch(url));
     Link link = closing(Link.open(url));
     Wait.until("a dial", () -> !url.succession().reachedServer().isEmpty());
-    administer("ALTER ROLE app NOLOGIN");
+    administer("ALTER ROLE app " + bar);
     Wait.until("a refusal", () -> url.succession().reachedServer().isEmpty());
     link.execute("SELECT pg_sleep(3)");
 

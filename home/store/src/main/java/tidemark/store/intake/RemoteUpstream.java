@@ -28,4 +28,7 @@ public interface RemoteUpstream extends Upstream {
 
   /** Takes in another replica's {@link #failovers}, before this one takes part. */
   default void learn(String failovers) {}
+
+  /** The same once it takes part, when only what is news to it counts. */
+  default void learnMore(String failovers) {}
 }

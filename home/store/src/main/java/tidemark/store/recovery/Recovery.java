@@ -199,15 +199,21 @@ public final class Recovery {
   }
 
   /**
-   * Notes how far the others have got, so that it can tell if they both go back. A mirror does not,
-   * since it gets every commit again from PostgreSQL.
+   * Notes how far the others have got, so that it can tell if they both go back. A mirror gets
+   * every commit again from PostgreSQL, and notes instead which failovers they have seen.
    */
   public void witness() {
-    for (String name : isCaughtUp && upstream == null ? otherNames() : List.<String>of()) {
+    boolean hasQuestions = upstream == null || upstream.hosts().size() > 1;
+    for (String name : isCaughtUp && hasQuestions ? otherNames() : List.<String>of()) {
       try {
         Standing other = ask(name, Purpose.SIGHTING).standing();
-        if (Objects.equals(other.identity().cluster(), identity.cluster())) {
+        if (!Objects.equals(other.identity().cluster(), identity.cluster())) {
+          continue;
+        }
+        if (upstream == null) {
           sightings.note(name, other.appliedIndex());
+        } else if (other.promised() != null) {
+          upstream.learnMore(other.source().failovers());
         }
       } catch (IOException e) {
         LOG.debug("Could not ask {} how far it has got", name, e);
