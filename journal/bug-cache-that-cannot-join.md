@@ -9,8 +9,11 @@
 **Fix.** A cache asks the pool from its start, until it knows that the database is the built-in one. If it has not joined after 15 s, it is ready while the pool answers. Without that wait, every new cache would draw clients for a moment before it knew
 that a neighbour is warm.
 
+A tester of the sites then found that such a cache made statements wait out [a respite](bug-short-stall-refused-reads.md) of 3 s, even a function call that writes. Nothing is now held back for a site that has no catalog.
+That tester also read, but did not show, that such a call is still shed as a read under overload. We left that.
+
 **Cost.** The built-in database's home nodes count a new cache's first few pings as dropped.
 
 **Still open.** `/v1/query` gets `53000` at such a cache, since only the log tells it the database's name. The pool's answer could carry that. We had no time left to change that message and test it.
 
-**Tests.** `GatewayTest.oneThatCannotJoinLearnsItFromThePool`, which failed before, and `UnjoinedCacheTest`, in which `itAnswersOverHttpToo` is expected to fail.
+**Tests.** `GatewayTest.oneThatCannotJoinLearnsItFromThePool`, which failed before, and `UnjoinedCacheTest`, whose `nothingWaitsForASiteThatHasNoCatalog` failed before too. Its `itAnswersOverHttpToo` is expected to fail.

@@ -410,6 +410,7 @@ public final class Router extends RoutedSession {
         && !hasTimedOut()
         && !passage.isOpen()
         && waitedNanos() + earlierNanos < LONG_WAIT_NANOS
+        && routing.backend.catalogAt(0) != null
         && routing.gateway.holdsBack(admission)
         && inbox.requests().stream().noneMatch(this::mayWrite);
   }

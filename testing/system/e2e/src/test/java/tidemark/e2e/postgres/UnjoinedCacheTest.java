@@ -1,13 +1,17 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.Scheduler;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.testkit.KnownBug;
@@ -20,7 +24,7 @@ class UnjoinedCacheTest {
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
-    fronted = Fronted.start(dir, 20, 4, "CREATE TABLE item (id int PRIMARY KEY)");
+    fronted = Fronted.start(dir, 20, 16, "CREATE TABLE item (id int PRIMARY KEY)");
     fronted.awaitLocal(READ);
     fronted.direct("ALTER SYSTEM SET synchronous_standby_names = 'gone'");
     fronted.direct("SELECT pg_reload_conf()");
@@ -45,6 +49,28 @@ class UnjoinedCacheTest {
     try (Session session = fronted.far()) {
       assertEquals("0", session.read(READ));
       assertEquals("postgres", session.source());
+    }
+  }
+
+  /** Four reads that stay at PostgreSQL begin a respite, which holds others back for 3 s. */
+  @Test
+  void nothingWaitsForASiteThatHasNoCatalog() throws Exception {
+    List<RawClient> clients = new ArrayList<>();
+    try {
+      for (int i = 0; i < 5; i++) {
+        clients.add(new RawClient(fronted.port(Fronted.FAR), "app"));
+      }
+      for (RawClient idle : clients.subList(1, 5)) {
+        idle.run("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+        idle.run(READ);
+      }
+      long startNanos = System.nanoTime();
+      clients.getFirst().run(READ);
+      assertTrue(System.nanoTime() - startNanos < 3 * Scheduler.SECONDS, "it was held back");
+    } finally {
+      for (RawClient client : clients) {
+        client.close();
+      }
     }
   }
 
