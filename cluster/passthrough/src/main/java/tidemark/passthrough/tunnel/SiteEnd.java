@@ -119,6 +119,13 @@ public final class SiteEnd implements Network.Receiver {
     return best() != null;
   }
 
+  /** Whether its replica is in doubt, while another answers. */
+  public boolean isStranded(Stream stream) {
+    return isReachable()
+        && links.values().stream()
+            .anyMatch(link -> !link.isSound() && link.streams.containsKey(stream.id));
+  }
+
   /** Null if no replica has been heard from lately. */
   public @Nullable Stream open(Stream.Listener listener) {
     Link link = best();

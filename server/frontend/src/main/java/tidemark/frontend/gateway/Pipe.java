@@ -153,6 +153,11 @@ public final class Pipe {
     tryToOpen();
   }
 
+  /** On the gateway's thread. */
+  boolean isStranded() {
+    return stream != null && gateway.tunnel.isStranded(stream);
+  }
+
   void tryToOpen() {
     boolean mayOpen = session == null || session.mayBorrow();
     boolean isLate = gateway.scheduler.nowNanos() >= deadlineNanos - Stream.NOTICE_NANOS;

@@ -8,18 +8,22 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Splitter;
 
-/** A stream with one message each way. If it fails, the answer is {@link Note.Lost}. */
+/**
+ * A stream with one message each way. If it fails, the answer is {@link Note.Lost}. A question
+ * changes nothing, so it is put to a second home node if the first falls silent.
+ */
 final class Question implements Pipe.Listener {
   private static final long PATIENCE_NANOS = 4 * Scheduler.SECONDS;
 
   /** Less than a handshake may take, so that the client hears why. */
   private static final long CHECK_NANOS = 8 * Scheduler.SECONDS;
 
+  private static final long GLANCE_NANOS = 400 * Scheduler.MILLIS;
   private static final int MAX_ANSWER_BYTES = 16 << 20;
 
   private final Gateway gateway;
   private final Consumer<Note> then;
-  private final Splitter answer = new Splitter("", MAX_ANSWER_BYTES);
+  private Splitter answer = new Splitter("", MAX_ANSWER_BYTES);
   private @Nullable Pipe pipe;
 
   Question(Gateway gateway, Consumer<Note> then) {
@@ -28,8 +32,8 @@ final class Question implements Pipe.Listener {
   }
 
   void ask(Note question) {
-    pipe = gateway.open(gateway.scheduler, PATIENCE_NANOS, this);
-    pipe.write(question.message().bytes());
+    send(question);
+    watch(question);
     if (question instanceof Note.Check
         || (question instanceof Note.AskRoles ask && ask.awaitsLook())) {
       gateway.scheduler.schedule(
@@ -40,6 +44,25 @@ final class Question implements Pipe.Listener {
                       new SqlException(
                           "57P03", "the login cannot be checked: PostgreSQL does not answer"))));
     }
+  }
+
+  private void send(Note question) {
+    pipe = gateway.open(gateway.scheduler, PATIENCE_NANOS, this);
+    pipe.write(question.message().bytes());
+  }
+
+  private void watch(Note question) {
+    gateway.scheduler.schedule(
+        GLANCE_NANOS,
+        () -> {
+          if (pipe != null && pipe.isStranded()) {
+            pipe.close();
+            answer = new Splitter("", MAX_ANSWER_BYTES);
+            send(question);
+          } else if (pipe != null) {
+            watch(question);
+          }
+        });
   }
 
   @Override

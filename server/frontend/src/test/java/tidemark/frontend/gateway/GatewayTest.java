@@ -17,6 +17,7 @@ import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.net.Ration;
 import tidemark.passthrough.tunnel.HomeEnd;
+import tidemark.passthrough.tunnel.SiteEnd;
 import tidemark.passthrough.tunnel.Stream;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
@@ -205,6 +206,40 @@ class GatewayTest {
     assertEquals(List.of("57P03"), refusals);
     world.runFor(20 * SECONDS);
     assertEquals(List.of("57P03"), refusals);
+  }
+
+  @Test
+  void aLoginGoesToAnotherHomeNodeIfTheOneThatWasAskedFallsSilent() {
+    SimNode second = world.start("db-2", "home");
+    var _ =
+        new HomeEnd(
+            second,
+            second,
+            world.newRandom(),
+            (_, wishes) -> wishes,
+            (_, stream) -> new Admitting(stream, answer));
+    SimNode cache = world.start("eu-2", "eu");
+    Gateway ofTwo =
+        new Gateway(
+            cache,
+            cache,
+            List.of(home.self(), second.self()),
+            home::self,
+            () -> Gateway.Mode.POSTGRES,
+            new SharedTokens(cache, cache, List::of, () -> null),
+            world.newRandom());
+    PostgresLogin login = sessions.getFirst().login();
+    sessions.clear();
+    Reply<LoginShare> reply = Reply.of(sessions::add, refusal -> refusals.add(refusal.state()));
+    ofTwo.logIn(login, false, cache.nowNanos(), cache, () -> {}, reply);
+    world.runFor(2 * SECONDS);
+    assertEquals(1, sessions.size());
+
+    home.pause();
+    ofTwo.logIn(login, false, cache.nowNanos(), cache, () -> {}, reply);
+    world.runFor(SiteEnd.GIVE_UP_NANOS - SECONDS);
+    assertEquals(List.of(), refusals);
+    assertEquals(2, sessions.size(), "sessions before the silent node is given up");
   }
 
   @Test
