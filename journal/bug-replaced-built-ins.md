@@ -16,8 +16,12 @@ to a function that is still C code of its own name, such as `LEAKPROOF`. Putting
 | Pass through only the queries that name the function | A renamed function's old name is nowhere in the catalog, and operators and keywords call functions without naming them. |
 | Ship each version's list of functions | It would have to follow every fork of PostgreSQL. |
 
-A renaming is told by the new name. So it would pass if a superuser chose a part of the function's C name, or gave it both rights and a name that looks built in, such as `pg_old`. The site would then answer a call for which PostgreSQL gives `42883`.
+**A regression.** A tester of the sites found that our first rule ended all caching for good after a grant on `round(numeric)` or on all functions at once, and after `ALTER FUNCTION array_to_string ... IMMUTABLE`.
+No undoing sets a row's version back. Those three count as harmless now.
 
-**Cost.** All reads leave the sites while a built-in function is altered. That includes new rights on the few that we cannot tell from altered ones, such as those in SQL. The two catalogs were already scanned whole.
+**Still open.** The same tester made `concat` `STRICT` and renamed the type `uuid`, and a site obeyed neither. Nor does it see a function renamed to a name that looks built in, or a replaced one that has new rights too.
+The catalog does not say what a row used to hold, so an exact rule needs each version's own catalog to compare with. That is untried.
 
-**Test.** `AlteredBuiltInsTest`.
+**Cost.** All reads leave the sites while a built-in function counts as altered. That is for good if it is a rarer one whose harmless change we cannot tell from a renaming. Only `tidemark.queries` says so, and not `status`.
+
+**Test.** `AlteredBuiltInsTest`, with `aFunctionThatIsMadeStrictIsObeyed` as an expected failure.

@@ -74,8 +74,9 @@ final class RoutineReader {
   /**
    * Whether a superuser may have replaced, renamed or moved a built-in function or operator. Its
    * old name is nowhere to be read, so this bears on all queries. {@code initdb} notes the initial
-   * rights after its last change to a function. A later change is harmless if the function still
-   * has the name of its C code, or if new rights explain it and the name is a built-in one.
+   * rights after its last change to a function. A later change is taken for harmless if the
+   * function is still C code under a built-in name, or if new rights explain it, as those on all
+   * functions at once do.
    */
   private static final String HAS_ALTERED_BUILT_INS =
       """
@@ -83,13 +84,18 @@ final class RoutineReader {
         WHERE p.oid < 10000
           AND p.xmin::text::int8 > (SELECT min(xmin::text::int8) FROM pg_init_privs)
           AND NOT (pronamespace = 'pg_catalog'::regnamespace AND (
-            lanname = 'internal' AND strpos(prosrc, proname) > 0
-            OR proacl IS NOT NULL AND (proname ~ '^(pg|txid)_|_description$' OR lanname = 'internal'
-              AND (provolatile = 'v' OR proname ~ '^(current_setting|%s)$'))))
+            lanname = 'internal' AND (strpos(prosrc, proname) > 0 OR proname ~ '%1$s')
+            OR proacl IS NOT NULL AND (proname ~ '^(pg|txid)_|_description$'
+              OR lanname = 'internal' AND provolatile = 'v'
+              OR prosqlbody IS NOT NULL AND provolatile <> 'v' AND proname ~ '%1$s'
+              OR p.xmin = (SELECT xmin FROM pg_proc WHERE oid = 'boolin'::regproc))))
         UNION ALL SELECT FROM pg_operator
         WHERE oid < 10000 AND oprnamespace <> 'pg_catalog'::regnamespace)
       """
-          .formatted(SteadyFunctions.NAMES.stream().sorted().collect(Collectors.joining("|")));
+          .formatted(
+              SteadyFunctions.NAMES.stream()
+                  .sorted()
+                  .collect(Collectors.joining("|", "^(current_setting|", ")$")));
 
   /**
    * A domain's check counts as a cast, since a literal can meet it anywhere. Where a cast or a

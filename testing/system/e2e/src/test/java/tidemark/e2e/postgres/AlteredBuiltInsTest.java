@@ -13,6 +13,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.harness.Eventually;
+import tidemark.harness.Session;
+import tidemark.testkit.KnownBug;
 
 /** Sites have their own code for the built-in routines, which a superuser can change. */
 class AlteredBuiltInsTest {
@@ -86,9 +88,40 @@ class AlteredBuiltInsTest {
         """
         REVOKE EXECUTE ON FUNCTION pg_sleep, pg_sleep_for, shobj_description, txid_current, stddev(int) FROM PUBLIC;
         GRANT EXECUTE ON FUNCTION pg_stat_reset TO app;
+        GRANT EXECUTE ON FUNCTION round(numeric) TO app;
+        ALTER FUNCTION array_to_string(anyarray, text) IMMUTABLE;
         ALTER FUNCTION textlike LEAKPROOF;
         CREATE TABLE later (id int PRIMARY KEY);
         ALTER TABLE later OWNER TO app""");
     fronted.awaitLocal("SELECT count(*) FROM later, word WHERE w LIKE 'a%'");
+  }
+
+  @Test
+  void soDoesAGrantOnAllOfThem(@TempDir Path dir) throws Exception {
+    try (Fronted own = Fronted.start(dir, 2, 8, SCHEMA)) {
+      own.direct(
+          """
+          GRANT EXECUTE ON ALL FUNCTIONS IN SCHEMA pg_catalog TO app;
+          CREATE TABLE later (id int PRIMARY KEY);
+          ALTER TABLE later OWNER TO app""");
+      own.awaitLocal("SELECT count(*) FROM later");
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the site has its own concat")
+  void aFunctionThatIsMadeStrictIsObeyed() throws Exception {
+    String sql = "SELECT concat(w, NULL) IS NULL FROM word";
+    fronted.direct("ALTER FUNCTION concat STRICT");
+    try (Session far = fronted.far()) {
+      Eventually.expect(
+          "the site to answer",
+          () -> {
+            assertEquals(fronted.direct(sql), far.read(sql), "the site has its own concat");
+            return !far.source().equals("postgres");
+          });
+    } finally {
+      fronted.direct("ALTER FUNCTION concat CALLED ON NULL INPUT");
+    }
   }
 }
