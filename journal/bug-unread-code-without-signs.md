@@ -18,6 +18,8 @@ A variable that is the routine's argument, or is given that as it is, now counts
 
 **Cost.** Those sessions end though they have most likely lost nothing, and again after each restart of home. `RESET ALL` is passed through for a session that has run any unread code. The notes that open and settle a stream have changed.
 
+The first row has since been [narrowed](bug-audit-trigger-ended-sessions.md).
+
 **What is left.** The setting is still lost if its name is computed both where it is set and where it is read, and the code that set it shows no sign. So is an extension's or an interpreter's state without a sign. Ending those sessions too is the rule that was
 tried first, and ended 30 of 30 sessions of an application with an audit trigger. `CarriedStateTest.norIsOneThatIsReadByAComputedNameToo` is expected to fail.
 

@@ -153,6 +153,8 @@ final class Review {
     boolean ranUnreadCode = reach.has(Effect.RUNS_UNREAD_CODE);
     if (reach.has(Effect.KEEPS_UNREAD_STATE)) {
       state.hidden = state.hidden.afterRunning(Hidden.Risk.LIKELY);
+    } else if (reach.has(Effect.KEEPS_STATE_INDIRECTLY)) {
+      state.hidden = state.hidden.afterRunning(Hidden.Risk.INDIRECT);
     } else if (ranUnreadCode && !isOnlySuspected) {
       state.hidden = state.hidden.afterRunning(Hidden.Risk.POSSIBLE);
     }

@@ -183,7 +183,7 @@ final class Transcript {
     for (String name : code.readSettings()) {
       if (!isCarried(name, state)) {
         asked.add(connection.login.user(), name);
-        mayMiss |= hidden.lost() != Hidden.Risk.NONE && !hidden.checked().contains(name);
+        mayMiss |= hidden.lost().hasSigns() && !hidden.checked().contains(name);
       }
     }
     return mayMiss;

@@ -20,8 +20,14 @@ public record Hidden(Risk held, Risk lost, Set<String> checked) {
     NONE,
     /** Nothing proves that the code has set nothing. */
     POSSIBLE,
+    /** A trigger, a default or a view has run code that shows signs of keeping state. */
+    INDIRECT,
     /** The code shows signs of keeping state. */
     LIKELY;
+
+    public boolean hasSigns() {
+      return this == INDIRECT || this == LIKELY;
+    }
 
     Risk or(Risk other) {
       return compareTo(other) < 0 ? other : this;

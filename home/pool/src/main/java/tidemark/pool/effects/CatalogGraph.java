@@ -253,7 +253,11 @@ public final class CatalogGraph {
     // session. So it is taken to keep state only if the catalog's code spells that out.
     reach.runSpelledSql();
     if (!reach.has(Effect.SPELLS_STATE) && !reach.has(Effect.SPELLS_SET_CONFIG)) {
+      boolean mayKeep = reach.has(Effect.KEEPS_UNREAD_STATE);
       keepOnlyIfCalled(Effect.KEEPS_UNREAD_STATE, starts, reach);
+      if (mayKeep && !reach.has(Effect.KEEPS_UNREAD_STATE)) {
+        reach.effects.add(Effect.KEEPS_STATE_INDIRECTLY);
+      }
     }
     keepOnlyIfCalled(Effect.RUNS_GIVEN_SQL, starts, reach);
     return reach;

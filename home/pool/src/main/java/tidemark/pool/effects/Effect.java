@@ -48,6 +48,9 @@ public enum Effect {
   /** That code may leave a custom setting of no known name, or state inside a library. */
   KEEPS_UNREAD_STATE,
 
+  /** A trigger, a default or a view runs such code, which spells out nothing that it keeps. */
+  KEEPS_STATE_INDIRECTLY,
+
   /** That code may run SQL of its caller's, though only as a part of a command of its own. */
   RUNS_GIVEN_SQL,
 

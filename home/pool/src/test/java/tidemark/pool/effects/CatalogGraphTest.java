@@ -111,6 +111,7 @@ record CatalogGraphTest(Path programs) {
           Effect.NEEDS_OWN_TRANSACTION,
           Effect.RUNS_ROUTINES,
           Effect.RESETS,
+          Effect.KEEPS_STATE_INDIRECTLY,
           Effect.CHANGES_SYNTAX,
           Effect.CHANGES_MEANINGS);
 

@@ -278,6 +278,15 @@ class CarriedStateTest {
   }
 
   @Test
+  void anAuditTriggerEndsNoSessionThatReadsASettingForTheFirstTime() throws Exception {
+    try (RawClient client = connect()) {
+      runEach(client, "INSERT INTO post VALUES ('')");
+      takeConnection();
+      assertEquals("t", ask(client, own("SELECT current_setting('app.hidden', true) IS NULL")));
+    }
+  }
+
+  @Test
   void aValueEndsNoSessionThatHasLostASetting() throws Exception {
     try (RawClient client = withLostSetting()) {
       runEach(client, "INSERT INTO post VALUES ('current_setting(name)')");
