@@ -168,6 +168,10 @@ public final class HostWatch implements AutoCloseable {
             standby.rest(timeline == 0 ? STANDBY_PERIOD : PERIOD);
             isWorthKeeping =
                 server.equals(newest.get(host)) && (timeline == 0 || url.succession().allows(host));
+            if (!isWorthKeeping && timeline == 0) {
+              // Or else a primary at its address would pass for this standby, promoted.
+              url.succession().onLook(host, null);
+            }
           }
           standby.endLook(false);
         } catch (SQLException e) {

@@ -146,6 +146,23 @@ class FormerPrimaryTest extends MirrorTest {
   }
 
   @Test
+  void staysInUseWhenItsStandbysAddressMovesToSuchACopy() throws Exception {
+    discardServerAfterwards();
+    Postgres copy = closing(server.startStandby());
+    copy.stop();
+    Files.delete(copy.data().resolve("standby.signal"));
+    copy.resume();
+    MovingAddress address = closing(new MovingAddress(closing(server.startStandby()).port()));
+    PostgresUrl.Host moving = new PostgresUrl.Host("127.0.0.1", address.port());
+    PostgresUrl url = url().at(List.of(url().hosts().getFirst(), moving));
+    closing(new HostWatch(url));
+
+    address.moveTo(copy.port());
+    Wait.until("the copy to be seen", () -> url.succession().primaries().contains(moving));
+    assertEquals(String.valueOf(server.port()), closing(Link.open(url)).setting("port"));
+  }
+
+  @Test
   void isLeftOnceItsAddressLeadsToItsSuccessor() throws Exception {
     discardServerAfterwards();
     makeSmallTable();
