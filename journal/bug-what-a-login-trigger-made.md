@@ -9,6 +9,8 @@
 **Fix.** In a database with such a trigger, each new connection is asked what it holds. If it holds anything, it belongs to its first session alone, and pins that as if the session had made it. The login's profile tells the site of
 temporary objects, so that it passes the session's reads through from the start.
 
+A tester of sessions then had a session drop that table and lose its idle connection. The trigger made the table again on the next, and a confirmed insert went there. So such a session is now pinned for good, and ends with its connection.
+
 **Cost.** One more query for each new connection in such a database. If the trigger makes such state, each session takes a connection of its own.
 
-**Test.** `LoginStateTest.whatALoginTriggerMakesIsItsSessionsAlone`.
+**Tests.** `LoginStateTest.whatALoginTriggerMakesIsItsSessionsAlone` and `aSessionEndsRatherThanGetItAgain`.

@@ -306,6 +306,8 @@ final class Residue {
     if (fromLogin != null) {
       isPrivate = true;
       state.hold(fromLogin, CatalogGraph.onLogin());
+      // Even if it drops them, the trigger would make them again on any other connection.
+      state.hidesState |= state.holdsAnything();
       fromLogin = null;
     }
     Restoration change = changeTo(state);

@@ -189,6 +189,23 @@ class LoginStateTest {
   }
 
   @Test
+  void aSessionEndsRatherThanGetItAgain() throws Exception {
+    greet("dropper", "CREATE TEMP TABLE item (id int)");
+    try (RawClient client = connect("dropper")) {
+      assertEquals("", ask(client, "DROP TABLE pg_temp.item"));
+      fronted.direct(
+          "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE usename = 'dropper'");
+      assertThrows(
+          IOException.class,
+          () -> {
+            for (int i = 0; i < 3; i++) {
+              client.run("SELECT 1" + ELSEWHERE);
+            }
+          });
+    }
+  }
+
+  @Test
   void aLoginTriggerMayRefuseAnApplicationsName() throws Exception {
     greet("picky", "ASSERT current_setting('application_name') = 'known'");
     connect("picky", "application_name", "known").close();
