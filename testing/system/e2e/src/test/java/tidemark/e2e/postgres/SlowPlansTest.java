@@ -96,7 +96,7 @@ class SlowPlansTest {
       for (int i = 0; i < 3 * MANY; i++) {
         assertEquals("1", far.read(sql.formatted(i)));
       }
-      assertKeepsFew("tidemark.frontend.routing.text.Text", 3 * MANY);
+      assertKeepsFew("tidemark.frontend.routing.text.Text", MANY);
     }
   }
 
@@ -112,7 +112,7 @@ class SlowPlansTest {
             FramedMessage.SYNC);
         assertEquals("1", RawClient.valuesIn(far.until("Z")));
       }
-      assertKeepsFew("tidemark.sql.plan.Served", MANY);
+      assertKeepsFew("tidemark.sql.plan.Served", MANY / 2);
     }
   }
 
@@ -131,9 +131,9 @@ class SlowPlansTest {
     }
   }
 
-  private static void assertKeepsFew(String className, int made) throws Exception {
+  private static void assertKeepsFew(String className, int limit) throws Exception {
     long kept = LiveObjects.count(fronted.cluster().node(Fronted.FAR).pid(), className);
-    assertTrue(kept > 0 && kept < made / 2, kept + " are kept");
+    assertTrue(kept > 0 && kept < limit, kept + " are kept");
   }
 
   private static String sourceOf(Session far, String sql, String answer) throws Exception {
