@@ -14,6 +14,6 @@ A tester of the core then found that the description of a relation which is not 
 table or an `ANALYZE` is too (`OutcomesTest.theDescriptionOfARelationThatIsNotMirroredFollowsItsMigration`).
 
 **What is left.** A query's description may still be 2 s old, unless the session has the migration's token. If it is then passed through, it fails with `0A000`, as in PostgreSQL if it had been prepared that much earlier. The only mend is to pass every description through, and drivers that describe
-each query would then have no read answered without a round trip. We count that as worse.
+each query would then have no read answered without a round trip. We tried that, by keeping no description that has columns: `SameAnswersTest.aQueryThatIsDescribedFirstCrossesOnce` then waited in vain for the site to describe its query. We count that as worse, and took it back.
 
 **Tests.** `OutcomesTest.aWriteThatIsPreparedJustAfterAMigrationHasItsNewTypes`, and `aQueryThatIsPreparedJustAfterAMigrationHasItsNewColumns`, which is expected to fail.
