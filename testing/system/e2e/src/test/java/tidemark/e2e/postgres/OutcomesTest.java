@@ -393,6 +393,15 @@ class OutcomesTest {
   }
 
   @Test
+  @KnownBug(failsWith = "the transaction began late")
+  void aTransactionCountsItsTimeFromItsBegin() throws Exception {
+    last(client, "BEGIN");
+    String afterBegin = fronted.direct("SELECT clock_timestamp()");
+    String isEarlier = "SELECT now() < '%s' AND random() >= 0".formatted(afterBegin);
+    assertEquals("t", last(client, isEarlier), "the transaction began late");
+  }
+
+  @Test
   void theDescriptionOfARelationThatIsNotMirroredFollowsItsMigration() throws Exception {
     last(client, "CREATE MATERIALIZED VIEW summary AS SELECT 1 AS before");
     FramedMessage[] describe = {
