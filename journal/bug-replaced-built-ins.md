@@ -24,4 +24,4 @@ The catalog does not say what a row used to hold, so an exact rule needs each ve
 
 **Cost.** All reads leave the sites while a built-in function counts as altered. That is for good if it is a rarer one whose harmless change we cannot tell from a renaming. Only `tidemark.queries` says so, and not `status`.
 
-**Test.** `AlteredBuiltInsTest`, with `aFunctionThatIsMadeStrictIsObeyed` as an expected failure.
+**Test.** `AlteredBuiltInsTest`, with `aFunctionThatIsMadeStrictIsObeyed` as an expected failure. `AuditTest` used a replaced function to get a wrong answer, and now uses that open case.

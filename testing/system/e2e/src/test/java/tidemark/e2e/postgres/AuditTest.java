@@ -71,12 +71,11 @@ class AuditTest {
     assertEquals(different, audits("different"));
   }
 
-  /** The proof takes PostgreSQL's own functions on trust, and a superuser can replace them. */
+  /** It needs a wrong answer, so it uses a change to a built-in function that sites miss. */
   @Test
   void aQueryThatDiffersIsPassedThrough() throws Exception {
-    String sql = "SELECT abs(n) FROM item WHERE id = 2";
-    fronted.direct(
-        "CREATE OR REPLACE FUNCTION pg_catalog.abs(int) RETURNS int LANGUAGE sql AS 'SELECT 42'");
+    String sql = "SELECT coalesce(concat(n, NULL), '42') FROM item WHERE id = 2";
+    fronted.direct("ALTER FUNCTION concat STRICT");
     double before = audits("different");
     try (Session far = fronted.far()) {
       Eventually.expect(
