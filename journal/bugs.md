@@ -5,18 +5,28 @@ among [the known issues](../README.md#known-issues).
 
 - [/v1/query changed values on their way in and out](bug-http-changed-values.md)
 - [`/v1/query` cut values to the types that their columns had just left](bug-http-old-parameter-types.md)
+- [`/v1/query` gave a plain error for a query that had committed a write](bug-http-view-that-writes.md)
 - [`backup` and `restore` succeeded on damaged and incomplete copies](bug-unchecked-backups.md)
+- [`idle_session_timeout` ended a session that was never idle](bug-idle-timeout-of-a-resting-connection.md)
+- [`lastval()` failed once a full pool had handed its connection on](bug-lastval-in-a-full-pool.md)
 - [`lastval()` gave the id of an earlier insert](bug-lastval-of-an-earlier-insert.md)
+- [`now()` was earlier than `statement_timestamp()` in a lone query](bug-now-before-its-statement.md)
 - [`pg_restore --clean` failed while home ran](bug-restore-meets-the-publication.md)
 - [`postgres check` passed where `setup` failed, and a superuser's `setup` shut home out](bug-check-passed-and-setup-failed.md)
+- [`postgres remove` stopped at a table of another owner](bug-removal-stopped-half-way.md)
+- [`SELECT * FROM tidemark.use_token(...)` failed on PostgreSQL 15](bug-use-token-after-from.md)
+- [`SELECT 1` succeeded in a session whose lock had gone to another](bug-ping-of-a-lost-lock.md)
 - [`SHOW tidemark.token` gave the token from before its group](bug-shown-token.md)
 - [`statement_timeout` did not count the wait for a connection](bug-timeout-in-the-queue.md)
+- [A `COPY` with one row in each message filled the cache, and was closed](bug-copy-of-short-messages.md)
 - [A `REPEATABLE READ` transaction did not keep its snapshot](bug-snapshot-in-site.md)
 - [A bare WAL position read stale after a restore](bug-bare-position.md)
 - [A batch with a long value lost its session, depending on the lengths before it](bug-short-first-piece.md)
 - [A bulk update by a long list hung every cache](bug-bulk-by-long-list.md)
 - [A bulk update ends results that none of its rows belongs to](bug-bulk-update-ends-results.md)
 - [A burst of notifications stalled other sessions' results](bug-burst-of-notifications.md)
+- [A cache that had been stopped was no witness of set-back folders](bug-stopped-cache-no-witness.md)
+- [A cache that started while the mirror could not follow passed nothing through](bug-cache-that-cannot-join.md)
 - [A cache's first bulk update got reads refused](bug-first-bulk-update-refused-reads.md)
 - [A cache's key opens more than the manual said](bug-what-a-key-opens.md)
 - [A cancelled write ran on, and committed](bug-lost-cancels.md)
@@ -27,21 +37,31 @@ among [the known issues](../README.md#known-issues).
 - [A cold site fails reads, and caches that come or go stall theirs](bug-cold-site-fails-reads.md)
 - [A commit that the site could not see got `08006`](bug-hidden-commit.md)
 - [A committed statement got the refusal of the one behind it](bug-refusal-of-the-next-group.md)
+- [A copy that ran as a primary took over with no promotion](bug-copy-took-over.md)
 - [A custom setting became empty where it should have been reset](bug-custom-setting-reset-to-empty.md)
+- [A cut inside a pipeline lost a confirmed setting or lock in silence](bug-state-lost-inside-a-pipeline.md)
 - [A damaged head kept a cache from ever starting](bug-damaged-disk-head.md)
 - [A damaged snapshot made a replacement fail in a loop](bug-damaged-snapshot.md)
 - [A direct writer's token crashed the Node helper, and no helper took one](bug-helpers-and-positions.md)
 - [A first copy never ended while a small partition kept changing](bug-first-copy-never-ended.md)
+- [A function that runs any text ended its sessions](bug-function-that-runs-any-text.md)
 - [A function that was called as a field was not followed](bug-function-as-field.md)
 - [A good token got `22023` after a synchronous failover](bug-good-token-after-failover.md)
 - [A helper turned a saved write into an error](bug-helper-fails-a-saved-write.md)
+- [A hidden catalog kept roles out, or made their writes look lost](bug-hidden-catalogs.md)
 - [A home node died on a folder from which no program may run](bug-noexec-data-dir.md)
+- [A home node that had missed two restarts gave too low a token](bug-missed-two-restarts.md)
 - [A home node that lost power held its locks for 15 minutes](bug-locks-of-a-powerless-home.md)
 - [A home node that restarted while it could not seal refused everything](bug-restart-without-a-seal.md)
+- [A home node that waited for the third took every site down](bug-waiting-node-took-the-sites.md)
 - [A huge row was held whole, and one of over 1 GB was tried five times](bug-huge-rows.md)
 - [A kept answer outlived a short-lived right, policy or partition](bug-answer-outlived-what-came-and-went.md)
 - [A large commit crossed a thin link ten times and more](bug-large-commit-copies.md)
+- [A leader that alone could not reach the promoted standby kept the lead](bug-leader-missed-a-failover.md)
+- [A leader with a stalled disk, or no path to PostgreSQL, kept the lead](bug-leader-that-does-nothing.md)
 - [A leader with damaged rows kept the lead](bug-damaged-leader.md)
+- [A login outlived its right to a start-up parameter](bug-withdrawn-right-to-a-parameter.md)
+- [A login trigger did not see the application's name](bug-login-trigger-and-the-name.md)
 - [A lone replica took damage for a torn tail](bug-lone-torn-log.md)
 - [A long open write keeps the mirror from making its slot](bug-open-write-delays-the-slot.md)
 - [A long value beside a list ran a cache out of memory](bug-long-key-ranges.md)
@@ -49,8 +69,11 @@ among [the known issues](../README.md#known-issues).
 - [A member without the owner's rights could unpublish a table](bug-unpublish-by-any-member.md)
 - [A migration doubles the stream's lag for a moment](bug-migration-doubles-a-lag.md)
 - [A new lone home node refused caches that list three, and status did not say so](bug-lone-home-refuses-caches-in-silence.md)
+- [A new session had its role's defaults of a moment ago](bug-defaults-of-a-moment-ago.md)
 - [A node read some settings as something else, with no word](bug-settings-read-as-something-else.md)
+- [A parallel `pg_dump` with a token got `40001`](bug-parallel-dump-with-a-token.md)
 - [A Parse was confirmed, and then failed](bug-parse-confirmed-and-failed.md)
+- [A path in quotes, or tables without commas, were taken as written](bug-paths-and-tables-taken-as-written.md)
 - [A pipeline took a round trip for each query that home objected to](bug-pipeline-objections.md)
 - [A pipelined read was answered for a tenant whose SET had been rolled back](bug-read-ahead-under-a-lost-setting.md)
 - [A pooled connection kept old types, a setting, and another session's constant](bug-stale-types-and-computed-fields.md)
@@ -59,35 +82,51 @@ among [the known issues](../README.md#known-issues).
 - [A query of no table ran on an old catalog](bug-tableless-query-on-old-catalog.md)
 - [A query that had begun to write got `72000`](bug-query-that-began-to-write.md)
 - [A read at a neighbouring cache missed a write that was just confirmed](bug-neighbour-had-not-heard.md)
+- [A read beside a cleared token missed its role's write](bug-cleared-token-beside-a-read.md)
+- [A rejected certificate, or a replica that the URL does not list, hid a promotion](bug-hidden-promotion.md)
 - [A repair never ended while a small partition kept getting a new file](bug-repair-never-ended.md)
 - [A repair trusted the old rows, and lost a partition or missed a restore](bug-repair-trusted-old-rows.md)
 - [A replacement with the wrong `postgres` setting spoiled the cluster](bug-wrong-upstream.md)
 - [A replacement without its list founded a second database](bug-second-database.md)
 - [A replacement's copy starts again after a stall, and a second crash keeps home out](bug-copy-starts-again.md)
+- [A replica that had run on an old copy overwrote the newest folders](bug-forked-replica-overwrites.md)
+- [A reset blanked a pinned session's `application_name`](bug-reset-blanked-the-name.md)
 - [A restarted home went back to the primary that it had left](bug-failover-forgotten.md)
+- [A restore through Tidemark kept tables out of the sites for an hour](bug-restore-held-the-mirror-back.md)
 - [A role ran on plans that another role had made](bug-plans-of-another-role.md)
 - [A role that may not call `set_config` or `version` was locked out](bug-locked-out-by-withdrawn-functions.md)
 - [A role that was changed and put back between two looks was missed](bug-role-changed-and-put-back.md)
 - [A routine ran with another tenant's types](bug-types-of-another-tenant.md)
 - [A row kept a label that had gone to another, if home reconnected before its commit](bug-label-reused-across-a-reconnect.md)
+- [A running home node did not learn of a successor on the same timeline](bug-successor-not-learned.md)
 - [A savepoint that the site had made was lost with a refusal](bug-savepoint-lost-with-a-refusal.md)
 - [A session got the rights of any role that later had its role's name](bug-role-held-by-name.md)
+- [A session got what a login trigger had set for an earlier login](bug-login-trigger-of-an-earlier-login.md)
 - [A session lost its role when its settings were restored](bug-role-lost-on-restoring.md)
+- [A session's own token was refused after two failovers in quick succession](bug-foreseen-token-outlived-its-server.md)
 - [A SET LOCAL ROLE that the site followed was replayed by name](bug-local-role-replayed-by-name.md)
 - [A setting in two spellings showed another tenant's rows](bug-setting-in-two-spellings.md)
+- [A setting that was set to its default followed a reload](bug-setting-equal-to-its-default.md)
+- [A setting was lost in silence if the code that made it showed no sign](bug-unread-code-without-signs.md)
 - [A site confirmed a commit that PostgreSQL never made](bug-commit-confirmed-in-site.md)
 - [A site joined a later catalog with earlier rows](bug-catalog-ahead-of-rows.md)
 - [A site lacked the rows that were in a short-lived partition](bug-partition-that-came-and-went.md)
 - [A site missed a short change of offset, and an update of the zone files](bug-zones-behind-the-server.md)
 - [A site ordered text otherwise than a server whose locale had been edited](bug-edited-locale.md)
+- [A site ran its own code for a built-in function that had been replaced](bug-replaced-built-ins.md)
 - [A site ran the built-in to_jsonb where the database had its own](bug-row-overloads.md)
 - [A site read some texts as another version of PostgreSQL does](bug-versions-read-differently.md)
 - [A site served the row that a short-lived policy hid](bug-policy-that-came-and-went.md)
 - [A slot was left behind, to fill the disk](bug-slots-left-behind.md)
 - [A slower request put an older token back in the cookie](bug-slow-response-lowers-the-cookie.md)
+- [A stall of a second or two got reads refused](bug-short-stall-refused-reads.md)
+- [A standby's address moved to a copy, which passed for a promotion](bug-moved-standby-passed-for-promoted.md)
 - [A statement for which nothing was running was excused from its 5 s](bug-stalled-statement-excused.md)
+- [A statement got `57P03`, which is the error of a login](bug-statement-got-a-logins-error.md)
+- [A steady lag of just over a second sent every read to PostgreSQL](bug-steady-lag-of-a-second.md)
 - [A superuser's `postgres setup` handed over every role's verifier](bug-verifiers-handed-over-unasked.md)
 - [A table that lost its key refused updates for the whole of an index build](bug-updates-refused-during-an-index-build.md)
+- [A tenant that was changed under a computed name stayed the same in the site](bug-computed-name-of-a-default.md)
 - [A test of clearing a token depended on how fast it ran](bug-test-of-a-cleared-token.md)
 - [A token of over 10,000 bytes could not log in](bug-long-token-refused.md)
 - [A token was ignored once a transaction had its snapshot](bug-token-newer-than-snapshot.md)
@@ -97,13 +136,17 @@ among [the known issues](../README.md#known-issues).
 - [A transaction that was sent whole could get 40001](bug-whole-transaction-split.md)
 - [A transaction's own token claimed writes that its snapshot lacked](bug-own-token-beyond-snapshot.md)
 - [A TRUNCATE under a join halted a cache](bug-index-put-back.md)
+- [A type that was made just before a reading of the catalog was not watched](bug-renamed-type-unseen.md)
 - [A user's function made a built-in one of its name seem steady](bug-overloaded-built-ins.md)
 - [A value with "current_setting" in it can end a session (open)](bug-data-that-names-current-setting.md)
+- [A watch whose query was refused noticed no failover](bug-blind-watch.md)
 - [A WITH query hid the system view that it read](bug-with-hides-catalog.md)
+- [A withdrawn token admitted new sessions for 9 s](bug-withdrawn-token-admitted.md)
 - [A write after a skipped `Query` was dropped](bug-skipped-query.md)
 - [A write that should have been skipped was run](bug-skipped-write-ran.md)
 - [A write was confirmed by a primary that had just been replaced](bug-write-on-a-replaced-primary.md)
 - [A write was described with a column's old type](bug-write-described-from-old-schema.md)
+- [A wrong SCRAM proof led to a request for the password](bug-wrong-proof-asked-for-the-password.md)
 - [A zero byte in an HTTP request added parameters to home's login](bug-zero-bytes-in-a-login.md)
 - [Access outlived its revocation](bug-access-outlives-revocation.md)
 - [After 100,000 refusals, a full disk gave 08007](bug-refusals-of-a-full-disk.md)
@@ -111,42 +154,57 @@ among [the known issues](../README.md#known-issues).
 - [After a restore, the mirror waited until somebody wrote](bug-idle-restore.md)
 - [After DROP COLUMN, deleted rows came back](bug-index-on-a-dropped-column.md)
 - [After the steps for a leaked key, the next `user add` deleted every user](bug-user-add-deletes-users.md)
+- [An address moved to a lower timeline, or to a server that refused home, and the old server stayed in use](bug-address-moved-unnoticed.md)
+- [An address moved to a standby, and the old primary stayed in use until after the promotion](bug-address-moved-to-a-standby.md)
 - [An address moved to another server, and home used both](bug-address-moved.md)
 - [An election on a full disk kept a home node from ever starting again](bug-election-on-a-full-disk.md)
 - [An enum label that was added, written and renamed unseen stayed misspelt](bug-label-renamed-unseen.md)
 - [An error reached the client ahead of its token](bug-error-ahead-of-token.md)
 - [An expired server certificate replaced the good one](bug-expired-certificate-replaces-a-good-one.md)
 - [An old primary was used while its successor turned home away](bug-successor-out-of-reach.md)
-- [An owner who may not use PL/pgSQL cannot drop a column through Tidemark](bug-owner-without-plpgsql.md)
+- [An ordinary audit trigger got sessions ended](bug-audit-trigger-ended-sessions.md)
+- [An owner who may not use PL/pgSQL could not drop a column through Tidemark](bug-owner-without-plpgsql.md)
 - [An unreadable users file shut nobody out in front of PostgreSQL](bug-unreadable-users-in-front.md)
 - [An update of an unused column ended a result, in a table of over 63 columns](bug-late-columns-end-results.md)
 - [Any bug in the executor halted a cache](bug-executor-failure-halts-cache.md)
 - [At the limit on connections, /healthz was closed without an answer](bug-full-node-fails-its-probes.md)
 - [Caches served a lost history after home went back](bug-home-goes-back.md)
+- [Clients that asked for their ids starved the others](bug-asking-for-ids-starved-the-pool.md)
 - [Common ways to write a config file silently meant something else](bug-config-lines-that-mean-something-else.md)
 - [Far sites could not reach a home node at its second address](bug-second-address.md)
+- [For a minute after a start, a site missed a short change of offset](bug-zones-at-the-start.md)
 - [Home altered its publication without end, and missed that it was widened](bug-publication-options.md)
 - [Home could not read an EC key, or one in PKCS #1](bug-keys-that-home-could-not-read.md)
 - [Home could not unpublish a table, and `status` did not say why](bug-publication-of-another-owner.md)
 - [Home nodes of two releases did not refuse each other](bug-mixed-releases.md)
 - [Home opened more connections than the manual allows](bug-own-connections.md)
 - [Home went back to a primary whose successor's timeline was no later](bug-replaced-primary-revived.md)
+- [Home wrote to the old primary for 30 s after the URL's name had moved](bug-name-kept-for-thirty-seconds.md)
+- [In the built-in database, `now()` lay before writes that a read had to reflect](bug-now-behind-home.md)
+- [JDBC stored dates with day and month swapped](bug-half-a-date-style.md)
 - [Kept answers about the catalog outlived a tablespace's renaming](bug-renamed-tablespace.md)
+- [Kept answers outlived a change to a collation or a type that PostgreSQL came with](bug-altered-built-ins.md)
 - [Kept answers outlived the renaming of a table that a regclass named](bug-names-of-objects.md)
 - [Lock waiters held up writes that needed none of their locks](bug-lock-waiters-and-triggers.md)
+- [Logins waited 4 s for a home node that had fallen silent, while two others served](bug-login-waited-for-a-silent-node.md)
+- [Nodes kept every stream that they had read](bug-streams-never-closed.md)
 - [Nodes that could not reach the leader said that they were ready](bug-misleading-readiness.md)
 - [One archived table took every table out of the sites](bug-archived-table.md)
 - [One deeply nested jsonb value broke the mirror of every table](bug-deep-json-broke-the-mirror.md)
 - [One locked table took every view out of the sites until the next migration](bug-views-stayed-out.md)
+- [One overloaded cache kept home's link busy, and cut off other sites](bug-flood-of-streams.md)
+- [One role at its connection limit kept others from the pool](bug-one-roles-limit.md)
 - [One table's rewrite delays every seal](bug-rewrite-delays-every-seal.md)
 - [Ordinary names sent every call of a query to PostgreSQL](bug-ordinary-names-passed-through.md)
 - [Our statement inside a migration ran operators from the search path](bug-search-path-in-a-migration.md)
 - [pg_upgrade refuses the slot](bug-pg-upgrade-refuses-the-slot.md)
+- [PostgreSQL counts a transaction's time from its hand-over (open)](bug-transaction-begins-late.md)
 - [Prepared statements lived longer or shorter than in PostgreSQL](bug-statement-lifetimes.md)
 - [Reading the titles of wide rows halted the neighbouring cache](bug-unbounded-neighbour-replies.md)
 - [Reads that fall back, and a comparison, slow the writes](bug-comparison-starves-writes.md)
 - [Removal took away an identity that the user's row filter needed](bug-identity-under-a-row-filter.md)
 - [Replicas that were each restored parted ways, and lost confirmed writes](bug-restored-replicas-part.md)
+- [Resetting a setting with an unusual name halted home](bug-unusual-name-halted-home.md)
 - [Rows left with no token while home's role could not connect](bug-rows-without-token.md)
 - [Sessions whose tokens had expired were starved, or ended without need](bug-expired-tokens-starve-sessions.md)
 - [Setting a password to what it already was refused logins, and ends sessions](bug-same-password-new-salt.md)
@@ -155,6 +213,7 @@ among [the known issues](../README.md#known-issues).
 - [State that unread code had made was lost in silence](bug-hidden-setting-lost-in-silence.md)
 - [Statements hung when PostgreSQL's machine went silent](bug-silent-postgres-hangs-statements.md)
 - [Temporary objects, and other tables' migrations, took untouched tables out of the sites](bug-withheld-for-nothing.md)
+- [Texts and plans filled a cache's heap, outside its budgets](bug-memory-of-each-loop.md)
 - [The benchmark called answers wrong that were not](bug-benchmark-blamed-right-answers.md)
 - [The built-in database read a text under another type than its client was told](bug-told-parameter-types.md)
 - [The built-in database started on earlier copies of its folders, and said nothing](bug-set-back-disks.md)
@@ -162,26 +221,35 @@ among [the known issues](../README.md#known-issues).
 - [The checker placed every commit wrongly once bare positions had become safe](bug-checker-took-a-bare-position.md)
 - [The count of refused reads was wrong in both directions](bug-refused-reads-miscounted.md)
 - [The manual's advice after 08007 could apply a write twice](bug-unsafe-advice-on-unknown-outcomes.md)
+- [The mirror did not verify a server that the pool refused, and the pool refused servers that the mirror took](bug-two-sets-of-tls-rules.md)
+- [The pool's own queries waited for a safe snapshot](bug-own-queries-were-deferrable.md)
 - [The pool's own SQL ran another role's operator](bug-pool-ran-others-operators.md)
 - [The pool's own statements ran with a tenant's rights](bug-restoring-with-the-wrong-rights.md)
+- [The Python and Java helpers lost the token of a read](bug-helper-missed-a-read.md)
 - [The Rails recipe held a connection that its action needed](bug-rails-held-a-connection.md)
 - [The recipes lost the token on most ways out of a request](bug-recipes-lost-the-cookie.md)
 - [The self-check and `verify` never read a secondary index](bug-indexes-never-checked.md)
+- [The simulator asked a new cache to know that a function only reads](bug-ledger-asked-too-much-of-a-new-cache.md)
 - [The site ran set_config for a role that had lost it](bug-withdrawn-set-config.md)
-- [The slot of a role that lost REPLICATION stays, and holds WAL](bug-slot-of-a-role-without-replication.md)
+- [The slot of a role that lost REPLICATION stayed, and held WAL](bug-slot-of-a-role-without-replication.md)
 - [The Spring recipe lost a body that was written after its request's thread had left](bug-spring-late-body.md)
 - [The text of a view or a policy was not checked for routines](bug-routines-in-views.md)
+- [The tools said nothing of a listed host that they could not reach](bug-unreachable-host-unreported.md)
 - [Three HTTP queries of short rows ended a cache](bug-http-rows-exhaust-the-heap.md)
 - [Three migrations failed although they were sent through Tidemark](bug-forbidden-migrations.md)
+- [Three more corners in which a value differed from PostgreSQL's](bug-three-more-corners.md)
+- [Three set-back replicas served clients before a cache had stopped them](bug-listening-ended-early.md)
 - [Three small differences from a direct connection (open)](bug-small-differences-of-sessions.md)
 - [Three tests rested on one read staying in the site](bug-tests-of-the-source.md)
 - [tidemark.queries showed some values to every role](bug-values-in-the-queries-view.md)
 - [Tokens and staleness bounds were lost in statements that were passed through](bug-own-settings-passed-through.md)
 - [Two alerts took WAL positions for microseconds, and a wrong answer had none](bug-alerts-took-positions-for-times.md)
 - [Two fixes of `setup` broke restoring a dump, and gave the publication to a stranger](bug-setup-marked-and-chose-wrongly.md)
-- [Two rights that a pooled session does not have as PostgreSQL gives them (open)](bug-rights-that-the-pool-cannot-mirror.md)
+- [Two rights that a pooled session did not have as PostgreSQL gives them](bug-rights-that-the-pool-cannot-mirror.md)
 - [Two small faults that came with other fixes](bug-lock-and-idle-cancel.md)
+- [What a login trigger had made passed to other sessions](bug-what-a-login-trigger-made.md)
 - [Where the built-in database differs from PostgreSQL](bug-built-in-differences.md)
 - [While the mirror could not follow a restarted server, replies were slow and one token failed](bug-server-that-is-not-followed.md)
 - [With a helper, an application missed writes that it saw without one](bug-helpers-worse-than-none.md)
+- [With many roles or policies, each temporary table delayed the seals](bug-temporary-tables-and-many-roles.md)
 - [Writes and settings that the pool's scan did not see](bug-unseen-writes-and-settings.md)

@@ -39,3 +39,23 @@ The same comparison, of c7923c7b against 1f5891e3. That commit also proves each 
 - **The rate is lower in each of the three pairs, by 8 to 36%,** and the median by 29%. Slow reads at half the rate are several times as common. The first run after the fixes waited for its host's processors, but the third did not. We did not
   look for the cause. A read by key is no slower, so it is probably in the tail: [the change for bulk updates](bug-first-bulk-update-refused-reads.md) is the first thing to time by itself.
 - A write takes 4 to 8 ms more than in the release, and a read that is passed through 1 to 3 ms. Some of the first may be the round trip that now describes each write when a session prepares it, which a run of 3 s does not spread far.
+
+## After logins began to ask PostgreSQL
+
+The same comparison, of c7923c7b against ec476339. There every login waits for PostgreSQL's word, and a site checks more of what it assumes of a query's names. The passed read is now one with `FOR SHARE`. Since that locks a row, the release
+also paid for its commit, so the row with `BEGIN` cannot be compared with those above.
+
+| Measure | Before | After |
+|---|---|---|
+| Reads a second with p99 under 5 ms | 144,916; 133,785; 117,271 | 111,430; 160,538; 105,821 |
+| At half that rate, the share of reads over 5 ms | 0.032%; 0.049%; 0.037% | 0.047%; 1.313%; 0.085% |
+| A read by key, ms | 0.077; 0.069; 0.069 | 0.074; 0.088; 0.066 |
+| An `UPDATE` by key, ms | 90.0; 88.8; 89.4 | 99.8; 99.3; 99.9 |
+| A read that is passed through, ms | 86.8; 86.4; 85.4 | 89.0; 89.4; 91.4 |
+| That read between `BEGIN` and `COMMIT`, ms | 170.1; 168.7; 170.0 | 173.0; 178.4; 180.3 |
+| Two reads in a read-only `REPEATABLE READ` transaction, ms | 0.30; 0.28; 0.28 | 257.4; 256.7; 258.4 |
+| A new connection and one read by key (`pgbench -C -c 1`), ms | 0.77; 0.70; 0.75 | 86.2; 86.5; 86.9 |
+
+- The rate is 23% lower, 20% higher and 10% lower in the three pairs, and the median is 17% lower. The runs of one commit differ by more than that. Slow reads at half the rate are more common in each pair, and in the second by far.
+- **A login costs a round trip.** An application that opens a connection for each request pays it each time, and needs a pool.
+- A write takes 10 to 11 ms more than in the release. A reply now waits up to 10 ms for the other caches of its own site, which may be that, but we did not measure the causes apart.
