@@ -242,10 +242,27 @@ public final class State {
    */
   public String handOver(boolean queriesNext) {
     // After a query, PostgreSQL refuses another isolation level.
-    String sql = deferred + (hasQueried && status == 'T' ? "SELECT;" : "");
+    String sql = withTimeLeft(deferred) + (hasQueried && status == 'T' ? "SELECT;" : "");
     sql = rolesTaken.guarding(sql, status == 'T' && (hasQueried || queriesNext));
     forgetTransaction(false);
     return sql;
+  }
+
+  /**
+   * Has PostgreSQL allow only what is left of {@code transaction_timeout}. A value of 0 stops its
+   * timer, the next starts it, and the last leaves it running.
+   */
+  private String withTimeLeft(String sql) {
+    long limitNanos = settings.timeouts.transactionNanos();
+    if (limitNanos == 0 || !sql.startsWith("BEGIN")) {
+      return sql;
+    }
+    long leftMillis = Math.max(1, (beganNanos + limitNanos - clock.getAsLong()) / Scheduler.MILLIS);
+    StringBuilder timer = new StringBuilder();
+    for (long millis : new long[] {0, leftMillis, limitNanos / Scheduler.MILLIS}) {
+      timer.append("SET LOCAL transaction_timeout = ").append(millis).append(';');
+    }
+    return new StringBuilder(sql).insert(sql.indexOf(';') + 1, timer).toString();
   }
 
   /** Undoes a {@link #handOver} that has come to nothing, from a copy that was made before it. */

@@ -3,6 +3,7 @@ package tidemark.e2e.postgres;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static tidemark.e2e.postgres.Groups.answers;
 import static tidemark.e2e.postgres.Groups.ask;
 import static tidemark.e2e.postgres.Groups.last;
@@ -399,6 +400,36 @@ class OutcomesTest {
     String afterBegin = fronted.direct("SELECT clock_timestamp()");
     String isEarlier = "SELECT now() < '%s' AND random() >= 0".formatted(afterBegin);
     assertEquals("t", last(client, isEarlier), "the transaction began late");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"BEGIN", READ_ONLY, "BEGIN; SAVEPOINT s; SET LOCAL app.tenant = 'a'"})
+  void itsTimeInTheSiteCountsTowardsItsTimeout(String beginning) throws Exception {
+    limitTransactions("3s");
+    last(client, beginning);
+    Thread.sleep(1_500);
+    assertEquals("25P04", last(client, "SELECT pg_sleep(2)"));
+  }
+
+  @Test
+  void butTheTimeoutStaysAsItWasSet() throws Exception {
+    limitTransactions("1h");
+    last(client, "BEGIN");
+    last(client, "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE");
+    assertEquals(
+        List.of("1h", "serializable", "COMMIT", "1h"),
+        ask(
+            client,
+            true,
+            "SHOW transaction_timeout",
+            "SHOW transaction_isolation",
+            "COMMIT",
+            "SHOW transaction_timeout"));
+  }
+
+  private void limitTransactions(String limit) throws Exception {
+    assumeTrue(fronted.direct("SELECT current_setting('server_version_num')").compareTo("17") > 0);
+    last(client, "SET transaction_timeout = '" + limit + "'");
   }
 
   @Test
