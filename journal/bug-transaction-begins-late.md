@@ -1,19 +1,15 @@
-# PostgreSQL counts a transaction's time from its hand-over (open)
+# A transaction's `now()` is the time of its hand-over (open)
 
 **Found by** a tester of the clients.
 
-**How it showed.** With `transaction_timeout` at 1 s, a transaction that waited 0.7 s after `BEGIN` and 0.7 s after its write committed. On a direct connection it is ended. For the same reason, `now()` is later than the `BEGIN`.
+**How it showed.** A transaction waited 2.5 s after its `BEGIN`, and its `now()` was then only a moment old. Its [timeout](bug-timeout-began-again.md) began late too, which is fixed.
 
-**Cause.** A site answers `BEGIN` itself, and PostgreSQL hears of the transaction only with its first statement that is passed through. The site times the part before that, and PostgreSQL the part after, each against the whole limit.
+**Cause.** A site answers `BEGIN` itself, and PostgreSQL hears of the transaction only with its first statement that is passed through. PostgreSQL has no way to set the start of a transaction, and defaults and triggers call `now()` where no rewriting reaches.
+So it can only be that of a `BEGIN` which PostgreSQL has seen, and the site cannot tell at a `BEGIN` whether anything that follows will be passed through.
 
-**No fix has been tried yet.** These are the ways that we have weighed:
+**What we tried.** We passed every `BEGIN` through, which is one line in `LocalCommands`. `now()` was then right. But at a site 80 ms from home, the median of 40 transactions of one read went from 2.8 ms to 192 ms, on a busy machine, and each held one of the pool's connections.
+psycopg puts every read in such a transaction by default, so for its users the cache would be no cache. We took it back.
 
-| Way | Against it |
-|---|---|
-| Pass every `BEGIN` through | No transaction would stay in its site, and each would hold a connection. |
-| Let `IdleTimeouts` go on counting after the hand-over | It would mend the timeout only. It must first learn of `COMMIT AND CHAIN` and of `COMMIT; BEGIN` in one message, or it would end the next transaction early. |
-| Pass `BEGIN` through only while the session has a `transaction_timeout` | It would mend the timeout only, and roles with that limit would lose their reads in the site. It is the simplest. |
-
-PostgreSQL has no way to set the start of a transaction, so `now()` can only be that of a `BEGIN` which it has seen. It is still a time within the transaction, and before every read or write of PostgreSQL's in it.
+`now()` is still a time within the transaction, and before every read or write of PostgreSQL's in it.
 
 **Test.** `OutcomesTest.aTransactionCountsItsTimeFromItsBegin` is expected to fail.
