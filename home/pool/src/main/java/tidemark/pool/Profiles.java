@@ -15,6 +15,7 @@ import tidemark.core.SqlException;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 import tidemark.pool.effects.CatalogGraph;
+import tidemark.pool.effects.Effect;
 import tidemark.pool.effects.Lookout;
 
 /** Asks a new connection how PostgreSQL has started it. */
@@ -40,8 +41,8 @@ final class Profiles {
   /**
    * Rows of a name, a value, where that comes from, and the built-in value. The session's own
    * timeout must not fail the query, so it is read first. PostgreSQL does not list custom settings,
-   * so any that a new session may have are asked for. Some databases hide {@code pg_proc} and
-   * {@code pg_database}, so it reads neither.
+   * so any that a new session may have are asked for. Some databases hide {@code pg_proc}, {@code
+   * pg_database} or the server's activity, so it reads none of those.
    */
   private static final String QUERY =
       """
@@ -49,8 +50,8 @@ final class Profiles {
       WITH given (name) AS (SELECT pg_catalog.split_part(item, '=', 1)
         FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS item
         WHERE setrole OPERATOR(pg_catalog.=) ANY (SELECT 0 UNION SELECT %16$s)
-          AND setdatabase OPERATOR(pg_catalog.=) ANY (SELECT 0 UNION SELECT datid
-            FROM pg_catalog.pg_stat_get_activity(pg_catalog.pg_backend_pid())))
+          AND setdatabase OPERATOR(pg_catalog.=) ANY (SELECT 0 UNION SELECT objid FROM
+            pg_catalog.pg_get_object_address('database', ARRAY[CURRENT_CATALOG::pg_catalog.text], '{}')))
       SELECT %3$s, %4$s, origin, %5$s FROM (
         SELECT name, pg_catalog.current_setting(name), CASE
             WHEN context OPERATOR(pg_catalog.=) 'user'
@@ -82,8 +83,7 @@ final class Profiles {
           'pg_catalog.set_config(pg_catalog.text, pg_catalog.text, pg_catalog.bool)', 'EXECUTE')
         UNION ALL SELECT '%17$s', CASE WHEN NOT pg_catalog.has_language_privilege('public', extname, 'USAGE')
             THEN (SELECT pg_catalog.string_agg(id::pg_catalog.text, ' ' ORDER BY id)
-              FROM (SELECT refobjid FROM pg_catalog.pg_shdepend WHERE deptype OPERATOR(pg_catalog.=) 'o'
-                UNION SELECT %14$s::pg_catalog.oid) AS owners (id)
+              FROM (%%s SELECT %14$s::pg_catalog.oid) AS owners (id)
               WHERE NOT pg_catalog.has_language_privilege(id, extname, 'USAGE')) END, NULL, NULL
           FROM pg_catalog.pg_extension WHERE extname OPERATOR(pg_catalog.=) 'plpgsql'
         UNION ALL SELECT '%12$s', 'yes', NULL, NULL FROM pg_catalog.pg_settings
@@ -109,6 +109,10 @@ final class Profiles {
               GUARDS_SET_CONFIG,
               SessionSql.idOfRole("SESSION_USER"),
               LACK_PLPGSQL);
+
+  /** A part of that query, which is left out for a role that may not read this catalog. */
+  private static final String OWNERS =
+      "SELECT refobjid FROM pg_catalog.pg_shdepend WHERE deptype OPERATOR(pg_catalog.=) 'o' UNION";
 
   private static final Pattern CUSTOM_NAME = Pattern.compile("(?U)\\w++(?:\\.\\w++)++");
 
@@ -142,36 +146,77 @@ final class Profiles {
     pool.watchOf(connection)
         .look(
             look -> {
-              if (!connection.isOpen()) {
-                return;
+              if (connection.isOpen()) {
+                new Reading(connection, reported, look != null, reply).start(OWNERS);
               }
-              CatalogGraph graph = pool.watchOf(connection).graph();
-              String query = QUERY.formatted(SessionSql.array(customNames(connection, graph)));
-              Consumer<List<List<@Nullable String>>> conclude =
-                  rows -> {
-                    if (look != null && !graph.hasLoginTriggers()) {
-                      reply.succeed(profileOf(connection, reported, rows, rows, Holdings.NONE));
-                      return;
-                    }
-                    // What a login trigger has set is the session's own, since a reset undoes it.
-                    connection.ask(
-                        "BEGIN;" + SessionSql.RESET_ROLES + "RESET ALL;" + query + ";ROLLBACK",
-                        reply,
-                        reset ->
-                            connection.ask(
-                                SessionSql.HOLDINGS,
-                                reply,
-                                held ->
-                                    reply.succeed(
-                                        profileOf(
-                                            connection,
-                                            reported,
-                                            rows,
-                                            reset,
-                                            Holdings.in(held)))));
-                  };
-              connection.ask(query, reply, conclude);
             });
+  }
+
+  private final class Reading {
+    private final ServerConnection connection;
+    private final Map<String, String> reported;
+    private final CatalogGraph graph;
+    private final boolean isGraphCurrent;
+    private final Reply<Profile> reply;
+
+    Reading(
+        ServerConnection connection,
+        Map<String, String> reported,
+        boolean isGraphCurrent,
+        Reply<Profile> reply) {
+      this.connection = connection;
+      this.reported = reported;
+      this.isGraphCurrent = isGraphCurrent;
+      this.reply = reply;
+      graph = pool.watchOf(connection).graph();
+    }
+
+    void start(String owners) {
+      String query = QUERY.formatted(SessionSql.array(customNames(connection, graph)), owners);
+      connection.ask(
+          query,
+          owners.isEmpty() ? reply : ifDenied(() -> start("")),
+          rows -> {
+            if (isGraphCurrent && !graph.hasLoginTriggers()) {
+              reply.succeed(profileOf(connection, reported, rows, rows, Holdings.NONE));
+            } else {
+              readWhatTriggersLeft(query, rows);
+            }
+          });
+    }
+
+    /**
+     * What they have set is the session's own, since a reset undoes it. An id that they have drawn
+     * would stand for the one that a session has drawn on its last connection.
+     */
+    private void readWhatTriggersLeft(String query, List<List<@Nullable String>> asStarted) {
+      connection.ask(
+          "BEGIN; DISCARD SEQUENCES;" + SessionSql.RESET_ROLES + "RESET ALL;" + query + ";ROLLBACK",
+          reply,
+          reset ->
+              readHoldings(
+                  held -> reply.succeed(profileOf(connection, reported, asStarted, reset, held))));
+    }
+
+    private void readHoldings(Consumer<Holdings> then) {
+      boolean mayHold = !isGraphCurrent || graph.reachOf(CatalogGraph.onLogin()).has(Effect.HOLDS);
+      connection.ask(
+          SessionSql.HOLDINGS,
+          ifDenied(() -> then.accept(mayHold ? Holdings.ALL : Holdings.NONE)),
+          rows -> then.accept(Holdings.in(rows)));
+    }
+
+    private Reply<Profile> ifDenied(Runnable instead) {
+      return Reply.of(
+          reply::succeed,
+          error -> {
+            if (error.is("42501")) {
+              instead.run();
+            } else {
+              reply.fail(error);
+            }
+          });
+    }
   }
 
   private static Set<String> customNames(ServerConnection connection, CatalogGraph graph) {

@@ -48,8 +48,8 @@ final class SessionSql {
         EXISTS (SELECT FROM pg_catalog.pg_depend
           WHERE refclassid OPERATOR(pg_catalog.=) 'pg_catalog.pg_namespace'::pg_catalog.regclass
             AND refobjid OPERATOR(pg_catalog.=) pg_catalog.pg_my_temp_schema()
-            AND NOT EXISTS (SELECT FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) objid
-              AND relname OPERATOR(pg_catalog.=) '%s')),
+            AND objid OPERATOR(pg_catalog.<>)
+              coalesce(pg_catalog.to_regclass('pg_temp."%s"')::pg_catalog.oid, 0)),
         EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql),
         EXISTS (SELECT pg_catalog.pg_listening_channels())
           OR EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable)

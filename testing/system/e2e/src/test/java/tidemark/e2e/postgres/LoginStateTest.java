@@ -1,6 +1,7 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -202,6 +203,58 @@ class LoginStateTest {
               client.run("SELECT 1" + ELSEWHERE);
             }
           });
+    }
+  }
+
+  @Test
+  void theIdThatALoginTriggerDrawsNeverStandsForTheSessionsOwn() throws Exception {
+    fronted.direct(
+        "CREATE SEQUENCE visits; CREATE SEQUENCE orders START 1000; GRANT ALL ON visits, orders TO PUBLIC");
+    greet("buyer", "PERFORM nextval('public.visits')");
+    try (RawClient client = connect("buyer")) {
+      assertEquals("1000", ask(client, "SELECT nextval('orders')"));
+      takeThePool();
+      assertEquals("", ask(client, "BEGIN; SELECT" + ELSEWHERE + " LIMIT 0"));
+      assertEquals("55000", ask(client, "SELECT lastval()"));
+    }
+  }
+
+  /** Another login has both connections for a moment. */
+  private static void takeThePool() throws IOException {
+    try (RawClient one = connect("app");
+        RawClient other = connect("app")) {
+      assertEquals("1", ask(one, "BEGIN; SELECT 1" + ELSEWHERE));
+      assertEquals("1", ask(other, "SELECT 1" + ELSEWHERE));
+      one.run("COMMIT");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_class", "pg_locks"})
+  void aLoginTriggerNeitherBarsNorPinsARoleThatMayNotReadACatalog(String catalog) throws Exception {
+    greet("without_" + catalog, "NULL");
+    fronted.direct(
+        "GRANT SELECT ON %s TO app; REVOKE SELECT ON %1$s FROM PUBLIC".formatted(catalog));
+    try (RawClient client = connect("without_" + catalog)) {
+      assertEquals("1", ask(client, "SELECT 1" + ELSEWHERE));
+      takeThePool();
+    } finally {
+      fronted.direct("GRANT SELECT ON " + catalog + " TO PUBLIC");
+    }
+  }
+
+  @Test
+  void itDoesPinThatRoleIfItMayHaveTakenALock() throws Exception {
+    greet("locker", "PERFORM pg_advisory_lock_shared(7)");
+    fronted.direct("GRANT SELECT ON pg_locks TO app; REVOKE SELECT ON pg_locks FROM PUBLIC");
+    try (RawClient client = connect("locker")) {
+      String process = ask(client, "SELECT pg_backend_pid()" + ELSEWHERE);
+      assertNotEquals(
+          process,
+          askOnce(fronted.port(Fronted.FAR), "SELECT pg_backend_pid()" + ELSEWHERE, "locker"));
+      assertEquals(process, ask(client, "SELECT pg_backend_pid()" + ELSEWHERE));
+    } finally {
+      fronted.direct("GRANT SELECT ON pg_locks TO PUBLIC");
     }
   }
 

@@ -2,11 +2,14 @@ package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -137,7 +140,7 @@ class SharedPoolTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"pg_proc", "pg_database", "pg_locks", "pg_depend"})
+  @ValueSource(strings = {"pg_proc", "pg_database", "pg_locks", "pg_depend", "pg_shdepend"})
   void aRoleThatMayNotReadACatalogLogsInAndWrites(String catalog) throws Exception {
     writeWithout(catalog);
   }
@@ -146,6 +149,25 @@ class SharedPoolTest {
   @KnownBug(failsWith = "permission denied for view pg_settings")
   void soDoesOneThatMayNotReadTheSettings() throws Exception {
     writeWithout("pg_settings");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT ON pg_class", "EXECUTE ON FUNCTION pg_stat_get_activity"})
+  void aRoleThatLacksARightWhichThePoolCanDoWithoutIsNotPinned(String right) throws Exception {
+    String role = "lacks_" + right.substring(right.lastIndexOf(' ') + 1);
+    fronted.direct(
+        "CREATE ROLE %s LOGIN; GRANT %s TO app; REVOKE %2$s FROM PUBLIC".formatted(role, right));
+    try {
+      Set<String> processes = new HashSet<>();
+      for (int i = 0; i < 4; i++) {
+        RawClient client = open(role);
+        processes.add(ask(client, "SELECT pg_backend_pid() FROM pg_advisory_lock(1)"));
+        assertEquals("t", ask(client, "SELECT pg_advisory_unlock(1)"));
+      }
+      assertTrue(processes.size() < 4, "each session has kept its connection");
+    } finally {
+      fronted.direct("GRANT " + right + " TO PUBLIC");
+    }
   }
 
   private void writeWithout(String catalog) throws Exception {
