@@ -165,6 +165,11 @@ public final class HomeEnd implements Network.Receiver {
     }
 
     @Override
+    public long nowNanos() {
+      return scheduler.nowNanos();
+    }
+
+    @Override
     public void send(TunnelMessage frame, Lane lane) {
       network.send(peer, Service.POSTGRES_REPLY, lane, frame.encode());
     }

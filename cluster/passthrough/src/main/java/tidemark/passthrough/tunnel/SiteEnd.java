@@ -252,6 +252,11 @@ public final class SiteEnd implements Network.Receiver {
     }
 
     @Override
+    public long nowNanos() {
+      return scheduler.nowNanos();
+    }
+
+    @Override
     public void send(TunnelMessage frame, Lane lane) {
       network.send(replica, Service.POSTGRES, lane, frame.encode());
     }

@@ -42,6 +42,12 @@ public final class Stream {
   /** How long after that time home's word on the notice may take. */
   private static final long GRACE_NANOS = 600 * Scheduler.MILLIS;
 
+  /** However late it is, home has a moment to find a connection before it hears of that. */
+  private static final long LEAST_NANOS = NOTICE_NANOS + 200 * Scheduler.MILLIS;
+
+  /** That moment comes out of the grace, which otherwise would pass the promised time. */
+  private static final long LATEST_NANOS = 750 * Scheduler.MILLIS;
+
   /** What happens at the other end. */
   public interface Listener {
     void onBytes(byte[] bytes);
@@ -71,6 +77,8 @@ public final class Stream {
 
   /** Carries a stream's frames. */
   interface Carrier {
+    long nowNanos();
+
     void send(TunnelMessage frame, Lane lane);
 
     void onClose(Stream stream);
@@ -102,6 +110,7 @@ public final class Stream {
   private boolean isLong;
 
   private long dueNanos;
+  private long lateNanos;
   private boolean isStalledThere;
   private int ticksSinceBytes;
   private boolean over;
@@ -161,7 +170,9 @@ public final class Stream {
    * must be PostgreSQL that takes its time, and a short silence is waited out.
    */
   public void expectAnswerAt(long nanos) {
-    dueNanos = nanos;
+    long nowNanos = carrier.nowNanos();
+    dueNanos = Math.max(nanos, nowNanos + LEAST_NANOS);
+    lateNanos = Math.min(dueNanos + GRACE_NANOS, Math.max(nanos, nowNanos) + LATEST_NANOS);
     isStalledThere = false;
   }
 
@@ -198,7 +209,7 @@ public final class Stream {
   void endIfHopeless(long nowNanos, long answeredNanos, boolean isSilent) {
     boolean isExcused =
         isOverdueAt(answeredNanos) && (!isStalledThere || ticksSinceBytes < FLOWING_TICKS);
-    boolean isLate = nowNanos - dueNanos >= GRACE_NANOS && !isExcused;
+    boolean isLate = nowNanos - lateNanos >= 0 && !isExcused;
     if (!over && isOverdueAt(nowNanos) && nowNanos - dueNanos >= 0 && (isSilent || isLate)) {
       carrier.onClose(this);
       end();

@@ -202,6 +202,27 @@ class TunnelTest {
     }
   }
 
+  /** As when home comes back just before the site would have given up, and is lost again. */
+  @Test
+  void aStreamThatOpensAtTheLastMomentEndsInTimeUnlessHomeRunsItsStatement() {
+    for (long waitedNanos = 3 * SECONDS;
+        waitedNanos <= 4_050 * MILLIS;
+        waitedNanos += 70 * MILLIS) {
+      for (boolean isLost : List.of(true, false)) {
+        Rig rig = new Rig(waitedNanos, Weather.CALM);
+        rig.world.links().setRoundTrip("eu", 250 * MILLIS);
+        rig.world.runFor(waitedNanos);
+        End far = rig.open(new byte[] {1});
+        far.stream().expectAnswerAt(rig.node.nowNanos() - waitedNanos + 4 * SECONDS);
+        if (isLost) {
+          rig.world.links().cutSite("eu");
+        }
+        rig.world.runFor(4_950 * MILLIS - waitedNanos);
+        assertEquals(isLost, far.hasEnded, "opened at " + waitedNanos);
+      }
+    }
+  }
+
   @Test
   void anAnswerThatKeepsComingIsWaitedForThoughHomeHoldsEachPart() {
     Rig rig = new Rig(1, Weather.CALM);

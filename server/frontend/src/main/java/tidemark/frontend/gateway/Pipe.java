@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.passthrough.tunnel.Stream;
@@ -28,8 +27,8 @@ public final class Pipe {
     void onEnd(boolean wasOpen);
   }
 
-  /** However late it is, home has a moment to find a connection before it hears of that. */
-  private static final long LEAST_NANOS = Stream.NOTICE_NANOS + 200 * Scheduler.MILLIS;
+  /** The patience of one that waits for no replica, but has used up none of its own time. */
+  public static final long NO_WAIT_NANOS = Stream.NOTICE_NANOS;
 
   private final Gateway gateway;
   private final Executor loop;
@@ -89,7 +88,7 @@ public final class Pipe {
 
   private void setDue(long leftNanos) {
     if (stream != null) {
-      stream.expectAnswerAt(gateway.scheduler.nowNanos() + Math.max(leftNanos, LEAST_NANOS));
+      stream.expectAnswerAt(gateway.scheduler.nowNanos() + leftNanos);
     }
   }
 

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.frontend.gateway.LoginShare;
+import tidemark.frontend.gateway.Pipe;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.local.LocalRun;
 import tidemark.frontend.routing.local.Recall;
@@ -481,8 +482,8 @@ public final class Router extends RoutedSession {
       boolean isFallback) {
     Departure why =
         new Departure(cause, culprit, state.settings.readsAsWeDo, turnNanos(), routing.nowNanos());
-    passage.send(
-        group, why, isFallback, overdue > 0 ? 0 : PATIENCE_NANOS - earlierNanos - waitedNanos());
+    long leftNanos = PATIENCE_NANOS - earlierNanos - waitedNanos();
+    passage.send(group, why, isFallback, overdue > 0 ? Pipe.NO_WAIT_NANOS : leftNanos);
     boolean isStillDue = isCancelled && !passage.cancel();
     if (isFallback && waitedNanos() > SITE_WAIT_NANOS) {
       overdue = inbox.requests().size();

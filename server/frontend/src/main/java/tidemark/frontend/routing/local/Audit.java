@@ -119,7 +119,7 @@ final class Audit implements Pipe.Listener {
             0);
     ByteWriter out = new ByteWriter().raw(open.message().bytes());
     question.messages.forEach(message -> out.raw(message.bytes()));
-    pipe = routing.gateway.open(routing.loop, 0, this);
+    pipe = routing.gateway.open(routing.loop, Pipe.NO_WAIT_NANOS, this);
     pipe.write(out.toBytes());
   }
 
