@@ -8,8 +8,10 @@ import tidemark.origin.LogSight;
 /**
  * Keeps back the end of a read that fell back until the site's log has reached its token. Otherwise
  * the next read on its connection would wait for that, whatever its table. See journal/convoys.md.
+ *
+ * @param patienceNanos what its earlier waits had left of its time when it was sent
  */
-record CatchUp(long token, long sentNanos) {
+record CatchUp(long token, long sentNanos, long patienceNanos) {
   /** From when it was sent. A log that is any later no longer proves reads fresh. */
   private static final long MAX_NANOS = 2_500 * Scheduler.MILLIS;
 
@@ -23,6 +25,6 @@ record CatchUp(long token, long sentNanos) {
     return sight == null
         || !sight.isFloorProved()
         || sight.closedTs() >= token
-        || nowNanos - sentNanos > MAX_NANOS;
+        || nowNanos - sentNanos > Math.min(MAX_NANOS, patienceNanos);
   }
 }

@@ -59,6 +59,7 @@ public final class Passage implements Pipe.Listener {
 
   private long reportedBytes;
   private long sentNanos;
+  private long patienceNanos;
 
   /** What has come for the next ReadyForQuery. */
   private Note.@Nullable SoFar news;
@@ -214,6 +215,7 @@ public final class Passage implements Pipe.Listener {
     }
     if (!isBusy()) {
       sentNanos = client.routing.nowNanos();
+      this.patienceNanos = patienceNanos;
       descriptions.onSend(requests, state, this);
       reckoning.ownChanges.clear();
     }
@@ -574,7 +576,7 @@ public final class Passage implements Pipe.Listener {
     hidden = settled.hidden();
     owesToken &= settled.token() == 0;
     hasFallenBack &= !settled.doings().mayHaveWritten();
-    catchUp = hasFallenBack ? new CatchUp(settled.token(), sentNanos) : null;
+    catchUp = hasFallenBack ? new CatchUp(settled.token(), sentNanos, patienceNanos) : null;
     if (hasFallenBack) {
       Routing routing = client.routing;
       routing.gateway.respite.onAnswer(routing.nowNanos() - sentNanos - routing.leastTripNanos);

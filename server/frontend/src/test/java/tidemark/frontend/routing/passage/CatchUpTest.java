@@ -14,17 +14,20 @@ import tidemark.sql.catalog.Catalog;
 class CatchUpTest {
   @ParameterizedTest
   @CsvSource({
-    "99, true, 100, false",
-    "100, true, 100, true",
-    "99, true, 2499, false",
-    "99, true, 2501, true",
-    "99, false, 100, true"
+    "99, true, 4000, 100, false",
+    "100, true, 4000, 100, true",
+    "99, true, 4000, 2499, false",
+    "99, true, 4000, 2501, true",
+    "99, true, 1000, 999, false",
+    "99, true, 1000, 1001, true",
+    "99, false, 4000, 100, true"
   })
   void anAnswerWaitsForItsTokenUnlessTheLogHasStalledOrItsTimeIsUp(
-      long logTs, boolean isFresh, long millis, boolean isOver) {
+      long logTs, boolean isFresh, long patienceMillis, long millis, boolean isOver) {
     var point = new LogView(logTs, Catalog.EMPTY, 1 << 20, () -> 0).frontier().point();
     LogSight sight = new LogSight(new UUID(0, 0), point, Catalog.EMPTY, 0, isFresh);
-    assertEquals(isOver, new CatchUp(100, 0).isOver(sight, millis * MILLIS));
+    assertEquals(
+        isOver, new CatchUp(100, 0, patienceMillis * MILLIS).isOver(sight, millis * MILLIS));
   }
 
   @ParameterizedTest
