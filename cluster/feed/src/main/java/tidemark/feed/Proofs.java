@@ -39,6 +39,11 @@ record Proofs(
     return closedTs.length == 0 ? 0 : closedTs[closedTs.length - 1];
   }
 
+  /** Whether there are answers, and all are to probes from before a time of the probe clock. */
+  boolean predate(long probeNanos) {
+    return sentNanos.length > 0 && sentNanos[sentNanos.length - 1] < probeNanos;
+  }
+
   long silenceNanos(long elapsedNanos) {
     return closedTs.length == 0 ? Long.MAX_VALUE / 2 : elapsedNanos - heardNanos;
   }
@@ -50,14 +55,18 @@ record Proofs(
   /**
    * Home's time when a message that is sent now can first arrive, going by the quickest probe. So
    * it is after every write that has been confirmed, and an answer that is late does not move it.
+   *
+   * @param leaptNanos by the probe clock; earlier probes are left out
    */
-  long arrivalMicros(long elapsedNanos) {
+  long arrivalMicros(long elapsedNanos, long leaptNanos) {
     long provedMicros = homeMicros(elapsedNanos);
     long earliest = Long.MAX_VALUE;
     for (int at = 0; at < closedTs.length; at++) {
       long micros = Math.max(closedTs[at], wallMicros[at]) + (elapsedNanos - leftNanos[at]) / 1000;
       // One that gives less is from before a clock jumped.
-      earliest = micros >= provedMicros ? Math.min(earliest, micros) : earliest;
+      if (micros >= provedMicros && sentNanos[at] >= leaptNanos) {
+        earliest = Math.min(earliest, micros);
+      }
     }
     return earliest == Long.MAX_VALUE ? provedMicros : earliest;
   }

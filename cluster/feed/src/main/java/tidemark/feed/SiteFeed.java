@@ -237,7 +237,14 @@ public final class SiteFeed implements Feed {
 
   @Override
   public long nowMicros() {
-    return isMirror ? homeMicros() : freshness.proofs().arrivalMicros(scheduler.nowNanos());
+    return isMirror
+        ? homeMicros()
+        : freshness.proofs().arrivalMicros(scheduler.nowNanos(), probeClock.leaptNanos());
+  }
+
+  @Override
+  public boolean isTimeInDoubt() {
+    return freshness.proofs().predate(probeClock.leaptNanos());
   }
 
   @Override

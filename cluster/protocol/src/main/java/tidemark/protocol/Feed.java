@@ -56,4 +56,7 @@ public interface Feed extends HomeRoute {
   default long nowMicros() {
     return homeMicros();
   }
+
+  /** See {@link tidemark.origin.Backend#isTimeInDoubt}. The next proof or two settle it. */
+  boolean isTimeInDoubt();
 }

@@ -285,8 +285,8 @@ public final class HomeClient {
   }
 
   /** A timestamp that the leader closes after this call. */
-  public void time(Reply<Long> reply) {
-    submit(HomeProtocol.TIME, _ -> {}, ByteReader::varLong, defaultDeadline(), reply);
+  public void time(long deadlineNanos, Reply<Long> reply) {
+    submit(HomeProtocol.TIME, _ -> {}, ByteReader::varLong, deadlineNanos, reply);
   }
 
   /** Asks for nothing but a reply. */

@@ -13,21 +13,46 @@ public final class ProbeClock {
   /** No proof outlives this, and a clock set by decades must not overflow the sum. */
   private static final long MAX_JUMP_MICROS = 60_000_000;
 
-  private record Reading(long wallOffsetMicros, long jumpedNanos) {}
+  /** A smaller jump may be the jitter between two clocks. */
+  private static final long LEAP_MICROS = 20_000;
+
+  private record Reading(long wallOffsetMicros, long jumpedNanos, long leaptNanos) {}
 
   private final Scheduler scheduler;
   private volatile Reading last;
 
   public ProbeClock(Scheduler scheduler) {
     this.scheduler = scheduler;
-    last = new Reading(wallOffsetMicros(), 0);
+    last = new Reading(wallOffsetMicros(), 0, Long.MIN_VALUE);
   }
 
   /** It never goes back. */
   public long nowNanos() {
+    long offsetMicros = checkedOffsetMicros(last);
+    long jumpedNanos = jumpedNanos(offsetMicros);
+    long nowNanos = scheduler.nowNanos() + jumpedNanos;
+    long leaptNanos = isLeap(last, offsetMicros) ? nowNanos : last.leaptNanos;
+    last = new Reading(offsetMicros, jumpedNanos, leaptNanos);
+    return nowNanos;
+  }
+
+  /**
+   * What this clock read after its last leap, or the highest value if it has not been read since.
+   * Elapsed time may have stood still before then. Any thread may ask.
+   */
+  public long leaptNanos() {
+    Reading before = last;
+    return isLeap(before, checkedOffsetMicros(before)) ? Long.MAX_VALUE : before.leaptNanos;
+  }
+
+  /** A thread that is descheduled between the two clocks sees a leap, but not twice. */
+  private long checkedOffsetMicros(Reading before) {
     long offsetMicros = wallOffsetMicros();
-    last = new Reading(offsetMicros, jumpedNanos(offsetMicros));
-    return scheduler.nowNanos() + last.jumpedNanos;
+    return isLeap(before, offsetMicros) ? wallOffsetMicros() : offsetMicros;
+  }
+
+  private static boolean isLeap(Reading before, long offsetMicros) {
+    return Math.abs(offsetMicros - before.wallOffsetMicros) > LEAP_MICROS;
   }
 
   /**

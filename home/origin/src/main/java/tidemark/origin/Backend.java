@@ -28,6 +28,19 @@ public interface Backend {
   /** The time at home, in microseconds since 1970; 0 until home has been heard from. */
   long nowMicros();
 
+  /**
+   * Whether the node's wall clock has leapt since it last had that time. Its machine may then have
+   * been frozen, along with the clock by which it counts.
+   */
+  default boolean isTimeInDoubt() {
+    return false;
+  }
+
+  /** Succeeds once the node has had home's time again. */
+  default void awaitTime(long waitedNanos, Reply<Boolean> reply) {
+    reply.succeed(true);
+  }
+
   void read(Read read, long waitedNanos, Reply<ReadResult> reply);
 
   /** The same for a caller that takes only a reply that comes before this returns. */

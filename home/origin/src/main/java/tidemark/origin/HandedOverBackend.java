@@ -117,6 +117,16 @@ public final class HandedOverBackend implements Backend {
   }
 
   @Override
+  public boolean isTimeInDoubt() {
+    return backend.isTimeInDoubt();
+  }
+
+  @Override
+  public void awaitTime(long waitedNanos, Reply<Boolean> reply) {
+    requests.execute(() -> backend.awaitTime(waitedNanos, back(reply)));
+  }
+
+  @Override
   public void explain(Call call, Reply<List<String>> reply) {
     requests.execute(() -> backend.explain(call, back(reply)));
   }

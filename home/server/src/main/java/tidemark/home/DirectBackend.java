@@ -45,6 +45,9 @@ final class DirectBackend implements Backend, HomeRoute {
   /** The time at the leader less this node's elapsed time, in microseconds; null while leading. */
   private volatile @Nullable Long leaderOffset;
 
+  /** When that was asked for, by the probe clock. */
+  private volatile long timedNanos = Long.MIN_VALUE;
+
   private final ProbeClock probeClock;
   private long proofSentNanos;
   private long leaderReachedNanos = Long.MIN_VALUE;
@@ -72,19 +75,38 @@ final class DirectBackend implements Backend, HomeRoute {
 
   /** A follower may be far behind in the log, and a write dated by that would be too old to run. */
   private void askTheTime(Peer self) {
-    if (self.name().equals(database.leader()) || database.catalog().origin() != null) {
+    if ((self.name().equals(database.leader()) && !isTimeInDoubt())
+        || database.catalog().origin() != null) {
       leaderOffset = null;
       noteLeaderReached();
     } else {
       long askedNanos = scheduler.nowNanos();
-      home.time(
+      awaitTime(
+          0,
           Reply.of(
-              ts -> {
-                leaderOffset = ts - scheduler.nowNanos() / 1_000;
-                noteLeaderReached();
-              },
-              _ -> isLeaderOutOfReach = leaderReachedNanos < askedNanos));
+              _ -> noteLeaderReached(), _ -> isLeaderOutOfReach = leaderReachedNanos < askedNanos));
     }
+  }
+
+  @Override
+  public boolean isTimeInDoubt() {
+    return timedNanos < probeClock.leaptNanos();
+  }
+
+  @Override
+  public void awaitTime(long waitedNanos, Reply<Boolean> reply) {
+    long askedNanos = probeClock.nowNanos();
+    home.time(
+        deadline(waitedNanos),
+        Reply.of(
+            ts -> {
+              if (askedNanos >= timedNanos) {
+                leaderOffset = ts - scheduler.nowNanos() / 1_000;
+                timedNanos = askedNanos;
+              }
+              reply.succeed(true);
+            },
+            reply::fail));
   }
 
   private void noteLeaderReached() {

@@ -54,6 +54,9 @@ public final class FakeBackend implements Backend {
   /** Whether no fresh catalog is to be had. */
   public boolean cutOff;
 
+  /** How far its time is behind, until a held request for home's has run. */
+  public long frozenMicros;
+
   public int catalogRequests;
 
   public Source source = Source.NODE;
@@ -177,7 +180,25 @@ public final class FakeBackend implements Backend {
 
   @Override
   public long nowMicros() {
-    return 1_800_000_000_000_000L;
+    return 1_800_000_000_000_000L - frozenMicros;
+  }
+
+  @Override
+  public boolean isTimeInDoubt() {
+    return frozenMicros != 0;
+  }
+
+  @Override
+  public void awaitTime(long waitedNanos, Reply<Boolean> reply) {
+    if (cutOff) {
+      reply.fail(new SqlException(SqlState.READ_REFUSED, "cut off"));
+      return;
+    }
+    held.add(
+        () -> {
+          frozenMicros = 0;
+          reply.succeed(true);
+        });
   }
 
   @Override

@@ -58,6 +58,8 @@ public final class CacheNode implements Backend {
   /** Each one's first range is worked out twice. */
   private static final int MISSES_WORTH_PREFETCHING = 3;
 
+  private static final long TIME_POLL_NANOS = 25 * Scheduler.MILLIS;
+
   private final Scheduler scheduler;
   private final Feed feed;
   private final CacheParts parts;
@@ -246,6 +248,26 @@ public final class CacheNode implements Backend {
   @Override
   public long nowMicros() {
     return feed.nowMicros();
+  }
+
+  @Override
+  public boolean isTimeInDoubt() {
+    return feed.isTimeInDoubt();
+  }
+
+  @Override
+  public void awaitTime(long waitedNanos, Reply<Boolean> reply) {
+    awaitTimeUntil(scheduler.nowNanos() - waitedNanos + HomeClient.PATIENCE_NANOS, reply);
+  }
+
+  private void awaitTimeUntil(long deadlineNanos, Reply<Boolean> reply) {
+    if (!isTimeInDoubt()) {
+      reply.succeed(true);
+    } else if (scheduler.nowNanos() >= deadlineNanos) {
+      reply.fail(HomeClient.refusal());
+    } else {
+      scheduler.schedule(TIME_POLL_NANOS, () -> awaitTimeUntil(deadlineNanos, reply));
+    }
   }
 
   @Override

@@ -20,11 +20,13 @@ final class Unreadiness {
       "No home node in --db answers as a leader that is up to date. Check that they run, that their own --db lists have all of these, that their node"
           + " ports can be reached by UDP, and that any PostgreSQL behind them answers. `tidemark status` says which";
 
+  private final Scheduler scheduler;
   private final HomeClient home;
   private final BooleanSupplier isReady;
   private volatile @Nullable String reason;
 
   Unreadiness(Scheduler scheduler, HomeClient home, BooleanSupplier isReady) {
+    this.scheduler = scheduler;
     this.home = home;
     this.isReady = isReady;
     scheduler.repeat(PERIOD_NANOS, this::look);
@@ -39,7 +41,9 @@ final class Unreadiness {
     if (isReady.getAsBoolean()) {
       reason = null;
     } else {
-      home.time(Reply.of(_ -> reason = null, _ -> onNoAnswer()));
+      home.time(
+          scheduler.nowNanos() + HomeClient.PATIENCE_NANOS,
+          Reply.of(_ -> reason = null, _ -> onNoAnswer()));
     }
   }
 

@@ -69,7 +69,8 @@ final class Scene {
   private final Function<SimNode, DiskSettings> disks;
   private final CacheSettings settings;
   private final List<Peer> replicas;
-  private final Backend direct;
+  final Backend direct;
+  final SimNode db;
   private final int machines;
   private long writes;
 
@@ -92,7 +93,7 @@ final class Scene {
     this.machines = machines;
     this.settings = settings;
     world.links().setRoundTrip(SITE, ROUND_TRIP);
-    SimNode db = world.start(MemoryDatabase.NAME, "home");
+    db = world.start(MemoryDatabase.NAME, "home");
     replicas = List.of(db.self());
     Database database = MemoryDatabase.start(db, this::homeMicros, world.newRandom(), dbMetrics);
     feedServer = new FeedServer(db, db, database, dbMetrics);

@@ -25,6 +25,28 @@ class TransactionTest extends WireTest {
     assertEquals("", backend.parts());
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN", "BEGIN; SELECT 1", "BEGIN; " + READ})
+  void aWriteAfterAFreezeWaitsForHomesTime(String before) {
+    long homeMicros = backend.nowMicros();
+    backend.frozenMicros = 5_000_000;
+    client.ask(before);
+    backend.releaseAll(client::receive);
+    client.ask(WRITE);
+    backend.releaseAll(client::receive);
+    assertEquals(homeMicros, backend.writes.getFirst().steps().getFirst().call().nowMicros());
+  }
+
+  @Test
+  void withoutThatTimeNothingThatNeedsItRuns() {
+    backend.frozenMicros = 5_000_000;
+    backend.cutOff = true;
+    assertEquals("E(53000) Z(I)", client.ask(WRITE));
+    assertEquals("E(72000) Z(I)", client.ask("SELECT now()"));
+    assertEquals("C(BEGIN) C(COMMIT) Z(I)", client.ask("BEGIN; COMMIT"));
+    assertEquals("", backend.parts());
+  }
+
   @Test
   void aWholeMessageIsOneWriteWithItsReadsAsSteps() {
     client.ask(

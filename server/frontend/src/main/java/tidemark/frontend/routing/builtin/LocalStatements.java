@@ -123,7 +123,9 @@ final class LocalStatements {
     boolean nested = scope.isExplicit();
     setModes(begin.modes(), false, scope.parameters);
     scope.parameters.state.status = 'T';
-    scope.nowMicros();
+    if (!scope.lacksTime()) {
+      scope.nowMicros();
+    }
     return Answer.done(
         begin.tag(),
         nested ? new SqlException("25001", "there is already a transaction in progress") : null);

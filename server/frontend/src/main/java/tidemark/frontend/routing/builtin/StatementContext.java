@@ -98,6 +98,11 @@ final class StatementContext {
     return nowMicros;
   }
 
+  /** Whether the transaction has no time yet, and the node's may be old. */
+  boolean lacksTime() {
+    return nowMicros == 0 && backend.isTimeInDoubt();
+  }
+
   void define(Execution definition) {
     definitions = new PendingDdl(definitions, definition.call(nowMicros()));
   }
@@ -296,10 +301,14 @@ final class StatementContext {
     try {
       return fetch.get(token, maxStalenessNanos);
     } catch (SqlException error) {
-      throw forWrite && error.state().equals(SqlState.READ_REFUSED)
-          ? new SqlException(SqlState.OVERLOADED, "the write was not sent: " + error.getMessage())
-          : error;
+      throw forWrite ? ofUnsentWrite(error) : error;
     }
+  }
+
+  static SqlException ofUnsentWrite(SqlException error) {
+    return error.state().equals(SqlState.READ_REFUSED)
+        ? new SqlException(SqlState.OVERLOADED, "the write was not sent: " + error.getMessage())
+        : error;
   }
 
   private Schema viewOf(Catalog committed) {

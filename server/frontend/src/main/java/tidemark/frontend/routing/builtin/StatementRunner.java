@@ -61,6 +61,8 @@ final class StatementRunner {
   /** A look ahead that has given up its turn. Nothing else happens to the session meanwhile. */
   private Batch.@Nullable Gathering gathering;
 
+  private @Nullable Pending<Boolean> timeWait;
+
   StatementRunner(Sessions sessions, Parameters parameters, Runnable wake, Courtesy courtesy) {
     this.courtesy = courtesy;
     this.sessions = sessions;
@@ -121,6 +123,9 @@ final class StatementRunner {
     SentCommand command = execution.prepared.command;
     scope.requireUsable(command);
     parameters.raiseToken(command.parsed().token());
+    if (!hasTime(execution.prepared)) {
+      return null;
+    }
     if (execution.prepared.access != SentCommand.Access.NONE) {
       parameters.state.hasQueried = true;
       return accessAndCount(execution, script);
@@ -133,6 +138,33 @@ final class StatementRunner {
       case Statement.Rollback _ -> rollBack();
       default -> runLocally(execution, script);
     };
+  }
+
+  /** False while a statement that may fix its transaction's time waits for home's. */
+  private boolean hasTime(Prepared prepared) {
+    if (timeWait == null) {
+      boolean mayNeedIt =
+          prepared.access != SentCommand.Access.NONE
+              || prepared.command.plannable() != null
+              || prepared.command.systemQuery() != null;
+      if (!mayNeedIt || !scope.lacksTime()) {
+        return true;
+      }
+      timeWait = new Pending<>();
+      scope.backend.awaitTime(clock.waitedNanos(), timeWait);
+    }
+    if (!timeWait.isDoneOr(wake)) {
+      clock.start();
+      return false;
+    }
+    SqlException error = timeWait.error();
+    timeWait = null;
+    if (error != null) {
+      throw prepared.access == SentCommand.Access.WRITE
+          ? StatementContext.ofUnsentWrite(error)
+          : error;
+    }
+    return true;
   }
 
   private @Nullable Answer showQueries(QueriesView view, Execution execution) {
@@ -477,6 +509,7 @@ final class StatementRunner {
     }
     split = null;
     gathering = null;
+    timeWait = null;
     clock.reset();
     reader.endTransaction(committed);
     scope.endTransaction(committed);
