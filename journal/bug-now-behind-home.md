@@ -16,9 +16,9 @@ answer does not move it. The tester's three scripts then passed, with `now()` 0.
 | Have home choose the time | A transaction has one time, which its reads in the site and its statements without a table need first. Each would take a round trip. We did not build it. |
 | Count by the probe clock, which follows the wall clock's jumps | A wall clock that is set by an hour would be stored in rows. |
 
-**Still open.** A virtual machine that is frozen stops the clock by which we count. For one round trip after it wakes, `now()` is as old as the freeze was long. Our first fix used the stale probes for longer still, so those that
-the newest answer disproves are left out. Having such statements wait for a fresh proof should close the rest, and is untried.
+A virtual machine that is frozen stops the clock by which we count. Our first fix used the stale probes for long after that, so those that
+the newest answer disproves are left out. The first round trip after a freeze [was fixed later](bug-now-after-a-freeze.md).
 
 **Cost.** At a far site `now()` is half a round trip ahead of home, where it was that much behind.
 
-**Test.** `NowTest`, with `norRightAfterThat` as an expected failure.
+**Test.** `NowTest`.
