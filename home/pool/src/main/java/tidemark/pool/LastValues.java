@@ -161,7 +161,9 @@ final class LastValues {
     }
     Reach reach = new Reach();
     opener.texts().forEach(sql -> reach.add(reachOf(connection, sql)));
-    return reach.has(Effect.RECALLS_SEQUENCES) && !mayChangeIt(reach);
+    // A domain's default counts for every statement, and so says nothing of this one.
+    return reach.has(Effect.RECALLS_SEQUENCES)
+        && (!mayChangeIt(reach) || mayChangeIt(reachOf(connection, "SELECT")));
   }
 
   /** An event trigger must not fire, and a login whose token has expired gets no new connection. */

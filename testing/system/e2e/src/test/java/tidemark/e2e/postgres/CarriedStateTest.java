@@ -464,6 +464,21 @@ class CarriedStateTest {
   }
 
   @Test
+  void itOutlastsOneWhereAnyStatementMayDrawAnId() throws Exception {
+    fronted.direct("CREATE DOMAIN drawn AS bigint DEFAULT nextval('item_id_seq')");
+    try (RawClient client = connect()) {
+      String id = ask(client, INSERT);
+      for (int i = 0; i < 2; i++) {
+        takeConnection();
+        assertEquals(id, ask(client, "SELECT lastval()"));
+      }
+    } finally {
+      fronted.direct("DROP DOMAIN drawn");
+      takeConnection();
+    }
+  }
+
+  @Test
   void aCarriedValueNeverStandsForALaterOne() throws Exception {
     try (RawClient client = connect()) {
       ask(client, INSERT);
