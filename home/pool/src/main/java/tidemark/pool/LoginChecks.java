@@ -30,6 +30,12 @@ final class LoginChecks {
   private static final int MAX_WAITING = 10_000;
   private static final int MAX_WAITING_PASSWORD_CHARS = 32 << 20;
 
+  /** Of one login, for tries of their own. */
+  private static final int MAX_LONERS = 1_000;
+
+  /** A later turn could end after its site has given up. */
+  private static final long TURN_NANOS = 6 * Scheduler.SECONDS;
+
   /** By when the backend of a connection that the pool has given up has left. */
   private static final long ROOM_NANOS = 100 * Scheduler.MILLIS;
 
@@ -49,12 +55,15 @@ final class LoginChecks {
       long role,
       byte[] ticket) {}
 
+  private record Loner(long dueNanos, Consumer<Note> answer) {}
+
   private final Pool pool;
   private final RoleWatch roles;
   private final Map<PostgresLogin, Passed> passed = new HashMap<>();
   private final Map<PostgresLogin, List<Consumer<Note>>> askers = new HashMap<>();
   private final ArrayDeque<PostgresLogin> waiting = new ArrayDeque<>();
   private final Map<PostgresLogin, Check> running = new HashMap<>();
+  private final Map<PostgresLogin, ArrayDeque<Loner>> loners = new HashMap<>();
   private long passwordChars;
 
   LoginChecks(Pool pool, RoleWatch roles) {
@@ -68,9 +77,44 @@ final class LoginChecks {
   void answer(Note question, Consumer<Note> answer) {
     switch (question) {
       case Note.Check check -> roles.afterNextLook(() -> check(check.login(), answer));
+      case Note.CheckAlone check -> checkAlone(check.login(), answer);
       case Note.AskRoles ask -> roles.tellNews(ask, news -> answer.accept(new Note.Roles(news)));
       default -> throw ByteReader.malformed();
     }
+  }
+
+  /** A login's tries follow each other, so those who share none take turns. */
+  private void checkAlone(PostgresLogin login, Consumer<Note> answer) {
+    ArrayDeque<Loner> line = loners.computeIfAbsent(login, _ -> new ArrayDeque<>());
+    if (line.size() >= MAX_LONERS) {
+      answer.accept(tooMany());
+      return;
+    }
+    line.add(new Loner(pool.scheduler.nowNanos() + TURN_NANOS, answer));
+    if (line.size() == 1) {
+      checkFirstOf(line, login);
+    }
+  }
+
+  private void checkFirstOf(ArrayDeque<Loner> line, PostgresLogin login) {
+    Consumer<Note> advance =
+        outcome -> {
+          line.remove().answer.accept(outcome);
+          while (!line.isEmpty() && pool.scheduler.nowNanos() - line.element().dueNanos > 0) {
+            line.remove().answer.accept(tooMany());
+          }
+          if (line.isEmpty()) {
+            loners.remove(login);
+          } else {
+            checkFirstOf(line, login);
+          }
+        };
+    // Those who came during this try start the next, or the line could keep them waiting for good.
+    check(login, outcome -> pool.scheduler.execute(() -> advance.accept(outcome)));
+  }
+
+  private static Note tooMany() {
+    return Note.Refused.of(new SqlException(SqlState.OVERLOADED, "too many logins are waiting"));
   }
 
   private void check(PostgresLogin login, Consumer<Note> answer) {
@@ -88,8 +132,7 @@ final class LoginChecks {
       askers.get(login).add(answer);
     } else if (waiting.size() >= MAX_WAITING
         || (known == null && passwordChars > MAX_WAITING_PASSWORD_CHARS)) {
-      answer.accept(
-          Note.Refused.of(new SqlException(SqlState.OVERLOADED, "too many logins are waiting")));
+      answer.accept(tooMany());
     } else {
       askers.put(login, new ArrayList<>(List.of(answer)));
       passwordChars += login.password().length();

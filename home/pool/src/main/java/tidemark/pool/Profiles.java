@@ -17,6 +17,7 @@ import tidemark.passthrough.wire.Profile;
 import tidemark.pool.effects.CatalogGraph;
 import tidemark.pool.effects.Effect;
 import tidemark.pool.effects.Lookout;
+import tidemark.pool.effects.Reach;
 
 /** Asks a new connection how PostgreSQL has started it. */
 final class Profiles {
@@ -199,7 +200,7 @@ final class Profiles {
     }
 
     private void readHoldings(Consumer<Holdings> then) {
-      boolean mayHold = !isGraphCurrent || graph.reachOf(CatalogGraph.onLogin()).has(Effect.HOLDS);
+      boolean mayHold = !isGraphCurrent || reachOfLogin(graph).has(Effect.HOLDS);
       connection.ask(
           SessionSql.HOLDINGS,
           ifDenied(() -> then.accept(mayHold ? Holdings.ALL : Holdings.NONE)),
@@ -217,6 +218,10 @@ final class Profiles {
             }
           });
     }
+  }
+
+  private static Reach reachOfLogin(CatalogGraph graph) {
+    return graph.hasLoginTriggers() ? graph.reachOf(CatalogGraph.onLogin()) : new Reach();
   }
 
   private static Set<String> customNames(ServerConnection connection, CatalogGraph graph) {
@@ -275,7 +280,7 @@ final class Profiles {
             Map.copyOf(preset));
     connection.residue =
         new Residue(server, profile, beneath, connection.startedWith, canCheckClient);
-    connection.residue.fromLogin = fromLogin.equals(Holdings.NONE) ? null : fromLogin;
+    connection.residue.noteLogin(fromLogin, reachOfLogin(pool.watchOf(connection).graph()));
     return profile;
   }
 }

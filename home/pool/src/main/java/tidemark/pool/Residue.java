@@ -88,7 +88,9 @@ final class Residue {
   private final Set<Reach.Declared> checked = new HashSet<>();
 
   /** What a login trigger has left for its first session, if anything. */
-  @Nullable Holdings fromLogin;
+  private @Nullable Holdings fromLogin;
+
+  private boolean hasHiddenStateFromLogin;
 
   Residue(
       String server,
@@ -102,6 +104,13 @@ final class Residue {
     this.startedWith = startedWith;
     this.canCheckClient = canCheckClient;
     setSettings(profile.preset());
+  }
+
+  /** Takes what the login triggers have been found to hold, and all that they can do. */
+  void noteLogin(Holdings found, Reach reach) {
+    hasHiddenStateFromLogin = reach.has(Effect.HIDES_STATE);
+    hasRunUnreadCode = hasHiddenStateFromLogin || reach.has(Effect.RUNS_UNREAD_CODE);
+    fromLogin = hasRunUnreadCode || !found.equals(Holdings.NONE) ? found : null;
   }
 
   private static Map<String, String> union(Map<String, String> some, Map<String, String> others) {
@@ -307,7 +316,7 @@ final class Residue {
       isPrivate = true;
       state.hold(fromLogin, CatalogGraph.onLogin());
       // Even if it drops them, the trigger would make them again on any other connection.
-      state.hidesState |= state.holdsAnything();
+      state.hidesState |= state.holdsAnything() || hasHiddenStateFromLogin;
       fromLogin = null;
     }
     Restoration change = changeTo(state);

@@ -21,6 +21,11 @@ public sealed interface Note {
   record Check(PostgresLogin login) implements Note {}
 
   /**
+   * The same for one session, which shares what a login trigger sets with no other that asks so.
+   */
+  record CheckAlone(PostgresLogin login) implements Note {}
+
+  /**
    * It does.
    *
    * @param ageNanos how long ago it did
@@ -303,6 +308,7 @@ public sealed interface Note {
   private void writeTo(ByteWriter out) {
     switch (this) {
       case Check check -> check.login.writeTo(out.int8('c'));
+      case CheckAlone check -> check.login.writeTo(out.int8('C'));
       case Admitted admitted -> {
         admitted.profile.writeTo(out.int8('a'));
         out.varLong(admitted.ageNanos).bool(admitted.neededPassword);
@@ -370,6 +376,7 @@ public sealed interface Note {
     in.skip(FramedMessage.HEADER_BYTES);
     return switch (in.int8()) {
       case 'c' -> new Check(PostgresLogin.readFrom(in));
+      case 'C' -> new CheckAlone(PostgresLogin.readFrom(in));
       case 'a' ->
           new Admitted(
               Profile.readFrom(in),

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -230,6 +231,10 @@ final class Admissions {
     final PostgresLogin login;
     volatile @Nullable Profile profile;
     volatile byte[] ticket = {};
+
+    /** Whether a login trigger has set something that it had not set in the try before. */
+    volatile boolean presetVaries;
+
     final Set<LoginShare> sessions = ConcurrentHashMap.newKeySet();
     final Occupancy occupancy = new Occupancy();
     private final List<Waiter> waiters = new ArrayList<>();
@@ -273,6 +278,24 @@ final class Admissions {
 
     void leave(LoginShare session) {
       scheduler.execute(() -> sessions.remove(session));
+    }
+
+    /** Any thread may ask. The answer is one session's, and changes nothing here. */
+    void tryAlone(Executor loop, Reply<Profile> reply) {
+      Consumer<Note> tell =
+          answer -> {
+            switch (answer) {
+              case Note.Admitted admitted -> reply.succeed(admitted.profile());
+              case Note.Refused refused -> reply.fail(refused.reason());
+              case Note.NoNewSessions barred -> reply.fail(barred.refusal().reason());
+              case Note.PasswordWanted _ -> reply.fail(Note.PasswordWanted.error());
+              default -> reply.fail(homeIsSilent());
+            }
+          };
+      scheduler.execute(
+          () ->
+              new Question(gateway, answer -> loop.execute(() -> tell.accept(answer)))
+                  .ask(new Note.CheckAlone(login)));
     }
 
     /** Any thread may ask. */
@@ -509,7 +532,10 @@ final class Admissions {
       ticket = answer.ticket();
       takesNewSessions = true;
       endDoubt();
-      if (!answer.profile().equals(profile)) {
+      Profile before = profile;
+      Map<String, String> preset = answer.profile().preset();
+      presetVaries = !preset.isEmpty() && (before == null || !preset.equals(before.preset()));
+      if (!answer.profile().equals(before)) {
         profile = answer.profile();
       }
       passwordsSeen.remove(roleOf(login));

@@ -1,7 +1,9 @@
 package tidemark.frontend.gateway;
 
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.passthrough.wire.Note;
@@ -58,6 +60,17 @@ public final class LoginShare {
   /** The newest. It is the same object for as long as nothing in it changes. */
   public Profile profile() {
     return Objects.requireNonNull(known.profile);
+  }
+
+  /** What a login trigger sets anew each time, such as a visit's id, takes a try of its own. */
+  public void findOwnProfile(Executor loop, Reply<Profile> reply) {
+    // Read in this order, a profile that is the first to differ comes with that news.
+    Profile shared = profile();
+    if (known.presetVaries) {
+      known.tryAlone(loop, reply);
+    } else {
+      reply.succeed(shared);
+    }
   }
 
   /** Why PostgreSQL no longer takes the login, or null while it does. */

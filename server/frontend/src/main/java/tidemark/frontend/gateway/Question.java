@@ -35,6 +35,7 @@ final class Question implements Pipe.Listener {
     send(question);
     watch(question);
     if (question instanceof Note.Check
+        || question instanceof Note.CheckAlone
         || (question instanceof Note.AskRoles ask && ask.awaitsLook())) {
       gateway.scheduler.schedule(
           CHECK_NANOS,

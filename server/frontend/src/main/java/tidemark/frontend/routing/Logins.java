@@ -11,6 +11,7 @@ import tidemark.frontend.routing.local.SessionStatements;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.passthrough.wire.Profile;
 
 /** Opens sessions in front of PostgreSQL. */
 public final class Logins {
@@ -21,6 +22,7 @@ public final class Logins {
 
   private final Routing routing;
   private final PostgresLogin asked;
+  private final boolean isForQuery;
   private final boolean isRepeat;
   private final long asOfNanos;
   private final Runnable wake;
@@ -29,6 +31,7 @@ public final class Logins {
   private Logins(
       Routing routing,
       PostgresLogin asked,
+      boolean isForQuery,
       boolean isRepeat,
       long asOfNanos,
       Runnable wake,
@@ -36,6 +39,7 @@ public final class Logins {
     this.asOfNanos = asOfNanos;
     this.routing = routing;
     this.asked = asked;
+    this.isForQuery = isForQuery;
     this.isRepeat = isRepeat;
     this.wake = wake;
     this.reply = reply;
@@ -51,7 +55,14 @@ public final class Logins {
    */
   public static void open(
       Routing routing, PostgresLogin asked, Runnable wake, Reply<Router> reply) {
-    new Logins(routing, asked, /* isRepeat= */ false, routing.nowNanos(), wake, reply)
+    new Logins(
+            routing,
+            asked,
+            /* isForQuery= */ false,
+            /* isRepeat= */ false,
+            routing.nowNanos(),
+            wake,
+            reply)
         .logIn(/* showsName= */ false);
   }
 
@@ -62,7 +73,8 @@ public final class Logins {
    */
   public static void openForQuery(
       Routing routing, PostgresLogin asked, boolean isRepeat, Runnable wake, Reply<Router> reply) {
-    new Logins(routing, asked, isRepeat, oldestFor(routing, asked.parameters()), wake, reply)
+    long asOfNanos = oldestFor(routing, asked.parameters());
+    new Logins(routing, asked, /* isForQuery= */ true, isRepeat, asOfNanos, wake, reply)
         .logIn(/* showsName= */ false);
   }
 
@@ -110,8 +122,14 @@ public final class Logins {
               if (own.containsKey(NAME) && admission.profile().hasLoginTriggers()) {
                 admission.leave();
                 logIn(/* showsName= */ true);
+              } else if (isForQuery) {
+                start(admission, admission.profile(), own);
               } else {
-                start(admission, own);
+                admission.findOwnProfile(
+                    routing.loop,
+                    Reply.of(
+                        profile -> start(admission, profile, own),
+                        refusal -> refuse(admission, refusal)));
               }
             },
             refusal -> {
@@ -123,16 +141,19 @@ public final class Logins {
             }));
   }
 
-  private void start(LoginShare admission, Map<String, String> own) {
+  private void start(LoginShare admission, Profile profile, Map<String, String> own) {
     Router router;
     try {
-      router =
-          new Router(routing, admission, SessionStatements.start(routing, admission, own), wake);
+      router = new Router(routing, admission, SessionStatements.start(routing, profile, own), wake);
     } catch (SqlException refusal) {
-      admission.leave();
-      reply.fail(refusal);
+      refuse(admission, refusal);
       return;
     }
     reply.succeed(router);
+  }
+
+  private void refuse(LoginShare admission, SqlException refusal) {
+    admission.leave();
+    reply.fail(refusal);
   }
 }

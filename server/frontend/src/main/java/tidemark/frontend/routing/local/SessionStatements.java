@@ -8,7 +8,6 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
-import tidemark.frontend.gateway.LoginShare;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.state.PostgresSettings;
 import tidemark.frontend.routing.state.Routing;
@@ -17,6 +16,7 @@ import tidemark.frontend.routing.text.Keywords;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Sql;
+import tidemark.passthrough.wire.Profile;
 import tidemark.sql.SessionFunctions;
 import tidemark.sql.syntax.Statement;
 
@@ -62,7 +62,7 @@ public final class SessionStatements implements SessionFunctions {
   }
 
   /** A session's first state, from those start-up parameters that are not in its login. */
-  public static State start(Routing routing, LoginShare admission, Map<String, String> parameters) {
+  public static State start(Routing routing, Profile profile, Map<String, String> parameters) {
     Map<String, String> rest = new HashMap<>(parameters);
     String name = rest.remove("application_name");
     String staleness = rest.remove(State.STALENESS);
@@ -78,7 +78,7 @@ public final class SessionStatements implements SessionFunctions {
                 name.substring(0, Math.min(name.length(), 63)).replaceAll("[^ -~]", "?"));
     State state =
         new State(
-            PostgresSettings.atLogin(admission.profile(), changed),
+            PostgresSettings.atLogin(profile, changed),
             staleness == null ? State.Staleness.DEFAULT : State.Staleness.of(staleness),
             routing::nowNanos);
     state.takeToken(token == null ? 0 : routing.parseToken(token, state));

@@ -8,6 +8,15 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -171,6 +180,58 @@ class LoginStateTest {
       try (RawClient client = connect("posted")) {
         assertEquals(tenant, ask(client, "SHOW app.tenant"));
         assertEquals(tenant, ask(client, "SELECT current_setting('app.tenant')" + ELSEWHERE));
+      }
+    }
+  }
+
+  @Test
+  void sessionsThatComeTogetherEachGetTheirOwnRunOfIt() throws Exception {
+    greet("visitor", "PERFORM set_config('app.visit', gen_random_uuid()::text, false)");
+    List<Callable<String>> visits = new ArrayList<>();
+    for (int i = 0; i < 12; i++) {
+      int port = fronted.port(i % 2 == 0 ? Fronted.FAR : "eu-2");
+      visits.add(() -> askOnce(port, "SHOW app.visit", "visitor"));
+    }
+    Set<UUID> ids = new HashSet<>();
+    try (ExecutorService threads = Executors.newCachedThreadPool()) {
+      for (Future<String> visit : threads.invokeAll(visits)) {
+        ids.add(UUID.fromString(visit.get()));
+      }
+    }
+    assertEquals(visits.size(), ids.size());
+  }
+
+  /** No code spells the setting's name. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "PERFORM set_config(name, value, false) FROM public.preference",
+        "EXECUTE (SELECT concat_ws(' ', verb, name, '=', value) FROM public.preference)"
+      })
+  void whatItSetsUnseenPassesToNoOtherSession(String setting) throws Exception {
+    fronted.direct(
+        """
+        DROP TABLE IF EXISTS preference;
+        CREATE TABLE preference AS SELECT 'SET' AS verb, 'app.theme' AS name, 'none' AS value;
+        GRANT SELECT ON preference TO PUBLIC
+        """);
+    String role = "themed_" + setting.length();
+    greet(role, setting);
+    for (String theme : new String[] {"a", "b", "c"}) {
+      fronted.direct("UPDATE preference SET value = '%s'".formatted(theme));
+      assertEquals(theme, askOnce(fronted.port(Fronted.FAR), "SHOW app.theme", role));
+    }
+  }
+
+  @Test
+  void aSeedThatItSetsPinsTheSession() throws Exception {
+    greet("gambler", "PERFORM setseed(0.5)");
+    String draw = "SELECT random()" + ELSEWHERE;
+    try (RawClient direct = new RawClient(fronted.server().port(), "gambler");
+        RawClient client = connect("gambler")) {
+      for (int i = 0; i < 3; i++) {
+        assertEquals(ask(direct, draw), ask(client, draw));
+        askOnce(fronted.port(Fronted.FAR), draw, "gambler");
       }
     }
   }
