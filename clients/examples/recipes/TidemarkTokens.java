@@ -56,6 +56,12 @@ public class TidemarkTokens extends OncePerRequestFilter {
     };
   }
 
+  /** The result of an asynchronous task comes in a dispatch of its own, which saves its token. */
+  @Override
+  protected boolean shouldNotFilterAsyncDispatch() {
+    return false;
+  }
+
   @Override
   protected void doFilterInternal(
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
@@ -65,18 +71,24 @@ public class TidemarkTokens extends OncePerRequestFilter {
             .filter(cookie -> cookie.getName().matches(PREFIX + "\\w*"))
             .filter(cookie -> UserToken.isToken(cookie.getValue()))
             .toList();
-    try (UserToken token = UserToken.openAll(given.stream().map(Cookie::getValue).toList())) {
-      String first = token.value();
+    List<String> saved = given.stream().map(Cookie::getValue).toList();
+    List<String> known = new ArrayList<>(saved);
+    if (request.getAttribute(PREFIX) instanceof UserToken ofTask) {
+      known.add(ofTask.value());
+    }
+    try (UserToken token = UserToken.openAll(known)) {
+      request.setAttribute(PREFIX, token);
       Thread own = Thread.currentThread();
       Runnable save =
           () -> {
             String value = token.value();
-            if (own.equals(Thread.currentThread()) && !value.equals(first)) {
+            if (own.equals(Thread.currentThread()) && !value.equals("0") && !saved.contains(value)) {
               replaceCookies(given, value, response);
             }
           };
       // A response that is not held takes no cookie by the time that the chain returns.
       token.onRise(save);
+      save.run();
       // A forward puts its own request inside this one, which then tells of it.
       HttpServletRequest seen = new HttpServletRequestWrapper(request);
       HeldResponse held = new HeldResponse(seen, response);

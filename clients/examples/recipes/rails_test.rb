@@ -24,6 +24,7 @@ require_relative 'tidemark_token'
 Shop.routes.draw do
   post '/read', to: 'items#read'
   post '/stream', to: 'items#stream'
+  post '/layout', to: 'items#layout'
   post '/live', to: 'live#read'
   post '/crowd', to: 'live#crowd'
   post '/again', to: 'items#again'
@@ -49,6 +50,13 @@ class ItemsController < ActionController::Base
   def stream
     headers['Last-Modified'] = Time.now.httpdate
     self.response_body = Enumerator.new { |body| body << Item.find(1).name }
+  end
+
+  # Rails renders the layout of a streamed page in a fiber of its own.
+  #: () -> void
+  def layout
+    headers['Last-Modified'] = Time.now.httpdate
+    self.response_body = Enumerator.new { |body| body << Fiber.new { Item.find(1).name }.resume }
   end
 
   # Between two loans of a connection, another visitor's request replaces its token.
@@ -164,7 +172,7 @@ end
   visitor.expect_far_away("late #{n}")
 end
 
-%w[/stream /live /again].product([1, 2, 3]).each do |path, n|
+%w[/stream /layout /live /again].product([1, 2, 3]).each do |path, n|
   visitor = Visitor.new
   visitor.ask(:far, path)
   visitor.receive(visitor.ask(:writing, '/write/plain', name: "#{path} #{n}"))

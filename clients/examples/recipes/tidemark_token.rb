@@ -64,9 +64,18 @@ module TidemarkToken
     attr_reader :token #: Integer
     attr_reader :carrying #: bool?
 
-    # ActionController::Live copies this kind of variable to its own thread.
+    # ActionController::Live copies the first kind of variable to its own thread. The fiber of a streamed layout sees
+    # only the second, which is the request's own unless a scheduler has many share the thread.
     #: () -> Carrier?
-    def self.current = Thread.current[:tidemark_token]
+    def self.current
+      Thread.current[:tidemark_token] || (Thread.current.thread_variable_get(:tidemark_token) unless Fiber.scheduler)
+    end
+
+    #: (Carrier?) -> void
+    def self.current=(carrier)
+      Thread.current[:tidemark_token] = carrier
+      Thread.current.thread_variable_set(:tidemark_token, carrier)
+    end
 
     #: (Integer) -> void
     def initialize(token)
@@ -76,7 +85,7 @@ module TidemarkToken
 
     #: [T] () { () -> T } -> T
     def carry
-      Thread.current[:tidemark_token] = self
+      Carrier.current = self
       @carrying = true
       held&.then { |adapter| check_out(adapter) }
       yield
@@ -87,7 +96,7 @@ module TidemarkToken
 
     #: () -> void
     def finish
-      Thread.current[:tidemark_token] = nil if Carrier.current.equal?(self)
+      Carrier.current = nil if Carrier.current.equal?(self)
     end
 
     # Another visitor may have had it since, and a statement may go round Active Record, as COPY does.

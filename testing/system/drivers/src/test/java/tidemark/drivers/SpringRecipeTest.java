@@ -18,8 +18,11 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import org.apache.catalina.Context;
@@ -38,8 +41,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.springframework.http.HttpStatus;
 import org.springframework.http.ResponseEntity;
 import org.springframework.jdbc.core.JdbcTemplate;
+import org.springframework.jdbc.datasource.SingleConnectionDataSource;
 import org.springframework.stereotype.Controller;
 import org.springframework.web.bind.annotation.PathVariable;
+import org.springframework.web.bind.annotation.RequestAttribute;
 import org.springframework.web.bind.annotation.RequestMapping;
 import org.springframework.web.bind.annotation.ResponseBody;
 import org.springframework.web.context.support.GenericWebApplicationContext;
@@ -48,9 +53,13 @@ import org.springframework.web.servlet.DispatcherServlet;
 import org.springframework.web.servlet.mvc.method.annotation.StreamingResponseBody;
 import recipes.TidemarkTokens;
 import tidemark.client.TokenDataSource;
+import tidemark.client.UserToken;
 
 /** The Spring recipe in Spring MVC on Tomcat, writing at one site and reading at another. */
 class SpringRecipeTest {
+  private static final String WRITE = "update stock set n = n + 1 returning n";
+  private static final String READ = "select n from stock where id = 1";
+
   @AutoClose private static final HttpClient HTTP = HttpClient.newHttpClient();
   @AutoClose private static HikariDataSource near;
   @AutoClose private static HikariDataSource far;
@@ -69,13 +78,13 @@ class SpringRecipeTest {
     private final JdbcTemplate reads = new JdbcTemplate(new TokenDataSource(far));
 
     private void write() {
-      written = writes.queryForObject("update stock set n = n + 1 returning n", Integer.class);
+      written = writes.queryForObject(WRITE, Integer.class);
     }
 
     @RequestMapping("/read")
     @ResponseBody
     public String read() {
-      return reads.queryForObject("select n from stock where id = 1", String.class);
+      return reads.queryForObject(READ, String.class);
     }
 
     @RequestMapping("/write/{ending}")
@@ -102,6 +111,30 @@ class SpringRecipeTest {
         }
       }
       write();
+    }
+
+    @RequestMapping("/later/{task}")
+    @ResponseBody
+    public Callable<String> later(
+        @PathVariable("task") String task, @RequestAttribute("tidemark_token") UserToken token) {
+      return () -> {
+        if (task.equals("read")) {
+          return askAs(token, far, READ);
+        }
+        written = Integer.parseInt(askAs(token, near, WRITE));
+        if (task.equals("fail")) {
+          throw new IllegalStateException("as the test wants");
+        }
+        return "a page";
+      };
+    }
+
+    private static String askAs(UserToken token, HikariDataSource pool, String sql)
+        throws SQLException {
+      try (Connection connection = new TokenDataSource(pool).getConnection(token)) {
+        return new JdbcTemplate(new SingleConnectionDataSource(connection, true))
+            .queryForObject(sql, String.class);
+      }
     }
 
     @RequestMapping("/guarded")
@@ -183,12 +216,16 @@ class SpringRecipeTest {
     filter.setFilter(
         (request, response, chain) -> {
           recipe.doFilter(request, response, chain);
-          FILTERED.release(request.isAsyncStarted() ? 1 : 0);
+          boolean isExport = ((HttpServletRequest) request).getRequestURI().startsWith("/export");
+          FILTERED.release(isExport && request.isAsyncStarted() ? 1 : 0);
         });
     context.addFilterDef(filter);
     FilterMap everywhere = new FilterMap();
     everywhere.setFilterName("tokens");
     everywhere.addURLPatternDecoded("/*");
+    // Spring Boot maps such a filter to these too.
+    everywhere.setDispatcher("REQUEST");
+    everywhere.setDispatcher("ASYNC");
     context.addFilterMap(everywhere);
     tomcat.start();
   }
@@ -238,6 +275,15 @@ class SpringRecipeTest {
     assertEquals(status == 302, response.headers().firstValue("Location").isPresent());
     assertEquals(1, cookies.size());
     assertReadsItsWrite();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"write, 200", "fail, 500"})
+  void anAsynchronousEndpointHasTheTokenAndSavesIt(String task, int status) throws Exception {
+    send("/read");
+    assertEquals(status, receive(send("/later/" + task)).statusCode());
+    assertEquals(1, cookies.size());
+    assertEquals(Integer.toString(written), send("/later/read").body());
   }
 
   @ParameterizedTest
