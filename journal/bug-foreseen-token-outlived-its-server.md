@@ -26,3 +26,5 @@ That cannot be avoided. With the second server and the node both gone, the survi
 Recording each foreseen token with a majority would not do either, since the node that foresees may have none. What remains is an error, and never a wrong row.
 
 **Tests.** `TokenMakingTest.aForeseenTokenStaysGoodIfItsServerIsReplacedBeforeAnySeal` and `tokensRiseWhileTheLogIsShortOfThem`.
+
+[The caches now remember such tokens too](bug-token-died-with-its-home-node.md).

@@ -50,5 +50,6 @@ public final class PoolService {
         (peer, stream) -> new Lease(pool, convoys, checks, peer.site(), stream);
     tunnel = new HomeEnd(thread, network, url.machine().random(), pool.queue::grant, accept);
     tunnel.startingWhile(() -> !timeline.canMakeTokens());
+    tunnel.reportIssuedTokens(pool.tokens::onIssued);
   }
 }

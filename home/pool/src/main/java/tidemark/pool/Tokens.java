@@ -27,7 +27,9 @@ final class Tokens {
   private final Scheduler scheduler;
   private final Timeline timeline;
   private long highest;
-  private long highestForeseen;
+
+  /** Of those that this node has foreseen, or that a cache has had from any. */
+  private long highestIssued;
 
   // The furthest that a server's log is known to have come, and when that was last news.
   private String furthestServer = "";
@@ -40,6 +42,11 @@ final class Tokens {
   Tokens(Scheduler scheduler, Timeline timeline) {
     this.scheduler = scheduler;
     this.timeline = timeline;
+  }
+
+  /** The next server's log is padded to it, if that is a little short. */
+  void onIssued(long token) {
+    highestIssued = Math.max(highestIssued, token);
   }
 
   /** Whether this replica has the server's offset. */
@@ -56,7 +63,7 @@ final class Tokens {
     if (server.equals(furthestServer)) {
       follow(position);
     } else {
-      turnTo(server, position, highestForeseen - token);
+      turnTo(server, position, highestIssued - token);
     }
     highest = Math.max(token + furthest - position, timeline.closedTs() + 1);
     return highest;
@@ -182,7 +189,7 @@ final class Tokens {
         long foreseen = timeline.foreseenToken(position);
         long token = of(server, position);
         if (token == 0) {
-          highestForeseen = Math.max(highestForeseen, foreseen);
+          onIssued(foreseen);
         }
         then.accept(token != 0 ? token : foreseen);
       }

@@ -92,6 +92,17 @@ class TokenMakingTest {
   }
 
   @Test
+  void aTokenThatACacheRemembersOutlastsItsServerAndItsHomeNode() {
+    long foreseen = NEXT_OFFSET + 800;
+    tokens.onIssued(foreseen);
+    tokens.onIssued(0);
+    assertFalse(tokens.isAhead(foreseen, NEXT_SEALED, 400));
+    assertTrue(tokens.isAhead(foreseen + 8, NEXT_SEALED, 400));
+    assertEquals(foreseen, NEXT_OFFSET + paddedTo + 1);
+    assertTrue(tokens.of(NEXT_SEALED, 480) > foreseen);
+  }
+
+  @Test
   @KnownBug(failsWith = "another node refuses it")
   void aForeseenTokenOutlastsItsServerAndItsHomeNode() {
     isSilent = true;

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import tidemark.core.ByteReader;
 import tidemark.core.Scheduler;
@@ -36,6 +37,7 @@ public final class HomeEnd implements Network.Receiver {
   private final Map<Long, Link> byEpoch = new HashMap<>();
   private boolean isLeaving;
   private BooleanSupplier isStarting = () -> false;
+  private LongConsumer onIssued = _ -> {};
 
   public HomeEnd(
       Scheduler scheduler,
@@ -55,6 +57,11 @@ public final class HomeEnd implements Network.Receiver {
   /** Has the sites prefer any other replica for as long as this holds. */
   public void startingWhile(BooleanSupplier condition) {
     isStarting = condition;
+  }
+
+  /** Tells of the highest token that each caller has been given, before any of its streams. */
+  public void reportIssuedTokens(LongConsumer listener) {
+    onIssued = listener;
   }
 
   /** Has the sites open no more streams here, from their next ping on. */
@@ -107,6 +114,7 @@ public final class HomeEnd implements Network.Receiver {
       }
       pingNanos = ping.sentNanos();
       heardNanos = scheduler.nowNanos();
+      onIssued.accept(ping.issuedToken());
       nextStream = ping.nextStream();
       listed = Set.copyOf(ping.open());
       streams.keySet().stream().filter(this::isLeftOut).toList().forEach(this::end);

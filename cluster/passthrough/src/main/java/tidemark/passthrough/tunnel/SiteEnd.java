@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class SiteEnd implements Network.Receiver {
   /** Guarded by itself. */
   private final List<Ration> rations = List.of(new Ration(), new Ration());
 
+  private final LongAccumulator issuedToken = new LongAccumulator(Math::max, 0);
   private final Runnable onReachable;
   private long nextStream;
   private boolean isWanted;
@@ -98,6 +100,11 @@ public final class SiteEnd implements Network.Receiver {
         rations.get(i).grant(perSecond.get(i), scheduler.nowNanos());
       }
     }
+  }
+
+  /** From any thread. Every replica hears of it, since the one that made it may die. */
+  public void onIssued(long token) {
+    issuedToken.accumulate(token);
   }
 
   /** Replicas are called on only while this is set. */
@@ -198,7 +205,8 @@ public final class SiteEnd implements Network.Receiver {
               .map(it -> it.id)
               .toList();
       send(
-          new TunnelMessage.Ping(caller, pingNanos, nextStream, open, overdue, wishes),
+          new TunnelMessage.Ping(
+              caller, pingNanos, nextStream, open, overdue, wishes, issuedToken.get()),
           Lane.REQUEST);
     }
 

@@ -12,6 +12,7 @@ sealed interface TunnelMessage {
    *
    * @param caller differs at each start of the node
    * @param overdue the open streams that can wait no longer
+   * @param issuedToken the highest that any home node has given the caller
    */
   record Ping(
       long caller,
@@ -19,7 +20,8 @@ sealed interface TunnelMessage {
       long nextStream,
       List<Long> open,
       List<Long> overdue,
-      List<Long> wishes)
+      List<Long> wishes,
+      long issuedToken)
       implements TunnelMessage {}
 
   /**
@@ -64,7 +66,8 @@ sealed interface TunnelMessage {
               .varLong(ping.nextStream)
               .list(ping.open, (stream, to) -> to.varLong(stream))
               .list(ping.overdue, (stream, to) -> to.varLong(stream))
-              .list(ping.wishes, (wish, to) -> to.varLong(wish));
+              .list(ping.wishes, (wish, to) -> to.varLong(wish))
+              .varLong(ping.issuedToken);
       case Pong pong ->
           out.int8('o')
               .int64(pong.caller)
@@ -97,7 +100,8 @@ sealed interface TunnelMessage {
               in.varLong(),
               in.list(ByteReader::varLong),
               in.list(ByteReader::varLong),
-              in.list(ByteReader::varLong));
+              in.list(ByteReader::varLong),
+              in.varLong());
       case 'o' ->
           new Pong(
               in.int64(),

@@ -84,6 +84,7 @@ class TunnelTest {
   private static final class Rig {
     final World world;
     final List<End> accepted = new ArrayList<>();
+    final List<Long> issued = new ArrayList<>();
     final SimNode node;
     final SiteEnd site;
     SimNode home;
@@ -101,7 +102,7 @@ class TunnelTest {
 
     SimNode startHome() {
       SimNode node = world.start("db-1", "home");
-      var _ =
+      HomeEnd tunnel =
           new HomeEnd(
               node,
               node,
@@ -113,6 +114,7 @@ class TunnelTest {
                 accepted.add(end);
                 return end;
               });
+      tunnel.reportIssuedTokens(issued::add);
       return node;
     }
 
@@ -345,6 +347,20 @@ class TunnelTest {
     home.isStuck = false;
     home.stream().consumed(home.received.size());
     rig.await(() -> home.received.size() > 3 * Stream.WINDOW_BYTES);
+  }
+
+  @Test
+  void aReplicaThatStartsAgainHearsOfTheHighestTokenFirst() {
+    Rig rig = new Rig(1, Weather.CALM);
+    rig.await(rig.site::isReachable);
+    rig.home.kill();
+    rig.site.onIssued(9);
+    rig.site.onIssued(7);
+    rig.world.runFor(2 * SECONDS);
+    rig.issued.clear();
+    rig.home = rig.startHome();
+    rig.await(rig.site::isReachable);
+    assertEquals(9, rig.issued.getFirst());
   }
 
   @Test

@@ -69,6 +69,11 @@ public final class Gateway {
     scheduler.repeat(TICK_NANOS, this::tick);
   }
 
+  /** Home has given a session this token. */
+  public void onIssued(long token) {
+    tunnel.onIssued(token);
+  }
+
   public long nowNanos() {
     return scheduler.nowNanos();
   }

@@ -169,6 +169,7 @@ final class OwnChanges {
 
   void onIssued(long token) {
     issuedToken = Math.max(issuedToken, token);
+    client.routing.gateway.onIssued(token);
     client.state.raiseToken(token);
   }
 
