@@ -36,7 +36,10 @@ public record Definitions(
   /** The name among the routines of all casts and domains' checks that users have made. */
   public static final String CASTS = "::";
 
-  /** Among the routines if a superuser has altered a built-in one. No name can be empty. */
+  /**
+   * Among the routines if a superuser has altered a built-in object, which its one query names. No
+   * name can be empty.
+   */
   public static final String ALTERED_BUILT_INS = "";
 
   /** They name nothing but their server. */

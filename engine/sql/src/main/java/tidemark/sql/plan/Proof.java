@@ -105,8 +105,10 @@ final class Proof {
   }
 
   static void requireUnalteredBuiltIns(Definitions definitions) {
-    if (definitions.routines().containsKey(Definitions.ALTERED_BUILT_INS)) {
-      throw Refusal.because("a superuser has altered a built-in function or operator");
+    Definitions.Routine altered = definitions.routines().get(Definitions.ALTERED_BUILT_INS);
+    if (altered != null) {
+      throw Refusal.because(
+          "a superuser has altered a built-in object, " + String.join("", altered.queries()));
     }
   }
 

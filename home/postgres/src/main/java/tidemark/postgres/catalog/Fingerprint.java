@@ -25,7 +25,7 @@ public record Fingerprint(String relations, String hash) {
   static final String SMALL_BUT_ROLES =
       hashOf(
           "xmin FROM pg_enum",
-          "xmin FROM pg_cast WHERE oid >= 16384",
+          "xmin FROM pg_cast",
           "xmin FROM pg_seclabel",
           "xmin FROM pg_shseclabel",
           // These bear only on answers that sites keep from PostgreSQL.

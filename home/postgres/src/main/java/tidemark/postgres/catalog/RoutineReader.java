@@ -2,6 +2,8 @@ package tidemark.postgres.catalog;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -72,32 +74,6 @@ final class RoutineReader {
           """;
 
   /**
-   * Whether a superuser may have replaced, renamed or moved a built-in function or operator. Its
-   * old name is nowhere to be read, so this bears on all queries. {@code initdb} notes the initial
-   * rights after its last change to a function. A later change is taken for harmless if the
-   * function is still C code under a built-in name, or if new rights explain it, as those on all
-   * functions at once do.
-   */
-  private static final String HAS_ALTERED_BUILT_INS =
-      """
-      EXISTS (SELECT FROM pg_proc p JOIN pg_language l ON l.oid = prolang
-        WHERE p.oid < 10000
-          AND p.xmin::text::int8 > (SELECT min(xmin::text::int8) FROM pg_init_privs)
-          AND NOT (pronamespace = 'pg_catalog'::regnamespace AND (
-            lanname = 'internal' AND (strpos(prosrc, proname) > 0 OR proname ~ '%1$s')
-            OR proacl IS NOT NULL AND (proname ~ '^(pg|txid)_|_description$'
-              OR lanname = 'internal' AND provolatile = 'v'
-              OR prosqlbody IS NOT NULL AND provolatile <> 'v' AND proname ~ '%1$s'
-              OR p.xmin = (SELECT xmin FROM pg_proc WHERE oid = 'boolin'::regproc))))
-        UNION ALL SELECT FROM pg_operator
-        WHERE oid < 10000 AND oprnamespace <> 'pg_catalog'::regnamespace)
-      """
-          .formatted(
-              SteadyFunctions.NAMES.stream()
-                  .sorted()
-                  .collect(Collectors.joining("|", "^(current_setting|", ")$")));
-
-  /**
    * A domain's check counts as a cast, since a literal can meet it anywhere. Where a cast or a
    * check may read the clock without naming a function, {@code now} stands in. A routine that only
    * a value of an alien type can call up is left out, as no answer with such a value is kept.
@@ -161,14 +137,8 @@ final class RoutineReader {
         coalesce(array_agg(prosrc ORDER BY oid) FILTER (WHERE kind = 'plpgsql'), '{}'),
         name IN (SELECT proname::text FROM pg_proc WHERE oid < 16384)
       FROM bounded GROUP BY name
-      UNION ALL SELECT '%4$s', true, '{}', '{}', false WHERE %5$s
       """
-              .formatted(
-                  Definitions.CASTS,
-                  MAX_SOURCE_CHARS,
-                  MAX_CHARS,
-                  Definitions.ALTERED_BUILT_INS,
-                  HAS_ALTERED_BUILT_INS);
+              .formatted(Definitions.CASTS, MAX_SOURCE_CHARS, MAX_CHARS);
 
   /**
    * The types of which no site ever has a value to compute on. It has those of domains and enums,
@@ -243,7 +213,8 @@ final class RoutineReader {
                   + IS_LASTING,
               "xmin FROM pg_proc WHERE pronamespace" + IS_LASTING,
               "xmin FROM pg_operator WHERE oprnamespace" + IS_LASTING,
-              "xmin FROM pg_cast WHERE oid >= 16384",
+              "xmin FROM pg_cast",
+              "xmin FROM pg_collation WHERE oid < 10000",
               "xmin FROM pg_opclass WHERE oid >= 16384",
               "xmin FROM pg_constraint WHERE conrelid = 0",
               "xmin FROM pg_namespace WHERE oid" + IS_LASTING,
@@ -263,6 +234,7 @@ final class RoutineReader {
   private final Supplier<List<Boolean>> hasUserCasts;
   private final Supplier<List<Map.Entry<String, Routine>>> sources;
   private final Supplier<List<Map.Entry<Long, String>>> plainTypes;
+  private final Supplier<List<BuiltIns.Found>> rewrittenBuiltIns;
 
   /** Its methods give what the batch has read. The section goes by {@link #VERSION}. */
   RoutineReader(Batch batch, Section section) {
@@ -283,6 +255,7 @@ final class RoutineReader {
                         : new Routine(false, texts(row, 3), texts(row, 4))));
     plainTypes =
         section.list(batch, PLAIN_TYPES, row -> Map.entry(row.getLong(1), row.getString(2)));
+    rewrittenBuiltIns = section.list(batch, BuiltIns.REWRITTEN, BuiltIns.Found::in);
   }
 
   /** The part of a version that stays the same as tables come and go. */
@@ -303,7 +276,16 @@ final class RoutineReader {
   }
 
   Map<String, Routine> sources() {
-    return mapOf(sources.get());
+    Map<String, Routine> all = new HashMap<>(mapOf(sources.get()));
+    rewrittenBuiltIns.get().stream()
+        .filter(BuiltIns.Found::isAltered)
+        .map(found -> "the " + found.kind() + " " + found.name())
+        .min(Comparator.naturalOrder())
+        .ifPresent(
+            what ->
+                all.put(
+                    Definitions.ALTERED_BUILT_INS, new Routine(true, List.of(what), List.of())));
+    return Map.copyOf(all);
   }
 
   Map<Long, String> plainTypes() {

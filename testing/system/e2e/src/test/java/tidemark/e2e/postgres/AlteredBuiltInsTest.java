@@ -53,6 +53,8 @@ class AlteredBuiltInsTest {
           lower(w) | GRANT ALL ON FUNCTION lower(text) TO app; ALTER FUNCTION lower(text) RENAME TO softer | ALTER FUNCTION softer RENAME TO lower
           reverse(w) | ALTER FUNCTION reverse(text) SET SCHEMA attic | ALTER FUNCTION attic.reverse SET SCHEMA pg_catalog
           n * n | ALTER OPERATOR * (numeric, numeric) SET SCHEMA attic | ALTER OPERATOR attic.* (numeric, numeric) SET SCHEMA pg_catalog
+          concat(w, NULL) | ALTER FUNCTION concat STRICT | ALTER FUNCTION concat CALLED ON NULL INPUT
+          md5(w)::uuid | ALTER TYPE uuid RENAME TO guid | ALTER TYPE guid RENAME TO uuid
           """)
   void aChangeIsObeyedUntilItIsUndone(String value, String change, String undoing)
       throws Exception {
@@ -91,6 +93,7 @@ class AlteredBuiltInsTest {
         GRANT EXECUTE ON FUNCTION round(numeric) TO app;
         ALTER FUNCTION array_to_string(anyarray, text) IMMUTABLE;
         ALTER FUNCTION textlike LEAKPROOF;
+        ALTER FUNCTION age(timestamp) COST 5;
         CREATE TABLE later (id int PRIMARY KEY);
         ALTER TABLE later OWNER TO app""");
     fronted.awaitLocal("SELECT count(*) FROM later, word WHERE w LIKE 'a%'");
@@ -109,19 +112,21 @@ class AlteredBuiltInsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the site has its own concat")
-  void aFunctionThatIsMadeStrictIsObeyed() throws Exception {
-    String sql = "SELECT concat(w, NULL) IS NULL FROM word";
-    fronted.direct("ALTER FUNCTION concat STRICT");
+  @KnownBug(failsWith = "the site has its own sum")
+  void aCatalogThatIsEditedByHandIsObeyed() throws Exception {
+    String sql = "SELECT sum(id) FROM word";
+    String edit =
+        "UPDATE pg_aggregate SET agginitval = %s WHERE aggfnoid = 'sum(int)'::regprocedure";
+    fronted.direct(edit.formatted("'41'"));
     try (Session far = fronted.far()) {
       Eventually.expect(
           "the site to answer",
           () -> {
-            assertEquals(fronted.direct(sql), far.read(sql), "the site has its own concat");
+            assertEquals(fronted.direct(sql), far.read(sql), "the site has its own sum");
             return !far.source().equals("postgres");
           });
     } finally {
-      fronted.direct("ALTER FUNCTION concat CALLED ON NULL INPUT");
+      fronted.direct(edit.formatted("NULL"));
     }
   }
 }

@@ -71,11 +71,12 @@ class AuditTest {
     assertEquals(different, audits("different"));
   }
 
-  /** It needs a wrong answer, so it uses a change to a built-in function that sites miss. */
+  /** It needs a wrong answer, so it edits a catalog by hand in a way that sites miss. */
   @Test
   void aQueryThatDiffersIsPassedThrough() throws Exception {
-    String sql = "SELECT coalesce(concat(n, NULL), '42') FROM item WHERE id = 2";
-    fronted.direct("ALTER FUNCTION concat STRICT");
+    String sql = "SELECT sum(n) FROM item WHERE id = 2";
+    fronted.direct(
+        "UPDATE pg_aggregate SET agginitval = '44' WHERE aggfnoid = 'sum(int)'::regprocedure");
     double before = audits("different");
     try (Session far = fronted.far()) {
       Eventually.expect(
