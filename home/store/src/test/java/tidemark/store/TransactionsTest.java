@@ -320,6 +320,48 @@ class TransactionsTest {
         db.select("SELECT n, min(id), max(id) FROM moved GROUP BY n ORDER BY n"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"2, false", "2, true", "5000, false", "5000, true"})
+  void aNewSequenceOwesNothingToOneThatWasRolledBack(int rows, boolean failsOver) {
+    Write.Step load =
+        Sql.copy("INSERT INTO s (n) VALUES ($1)", Collections.nCopies(rows, new Object[] {1}));
+    for (String sql :
+        List.of("CREATE TABLE s (id serial PRIMARY KEY, n int)", "TRUNCATE s RESTART IDENTITY")) {
+      assertEquals("22012", state(db.write(whole(step(sql), load, step("SELECT 1 / 0")))));
+      maybeFailOver(failsOver);
+      assertEquals("ok", state(db.write(whole(step(sql), load))));
+      maybeFailOver(failsOver);
+      db.run("INSERT INTO s (n) VALUES (2)");
+      assertEquals("1," + (rows + 1), db.select("SELECT min(id), max(id) FROM s"));
+    }
+  }
+
+  private void maybeFailOver(boolean isWanted) {
+    if (isWanted) {
+      db.elect(db.members.get(1 - db.members.indexOf(db.leader)));
+      db.settle();
+    }
+  }
+
+  @Test
+  void norToOneThatIsStillOpen() {
+    db.write(
+        part(
+            id,
+            0,
+            STAY_OPEN,
+            step("CREATE TABLE lost (id bigserial PRIMARY KEY, n int)"),
+            step("SELECT setval('lost_id_seq', 5000000000)")));
+    UUID other = new UUID(2, 2);
+    db.write(part(other, 0, STAY_OPEN, step("CREATE TABLE s (id serial PRIMARY KEY, n int)")));
+    db.write(part(other, 1, STAY_OPEN, step("INSERT INTO s (n) VALUES (1)")));
+    db.write(part(id, 1, STAY_OPEN, step("INSERT INTO lost (n) VALUES (1)")));
+    db.write(part(other, 2, STAY_OPEN, step("ALTER TABLE s ADD COLUMN more int")));
+    db.write(part(other, 3, COMMIT, step("INSERT INTO s (n) VALUES (2)")));
+    db.run("INSERT INTO s (n) VALUES (3)");
+    assertEquals("1,1;2,2;3,3", db.select("SELECT id, n FROM s ORDER BY id"));
+  }
+
   @Test
   void aTransactionSeesItsOwnSchemaChanges() {
     WriteOutcome outcome =

@@ -190,6 +190,7 @@ final class Pipeline {
       if (record instanceof SchemaChange schema) {
         open.catalog = schema.catalog();
         Catalog catalog = transaction.catalog().withVersion(commitTs);
+        transaction.newSequences().forEach((id, value) -> sequences.set(id, value, view));
         plans = new Plans(catalog);
         recent.retainIndexes(id -> catalog.index(id) != null);
         catalogs.add(catalog);

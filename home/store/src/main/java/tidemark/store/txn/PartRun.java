@@ -318,12 +318,17 @@ public final class PartRun implements Workspace {
 
   @Override
   public long nextValue(int sequenceId) {
+    if (transaction.newSequences().containsKey(sequenceId)) {
+      return transaction.newSequences().merge(sequenceId, 1L, Long::sum);
+    }
     return request.draw(sequenceId, () -> sequences.next(sequenceId, view));
   }
 
   @Override
   public void setLastValue(int sequenceId, long value) {
-    if (request.notesNewSetting(sequenceId, value)) {
+    if (transaction.newSequences().containsKey(sequenceId)) {
+      transaction.newSequences().put(sequenceId, value);
+    } else if (request.notesNewSetting(sequenceId, value)) {
       sequences.set(sequenceId, value, view);
     }
   }

@@ -1,12 +1,15 @@
 package tidemark.store.txn;
 
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import tidemark.core.SqlException;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.plan.Definition;
 import tidemark.sql.plan.Plan;
@@ -23,6 +26,7 @@ public final class Transaction {
   private final Set<Integer> tables = new TreeSet<>();
 
   private final Set<Shape> shapes = new HashSet<>(4);
+  private Map<Integer, Long> newSequences = Map.of();
   private boolean dependsOnWholeSchema;
   private Plans plans;
 
@@ -39,6 +43,7 @@ public final class Transaction {
     Transaction copy = new Transaction(plans, changes.copy());
     copy.tables.addAll(tables);
     copy.shapes.addAll(shapes);
+    copy.newSequences = newSequences.isEmpty() ? Map.of() : new HashMap<>(newSequences);
     copy.dependsOnWholeSchema = dependsOnWholeSchema;
     return copy;
   }
@@ -55,6 +60,14 @@ public final class Transaction {
     return plans.catalog();
   }
 
+  /**
+   * The last value of each sequence that it has made, by id. They are its own until it commits,
+   * since other transactions give the same ids to theirs.
+   */
+  public Map<Integer, Long> newSequences() {
+    return newSequences;
+  }
+
   void use(int indexId) {
     Table table = catalog().tableOfIndex(indexId);
     if (table != null) {
@@ -63,6 +76,17 @@ public final class Transaction {
   }
 
   void define(Catalog after) {
+    Map<Integer, Long> made = new HashMap<>();
+    for (Table table : after.tables()) {
+      for (Column column : table.columns()) {
+        int id = column.sequenceId();
+        if (column.generation() != Column.Generation.NONE
+            && (id >= catalog().nextId() || newSequences.containsKey(id))) {
+          made.put(id, newSequences.getOrDefault(id, 0L));
+        }
+      }
+    }
+    newSequences = made;
     changes.define(catalog(), after);
     plans = new Plans(after);
   }
