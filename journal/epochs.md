@@ -42,16 +42,5 @@ leader would be foreign until a proof had arrived, and each failover would cost 
 
 ## A snapshot of memory
 
-A machine that is resumed from a snapshot of its memory is still in its tenure, so at first both logs have one epoch. It is
-given away in one of two ways. Either ends the tenure, and a built-in database then [stops](bug-set-back-disks.md) if a cache has seen more.
-
-- If its timestamps have gone back, a relay's probe names a position beyond the one that the leader has just proved. That
-  cannot happen otherwise. This is the case of a mirror, and of a built-in database whose clock is still the snapshot's.
-- If the built-in database's clock is put right first, its timestamps would leap past the caches. So a leader whose wall
-  clock has gained 5 s on its elapsed-time clock appends nothing more in that tenure. A clock that is merely set forward
-  so far costs the transactions that are open.
-
-Both were tested only against models of home and of the clock. What remains is a resumed home that overtakes a cache
-before any relay has probed it: by writing that much WAL, or because the hypervisor has moved both clocks on alike.
-`LogDeliveryTest.soDoesOneThatHasOvertakenTheCacheByThen` shows it in the model, and is expected to fail. To home it looks like a cut, and the cache's position like one of its own.
-Only something that differs with the two logs could tell, such as the running hash above. We have not built that, so this has a fix left to try.
+A machine that is resumed from a snapshot of its memory is still in its tenure, so at first both logs have one epoch.
+[That bug's entry](bug-resumed-from-a-snapshot.md) says what gives it away, and what remains.

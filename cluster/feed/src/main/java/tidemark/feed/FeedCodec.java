@@ -73,7 +73,7 @@ final class FeedCodec {
       case Appointment m -> m.relay().writeTo(out.int8(APPOINTMENT));
       case Probe m -> {
         out.int8(PROBE).int64(m.term()).varLong(m.sequence()).varLong(m.followers());
-        out.uuid(m.history()).uuid(m.epoch()).varLong(m.positionTs());
+        out.uuid(m.history()).uuid(m.epoch()).varLong(m.positionTs()).varLong(m.provedTs());
       }
       case Answer m -> {
         out.int8(ANSWER).int64(m.term()).varLong(m.sequence());
@@ -143,7 +143,14 @@ final class FeedCodec {
       case DISCOVER -> new Discover(in.string());
       case APPOINTMENT -> new Appointment(Peer.readFrom(in));
       case PROBE ->
-          new Probe(in.int64(), in.varLong(), in.varInt(), in.uuid(), in.uuid(), in.varLong());
+          new Probe(
+              in.int64(),
+              in.varLong(),
+              in.varInt(),
+              in.uuid(),
+              in.uuid(),
+              in.varLong(),
+              in.varLong());
       case ANSWER ->
           new Answer(
               in.int64(),

@@ -27,8 +27,16 @@ sealed interface FeedMessage {
    * A relay asks for proof of freshness, and renews its lease on the live stream.
    *
    * @param history home's id for the one that the relay has joined
+   * @param provedTs that of the newest answer which its node has had for that log, or 0
    */
-  record Probe(long term, long sequence, int followers, UUID history, UUID epoch, long positionTs)
+  record Probe(
+      long term,
+      long sequence,
+      int followers,
+      UUID history,
+      UUID epoch,
+      long positionTs,
+      long provedTs)
       implements FeedMessage {}
 
   /**

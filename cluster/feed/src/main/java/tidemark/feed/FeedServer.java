@@ -48,6 +48,10 @@ public final class FeedServer {
   private final CommitLog database;
   private final Outbox outbox;
   private final Map<String, FeedFault> faults = new HashMap<>();
+
+  /** The highest timestamp that this process has proved to each site. */
+  final Map<String, Long> provedTs = new HashMap<>();
+
   private final Leases leases;
   private final LogShaper shaper;
   private final LiveStream live;
@@ -179,9 +183,9 @@ public final class FeedServer {
     return true;
   }
 
-  private boolean isShownUp(Peer cache, Testimony testimony, long provedTs) {
+  private boolean isShownUp(Peer cache, Testimony testimony, long closedTs) {
     if (onSetBack == null
-        || !testimony.contradicts(Objects.requireNonNull(database.history()), provedTs)) {
+        || !testimony.contradicts(Objects.requireNonNull(database.history()), closedTs)) {
       return false;
     }
     onSetBack.accept(cache.name());
@@ -209,21 +213,35 @@ public final class FeedServer {
             _ -> proofsUnderWay--));
   }
 
+  /**
+   * Only this process gives answers in its epoch. If the relay has had one that it does not
+   * remember, it has been resumed from a snapshot, however far its timestamps have come since.
+   */
+  private boolean hasSeenAnotherRun(Peer relay, Probe probe, Epochs epochs, long closedTs) {
+    long givenTs =
+        Math.max(epochs.list().getLast().afterTs(), provedTs.getOrDefault(relay.site(), 0L));
+    return probe.epoch().equals(epochs.current())
+        && (probe.positionTs() > closedTs || probe.provedTs() > givenTs);
+  }
+
   private void answer(Peer relay, Probe probe, long closedTs, long arrivalMicros) {
     History history = Objects.requireNonNull(database.history());
     Epochs epochs = history.epochs();
     boolean isOnThisLog = epochs.has(probe.epoch(), probe.positionTs());
-    boolean isAhead = probe.epoch().equals(epochs.current()) && probe.positionTs() > closedTs;
     Testimony testimony = new Testimony(probe.history(), probe.epoch(), probe.positionTs());
     if (isShownUp(relay, testimony, closedTs) || database.isListening()) {
       return;
     }
-    if (isAhead) {
-      LOG.warn(
-          "{} has more of the log than this leader, which has gone back in time", relay.name());
-      database.endEpoch();
+    if (hasSeenAnotherRun(relay, probe, epochs, closedTs)) {
+      LOG.warn("{} has had a log that this leader never gave, so it has gone back", relay.name());
+      if (onSetBack == null) {
+        database.forgetEpochs();
+      } else {
+        onSetBack.accept(relay.name());
+      }
       return;
     }
+    provedTs.merge(relay.site(), closedTs, Math::max);
     if (leases.renew(relay, probe.followers())) {
       LOG.info("Streaming the log to {}", relay.name());
       live.open(relay.site());

@@ -65,6 +65,8 @@ final class Membership {
 
     UUID history();
 
+    long provedTs();
+
     /** See {@link ProbeClock}. */
     long probeClockNanos();
 
@@ -263,8 +265,11 @@ final class Membership {
   }
 
   private void onStatus(Peer from, Status status) {
-    // A proof is good whoever brings it.
-    boolean proved = status.proof() != null && host.onProof(status.proof());
+    // Any node of the site may bring a proof. Home holds each site to those that it gave that site.
+    boolean proved =
+        status.proof() != null
+            && from.site().equals(outbox.self().site())
+            && host.onProof(status.proof());
     if (follows(from)) {
       silentTicks = 0;
       if (proved) {
@@ -363,6 +368,11 @@ final class Membership {
     @Override
     public UUID history() {
       return host.history();
+    }
+
+    @Override
+    public long provedTs() {
+      return host.provedTs();
     }
 
     @Override

@@ -46,6 +46,9 @@ final class Relay {
     /** Home's id for the history that the node has joined. */
     UUID history();
 
+    /** See {@link Probe}. */
+    long provedTs();
+
     /** A heartbeat of the relay's own, as of now. */
     Heartbeat heartbeat();
 
@@ -239,7 +242,14 @@ final class Relay {
     unsent = new LinkedHashMap<>();
     Progress progress = host.progress();
     Probe probe =
-        new Probe(term, tick, followers(), host.history(), progress.epoch(), progress.positionTs());
+        new Probe(
+            term,
+            tick,
+            followers(),
+            host.history(),
+            progress.epoch(),
+            progress.positionTs(),
+            host.provedTs());
     HomeRoute route = host.route();
     leaderKnown &= tick - answeredTick <= LEADER_SILENT_TICKS;
     for (Peer replica : leaderKnown ? List.of(route.leader()) : route.replicas()) {

@@ -420,6 +420,11 @@ public final class SiteFeed implements Feed {
     }
 
     @Override
+    public long provedTs() {
+      return proofsApply ? freshness.proofs().newestTs() : 0;
+    }
+
+    @Override
     public long probeClockNanos() {
       return probeClock.nowNanos();
     }

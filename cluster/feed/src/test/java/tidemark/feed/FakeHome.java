@@ -117,6 +117,7 @@ final class FakeHome {
     frames.tailMap(snapshotTs, false).clear();
     records.get(epoch()).tailMap(snapshotTs, false).clear();
     confirmed.values().removeIf(ts -> ts > snapshotTs);
+    replicas.forEach(each -> each.server.provedTs.replaceAll((_, ts) -> Math.min(ts, snapshotTs)));
   }
 
   private void openEpoch() {
@@ -223,8 +224,9 @@ final class FakeHome {
     }
 
     @Override
-    public void endEpoch() {
+    public void forgetEpochs() {
       openEpoch();
+      history = new History(history.id(), history.lost(), history.epochs().last(1));
     }
 
     @Override

@@ -7,7 +7,9 @@ import static tidemark.core.Scheduler.MILLIS;
 import static tidemark.core.Scheduler.SECONDS;
 import static tidemark.feed.Scene.SITE;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -258,15 +260,47 @@ class LogDeliveryTest {
     scene.running().forEach(cache -> assertEquals(2, cache.joins.size()));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatHasOvertakenTheCacheByThen(boolean relayDies) {
+    Scene scene = overtakenByAResumedHome();
+    if (relayDies) {
+      scene.relay().node.kill();
+    }
+    assertJoinsAgainOnceHealed(scene);
+    scene.assertSettled();
+  }
+
+  @Test
+  void ifItHasTheOnlyCopyItSaysSoAndAnswersNoMore() {
+    Scene scene = overtakenByAResumedHome();
+    List<String> witnesses = new ArrayList<>();
+    scene.home.replicas.forEach(replica -> replica.server.watchForSetBack(witnesses::add));
+    scene.world.links().heal();
+    scene.world.runFor(4 * SECONDS);
+    assertFalse(witnesses.isEmpty());
+    scene.running().forEach(cache -> assertFalse(cache.serves()));
+  }
+
   @Test
   @KnownBug(failsWith = "it keeps the lost log")
-  void soDoesOneThatHasOvertakenTheCacheByThen() {
+  void itLearnsItEvenIfItsTenureHasEndedMeanwhile() {
+    Scene scene = overtakenByAResumedHome();
+    scene.home.failOver(100 * MILLIS);
+    assertJoinsAgainOnceHealed(scene);
+  }
+
+  private static Scene overtakenByAResumedHome() {
     Scene scene = Scene.of(3);
     scene.world.runFor(10 * SECONDS);
     scene.world.links().cutSite(SITE);
     scene.world.runFor(SECONDS);
     scene.home.resumeEarlier(3_000_000);
     scene.world.runFor(4 * SECONDS);
+    return scene;
+  }
+
+  private static void assertJoinsAgainOnceHealed(Scene scene) {
     scene.world.links().heal();
     scene.world.runFor(4 * SECONDS);
     scene.running().forEach(cache -> assertEquals(2, cache.joins.size(), "it keeps the lost log"));

@@ -51,9 +51,10 @@ public interface CommitLog {
   }
 
   /**
-   * Has the leader start another epoch soon, since a cache has seen more of this one than it has.
+   * Has the leader soon start an epoch that follows no other, so that all caches drop what they
+   * hold. It is for when two logs have had the same one.
    */
-  default void endEpoch() {}
+  default void forgetEpochs() {}
 
   /**
    * The log from a timestamp below {@link #closedTs}: at least one batch, and about {@code

@@ -68,9 +68,25 @@ class ServingCachesTest {
     assertFalse(db.database().history().epochs().has(first, laterTs));
 
     UUID second = db.database().history().epochs().current();
-    db.database().endEpoch();
+    db.database().forgetEpochs();
     db.settle();
-    assertFalse(db.database().history().epochs().has(second, db.database().closedTs()));
+    db.members.forEach(each -> assertFalse(each.replica.history().epochs().has(second, laterTs)));
+
+    UUID third = db.database().history().epochs().current();
+    long thirdTs = db.database().closedTs();
+    db.elect(db.members.getLast());
+    db.settle();
+    assertTrue(db.database().history().epochs().has(third, thirdTs));
+  }
+
+  @Test
+  void itAlsoEndsBeforeTheyLeapWithBothClocks() {
+    UUID first = db.database().history().epochs().current();
+    long laterTs = db.wallMicros() + 1_000_000;
+    db.leader.pauseFor(6 * Scheduler.SECONDS);
+    db.settle();
+    assertTrue(db.database().closedTs() > laterTs);
+    assertFalse(db.database().history().epochs().has(first, laterTs));
   }
 
   @Test

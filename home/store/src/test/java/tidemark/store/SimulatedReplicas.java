@@ -99,6 +99,12 @@ final class SimulatedReplicas {
       }
     }
 
+    void pauseFor(long nanos) {
+      node.pause();
+      world.runFor(nanos);
+      node.resume();
+    }
+
     void flush() {
       flushed = storage.copy();
     }

@@ -236,9 +236,11 @@ final class Following implements Upstream.Follower {
     ResumePoint place = ResumePoint.decode(intake.position());
     Anchor anchor = place.anchor();
     if (anchor != null && !place.isWithinReach(state, serverPosition(link))) {
-      isNewest |=
-          state != null && !state.isUsable() && state.confirmedPosition() <= anchor.position();
-
+      if (state != null) {
+        // A later store has moved the slot on, if this process has been resumed from a snapshot.
+        isNewest =
+            (isNewest || !state.isUsable()) && state.confirmedPosition() <= anchor.position();
+      }
       startOver("the slot is lost, or is not where it was left");
       return;
     }

@@ -127,6 +127,26 @@ class ServerFaultsTest extends MirrorTest {
     assertMirrored(ALL);
   }
 
+  /** That is how PostgreSQL looks to a home that is resumed from a snapshot of its memory. */
+  @Test
+  void soDoesARunningHomeWhoseSlotHasGoneOnWithoutIt() throws Exception {
+    serveSmallTable();
+    History before = home.history();
+    administer("ALTER ROLE app NOLOGIN");
+    try {
+      Client superuser = connect("tidemark");
+      String slot = "SELECT %s::text FROM pg_replication_slots";
+      superuser.run(slot.formatted("pg_terminate_backend(active_pid)"));
+      Wait.until("the stream to end", () -> app.select(slot.formatted("active")).equals("false"));
+      app.run("UPDATE t SET n = 0");
+      app.run(slot.formatted("pg_replication_slot_advance(slot_name, pg_current_wal_flush_lsn())"));
+    } finally {
+      administer("ALTER ROLE app LOGIN");
+    }
+    assertMirrored(ALL);
+    assertNotEquals(before.id(), home.history().id());
+  }
+
   @Test
   void aSlotThatIsMadeAgainIsCaught() throws Exception {
     serveSmallTable();

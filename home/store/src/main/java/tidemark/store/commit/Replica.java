@@ -301,8 +301,8 @@ public final class Replica implements Database {
   }
 
   @Override
-  public void endEpoch() {
-    sequencer.execute(sequencer::endTenure);
+  public void forgetEpochs() {
+    sequencer.execute(sequencer::forgetEpochs);
   }
 
   @Override

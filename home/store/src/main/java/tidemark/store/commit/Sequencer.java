@@ -49,7 +49,7 @@ final class Sequencer {
 
   /**
    * A wall clock that leaps so far may be that of a machine resumed from an old snapshot. Its
-   * timestamps would pass those that were lost, in the same epoch, so the tenure ends first.
+   * timestamps could pass those that were lost, in the same epoch, so the tenure ends first.
    */
   private static final long CLOCK_JUMP_MICROS = 5_000_000;
 
@@ -71,6 +71,8 @@ final class Sequencer {
 
   private long openedNanos;
   private long openedClockLeadMicros;
+  private long appendedMicros;
+  private boolean forgetsEpochs;
   private long restoredAboveTs;
   private @Nullable SqlException refusal;
   private int recordedRefusals;
@@ -148,6 +150,7 @@ final class Sequencer {
           tenureId,
           new Basis(tenureId, Objects.requireNonNull(view.history()).id(), view.closedTs())
               .encode());
+      forgetsEpochs = false;
       tenure = begin(tenureId, view);
       LOG.info("Leading the database from timestamp {}", view.closedTs());
       tenure.onTick(environment.nanos().getAsLong());
@@ -227,9 +230,13 @@ final class Sequencer {
           if (id != tenureId) {
             return;
           }
-          if (upstream == null && clockLeadMicros() - openedClockLeadMicros > CLOCK_JUMP_MICROS) {
+          long wallMicros = environment.wallMicros().getAsLong();
+          // The built-in database's timestamps leap even if elapsed time has been moved on too.
+          if (clockLeadMicros() - openedClockLeadMicros > CLOCK_JUMP_MICROS
+              || (upstream == null && wallMicros - appendedMicros > CLOCK_JUMP_MICROS)) {
             execute(() -> onDoubt(id));
           } else {
+            appendedMicros = wallMicros;
             append(id, bytes);
           }
         };
@@ -252,10 +259,11 @@ final class Sequencer {
       tenureId = random.nextLong() | 1;
       openedNanos = environment.nanos().getAsLong();
       openedClockLeadMicros = clockLeadMicros();
-      long nowTs = upstream == null ? environment.wallMicros().getAsLong() : 0;
+      appendedMicros = environment.wallMicros().getAsLong();
+      long nowTs = upstream == null ? appendedMicros : 0;
       long startTs = Math.max(nowTs, Math.max(restoredAboveTs, log.restoredAboveTs()) + 1);
       UUID historyId = new UUID(random.nextLong(), random.nextLong());
-      append(tenureId, new Opening(tenureId, historyId, startTs, true).encode());
+      append(tenureId, new Opening(tenureId, historyId, startTs, true, forgetsEpochs).encode());
     }
   }
 
@@ -269,7 +277,12 @@ final class Sequencer {
     }
   }
 
-  void endTenure() {
+  void forgetEpochs() {
+    forgetsEpochs = true;
+    endTenure();
+  }
+
+  private void endTenure() {
     tenureId = Progress.NO_HISTORY;
     if (tenure != null) {
       LOG.info("No longer leading the database");

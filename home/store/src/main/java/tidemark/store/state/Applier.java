@@ -130,6 +130,9 @@ public final class Applier {
         // Leaders of the first two formats could give out timestamps below their start.
         long skippedTs = opening.isStartFinal() ? opening.startTs() - 1 : 0;
         history = Objects.requireNonNull(history).inEpoch(opening.historyId(), ts, skippedTs);
+        if (opening.forgetsEpochs()) {
+          history = new History(history.id(), history.lost(), history.epochs().last(1));
+        }
       }
       Meta.put(edits, history);
       runs.abandonAll(edits);

@@ -25,13 +25,15 @@ public sealed interface LogEntry {
    * @param startTs the time, below which that history does not start
    * @param isStartFinal false in the first two formats, where each replica raised the start to what
    *     its own restore had asked for
+   * @param forgetsEpochs whether the earlier epochs cease to count as this log's
    */
-  record Opening(long tenure, UUID historyId, long startTs, boolean isStartFinal)
+  record Opening(
+      long tenure, UUID historyId, long startTs, boolean isStartFinal, boolean forgetsEpochs)
       implements LogEntry {
     @Override
     public byte[] encode() {
       ByteWriter out = new ByteWriter().int8(OPENING).int64(tenure).uuid(historyId).int64(startTs);
-      return out.bool(isStartFinal).toBytes();
+      return out.bool(isStartFinal).bool(forgetsEpochs).toBytes();
     }
   }
 
@@ -140,7 +142,12 @@ public sealed interface LogEntry {
     return switch (in.int8()) {
       case BATCH -> readBatch(in);
       case OPENING ->
-          new Opening(in.int64(), in.uuid(), in.int64(), in.remaining() > 0 && in.bool());
+          new Opening(
+              in.int64(),
+              in.uuid(),
+              in.int64(),
+              in.remaining() > 0 && in.bool(),
+              in.remaining() > 0 && in.bool());
       case BASIS -> new Basis(in.int64(), in.uuid(), in.int64());
       default -> throw ByteReader.malformed();
     };
