@@ -1,6 +1,8 @@
 package tidemark.frontend.routing.local;
 
+import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,11 +73,7 @@ public final class SessionStatements implements SessionFunctions {
       throw State.unrecognized(rest.keySet().iterator().next());
     }
     Map<String, String> changed =
-        name == null
-            ? Map.of()
-            : Map.of(
-                "application_name",
-                name.substring(0, Math.min(name.length(), 63)).replaceAll("[^ -~]", "?"));
+        name == null ? Map.of() : Map.of("application_name", escaped(name, profile));
     State state =
         new State(
             PostgresSettings.atLogin(profile, changed),
@@ -83,6 +81,20 @@ public final class SessionStatements implements SessionFunctions {
             routing::nowNanos);
     state.takeToken(token == null ? 0 : routing.parseToken(token, state));
     return state;
+  }
+
+  /** An application's name as PostgreSQL keeps it, cut to what a {@code SET} can restore. */
+  private static String escaped(String name, Profile profile) {
+    String version = profile.settings().getOrDefault("server_version_num", "");
+    StringBuilder text = new StringBuilder();
+    for (byte each : name.getBytes(StandardCharsets.UTF_8)) {
+      if (each >= ' ' && each <= '~') {
+        text.append((char) each);
+      } else {
+        text.append(version.startsWith("15") ? "?" : "\\x" + HexFormat.of().toHexDigits(each));
+      }
+    }
+    return text.substring(0, Math.min(text.length(), 63));
   }
 
   /** The name of the one column of a {@code SHOW}. */

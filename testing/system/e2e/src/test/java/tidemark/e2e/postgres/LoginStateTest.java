@@ -1,5 +1,7 @@
 package tidemark.e2e.postgres;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -156,6 +158,18 @@ class LoginStateTest {
         String answer = fronted.post(how + "_web:any", request).body();
         assertTrue(answer.contains("\"t%d\"".formatted(i)), answer);
       }
+    }
+  }
+
+  @Test
+  void itsApplicationsNameIsEscapedAsPostgresDoesIt() throws Exception {
+    String[] name = {"application_name", new String("Bücher\t1".getBytes(UTF_8), ISO_8859_1)};
+    for (String sql :
+        List.of(
+            "SHOW application_name", "SELECT current_setting('application_name')" + ELSEWHERE)) {
+      assertEquals(
+          askOnce(fronted.server().port(), sql, "app", name),
+          askOnce(fronted.port(Fronted.FAR), sql, "app", name));
     }
   }
 
