@@ -169,7 +169,9 @@ final class FromClause {
     }
     Relation relation = renamed(input.relation(), item.columnAliases());
     added.add(relation);
-    if (item.origin() instanceof Command.NamedTable && !item.columnAliases().isEmpty()) {
+    // In the text of a view or a policy, PostgreSQL makes up aliases for names that come twice.
+    if (!item.columnAliases().isEmpty()
+        && (item.origin() instanceof Command.NamedTable || compilation.lookup.isNested())) {
       added.noteRelabelled(alias);
     }
     return new JoinOrder.Input(relation, input.derivation(), input.lateral());

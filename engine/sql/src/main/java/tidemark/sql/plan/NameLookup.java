@@ -96,6 +96,11 @@ final class NameLookup {
         .toList();
   }
 
+  /** Whether what is being bound is part of a view or a policy. */
+  boolean isNested() {
+    return depth > 0;
+  }
+
   boolean appliesPolicies() {
     return !unguarded.isEmpty();
   }
@@ -293,11 +298,12 @@ final class NameLookup {
     return new Relation(alias, plain.firstSlot(), columns, table);
   }
 
-  private static Relation described(Relation query, View view) {
+  private Relation described(Relation query, View view) {
     List<ResultColumn> columns = new ArrayList<>();
     for (ResultColumn column : query.columns().subList(0, view.columns().size())) {
       ColumnSource source = view.columns().get(columns.size());
-      if (column.oid() != source.type().oid()) {
+      if (column.oid() != source.type().oid()
+          || compilation.vetting.mayMistakeModifier(column, source)) {
         throw Refusal.because("sites cannot compute the view's column " + column.name());
       }
       columns.add(column.named(view.names().get(columns.size())).from(source));

@@ -44,7 +44,7 @@ final class Scope {
   private final List<Relation> relations = new ArrayList<>();
   private final List<Field> fields = new ArrayList<>();
 
-  /** The aliases of tables whose columns have aliases too, which their whole rows do not take. */
+  /** The relations whose columns have aliases that their whole rows may not take. */
   private final Set<String> relabelled = new HashSet<>();
 
   /** Relations that PostgreSQL has here and Tidemark lacks. */

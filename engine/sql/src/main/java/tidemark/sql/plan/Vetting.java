@@ -234,6 +234,17 @@ final class Vetting {
     }
   }
 
+  /**
+   * Whether a view computes a column from a domain's values, and may then have another modifier
+   * than the site has worked out. PostgreSQL keeps the domain's only while it keeps the domain.
+   */
+  boolean mayMistakeModifier(ResultColumn column, ColumnSource inView) {
+    SqlType type = column.type();
+    return (column.source() == null || column.source().table() == 0)
+        && modifiedByDomains.contains(type.isArray() ? type.element() : type)
+        && (inView.isDomain() || column.typmod() >= 0);
+  }
+
   /** The one enum or carried type of some values. Their strings and parameters are given it. */
   ServerType sharedType(List<Expr> values, Scope scope) {
     Set<ServerType> found = new HashSet<>();
