@@ -121,7 +121,8 @@ public record Definitions(
   /** The reason finishes a sentence such as "It is passed through, as ...". */
   public record PassedThrough(String reason) implements Entry {
     /** The reason for a table that the sites will soon have. */
-    public static final String FOR_NOW = "it has not been copied yet";
+    public static final String FOR_NOW =
+        "it has yet to be copied, or `tidemark status` says what keeps it out";
 
     /** It hides a table of its name, but no query can read it. */
     public static final PassedThrough INDEX = new PassedThrough("it is an index");
