@@ -20,4 +20,8 @@ order open, and it changes with the plan, so matching it would take its planner.
 description of a database that has no such objects. Gaps in a serial column, `SET id = id + 1`, and statements that are wrong in two ways gave the
 same results in this run, though the regression SQL has cases of each that differ.
 
-No code was changed, and there is no test.
+**What was tried.** We folded an `AND` or an `OR` that a constant decides, and held 20 such conditions against PostgreSQL 18. That mended six needless errors. It left `AND 1 = 0`, which takes folding every
+constant, and the second row above. And three statements that PostgreSQL refuses were now answered: `1/0 = 1 OR true`, `1/0 = 1 AND false`, and one with an ungrouped column in the part that was folded away.
+Sites share that planner. In front of PostgreSQL a needless error only passes the query through, while an answer in the place of an error is wrong. So we took it out.
+
+**Test.** `TransactionsTest.aSubqueryThatAConstantMakesNeedlessFailsNoWrite` is expected to fail.

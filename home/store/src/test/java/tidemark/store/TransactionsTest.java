@@ -36,6 +36,7 @@ import tidemark.sql.Shape;
 import tidemark.sql.plan.Plans;
 import tidemark.sql.plan.Signature;
 import tidemark.store.rows.StoreLimits;
+import tidemark.testkit.KnownBug;
 
 class TransactionsTest {
   private final SimulatedReplicas db = new SimulatedReplicas(1, 2, StoreLimits.DEFAULT);
@@ -360,6 +361,14 @@ class TransactionsTest {
     db.write(part(other, 3, COMMIT, step("INSERT INTO s (n) VALUES (2)")));
     db.run("INSERT INTO s (n) VALUES (3)");
     assertEquals("1,1;2,2;3,3", db.select("SELECT id, n FROM s ORDER BY id"));
+  }
+
+  @Test
+  @KnownBug(failsWith = "but was: <21000>")
+  void aSubqueryThatAConstantMakesNeedlessFailsNoWrite() {
+    assertEquals(
+        "ok",
+        state(db.write(whole(step("DELETE FROM t WHERE id = (SELECT id FROM t) AND false")))));
   }
 
   @Test
