@@ -124,7 +124,7 @@ final class CacheRole implements Role {
   public boolean canPassThrough() {
     Gateway way = gateway;
     return way != null
-        && way.isReachable()
+        && way.isServed()
         && (mode() == Gateway.Mode.POSTGRES || scheduler.nowNanos() - startNanos > JOINING_NANOS);
   }
 

@@ -126,6 +126,12 @@ public final class SiteEnd implements Network.Receiver {
     return best() != null;
   }
 
+  /** Whether a replica answers whose pool has started. */
+  public boolean isServed() {
+    Link link = best();
+    return link != null && !link.isStarting;
+  }
+
   /** Whether its replica is in doubt, while another answers. */
   public boolean isStranded(Stream stream) {
     return isReachable()

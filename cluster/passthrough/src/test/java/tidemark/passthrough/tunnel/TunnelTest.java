@@ -402,6 +402,7 @@ class TunnelTest {
     site.setWanted(true);
     for (int i = 0; i < 2; i++) {
       world.runFor(2 * SECONDS);
+      assertEquals(i == 0, site.isServed());
       Objects.requireNonNull(site.open(new End())).write(new byte[1]);
       world.runFor(SECONDS);
       survivor.freeze();

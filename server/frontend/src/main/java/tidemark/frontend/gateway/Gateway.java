@@ -45,6 +45,7 @@ public final class Gateway {
   private volatile int unopenedCount;
   private volatile Mode mode;
   private volatile boolean isReachable;
+  private volatile boolean isServed;
 
   /**
    * Call it on the scheduler's thread, where it also asks the suppliers.
@@ -85,6 +86,11 @@ public final class Gateway {
   /** Whether the pool has answered lately, whatever the log is doing. */
   public boolean isReachable() {
     return isReachable;
+  }
+
+  /** Whether it can also lend, which that of a home node that waits for the others cannot. */
+  public boolean isServed() {
+    return isServed;
   }
 
   /** Whether a read that would fall back now had better wait for its site. */
@@ -183,8 +189,13 @@ public final class Gateway {
   /** Only a pool answers, so that settles the mode too. */
   private void onReachable() {
     mode = Mode.POSTGRES;
-    isReachable = tunnel.isReachable();
+    noteReach();
     List.copyOf(unopened).forEach(Pipe::tryToOpen);
+  }
+
+  private void noteReach() {
+    isReachable = tunnel.isReachable();
+    isServed = tunnel.isServed();
   }
 
   private void tick() {
@@ -193,7 +204,7 @@ public final class Gateway {
     }
     // While the mirror cannot follow there is no log to join, and only the pool can tell the mode.
     tunnel.setWanted(mode != Mode.BUILT_IN || !unopened.isEmpty());
-    isReachable = tunnel.isReachable();
+    noteReach();
     List.copyOf(unopened).forEach(Pipe::tryToOpen);
     unopenedCount = unopened.size();
   }
