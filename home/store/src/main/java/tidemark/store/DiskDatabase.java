@@ -271,7 +271,7 @@ public final class DiskDatabase implements AutoCloseable {
       LOG.warn("Cannot keep the ballast file: {}", e.toString());
     }
     if (isFull != wasFull) {
-      LOG.warn(isFull ? "The disk is full: refusing writes" : "The disk has room: taking writes");
+      LOG.warn(newsOfSpace());
       replica.refuseWrites(isFull ? DISK_FULL : null);
       if (isFull) {
         handOver();
@@ -279,6 +279,15 @@ public final class DiskDatabase implements AutoCloseable {
     } else if (isFull && space.hasRoomForRefusals()) {
       replica.refuseWrites(DISK_FULL);
     }
+  }
+
+  private String newsOfSpace() {
+    if (settings.upstream() == null) {
+      return isFull ? "The disk is full: refusing writes" : "The disk has room: taking writes";
+    }
+    return isFull
+        ? "The disk is nearly full, and the mirror stops when it is. Make room before you restart this node, or start home on empty folders with more tables excluded"
+        : "The disk has room again";
   }
 
   private void handOver() {

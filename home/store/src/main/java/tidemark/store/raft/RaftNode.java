@@ -73,6 +73,10 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private static final Duration LISTENING_PERIOD = Duration.ofMillis(50);
   private static final Duration DAMAGED_LEAD = Duration.ofSeconds(5);
   private static final int QUICK_ROLL_CALLS = 200;
+
+  /** About 5 s. They are counted and not timed, since the process may have been paused. */
+  private static final int MOST_UNRECORDED_CHECKS = 50;
+
   private static final Logger LOG = LoggerFactory.getLogger(RaftNode.class);
 
   private final ClientId client = ClientId.randomId();
@@ -89,7 +93,9 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private final RaftServer server;
   private final LogSegments segments;
   private final Listening listening;
+  private final VoteFile vote;
   private long handOverDueNanos = System.nanoTime();
+  private int unrecordedChecks;
 
   private RaftNode(
       StoreSettings settings, DataDirectory directory, Replica replica, Predicate<String> isCutOff)
@@ -97,6 +103,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     ClusterIdentity identity = Seeds.prepare(directory, settings.names());
     listening = replica.listening();
     segments = new LogSegments(directory.log());
+    vote = new VoteFile(directory);
     recovery =
         new Recovery(
             directory,
@@ -347,6 +354,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     if (!info.isAlive()) {
       throw new IOException("the Raft server has stopped");
     }
+    requireRecordedElection(info);
     // It still votes and keeps the log, so that the group does not lose its margin.
     if (machine.damage() != null && System.nanoTime() - handOverDueNanos > 0) {
       handOverDueNanos = System.nanoTime() + DAMAGED_LEAD.toNanos();
@@ -358,6 +366,15 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
       replaceSnapshot();
     } else if (machine.hasPreparedSnapshot() || machine.isSnapshotDue(worstFollower(info))) {
       snapshot();
+    }
+  }
+
+  /** A candidate that has failed to write its new term never stands again. */
+  private void requireRecordedElection(DivisionInfo info) throws IOException {
+    if (!info.isCandidate() || vote.hasTerm(info.getCurrentTerm())) {
+      unrecordedChecks = 0;
+    } else if (++unrecordedChecks > MOST_UNRECORDED_CHECKS) {
+      throw new IOException("it could not record its election");
     }
   }
 

@@ -22,6 +22,10 @@ record VoteFile(DataDirectory directory) {
     return Files.exists(path()) && Files.size(path()) == 0;
   }
 
+  boolean hasTerm(long term) throws IOException {
+    return Files.exists(path()) && Files.readAllLines(path()).contains("term=" + term);
+  }
+
   /** The caller must hold the folder's lock. */
   void remake(boolean hasOnlyCopy) throws IOException {
     long term = LogRepair.run(directory, hasOnlyCopy);

@@ -7,8 +7,11 @@ import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +43,30 @@ class LostVoteTest {
       long label = cluster.run("INSERT INTO t VALUES (2)");
       assertEquals("1;2", cluster.select("db-1", label, "SELECT id FROM t"));
       assertTrue(latestTerm(files) > before);
+    }
+  }
+
+  /** No file can be written where a folder is, as none can on a full disk. */
+  @Test
+  void replicasThatCouldNotRecordTheirElectionsStandAgain(@TempDir Path root) throws Exception {
+    try (DiskCluster cluster = new DiskCluster(root, 3)) {
+      cluster.startAll();
+      cluster.run("CREATE TABLE t (id int PRIMARY KEY)");
+      cluster.stopAll();
+      cluster.startAll();
+      List<Path> obstacles = new ArrayList<>();
+      for (String name : cluster.running.keySet()) {
+        Path draft = new DataDirectory(cluster.directory(name)).log().resolve("raft-meta.tmp");
+        if (draft.toFile().mkdir()) {
+          obstacles.add(draft);
+        }
+      }
+      Thread.sleep(Duration.ofSeconds(3));
+      for (Path obstacle : obstacles) {
+        Files.deleteIfExists(obstacle);
+      }
+      long label = cluster.run("INSERT INTO t VALUES (1)");
+      assertEquals("1", cluster.select("db-1", label, "SELECT id FROM t"));
     }
   }
 
