@@ -77,10 +77,12 @@ public final class HostWatch implements AutoCloseable {
     unseen = new AtomicInteger(hosts.size());
     // One is left for timeouts.
     threads = url.machine().newThreads("postgres-watch", 2 * hosts.size() + 2);
+    url.succession().beginFirstLooks();
     hosts.forEach(host -> threads.execute(() -> watch(host, chores.get())));
     hosts.forEach(host -> threads.execute(() -> trace(host)));
     try {
       url.machine().await(allSeen, hosts.isEmpty() ? Duration.ZERO : FIRST_LOOK);
+      url.succession().endFirstLooks();
       threads.execute(this::redial);
       url.machine().await(hasDialled, REDIAL_PERIOD);
     } catch (InterruptedException e) {

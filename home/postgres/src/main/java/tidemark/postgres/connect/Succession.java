@@ -4,10 +4,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -83,6 +85,12 @@ public final class Succession {
 
   /** Runs to which their host no longer leads, and since when. */
   private final Map<String, Long> displaced = new HashMap<>();
+
+  private boolean isStarting;
+  private final Map<Host, Primary> firstLooks = new LinkedHashMap<>();
+
+  /** Primaries that were found together with the slot, and that nothing tells apart. */
+  private final Set<Host> twins = new LinkedHashSet<>();
 
   private volatile String reachedServer = "";
   private boolean hasLearned;
@@ -186,7 +194,7 @@ public final class Succession {
   }
 
   public synchronized boolean allows(Host host) {
-    return isLatest(host) && rival(host) == null;
+    return isLatest(host) && rival(host) == null && !isTwin(host);
   }
 
   private boolean isLatest(Host host) {
@@ -236,6 +244,10 @@ public final class Succession {
 
   /** Why a primary that runs is not used; null if there is no such one. */
   public synchronized @Nullable String objection() {
+    if (twins.stream().anyMatch(this::isTwin)) {
+      return "%s were all primaries with Tidemark's slot as home started, so one is a copy. Make that a standby, or restart home with a URL that does not list it"
+          .formatted(twins);
+    }
     String why = null;
     for (Host host : refusals.keySet()) {
       if (rival(host) != null) {
@@ -362,25 +374,86 @@ public final class Succession {
     uses.remove(connection);
   }
 
+  /** Primaries are judged only at {@link #endFirstLooks}, so that the quickest gains nothing. */
+  synchronized void beginFirstLooks() {
+    isStarting = true;
+  }
+
+  void endFirstLooks() {
+    change(
+        () -> {
+          isStarting = false;
+          List<Host> claimants = firstLooks.keySet().stream().filter(this::hasClaim).toList();
+          boolean hasIncumbent = claimants.stream().anyMatch(this::isIncumbent);
+          claimants.stream().filter(host -> isIncumbent(host) == hasIncumbent).forEach(twins::add);
+          watched.putAll(firstLooks);
+          if (twins.stream().noneMatch(this::isTwin)) {
+            twins.clear();
+          }
+          firstLooks.keySet().stream()
+              .sorted(Comparator.comparing(host -> !isIncumbent(host)))
+              .toList()
+              .forEach(host -> judge(host, firstLook(host)));
+          firstLooks.clear();
+        });
+  }
+
+  private Primary firstLook(Host host) {
+    return Objects.requireNonNull(firstLooks.get(host));
+  }
+
+  private boolean hasClaim(Host host) {
+    Primary own = firstLook(host);
+    return own.hasSlot
+        && !successors.containsKey(host)
+        && !isFollowed(own.reign)
+        && firstLooks.values().stream().noneMatch(other -> other.reign.follows(own.reign));
+  }
+
+  private boolean isTwin(Host host) {
+    return twins.contains(host)
+        && twins.stream()
+                .filter(each -> !successors.containsKey(each))
+                .map(each -> seen(each).server)
+                .distinct()
+                .count()
+            > 1;
+  }
+
   void onPrimary(Host host, Primary found) {
+    change(
+        () -> {
+          if (isStarting) {
+            firstLooks.put(host, found);
+          } else {
+            judge(host, found);
+          }
+        });
+  }
+
+  private void judge(Host host, Primary found) {
+    watched.put(host, found);
+    refusals.remove(host);
+    boolean isPromoted = roles.put(host, Role.PRIMARY) == Role.STANDBY;
+    Host successor = successors.get(host);
+    if (!found.reign.equals(reigns.get(host))) {
+      if (isPromoted || mayBegin(host, found)) {
+        begin(host, isPromoted);
+      }
+    } else if (successor != null && isSameServer(host, successor) && isIncumbent(successor)) {
+      begin(host, false);
+    }
+    // This one has just answered, so those that came after it have run beside it.
+    if (sitting().equals(Optional.of(host)) && !isTwin(host)) {
+      setAsideFor(host, withRole(Role.PRIMARY));
+    }
+  }
+
+  private void change(Runnable step) {
     boolean isChanged;
     synchronized (this) {
       Map<Host, Past> before = pasts();
-      watched.put(host, found);
-      refusals.remove(host);
-      boolean isPromoted = roles.put(host, Role.PRIMARY) == Role.STANDBY;
-      Host successor = successors.get(host);
-      if (!found.reign.equals(reigns.get(host))) {
-        if (isPromoted || mayBegin(host, found)) {
-          begin(host, isPromoted);
-        }
-      } else if (successor != null && isSameServer(host, successor) && isIncumbent(successor)) {
-        begin(host, false);
-      }
-      // This one has just answered, so those that came after it have run beside it.
-      if (sitting().equals(Optional.of(host))) {
-        setAsideFor(host, withRole(Role.PRIMARY));
-      }
+      step.run();
       isChanged = !before.equals(pasts());
       if (isChanged) {
         successors.forEach((old, next) -> LOG.warn("Not using {}, but {}", old, next));
@@ -431,6 +504,10 @@ public final class Succession {
 
   void onLook(Host host, @Nullable Role role) {
     synchronized (this) {
+      firstLooks.remove(host);
+      if (role == Role.STANDBY) {
+        twins.remove(host);
+      }
       roles.compute(host, (_, _) -> role);
       refusals.remove(host);
     }
@@ -441,6 +518,7 @@ public final class Succession {
 
   void onRefused(Host host, String error) {
     synchronized (this) {
+      firstLooks.remove(host);
       roles.remove(host);
       refusals.put(host, error);
     }

@@ -92,6 +92,44 @@ class SuccessionTest {
     assertUsed(B);
   }
 
+  private void restartAndSeeACopyFirst(long timelineOfA) throws IOException {
+    restart();
+    succession.beginFirstLooks();
+    seeWithSlot(B, "b", 1, 1);
+    seeWithSlot(A, "a", 1, timelineOfA);
+    succession.endFirstLooks();
+    seeWithSlot(B, "b", 1, 1);
+    seeWithSlot(A, "a", 1, timelineOfA);
+  }
+
+  @Test
+  void norDoesOneThatAnswersFirstAsHomeStarts() throws IOException {
+    seeWithSlot(A, "a", 1, 1);
+    restartAndSeeACopyFirst(1);
+    assertUsed(A);
+  }
+
+  @Test
+  void ifHomeKnowsNeitherItUsesNoneUntilOneIsAStandby() throws IOException {
+    for (int starts = 0; starts < 2; starts++) {
+      restartAndSeeACopyFirst(1);
+      assertFalse(succession.allows(A) || succession.allows(B));
+      assertTrue(succession.objection().contains("one is a copy"), succession.objection());
+    }
+    succession.onLook(A, null);
+    seeWithSlot(B, "b", 1, 1);
+    assertFalse(succession.allows(B));
+    succession.onLook(B, Role.STANDBY);
+    seeWithSlot(A, "a", 1, 1);
+    assertUsed(A);
+  }
+
+  @Test
+  void aLaterTimelineStillDecidesBetweenThem() throws IOException {
+    restartAndSeeACopyFirst(2);
+    assertUsed(A);
+  }
+
   @Test
   void aCopyThatStartsWhileThePrimaryIsDownIsNotUsedUnlessThatBecomesItsStandby() {
     see(A, "a", 1, 1);

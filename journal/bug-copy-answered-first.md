@@ -1,0 +1,17 @@
+# A copy of the primary took over by answering first
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** A standby was made from a snapshot of the primary's disk, so it had the slot, and was started without `standby.signal` while home was down. When home started, the copy answered 10 ms sooner than the primary and replaced
+it for good. A confirmed row was gone, and 10 of 10 later inserts never reached the primary.
+
+**Cause.** A host with the slot may take over while the primary is down. At a start, a primary that had not answered *yet* counted as down.
+
+**Fix.** Home judges no primary until it has asked every host, or for 3 s. It then takes the one that `TIMELINES` names first, which sets the copy aside. If two servers have the slot, and neither that file nor their timelines tell them apart,
+it uses neither and says why. That is the case when the copy is the first standby to be added to the URL. One of them going down settles nothing, since it may be the real one.
+
+We thought of choosing the slot that has got further. But a restarted server's slot falls back to what was last saved, so that is no proof.
+
+**Cost.** With such twins, statements fail until one is a standby, or home is restarted without it.
+
+**Tests.** `SuccessionTest.norDoesOneThatAnswersFirstAsHomeStarts` and `ifHomeKnowsNeitherItUsesNoneUntilOneIsAStandby`. The tester's cases pass.
