@@ -92,6 +92,21 @@ class RecipeTest(unittest.TestCase):
             self.receive(self.send("PGPORT", "/write/plain", name))
             self.assertEqual(name, self.send("FAR_PORT", "/stream").getvalue().decode())
 
+    def test_a_request_takes_no_connection_until_it_needs_one(self) -> None:
+        response = self.send("FAR_PORT", "/stream")
+        self.assertIsNone(connection.connection)
+        response.getvalue()
+
+    def test_a_connection_that_is_still_open_gets_the_token(self) -> None:
+        for name in (f"open {n}" for n in range(3)):
+            self.read_far_away()
+            self.receive(self.send("PGPORT", "/write/plain", name))
+            serve_at("FAR_PORT")
+            connection.ensure_connection()
+            client = Client()
+            client.cookies = SimpleCookie(self.cookies)
+            self.assertEqual(name, client.post("/read").content.decode())
+
     def test_old_cookies_go(self) -> None:
         for name in (f"many {n}" for n in range(5)):
             self.receive(self.send("PGPORT", "/write/plain", name))

@@ -3,7 +3,9 @@
 from collections.abc import Callable
 from contextlib import suppress
 
+from django.core.signals import request_finished
 from django.db import DEFAULT_DB_ALIAS, Error, connections
+from django.dispatch import receiver
 from django.http import HttpRequest, HttpResponse
 
 # Each token has a cookie of its own, so that a slower response cannot replace a newer one.
@@ -44,6 +46,11 @@ def token_middleware(get_response: View) -> View:
     return handle
 
 
+@receiver(request_finished)
+def forget_carrier(**signal: object) -> None:
+    vars(connections[DEFAULT_DB_ALIAS]).pop("connect", None)
+
+
 class Carrier:
     """Keeps a token on the thread's connection, however often that is closed and opened."""
 
@@ -53,8 +60,9 @@ class Carrier:
 
     def __enter__(self) -> "Carrier":
         try:
-            # A streamed body is read after the view has returned, on this connection.
-            self.hand_over()
+            # It opens none itself, since the request may need none and a pool has few.
+            if self.database.connection is not None:
+                self.hand_over()
         except Error:
             # It may have been lost while it was idle. If the view needs one, it opens another.
             self.database.close()
@@ -62,7 +70,8 @@ class Carrier:
         return self
 
     def __exit__(self, *problem: object) -> None:
-        del self.database.connect, self.database.close
+        # A streamed body may connect after the view has returned, so `connect` stays until the end.
+        del self.database.close
         self.note_token()
 
     def connect(self) -> None:
