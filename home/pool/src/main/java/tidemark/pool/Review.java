@@ -1,10 +1,13 @@
 package tidemark.pool;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
@@ -190,13 +193,33 @@ final class Review {
 
   private void readState() {
     if (reach.has(Effect.HOLDS) || (reach.has(Effect.RELEASES) && state.holdsAnything())) {
-      connection.ask(
-          SessionSql.HOLDINGS,
-          Reply.of(reply::succeed, this::onHoldingsUnread),
-          rows -> onHoldings(Holdings.in(rows)));
+      askPatiently(
+          SessionSql.HOLDINGS, this::onHoldingsUnread, rows -> onHoldings(Holdings.in(rows)));
     } else {
       readSettings(reach.has(Effect.CHANGES_SETTINGS));
     }
+  }
+
+  /**
+   * For a query that may be slower than the session's {@code statement_timeout}. If that has to be
+   * lifted, its true value comes as a last row.
+   */
+  private void askPatiently(
+      String sql, Consumer<SqlException> onError, Consumer<List<List<@Nullable String>>> then) {
+    Consumer<SqlException> again =
+        _ ->
+            connection.ask(
+                SessionSql.UNTIMED + sql,
+                Reply.of(reply::succeed, onError),
+                rows -> {
+                  List<List<@Nullable String>> rotated = new ArrayList<>(rows);
+                  Collections.rotate(rotated, -1);
+                  then.accept(rotated);
+                });
+    connection.ask(
+        sql,
+        Reply.of(reply::succeed, error -> (error.is("57014") ? again : onError).accept(error)),
+        then);
   }
 
   /** If its role may not read the catalogs that would tell, it keeps its connection. */
@@ -240,10 +263,10 @@ final class Review {
       conclude(null);
       return;
     }
-    connection.ask(
+    askPatiently(
         (readsAll ? SessionSql.listedSettings(connection.login.user()) : "")
             + SessionSql.namedSettings(names),
-        Reply.of(reply::succeed, this::onUnreadable),
+        this::onUnreadable,
         rows -> {
           if (!readsAll && rows.stream().anyMatch(row -> row.get(1) == null)) {
             readSettings(true);

@@ -59,6 +59,13 @@ final class SessionSql {
       """
           .formatted(LastValues.SEQUENCE);
 
+  /** Lifts the session's timeout for what follows, and gives its row of {@link #listedSettings}. */
+  static final String UNTIMED =
+      "SELECT %s, %s, false; SET LOCAL statement_timeout = 0;"
+          .formatted(
+              hex(text("statement_timeout")),
+              hex("pg_catalog.current_setting('statement_timeout')"));
+
   private SessionSql() {}
 
   /** A role may have no right to read {@code pg_roles}. */

@@ -427,6 +427,27 @@ class OutcomesTest {
             "SHOW transaction_timeout"));
   }
 
+  /** Home reads these views after the write has committed, to learn the session's state. */
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_cursors", "pg_settings"})
+  void aStatementTimeoutFailsNoWriteThatHasCommitted(String view) throws Exception {
+    // It keeps its connection, since a new one would wait for the view too.
+    last(client, "SELECT pg_advisory_lock(4); SET statement_timeout = '1s'");
+    try (Session locker = fronted.admin()) {
+      locker.jdbc().createStatement().execute("BEGIN; LOCK " + view);
+      client.send(
+          query(
+              "SET work_mem = '9MB'; SELECT pg_advisory_lock(3); INSERT INTO receipt DEFAULT VALUES"));
+      Eventually.expect("the commit", () -> fronted.direct(RECEIPTS).equals("1"));
+      // Home tries three times.
+      Thread.sleep(4_000);
+    }
+    assertEquals(List.of("SET", "", "INSERT 0 1"), answers(client));
+    last(client, "SELECT pg_advisory_unlock_all()");
+    assertEquals("1s", last(client, "SHOW statement_timeout"));
+    assertEquals("9MB", last(client, "SHOW work_mem"));
+  }
+
   private void limitTransactions(String limit) throws Exception {
     assumeTrue(fronted.direct("SELECT current_setting('server_version_num')").compareTo("17") > 0);
     last(client, "SET transaction_timeout = '" + limit + "'");
