@@ -101,6 +101,10 @@ final class Certificates {
         "tidemark_certificates_unusable",
         "Certificates on disk that the node cannot use, and could not start with",
         problems::size);
+    metrics.gauge(
+        "tidemark_certificates_expired",
+        "Certificates in use that have expired",
+        () -> expiries.values().stream().filter(clock.instant()::isAfter).count());
   }
 
   void poll() {

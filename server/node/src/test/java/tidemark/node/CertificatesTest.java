@@ -78,6 +78,7 @@ class CertificatesTest {
     time.set(clock);
     certificates.poll();
     assertEquals(1, metrics.value("tidemark_certificates_unusable"));
+    assertEquals(daysFromNow > 0 ? 3 : 0, metrics.value("tidemark_certificates_expired"));
 
     time.set(InstantSource.system());
     certificates.poll();

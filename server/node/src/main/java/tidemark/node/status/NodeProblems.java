@@ -71,6 +71,15 @@ final class NodeProblems {
         List.of(node));
   }
 
+  static Problem expiredCertificates(List<String> nodes) {
+    return new Problem(
+        "expired certificate",
+        CRITICAL,
+        "A certificate has expired at %s.".formatted(Words.list(nodes)),
+        "Whoever checks it cannot connect. The node's log names it: see `tidemark init --renew`.",
+        nodes);
+  }
+
   private List<Problem> find(boolean isMirrorBehind) {
     findStopped(State.DEAD);
     findStopped(State.PAUSED);

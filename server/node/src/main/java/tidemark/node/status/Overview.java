@@ -67,6 +67,15 @@ public record Overview(
         problems.add(NodeProblems.turnsAway(report.node().name(), report.refusal()));
       }
     }
+    List<String> expired =
+        reports.stream()
+            .filter(Report::hasExpiredCertificate)
+            .map(report -> report.node().name())
+            .sorted()
+            .toList();
+    if (!expired.isEmpty()) {
+      problems.add(NodeProblems.expiredCertificates(expired));
+    }
     if (!gathered.isWholeCluster()) {
       problems.add(NodeProblems.noLeader(gathered.servedBy()));
     }

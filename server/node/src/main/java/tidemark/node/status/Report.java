@@ -23,7 +23,8 @@ record Report(
     Traffic perSecond,
     List<QueryReport> queries,
     boolean omitsQueries,
-    @Nullable MirrorStatus postgres) {
+    @Nullable MirrorStatus postgres,
+    boolean hasExpiredCertificate) {
 
   @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
   byte[] encode() {
@@ -38,7 +39,7 @@ record Report(
     perSecond.writeTo(out);
     out.list(queries, QueryReport::writeTo).bool(omitsQueries);
     optional(out, postgres, MirrorStatus::writeTo);
-    return out.toBytes();
+    return out.bool(hasExpiredCertificate).toBytes();
   }
 
   static Report decode(byte[] bytes) {
@@ -56,7 +57,8 @@ record Report(
         Traffic.readFrom(in),
         in.list(QueryReport::readFrom),
         in.bool(),
-        optional(in, MirrorStatus::readFrom));
+        optional(in, MirrorStatus::readFrom),
+        in.bool());
   }
 
   static <T> void optional(ByteWriter out, @Nullable T value, BiConsumer<T, ByteWriter> write) {

@@ -75,7 +75,8 @@ final class Reporter {
             traffic.combine(lastTraffic, rate),
             reported,
             reported.size() < busy.size(),
-            node.mirrorStatus());
+            node.mirrorStatus(),
+            meters.value("tidemark_certificates_expired") > 0);
     lastTraffic = traffic;
     lastNanos = nowNanos;
     return report;

@@ -63,6 +63,15 @@ class StatusExchangeTest {
   }
 
   @Test
+  void anExpiredCertificateIsAProblem() {
+    start("eu-1").set("tidemark_certificates_expired", 0);
+    start("eu-2").set("tidemark_certificates_expired", 1);
+    world.runFor(20 * SECOND);
+
+    assertEquals(List.of("A certificate has expired at eu-2."), home.problems());
+  }
+
+  @Test
   void aSitesRefusalsAreSummedToo() {
     for (TestNode node : List.of(start("eu-1"), start("eu-2"))) {
       node.gauge("tidemark_reads_refused_total", "", rising(node, 20));
