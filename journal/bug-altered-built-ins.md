@@ -8,6 +8,8 @@
 
 **Fix.** Each seal hashes all collations and the built-in types. We tried a built-in function, operator and table too. Their tripwires already ended such answers.
 
-**Cost.** About 0.2 ms of PostgreSQL's time for each seal, with 1,563 collations.
+We later tried ten more such changes, and answers outlived two: the renaming of a built-in operator class, and the moving of a conversion between encodings. Each seal now hashes those two catalogs as well, about 300 rows.
 
-**Test.** `LooseNamesTest.norOneThatOnlyASuperuserCanMake`.
+**Cost.** About 0.2 ms of PostgreSQL's time for each seal, with 1,563 collations. We did not time the later two.
+
+**Test.** `LooseNamesTest.norOneThatOnlyASuperuserCanMake` and `AlteredBuiltInsTest.aKeptAnswerEndsWithWhatItRestsOn`.

@@ -38,7 +38,7 @@ public final class Requirements {
   private static final String CATALOGS =
       """
       pg_aggregate pg_am pg_attribute pg_auth_members pg_cast pg_class pg_collation pg_constraint \
-      pg_database pg_db_role_setting pg_depend pg_enum pg_extension pg_index pg_inherits \
+      pg_conversion pg_database pg_db_role_setting pg_depend pg_enum pg_extension pg_index pg_inherits \
       pg_init_privs pg_language pg_locks pg_namespace pg_opclass pg_operator pg_parameter_acl \
       pg_policy pg_proc pg_publication \
       pg_publication_namespace pg_publication_rel pg_range pg_replication_slots pg_rewrite \

@@ -22,6 +22,7 @@ class AlteredBuiltInsTest {
       """
       CREATE TABLE word (id int PRIMARY KEY, w text, n numeric);
       INSERT INTO word VALUES (1, 'ab', 2.5);
+      CREATE INDEX prefixes ON word (w text_pattern_ops);
       CREATE SCHEMA attic;
       """;
 
@@ -82,6 +83,32 @@ class AlteredBuiltInsTest {
       }
     }
     fronted.awaitLocal(sql);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          indexdef FROM pg_indexes WHERE indexname = 'prefixes' | ALTER OPERATOR CLASS text_pattern_ops USING btree RENAME TO by_bytes
+          convert_to(w, 'LATIN1') FROM word | ALTER CONVERSION utf8_to_iso_8859_1 SET SCHEMA attic
+          """)
+  void aKeptAnswerEndsWithWhatItRestsOn(String query, String change) throws Exception {
+    String sql = "SELECT " + query;
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app");
+        RawClient direct = new RawClient(fronted.server().port(), "app")) {
+      List<String> before = direct.run(sql);
+      Eventually.expect(
+          "the answer to be kept",
+          () ->
+              far.run(sql).equals(before) && "node".equals(far.parameters.get("tidemark.source")));
+      fronted.direct(change);
+      assertNotEquals(before, direct.run(sql));
+      // Longer than a read may be stale.
+      Thread.sleep(2_500);
+      assertEquals(direct.run(sql), far.run(sql));
+    }
   }
 
   @Test
