@@ -33,3 +33,4 @@ Each seal also hashes the built-in casts. A new version needs a new list, which 
 **Still open.** An `UPDATE` by hand of `pg_proc`, `pg_type`, `pg_operator` or `pg_cast` is noticed. One of another catalog, such as `pg_aggregate` or `pg_amop`, is not, and nor is a deleted row. That would take hashing those catalogs at every seal, and we did not try it.
 
 **Tests.** `BuiltInsTest` and `AlteredBuiltInsTest`, with `aCatalogThatIsEditedByHandIsObeyed` as an expected failure. `AuditTest` needs a wrong answer, and uses that open case.
+One case renamed `lower`, and failed once with "cannot restore the session's settings": the pool calls `lower` itself as it opens a connection. That case now renames `initcap`.

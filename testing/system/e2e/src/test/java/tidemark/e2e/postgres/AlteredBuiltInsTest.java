@@ -41,7 +41,10 @@ class AlteredBuiltInsTest {
     }
   }
 
-  /** Sites run all but {@code to_hex}, whose answer they keep. */
+  /**
+   * Sites run some of these, and keep the answers of the others. The pool's own SQL needs none of
+   * the functions.
+   */
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -51,10 +54,10 @@ class AlteredBuiltInsTest {
           md5(w) | CREATE OR REPLACE FUNCTION pg_catalog.md5(text) RETURNS text RETURN 'x' | CREATE OR REPLACE FUNCTION pg_catalog.md5(text) RETURNS text LANGUAGE internal IMMUTABLE STRICT AS 'md5_text'
           to_hex(id) | CREATE OR REPLACE FUNCTION pg_catalog.to_hex(int) RETURNS text RETURN 'x' | CREATE OR REPLACE FUNCTION pg_catalog.to_hex(int) RETURNS text LANGUAGE internal IMMUTABLE STRICT AS 'to_hex32'
           upper(w) | ALTER FUNCTION upper(text) RENAME TO louder | ALTER FUNCTION louder RENAME TO upper
-          lower(w) | GRANT ALL ON FUNCTION lower(text) TO app; ALTER FUNCTION lower(text) RENAME TO softer | ALTER FUNCTION softer RENAME TO lower
+          initcap(w) | GRANT ALL ON FUNCTION initcap(text) TO app; ALTER FUNCTION initcap(text) RENAME TO title | ALTER FUNCTION title RENAME TO initcap
           reverse(w) | ALTER FUNCTION reverse(text) SET SCHEMA attic | ALTER FUNCTION attic.reverse SET SCHEMA pg_catalog
           n * n | ALTER OPERATOR * (numeric, numeric) SET SCHEMA attic | ALTER OPERATOR attic.* (numeric, numeric) SET SCHEMA pg_catalog
-          concat(w, NULL) | ALTER FUNCTION concat STRICT | ALTER FUNCTION concat CALLED ON NULL INPUT
+          num_nulls(w, NULL) | ALTER FUNCTION num_nulls STRICT | ALTER FUNCTION num_nulls CALLED ON NULL INPUT
           md5(w)::uuid | ALTER TYPE uuid RENAME TO guid | ALTER TYPE guid RENAME TO uuid
           """)
   void aChangeIsObeyedUntilItIsUndone(String value, String change, String undoing)
