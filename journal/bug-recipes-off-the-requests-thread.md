@@ -18,3 +18,6 @@ We ran none. A thread that the application starts has to be handed the carrier, 
 **Fix.** The token is an attribute of the request. The filter also runs for the dispatch that brings the task's result or error, and sets the cookie before that is written.
 
 **Test.** `SpringRecipeTest.anAsynchronousEndpointHasTheTokenAndSavesIt` failed before. The tester's script passes on Spring Boot once its endpoint takes the attribute.
+
+A tester of this fix found that no cookie was set if the visitor had brought a direct writer's position. The second dispatch took up that position again, though the task's token covered it. It now takes only the task's token
+if that has risen (`itsTokenReplacesADirectWritersPosition`).

@@ -72,10 +72,10 @@ public class TidemarkTokens extends OncePerRequestFilter {
             .filter(cookie -> UserToken.isToken(cookie.getValue()))
             .toList();
     List<String> saved = given.stream().map(Cookie::getValue).toList();
-    List<String> known = new ArrayList<>(saved);
-    if (request.getAttribute(PREFIX) instanceof UserToken ofTask) {
-      known.add(ofTask.value());
-    }
+    List<String> known =
+        request.getAttribute(PREFIX) instanceof UserToken ofTask && !saved.contains(ofTask.value())
+            ? List.of(ofTask.value())
+            : saved;
     try (UserToken token = UserToken.openAll(known)) {
       request.setAttribute(PREFIX, token);
       Thread own = Thread.currentThread();

@@ -129,6 +129,19 @@ class SpringRecipeTest {
       };
     }
 
+    /** The built-in database takes no position, so a new token stands for one that covers it. */
+    @RequestMapping("/covering")
+    @ResponseBody
+    public Callable<String> cover(HttpServletRequest request) {
+      return () -> {
+        try (UserToken token = UserToken.open(null)) {
+          write();
+          request.setAttribute("tidemark_token", token);
+        }
+        return "a page";
+      };
+    }
+
     private static String askAs(UserToken token, HikariDataSource pool, String sql)
         throws SQLException {
       try (Connection connection = new TokenDataSource(pool).getConnection(token)) {
@@ -284,6 +297,14 @@ class SpringRecipeTest {
     assertEquals(status, receive(send("/later/" + task)).statusCode());
     assertEquals(1, cookies.size());
     assertEquals(Integer.toString(written), send("/later/read").body());
+  }
+
+  @Test
+  void itsTokenReplacesADirectWritersPosition() throws Exception {
+    cookies.put("tidemark_token_direct", "0/1");
+    receive(send("/covering"));
+    assertTrue(cookies.toString().matches("\\{tidemark_token_\\d+=\\d+}"), cookies::toString);
+    assertReadsItsWrite();
   }
 
   @ParameterizedTest
