@@ -117,8 +117,10 @@ public final class Installation {
       throws SQLException, InterruptedException {
     Slot slot = Slot.of(link);
     Slot.State state = slot.state();
-    // The server takes a moment to notice that a node has gone.
-    for (int i = 0; i < PATIENT_TRIES && state != null && state.holder() != 0; i++) {
+    // The server takes a moment to notice that a node has gone, and home to come back to it.
+    for (int i = 0;
+        i < PATIENT_TRIES && state != null && (state.holder() != 0 || hasJustStarted(link));
+        i++) {
       Thread.sleep(PAUSE);
       state = slot.state();
     }
@@ -155,6 +157,10 @@ public final class Installation {
       throw new Unfinished(failures);
     }
     return isClean;
+  }
+
+  private static boolean hasJustStarted(Link link) throws SQLException {
+    return link.one("SELECT now() - pg_postmaster_start_time() < '10 s'", row -> row.getBoolean(1));
   }
 
   /** A primary that has become a standby keeps its slot. Gives whether none can be left. */

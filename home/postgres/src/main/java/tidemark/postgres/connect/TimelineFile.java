@@ -6,6 +6,8 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -26,9 +28,11 @@ public final class TimelineFile {
   private static final Logger LOG = LoggerFactory.getLogger(TimelineFile.class);
   private static final Pattern LINE =
       Pattern.compile("(\\S+) (-?\\d{1,19}) (\\d{1,10})(?: (\\S+))?");
+  private static final long RETRY_SECONDS = 5;
 
   private final Path file;
   private final PostgresUrl url;
+  private boolean willRetry;
 
   /**
    * Reads the file. A host that the URL no longer lists is forgotten, and a lone one is trusted.
@@ -99,7 +103,16 @@ public final class TimelineFile {
         DataDirectory.replace(file, text);
       }
     } catch (IOException e) {
-      LOG.error("Cannot save {}, so a restart would forget a failover: {}", file, e.toString());
+      if (!willRetry && Files.isDirectory(file.resolveSibling("."))) {
+        LOG.error("Cannot save {}, so a restart would forget a failover: {}", file, e.toString());
+        willRetry = true;
+        CompletableFuture.delayedExecutor(RETRY_SECONDS, TimeUnit.SECONDS).execute(this::retry);
+      }
     }
+  }
+
+  private synchronized void retry() {
+    willRetry = false;
+    write();
   }
 }

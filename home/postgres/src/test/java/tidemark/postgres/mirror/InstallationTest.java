@@ -51,6 +51,18 @@ class InstallationTest extends MirrorTest {
   }
 
   @Test
+  void aRemovalGivesHomeTimeToComeBackAfterARestart() throws Exception {
+    discardServerAfterwards();
+    serveSmallTable();
+    home.close();
+    server.stop();
+    server.resume();
+    Installation.remove(closing(Link.open(url())), _ -> {});
+    assertEquals(
+        "true", connect("app").select("SELECT now() - pg_postmaster_start_time() >= '10 s'"));
+  }
+
+  @Test
   void followsOverTlsAndChecksTheServersName() throws Exception {
     discardServerAfterwards();
     Path certificate = server.data().resolve("server.crt");
