@@ -18,6 +18,9 @@
 
 **Cause.** A site refuses such a column in a client's query, since it has no source. In a view it got the view's source, and kept the modifier that the site had worked out.
 
-**Fix.** A view is refused if it computes a column of such a domain's type, and either PostgreSQL says that the column is a domain or the site has found it a modifier. So `price * 2` stays in the site.
+**Fix.** A view is refused if it computes a column of such a domain's type, and either PostgreSQL says that the column is a domain or the site has found it that domain's modifier. So `price * 2` stays in the site.
+
+**A regression.** We first refused any modifier, and a tester of the sites found that `(price * qty)::numeric(12,2)` had left the site. A cast to the domain's own modifier still does, as do `coalesce` and `UNION` of two such columns.
+Sending PostgreSQL's modifier with each view would keep those too, but it changes the stored catalog, and we did not try it.
 
 **Tests.** "Views whose text or types mislead" in `ProofTest`'s `corners.txt`. Five of its views differed before the fixes.

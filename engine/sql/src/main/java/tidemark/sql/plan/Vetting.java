@@ -2,6 +2,7 @@ package tidemark.sql.plan;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,8 +51,8 @@ final class Vetting {
   private final Map<Integer, SqlType> comparedParameters = new HashMap<>();
   private final Set<Long> ownCollations = new HashSet<>();
 
-  /** The types under the domains that it reads, where a domain gives one a modifier. */
-  private final Set<SqlType> modifiedByDomains = EnumSet.noneOf(SqlType.class);
+  /** The modifiers of the domains that it reads, by the type under each. */
+  private final Map<SqlType, Set<TypeModifier>> modifiedByDomains = new EnumMap<>(SqlType.class);
 
   private boolean hasOwnCollations;
   private boolean hasDomains;
@@ -228,7 +229,7 @@ final class Vetting {
       if (column.source() == null
           && (column.type().standsForMany()
               || (hasDomains && column.type().isArray())
-              || modifiedByDomains.contains(column.type()))) {
+              || modifiedByDomains.containsKey(column.type()))) {
         throw Refusal.because("sites cannot tell the type of its column " + column.name());
       }
     }
@@ -236,13 +237,15 @@ final class Vetting {
 
   /**
    * Whether a view computes a column from a domain's values, and may then have another modifier
-   * than the site has worked out. PostgreSQL keeps the domain's only while it keeps the domain.
+   * than the site has worked out. PostgreSQL keeps the domain's only while it keeps the domain. A
+   * modifier that no domain has came from elsewhere, such as a cast.
    */
   boolean mayMistakeModifier(ResultColumn column, ColumnSource inView) {
     SqlType type = column.type();
+    Set<TypeModifier> ofDomains = modifiedByDomains.get(type.isArray() ? type.element() : type);
     return (column.source() == null || column.source().table() == 0)
-        && modifiedByDomains.contains(type.isArray() ? type.element() : type)
-        && (inView.isDomain() || column.typmod() >= 0);
+        && ofDomains != null
+        && (inView.isDomain() || ofDomains.contains(column.modifier()));
   }
 
   /** The one enum or carried type of some values. Their strings and parameters are given it. */
@@ -301,9 +304,10 @@ final class Vetting {
       }
       types.add(source.type().printedAs());
       hasDomains |= source.isDomain();
-      if (source.isDomain()
-          && !scope.modifierOf(((Expr.Slot) value).index()).equals(TypeModifier.NONE)) {
-        modifiedByDomains.add(scalar);
+      TypeModifier modifier =
+          source.isDomain() ? scope.modifierOf(((Expr.Slot) value).index()) : TypeModifier.NONE;
+      if (!modifier.equals(TypeModifier.NONE)) {
+        modifiedByDomains.computeIfAbsent(scalar, _ -> new HashSet<>()).add(modifier);
       }
       if (source.collation() != 0 && source.collation() != Definitions.DEFAULT_COLLATION) {
         hasOwnCollations = true;
