@@ -28,7 +28,8 @@ service may replace them. An object that is not listed counts only if it is a fu
 after a grant on all of them, and after six extensions were made. We had no fork to try.
 
 **Cost.** All reads leave the sites while a built-in object differs. Only `tidemark.queries` says so, and not `status`. On a fork, or a version after 18, a grant on a function whose definition is not the listed one counts as a change, for good.
-Each seal also hashes the built-in casts. A new version needs a new list, which `BuiltInsTest.makeTheList` writes.
+A tester of the sites found two changes that count though they may alter no query: making the cast from `int` to `bool` an assignment cast, and `SECURITY DEFINER` on `pg_get_userbyid`.
+A database that hides `pg_aggregate` from home's role is not followed until that is granted, as `postgres check`, `status` and the changelog say. Each seal also hashes the built-in casts. A new version needs a new list, which `BuiltInsTest.makeTheList` writes.
 
 **Still open.** An `UPDATE` by hand of `pg_proc`, `pg_type`, `pg_operator` or `pg_cast` is noticed. One of another catalog, such as `pg_aggregate` or `pg_amop`, is not, and nor is a deleted row. That would take hashing those catalogs at every seal, and we did not try it.
 
