@@ -20,3 +20,8 @@ Refusing whatever has waited 3.5 s would also have kept the bound, but would fai
 **Cost.** For a statement that is sent after 3.85 s or more, home's word has 0.45 s to arrive, where it had a second. A read that follows a late answer may wait for the log itself.
 
 **Tests.** `TunnelTest.aStreamThatOpensAtTheLastMomentEndsInTimeUnlessHomeRunsItsStatement` and `CatchUpTest`. The seeds are not kept as tests, since any change of the code gives a seed another run.
+
+**What is left.** With these fixes and [that of the tokens](bug-token-died-with-its-home-node.md), seeds 1 to 10,000 passed. Of seeds 10,001 to 17,000 on `5ab28c00`, one failed. In seed 14854 a write waited 2.8 s for a connection
+through two restarts of PostgreSQL. It had one when home heard that it was overdue, so home vouched for it. PostgreSQL ran it at 3.8 s, and the link was cut at its commit. That is the known issue of
+[a failure while a statement is running after 3.5 s](bug-checker-allowed-late-answers.md#why-5-s-cannot-hold-for-a-statement-that-was-running), which the simulator does not excuse.
+Home had vouched 0.15 s before the statement started, while it still held it back. Counting that as a stall should end this seed in time, but not one whose cut comes a moment later, so we did not try it.
