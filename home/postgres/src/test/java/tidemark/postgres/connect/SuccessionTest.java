@@ -18,6 +18,7 @@ import tidemark.postgres.connect.PostgresUrl.Host;
 import tidemark.postgres.connect.Succession.Primary;
 import tidemark.postgres.connect.Succession.Reign;
 import tidemark.postgres.connect.Succession.Role;
+import tidemark.testkit.KnownBug;
 
 /** Which host is used after what a watch has seen. Nothing is dialled. */
 class SuccessionTest {
@@ -174,6 +175,21 @@ class SuccessionTest {
     file.learn(stale);
     see(A, "a", 1, 2);
     assertUsed(B);
+  }
+
+  @Test
+  @KnownBug(failsWith = "the undone promotion counts again")
+  void aHomeNodeThatMissedTheWayBackBringsNoOldFailoverWithIt() throws IOException {
+    see(A, "a", 1, 1);
+    see(B, "b", 1, 2);
+    String undone = file.text();
+    Files.writeString(folder.resolve("TIMELINES"), "");
+    restart();
+    see(A, "a", 1, 1);
+    succession.onLook(B, Role.STANDBY);
+    succession.trustOwnLooks();
+    file.learn(undone);
+    assertTrue(succession.allows(A), "the undone promotion counts again");
   }
 
   @Test

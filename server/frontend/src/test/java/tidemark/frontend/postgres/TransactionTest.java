@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -35,6 +36,17 @@ class TransactionTest extends WireTest {
     client.ask(WRITE);
     backend.releaseAll(client::receive);
     assertEquals(homeMicros, backend.writes.getFirst().steps().getFirst().call().nowMicros());
+  }
+
+  /** Home would answer the second write with the outcome of the first, and never run it. */
+  @Test
+  void twoRunsFromOneSnapshotOfMemoryShareNoTransactionId() {
+    for (int id = 4; id < 6; id++) {
+      Wire.connect(port(1, 1L << 30, new SplittableRandom(7)))
+          .ask("INSERT INTO hotels VALUES (" + id + ", 'Plaza')");
+      nowNanos++;
+    }
+    assertEquals(2, backend.writes.stream().map(Write::transaction).distinct().count());
   }
 
   @Test

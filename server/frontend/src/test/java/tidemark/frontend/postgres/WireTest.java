@@ -17,8 +17,12 @@ abstract class WireTest {
   final Wire client = Wire.connect(port);
 
   final SqlPort port(int maxConnections, long maxBytes) {
+    return port(maxConnections, maxBytes, new SplittableRandom());
+  }
+
+  final SqlPort port(int maxConnections, long maxBytes, SplittableRandom random) {
     return new SqlPort(
-        new Sessions(backend, () -> nowNanos, () -> 1, new SplittableRandom()),
+        new Sessions(backend, () -> nowNanos, () -> 1, random),
         new Clients(maxConnections, maxBytes, Metrics.NONE),
         null);
   }

@@ -72,8 +72,11 @@ public final class Sessions extends LoopShare {
     return nanoTime.getAsLong();
   }
 
-  /** As unlikely to repeat as a random id, and far cheaper to make. */
+  /**
+   * As unlikely to repeat as a random id, and far cheaper to make. The counter alone would repeat
+   * in a node that is resumed from a snapshot of its memory.
+   */
   UUID newTransactionId() {
-    return new UUID(nodeId, nextTransaction++);
+    return new UUID(nodeId + nowNanos(), nextTransaction++);
   }
 }
