@@ -38,6 +38,16 @@ class TransactionTest extends WireTest {
     assertEquals(homeMicros, backend.writes.getFirst().steps().getFirst().call().nowMicros());
   }
 
+  @Test
+  void soDoesOneThatGoesHomeWithARead() {
+    long homeMicros = backend.nowMicros();
+    backend.frozenMicros = 5_000_000;
+    client.ask("SELECT 1; " + READ + "; " + WRITE);
+    backend.releaseAll(client::receive);
+    assertEquals("2:COMMIT", backend.parts());
+    assertEquals(homeMicros, backend.writes.getFirst().steps().getLast().call().nowMicros());
+  }
+
   /** Home would answer the second write with the outcome of the first, and never run it. */
   @Test
   void twoRunsFromOneSnapshotOfMemoryShareNoTransactionId() {
@@ -55,7 +65,11 @@ class TransactionTest extends WireTest {
     backend.cutOff = true;
     assertEquals("E(53000) Z(I)", client.ask(WRITE));
     assertEquals("E(72000) Z(I)", client.ask("SELECT now()"));
+    assertEquals("E(72000) Z(I)", client.ask("SELECT now() FROM hotels"));
+    assertEquals("E(72000) Z(I)", client.ask(READ + "; " + WRITE));
     assertEquals("C(BEGIN) C(COMMIT) Z(I)", client.ask("BEGIN; COMMIT"));
+    assertEquals("Ritz", client.value(READ));
+    assertEquals("1", client.value("SELECT 1"));
     assertEquals("", backend.parts());
   }
 

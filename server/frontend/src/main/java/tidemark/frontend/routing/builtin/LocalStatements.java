@@ -84,10 +84,11 @@ final class LocalStatements {
 
   private static @Nullable Answer select(Execution execution, StatementContext scope) {
     Query query = (Query) execution.prepared.plan();
+    long nowMicros = !query.isVolatile() && scope.lacksTime() ? 0 : scope.nowMicros();
     try {
       return Answer.selected(
           execution.prepared.columns(),
-          query.executeInSession(execution.call(scope.nowMicros()), scope.parameters));
+          query.executeInSession(execution.call(nowMicros), scope.parameters));
     } catch (SqlException error) {
       if (!error.is(SqlState.PROGRAM_LIMIT_EXCEEDED) || query.usesSession()) {
         throw error;

@@ -23,6 +23,7 @@ import tidemark.origin.WriteOutcome;
 import tidemark.results.Source;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
+import tidemark.sql.plan.Query;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -123,7 +124,7 @@ final class StatementRunner {
     SentCommand command = execution.prepared.command;
     scope.requireUsable(command);
     parameters.raiseToken(command.parsed().token());
-    if (!hasTime(execution.prepared)) {
+    if ((timeWait != null || mayUseTime(execution)) && !hasTime(execution.prepared)) {
       return null;
     }
     if (execution.prepared.access != SentCommand.Access.NONE) {
@@ -140,14 +141,22 @@ final class StatementRunner {
     };
   }
 
-  /** False while a statement that may fix its transaction's time waits for home's. */
+  private static boolean mayUseTime(Execution execution) {
+    Prepared prepared = execution.prepared;
+    if (prepared.access == SentCommand.Access.WRITE || prepared.command.systemQuery() != null) {
+      return true;
+    }
+    return prepared.command.plannable() != null
+        && prepared.command.view() == null
+        && (execution.needsBinding
+            || execution.statement() instanceof Statement.Explain
+            || ((Query) prepared.plan()).isVolatile());
+  }
+
+  /** False while the transaction waits for home's time. */
   private boolean hasTime(Prepared prepared) {
     if (timeWait == null) {
-      boolean mayNeedIt =
-          prepared.access != SentCommand.Access.NONE
-              || prepared.command.plannable() != null
-              || prepared.command.systemQuery() != null;
-      if (!mayNeedIt || !scope.lacksTime()) {
+      if (!scope.lacksTime()) {
         return true;
       }
       timeWait = new Pending<>();
@@ -334,6 +343,9 @@ final class StatementRunner {
         if (home == null && !batch.writes && !mayWriteAfterAll(batch)) {
           readAlone(batch);
           return reader.read(execution, script);
+        }
+        if (!hasTime(execution.prepared)) {
+          return null;
         }
         split = home == null && batch.stopsBeforeFailure() ? batch : null;
         send(batch);
