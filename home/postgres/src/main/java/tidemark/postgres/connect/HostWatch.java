@@ -136,6 +136,7 @@ public final class HostWatch implements AutoCloseable {
     try {
       while (true) {
         boolean isLetIn = false;
+        boolean wasStandby = false;
         try (Link link = Link.openUnguarded(url, host)) {
           isLetIn = true;
           long system = system(link);
@@ -161,6 +162,7 @@ public final class HostWatch implements AutoCloseable {
               }
             }
             isNew = false;
+            wasStandby = timeline == 0;
             standby.endLook(timeline == 0);
             noteLook(isFirst);
             if (timeline == 0 && url.machine().nowNanos() - choreNanos > CHORE_PERIOD.toNanos()) {
@@ -185,6 +187,10 @@ public final class HostWatch implements AutoCloseable {
             url.succession().onRefused(host, Link.describe(e));
           } else {
             url.succession().onLook(host, null);
+            if (wasStandby) {
+              // A lost connection does not show that it is down, so replies wait for a new one.
+              continue;
+            }
           }
           standby.endLook(false);
           noteLook(isFirst);

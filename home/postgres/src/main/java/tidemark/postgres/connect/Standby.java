@@ -49,9 +49,15 @@ final class Standby {
     }
   }
 
+  /** One that has not ended goes on in this one. */
   synchronized void beginLook() {
+    if (isLooking) {
+      CompletableFuture<Boolean> unfinished = thisLook;
+      var _ = nextLook.thenAccept(unfinished::complete);
+    } else {
+      beganNanos = machine.nowNanos();
+    }
     isLooking = true;
-    beganNanos = machine.nowNanos();
     thisLook = nextLook;
     nextLook = new CompletableFuture<>();
     asked = new CompletableFuture<>();

@@ -72,6 +72,34 @@ class FormerPrimaryTest extends MirrorTest {
   }
 
   @Test
+  void isNotConfirmedBetweenTwoConnectionsToAStandby() throws Exception {
+    discardServerAfterwards();
+    Postgres standby = closing(server.startStandby());
+    PostgresUrl url = url(standby);
+    closing(new HostWatch(url));
+    Client superuser = closing(new Client(standby.port(), "postgres", "tidemark"));
+    Files.writeString(standby.data().resolve("pg_hba.conf"), "host all all 127.0.0.1/32 reject\n");
+    superuser.run("SELECT pg_reload_conf()");
+    Wait.until("the new rules", () -> isTurnedAway(url));
+    url.succession().confirm(url.hosts().getFirst()).get();
+
+    long cutNanos = System.nanoTime();
+    superuser.run(
+        "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE usename = 'app'");
+    boolean isConfirmed = url.succession().confirm(url.hosts().getFirst()).get();
+    // A standby that takes a second to answer counts as out of reach.
+    assertTrue(!isConfirmed || System.nanoTime() - cutNanos > 900_000_000, "it was not asked");
+  }
+
+  private static boolean isTurnedAway(PostgresUrl url) {
+    try (Link _ = Link.openUnguarded(url, url.hosts().getLast())) {
+      return false;
+    } catch (SQLException refusal) {
+      return true;
+    }
+  }
+
+  @Test
   void isLeftOnceAStandbyTurnsUsAway() throws Exception {
     discardServerAfterwards();
     Postgres standby = closing(server.startStandby());
