@@ -23,6 +23,9 @@ which protects the caches that are down as well.
 
 **The slot.** One that is beyond the store's last seal shows that a later store has existed, so a new history starts.
 
+**Transaction ids.** They were a node's random number and a counter, which a resumed node would use again. By reading, home would then answer a new write with the outcome of one from the last 15 s, and never run it.
+The ids now take in the clock. `TransactionTest.twoRunsFromOneSnapshotOfMemoryShareNoTransactionId` failed before.
+
 | option | why not |
 |---|---|
 | Drop a cache after any silence | Every cut and restart would leave a site cold. |
