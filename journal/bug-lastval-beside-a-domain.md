@@ -6,8 +6,8 @@
 
 **Cause.** Home [plants the value](bug-lastval-in-a-full-pool.md) only for a statement that advances no sequence. A domain's code counts for every statement, so each seemed to.
 
-**Fix.** Where even an empty `SELECT` may advance a sequence, that is no reason not to plant. Planting is right for any statement, and only costs. I left the catalog's graph alone, since to tie a default to the tables that use its domain could miss a use.
+**Fix.** A statement that writes no table is now judged by what it names alone. I left the rest of the catalog's graph as it was, since to tie a default to the tables that use its domain could miss a use.
 
-**Cost.** In such a database, an insert that is sent together with `lastval()` just after a change of connections also costs a new connection.
+I first planted for every statement in such a database, taking the cost to be a connection. A tester showed that an insert sent together with `lastval()` then lost that connection, and with it its `currval()`.
 
 **Test.** `CarriedStateTest.itOutlastsOneWhereAnyStatementMayDrawAnId`.

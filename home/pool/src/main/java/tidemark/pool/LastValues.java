@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.pool.effects.CatalogGraph;
+import tidemark.pool.effects.Code;
 import tidemark.pool.effects.Effect;
 import tidemark.pool.effects.Reach;
 
@@ -159,11 +161,17 @@ final class LastValues {
     if (!opener.spells("lastval")) {
       return false;
     }
+    CatalogGraph graph = pool.watchOf(connection).graph();
     Reach reach = new Reach();
-    opener.texts().forEach(sql -> reach.add(reachOf(connection, sql)));
-    // A domain's default counts for every statement, and so says nothing of this one.
-    return reach.has(Effect.RECALLS_SEQUENCES)
-        && (!mayChangeIt(reach) || mayChangeIt(reachOf(connection, "SELECT")));
+    Reach named = new Reach();
+    for (String sql : opener.texts()) {
+      Code code = pool.statements.read(sql, true, true).code();
+      reach.add(graph.reachOf(code));
+      named.add(graph.namedReachOf(code));
+    }
+    // A domain's default counts for every statement, but only a write runs it.
+    boolean onlyReads = Set.of().equals(named.written());
+    return reach.has(Effect.RECALLS_SEQUENCES) && !mayChangeIt(onlyReads ? named : reach);
   }
 
   /** An event trigger must not fire, and a login whose token has expired gets no new connection. */

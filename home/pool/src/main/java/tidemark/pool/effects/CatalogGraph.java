@@ -175,10 +175,19 @@ public final class CatalogGraph {
   }
 
   public Reach reachOf(Code code) {
+    return reachOf(code, anywhere);
+  }
+
+  /** Leaves out what any statement may run, by an operator, a cast or a domain. */
+  public Reach namedReachOf(Code code) {
+    return reachOf(code, new Reach());
+  }
+
+  private Reach reachOf(Code code, Reach unnamed) {
     Reach reach = new Reach();
     reach.addOwn(code);
     forEachName(code, name -> addReach(name, reach));
-    reach.add(anywhere);
+    reach.add(unnamed);
     if (reach.has(Effect.NAMES_ANY_RELATION)) {
       reach.add(reaches.computeIfAbsent(new Name(Use.WRITE, Code.ANY_NAME), _ -> ofAllRelations()));
     }

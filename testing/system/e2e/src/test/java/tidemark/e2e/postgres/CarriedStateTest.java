@@ -466,14 +466,22 @@ class CarriedStateTest {
   @Test
   void itOutlastsOneWhereAnyStatementMayDrawAnId() throws Exception {
     fronted.direct("CREATE DOMAIN drawn AS bigint DEFAULT nextval('item_id_seq')");
+    fronted.direct("CREATE TABLE ticket (id drawn); GRANT ALL ON ticket TO PUBLIC");
     try (RawClient client = connect()) {
       String id = ask(client, INSERT);
       for (int i = 0; i < 2; i++) {
         takeConnection();
         assertEquals(id, ask(client, "SELECT lastval()"));
       }
+      for (String table : List.of("item", "ticket")) {
+        takeConnection();
+        runEach(client, "INSERT INTO %s DEFAULT VALUES; SELECT lastval()".formatted(table));
+        assertEquals(
+            fronted.direct("SELECT last_value FROM item_id_seq"),
+            ask(client, "SELECT currval('item_id_seq')"));
+      }
     } finally {
-      fronted.direct("DROP DOMAIN drawn");
+      fronted.direct("DROP TABLE ticket; DROP DOMAIN drawn");
       takeConnection();
     }
   }
