@@ -10,4 +10,9 @@
 
 **Cost.** With such a trigger, each session that passes anything through takes a connection of its own. That goes for all roles, since the graph does not know which branch the trigger took.
 
+A tester's fifth session on a pool of 4 so got `53000` for every write. A `SET` of a computed name does that too.
+
+**Still open.** Such a setting is as of the session's first statement that is passed through, since only then does it get its connection. To keep the connection of its login's try instead would take a way to hand that to the pool, which I did not attempt.
+`whatItSetsUnseenIsAsOfTheLogin` is expected to fail.
+
 **Tests.** `LoginStateTest.whatItSetsUnseenPassesToNoOtherSession` and `aSeedThatItSetsPinsTheSession`.

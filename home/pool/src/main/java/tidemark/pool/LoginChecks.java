@@ -277,22 +277,31 @@ final class LoginChecks {
     private void onFull(SqlException error) {
       Passed before = passed.get(login);
       boolean isKnown = hasPassed() && before != null && roles.spares(login.user(), before.mark);
+      // No earlier try can stand for what a login trigger would do now.
+      boolean isAsBefore = isKnown && !hasLoginTriggers(before);
       ConnectionLimit limit = exchange == null ? null : exchange.limitMet;
-      boolean hasSpared = !hasMadeRoom && !(isKnown && limit != null) && pool.spareOne(limit);
-      if (hasPassed() ? hasSpared && !isKnown : !hasMadeRoom) {
+      boolean hasSpared = !hasMadeRoom && !(isAsBefore && limit != null) && pool.spareOne(limit);
+      if (hasPassed() ? hasSpared && !isAsBefore : !hasMadeRoom) {
         hasMadeRoom = true;
         pool.scheduler.schedule(ROOM_NANOS, this::start);
       } else if (!hasPassed()) {
         finish(Note.Refused.of(error));
-      } else if (before != null && isKnown) {
+      } else if (before != null && isAsBefore) {
         // Our own connections may be what fills the role's limit.
         admit(before.profile, before.server);
+      } else if (isKnown) {
+        finish(noNewSessions(error));
       } else {
         // PostgreSQL checks the right to connect after the limit, so only the catalog can tell.
         pool.retire(login);
         finish(
             pool.isMirrored(login) && hasRight() ? noNewSessions(error) : Note.Refused.of(error));
       }
+    }
+
+    private boolean hasLoginTriggers(@Nullable Passed before) {
+      return (before != null && before.profile.hasLoginTriggers())
+          || (pool.isMirrored(login) && pool.watches.mirrored.graph().hasLoginTriggers());
     }
 
     private void onRefused(SqlException error) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** A session starts with what PostgreSQL would give it. */
@@ -235,6 +236,65 @@ class LoginStateTest {
       fronted.direct("UPDATE preference SET value = '%s'".formatted(theme));
       assertEquals(theme, askOnce(fronted.port(Fronted.FAR), "SHOW app.theme", role));
     }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <early> but was: <late>")
+  void whatItSetsUnseenIsAsOfTheLogin() throws Exception {
+    greet("slow", "PERFORM set_config(name, value, false) FROM public.mood");
+    fronted.direct(
+        "CREATE TABLE mood AS SELECT 'app.mood' AS name, 'early' AS value; GRANT SELECT ON mood TO PUBLIC");
+    try (RawClient client = connect("slow")) {
+      fronted.direct("UPDATE mood SET value = 'late'");
+      assertEquals("early", ask(client, "SHOW app.mood"));
+    }
+  }
+
+  @Test
+  void atItsRolesLimitNobodyGetsInWithoutIt() throws Exception {
+    greet("limited", "PERFORM set_config('app.tenant', tenant, false) FROM public.shift");
+    fronted.direct("CREATE TABLE shift AS SELECT 'a' AS tenant; GRANT SELECT ON shift TO PUBLIC");
+    fronted.direct("ALTER ROLE limited CONNECTION LIMIT 4");
+    String tenant = "SELECT current_setting('app.tenant')" + ELSEWHERE;
+    List<RawClient> others = new ArrayList<>();
+    try (RawClient first = connect("limited")) {
+      assertEquals("a", ask(first, "BEGIN; " + tenant));
+      while (others.size() < 3) {
+        others.add(connectOnceThereIsRoom(fronted.server().port()));
+      }
+      fronted.direct("UPDATE shift SET tenant = 'b'");
+      IOException refusal = assertThrows(IOException.class, () -> connect("limited").close());
+      assertTrue(isFull(refusal), refusal.toString());
+      assertEquals("", ask(first, "COMMIT"));
+
+      // The pool gives up its idle connection.
+      try (RawClient second = connectOnceThereIsRoom(fronted.port(Fronted.FAR))) {
+        assertEquals("b", ask(second, "SHOW app.tenant"));
+      }
+      assertEquals("a", ask(first, "SHOW app.tenant"));
+    } finally {
+      for (RawClient other : others) {
+        other.close();
+      }
+    }
+  }
+
+  /** The backend of an earlier try may take a moment to leave. */
+  private static RawClient connectOnceThereIsRoom(int port) throws Exception {
+    for (int left = 50; ; left--) {
+      try {
+        return new RawClient(port, "limited");
+      } catch (IOException refusal) {
+        if (left == 0 || !isFull(refusal)) {
+          throw refusal;
+        }
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private static boolean isFull(IOException refusal) {
+    return String.valueOf(refusal.getMessage()).startsWith("53300");
   }
 
   @Test
