@@ -89,7 +89,7 @@ public final class Succession {
   private boolean isStarting;
   private final Map<Host, Primary> firstLooks = new LinkedHashMap<>();
 
-  /** Primaries that were found together with the slot, and that nothing tells apart. */
+  /** Primaries that were found together, and that nothing tells apart. */
   private final Set<Host> twins = new LinkedHashSet<>();
 
   private volatile String reachedServer = "";
@@ -245,7 +245,7 @@ public final class Succession {
   /** Why a primary that runs is not used; null if there is no such one. */
   public synchronized @Nullable String objection() {
     if (twins.stream().anyMatch(this::isTwin)) {
-      return "%s were all primaries with Tidemark's slot as home started, so one is a copy. Make that a standby, or restart home with a URL that does not list it"
+      return "%s were all primaries as home started, so one is a copy. Make that a standby, or restart home with a URL that does not list it"
           .formatted(twins);
     }
     String why = null;
@@ -386,6 +386,9 @@ public final class Succession {
           List<Host> claimants = firstLooks.keySet().stream().filter(this::hasClaim).toList();
           boolean hasIncumbent = claimants.stream().anyMatch(this::isIncumbent);
           claimants.stream().filter(host -> isIncumbent(host) == hasIncumbent).forEach(twins::add);
+          if (!claimants.isEmpty()) {
+            firstLooks.keySet().stream().filter(this::seemsToReignStill).forEach(twins::add);
+          }
           watched.putAll(firstLooks);
           if (twins.stream().noneMatch(this::isTwin)) {
             twins.clear();
@@ -403,9 +406,17 @@ public final class Succession {
   }
 
   private boolean hasClaim(Host host) {
+    return firstLook(host).hasSlot && isUnsurpassed(host);
+  }
+
+  /** Without the slot, it may be the real one from which that was dropped, or a base backup. */
+  private boolean seemsToReignStill(Host host) {
+    return firstLook(host).reign.equals(reigns.get(host)) && isUnsurpassed(host);
+  }
+
+  private boolean isUnsurpassed(Host host) {
     Primary own = firstLook(host);
-    return own.hasSlot
-        && !successors.containsKey(host)
+    return !successors.containsKey(host)
         && !isFollowed(own.reign)
         && firstLooks.values().stream().noneMatch(other -> other.reign.follows(own.reign));
   }

@@ -125,6 +125,37 @@ class SuccessionTest {
     assertUsed(A);
   }
 
+  private void restartAndSeeTheSlotOnlyOnB(long timelineOfA, long timelineOfB) throws IOException {
+    restart();
+    succession.beginFirstLooks();
+    see(A, "a", 1, timelineOfA);
+    seeWithSlot(B, "b", 1, timelineOfB);
+    succession.endFirstLooks();
+    seeWithSlot(B, "b", 1, timelineOfB);
+    see(A, "a", 1, timelineOfA);
+  }
+
+  @Test
+  void soItDoesIfTheOneThatItKnowsHasLostItsSlot() throws IOException {
+    seeWithSlot(A, "a", 1, 1);
+    for (int starts = 0; starts < 2; starts++) {
+      restartAndSeeTheSlotOnlyOnB(1, 1);
+      assertFalse(succession.allows(A) || succession.allows(B));
+    }
+    succession.onLook(B, Role.STANDBY);
+    see(A, "a", 1, 1);
+    assertUsed(A);
+  }
+
+  /** With the later timeline too, the former primary has been rewound. */
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void butNotIfTheOtherHasBeenPromoted(long timelineOfA) throws IOException {
+    seeWithSlot(A, "a", 1, 1);
+    restartAndSeeTheSlotOnlyOnB(timelineOfA, 2);
+    assertUsed(B);
+  }
+
   @Test
   void aLaterTimelineStillDecidesBetweenThem() throws IOException {
     restartAndSeeACopyFirst(2);
