@@ -10,6 +10,9 @@ it for good. A confirmed row was gone, and 10 of 10 later inserts never reached 
 **Fix.** Home judges no primary until it has asked every host, or for 3 s. It then takes the one that `TIMELINES` names first, which sets the copy aside. If two servers have the slot, and neither that file nor their timelines tell them apart,
 it uses neither and says why. That is the case when the copy is the first standby to be added to the URL. One of them going down settles nothing, since it may be the real one.
 
+At first both twins were recorded in `TIMELINES`. A tester showed that the copy then kept its right after it had been mended, so that a later base backup at its address took over. A twin is now not recorded, which
+`aCopyThatWasMendedKeepsNoRightToTakeOver` shows.
+
 We thought of choosing the slot that has got further. But a restarted server's slot falls back to what was last saved, so that is no proof.
 
 **Cost.** With such twins, statements fail until one is a standby, or home is restarted without it.

@@ -448,7 +448,8 @@ public final class Succession {
     boolean isPromoted = roles.put(host, Role.PRIMARY) == Role.STANDBY;
     Host successor = successors.get(host);
     if (!found.reign.equals(reigns.get(host))) {
-      if (isPromoted || mayBegin(host, found)) {
+      // A twin's reign would outlast the doubt, and let any later copy at its address in.
+      if (isPromoted || (!isTwin(host) && mayBegin(host, found))) {
         begin(host, isPromoted);
       }
     } else if (successor != null && isSameServer(host, successor) && isIncumbent(successor)) {

@@ -156,6 +156,21 @@ class SuccessionTest {
     assertUsed(B);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aCopyThatWasMendedKeepsNoRightToTakeOver(boolean whileHomeIsDown) throws IOException {
+    restartAndSeeACopyFirst(1);
+    if (whileHomeIsDown) {
+      restart();
+    }
+    succession.onLook(B, Role.STANDBY);
+    seeWithSlot(A, "a", 1, 1);
+    succession.onLook(B, null);
+    succession.onLook(A, null);
+    see(B, "base backup", 1, 1);
+    assertUsed(A);
+  }
+
   @Test
   void aLaterTimelineStillDecidesBetweenThem() throws IOException {
     restartAndSeeACopyFirst(2);
