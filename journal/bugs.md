@@ -10,6 +10,7 @@ among [the known issues](../README.md#known-issues).
 - [`idle_session_timeout` ended a session that was never idle](bug-idle-timeout-of-a-resting-connection.md)
 - [`lastval()` failed once a full pool had handed its connection on](bug-lastval-in-a-full-pool.md)
 - [`lastval()` gave the id of an earlier insert](bug-lastval-of-an-earlier-insert.md)
+- [`lastval()` gave the id that a login trigger had drawn](bug-the-id-of-a-login-trigger.md)
 - [`now()` was earlier than `statement_timestamp()` in a lone query](bug-now-before-its-statement.md)
 - [`pg_restore --clean` failed while home ran](bug-restore-meets-the-publication.md)
 - [`postgres check` passed where `setup` failed, and a superuser's `setup` shut home out](bug-check-passed-and-setup-failed.md)
@@ -18,6 +19,7 @@ among [the known issues](../README.md#known-issues).
 - [`SELECT 1` succeeded in a session whose lock had gone to another](bug-ping-of-a-lost-lock.md)
 - [`SHOW tidemark.token` gave the token from before its group](bug-shown-token.md)
 - [`statement_timeout` did not count the wait for a connection](bug-timeout-in-the-queue.md)
+- [`status` said that nothing was wrong while a certificate had expired](bug-status-and-an-expired-certificate.md)
 - [A `COPY` with one row in each message filled the cache, and was closed](bug-copy-of-short-messages.md)
 - [A `REPEATABLE READ` transaction did not keep its snapshot](bug-snapshot-in-site.md)
 - [A bare WAL position read stale after a restore](bug-bare-position.md)
@@ -27,6 +29,7 @@ among [the known issues](../README.md#known-issues).
 - [A burst of notifications stalled other sessions' results](bug-burst-of-notifications.md)
 - [A cache that had been stopped was no witness of set-back folders](bug-stopped-cache-no-witness.md)
 - [A cache that started while the mirror could not follow passed nothing through](bug-cache-that-cannot-join.md)
+- [A cache was ready while it could pass nothing through](bug-ready-behind-waiting-homes.md)
 - [A cache's first bulk update got reads refused](bug-first-bulk-update-refused-reads.md)
 - [A cache's key opens more than the manual said](bug-what-a-key-opens.md)
 - [A cancelled write ran on, and committed](bug-lost-cancels.md)
@@ -37,23 +40,31 @@ among [the known issues](../README.md#known-issues).
 - [A cold site fails reads, and caches that come or go stall theirs](bug-cold-site-fails-reads.md)
 - [A commit that the site could not see got `08006`](bug-hidden-commit.md)
 - [A committed statement got the refusal of the one behind it](bug-refusal-of-the-next-group.md)
+- [A copy of the primary took over by answering first](bug-copy-answered-first.md)
+- [A copy replaced a running primary whose slot had been dropped](bug-copy-beside-a-primary-without-its-slot.md)
 - [A copy that ran as a primary took over with no promotion](bug-copy-took-over.md)
 - [A custom setting became empty where it should have been reset](bug-custom-setting-reset-to-empty.md)
 - [A cut inside a pipeline lost a confirmed setting or lock in silence](bug-state-lost-inside-a-pipeline.md)
 - [A damaged head kept a cache from ever starting](bug-damaged-disk-head.md)
 - [A damaged snapshot made a replacement fail in a loop](bug-damaged-snapshot.md)
 - [A direct writer's token crashed the Node helper, and no helper took one](bug-helpers-and-positions.md)
+- [A domain's default kept `lastval()` from being carried](bug-lastval-beside-a-domain.md)
 - [A first copy never ended while a small partition kept changing](bug-first-copy-never-ended.md)
 - [A function that runs any text ended its sessions](bug-function-that-runs-any-text.md)
 - [A function that was called as a field was not followed](bug-function-as-field.md)
 - [A good token got `22023` after a synchronous failover](bug-good-token-after-failover.md)
+- [A good token got `22023` if its home node died between two failovers](bug-token-died-with-its-home-node.md)
 - [A helper turned a saved write into an error](bug-helper-fails-a-saved-write.md)
+- [A hidden `pg_class` pinned sessions for good, or kept them out](bug-more-hidden-catalogs.md)
 - [A hidden catalog kept roles out, or made their writes look lost](bug-hidden-catalogs.md)
 - [A home node died on a folder from which no program may run](bug-noexec-data-dir.md)
+- [A home node that had missed the way back stopped the others](bug-way-back-missed.md)
 - [A home node that had missed two restarts gave too low a token](bug-missed-two-restarts.md)
 - [A home node that lost power held its locks for 15 minutes](bug-locks-of-a-powerless-home.md)
 - [A home node that restarted while it could not seal refused everything](bug-restart-without-a-seal.md)
 - [A home node that waited for the third took every site down](bug-waiting-node-took-the-sites.md)
+- [A home node whose election met a full disk never stood again](bug-election-never-held-again.md)
+- [A home that was resumed from a snapshot of its memory went unnoticed](bug-resumed-from-a-snapshot.md)
 - [A huge row was held whole, and one of over 1 GB was tried five times](bug-huge-rows.md)
 - [A kept answer outlived a short-lived right, policy or partition](bug-answer-outlived-what-came-and-went.md)
 - [A large commit crossed a thin link ten times and more](bug-large-commit-copies.md)
@@ -68,7 +79,9 @@ among [the known issues](../README.md#known-issues).
 - [A lost commit's token was accepted after a rebuild](bug-tokens-after-rebuild.md)
 - [A member without the owner's rights could unpublish a table](bug-unpublish-by-any-member.md)
 - [A migration doubles the stream's lag for a moment](bug-migration-doubles-a-lag.md)
+- [A mirror that has filled its disk may not start again](bug-mirror-outgrows-its-disk.md)
 - [A new lone home node refused caches that list three, and status did not say so](bug-lone-home-refuses-caches-in-silence.md)
+- [A new serial column took over the counter of one that was rolled back](bug-counter-of-a-rolled-back-sequence.md)
 - [A new session had its role's defaults of a moment ago](bug-defaults-of-a-moment-ago.md)
 - [A node read some settings as something else, with no word](bug-settings-read-as-something-else.md)
 - [A parallel `pg_dump` with a token got `40001`](bug-parallel-dump-with-a-token.md)
@@ -83,6 +96,7 @@ among [the known issues](../README.md#known-issues).
 - [A query that had begun to write got `72000`](bug-query-that-began-to-write.md)
 - [A read at a neighbouring cache missed a write that was just confirmed](bug-neighbour-had-not-heard.md)
 - [A read beside a cleared token missed its role's write](bug-cleared-token-beside-a-read.md)
+- [A read that had waited for home took over 5 s if home was lost again](bug-late-after-two-faults.md)
 - [A rejected certificate, or a replica that the URL does not list, hid a promotion](bug-hidden-promotion.md)
 - [A repair never ended while a small partition kept getting a new file](bug-repair-never-ended.md)
 - [A repair trusted the old rows, and lost a partition or missed a restore](bug-repair-trusted-old-rows.md)
@@ -108,6 +122,7 @@ among [the known issues](../README.md#known-issues).
 - [A setting in two spellings showed another tenant's rows](bug-setting-in-two-spellings.md)
 - [A setting that was set to its default followed a reload](bug-setting-equal-to-its-default.md)
 - [A setting was lost in silence if the code that made it showed no sign](bug-unread-code-without-signs.md)
+- [A short `statement_timeout` failed a statement that had finished](bug-review-under-a-short-timeout.md)
 - [A site confirmed a commit that PostgreSQL never made](bug-commit-confirmed-in-site.md)
 - [A site joined a later catalog with earlier rows](bug-catalog-ahead-of-rows.md)
 - [A site lacked the rows that were in a short-lived partition](bug-partition-that-came-and-went.md)
@@ -120,20 +135,24 @@ among [the known issues](../README.md#known-issues).
 - [A slot was left behind, to fill the disk](bug-slots-left-behind.md)
 - [A slower request put an older token back in the cookie](bug-slow-response-lowers-the-cookie.md)
 - [A stall of a second or two got reads refused](bug-short-stall-refused-reads.md)
+- [A standby counted as dead between two of the watch's connections](bug-standby-between-connections.md)
 - [A standby's address moved to a copy, which passed for a promotion](bug-moved-standby-passed-for-promoted.md)
 - [A statement for which nothing was running was excused from its 5 s](bug-stalled-statement-excused.md)
 - [A statement got `57P03`, which is the error of a login](bug-statement-got-a-logins-error.md)
 - [A steady lag of just over a second sent every read to PostgreSQL](bug-steady-lag-of-a-second.md)
 - [A superuser's `postgres setup` handed over every role's verifier](bug-verifiers-handed-over-unasked.md)
 - [A table that lost its key refused updates for the whole of an index build](bug-updates-refused-during-an-index-build.md)
+- [A table with a value that the mirror cannot hold was said to await its copy](bug-suspended-table-said-to-await-its-copy.md)
 - [A tenant that was changed under a computed name stayed the same in the site](bug-computed-name-of-a-default.md)
 - [A test of clearing a token depended on how fast it ran](bug-test-of-a-cleared-token.md)
 - [A token of over 10,000 bytes could not log in](bug-long-token-refused.md)
 - [A token was ignored once a transaction had its snapshot](bug-token-newer-than-snapshot.md)
+- [A transaction could last twice its `transaction_timeout`](bug-timeout-began-again.md)
 - [A transaction had a snapshot that the site did not know of](bug-snapshot-taken-unseen.md)
 - [A transaction that had been rolled back got `08007`](bug-doubt-after-rollback.md)
 - [A transaction that was open across a repair left a value that was never committed](bug-writer-open-across-a-repair.md)
 - [A transaction that was sent whole could get 40001](bug-whole-transaction-split.md)
+- [A transaction's `now()` is the time of its hand-over (open)](bug-transaction-begins-late.md)
 - [A transaction's own token claimed writes that its snapshot lacked](bug-own-token-beyond-snapshot.md)
 - [A TRUNCATE under a join halted a cache](bug-index-put-back.md)
 - [A type that was made just before a reading of the catalog was not watched](bug-renamed-type-unseen.md)
@@ -157,6 +176,7 @@ among [the known issues](../README.md#known-issues).
 - [An address moved to a lower timeline, or to a server that refused home, and the old server stayed in use](bug-address-moved-unnoticed.md)
 - [An address moved to a standby, and the old primary stayed in use until after the promotion](bug-address-moved-to-a-standby.md)
 - [An address moved to another server, and home used both](bug-address-moved.md)
+- [An application's name beyond ASCII was not PostgreSQL's](bug-a-name-beyond-ascii.md)
 - [An election on a full disk kept a home node from ever starting again](bug-election-on-a-full-disk.md)
 - [An enum label that was added, written and renamed unseen stayed misspelt](bug-label-renamed-unseen.md)
 - [An error reached the client ahead of its token](bug-error-ahead-of-token.md)
@@ -167,6 +187,7 @@ among [the known issues](../README.md#known-issues).
 - [An unreadable users file shut nobody out in front of PostgreSQL](bug-unreadable-users-in-front.md)
 - [An update of an unused column ended a result, in a table of over 63 columns](bug-late-columns-end-results.md)
 - [Any bug in the executor halted a cache](bug-executor-failure-halts-cache.md)
+- [At its role's connection limit, a login skipped the login trigger](bug-a-full-role-skipped-its-login-trigger.md)
 - [At the limit on connections, /healthz was closed without an answer](bug-full-node-fails-its-probes.md)
 - [Caches served a lost history after home went back](bug-home-goes-back.md)
 - [Clients that asked for their ids starved the others](bug-asking-for-ids-starved-the-pool.md)
@@ -181,12 +202,14 @@ among [the known issues](../README.md#known-issues).
 - [Home went back to a primary whose successor's timeline was no later](bug-replaced-primary-revived.md)
 - [Home wrote to the old primary for 30 s after the URL's name had moved](bug-name-kept-for-thirty-seconds.md)
 - [In the built-in database, `now()` lay before writes that a read had to reflect](bug-now-behind-home.md)
+- [In the built-in database, `now()` was old just after a freeze](bug-now-after-a-freeze.md)
 - [JDBC stored dates with day and month swapped](bug-half-a-date-style.md)
 - [Kept answers about the catalog outlived a tablespace's renaming](bug-renamed-tablespace.md)
 - [Kept answers outlived a change to a collation or a type that PostgreSQL came with](bug-altered-built-ins.md)
 - [Kept answers outlived the renaming of a table that a regclass named](bug-names-of-objects.md)
 - [Lock waiters held up writes that needed none of their locks](bug-lock-waiters-and-triggers.md)
 - [Logins waited 4 s for a home node that had fallen silent, while two others served](bug-login-waited-for-a-silent-node.md)
+- [New logins wait while many known ones are tried again](bug-new-logins-behind-known-ones.md)
 - [Nodes kept every stream that they had read](bug-streams-never-closed.md)
 - [Nodes that could not reach the leader said that they were ready](bug-misleading-readiness.md)
 - [One archived table took every table out of the sites](bug-archived-table.md)
@@ -198,7 +221,6 @@ among [the known issues](../README.md#known-issues).
 - [Ordinary names sent every call of a query to PostgreSQL](bug-ordinary-names-passed-through.md)
 - [Our statement inside a migration ran operators from the search path](bug-search-path-in-a-migration.md)
 - [pg_upgrade refuses the slot](bug-pg-upgrade-refuses-the-slot.md)
-- [PostgreSQL counts a transaction's time from its hand-over (open)](bug-transaction-begins-late.md)
 - [Prepared statements lived longer or shorter than in PostgreSQL](bug-statement-lifetimes.md)
 - [Reading the titles of wide rows halted the neighbouring cache](bug-unbounded-neighbour-replies.md)
 - [Reads that fall back, and a comparison, slow the writes](bug-comparison-starves-writes.md)
@@ -206,8 +228,10 @@ among [the known issues](../README.md#known-issues).
 - [Replicas that were each restored parted ways, and lost confirmed writes](bug-restored-replicas-part.md)
 - [Resetting a setting with an unusual name halted home](bug-unusual-name-halted-home.md)
 - [Rows left with no token while home's role could not connect](bug-rows-without-token.md)
+- [Sessions that logged in together shared one run of a login trigger](bug-one-run-of-a-login-trigger-for-many.md)
 - [Sessions whose tokens had expired were starved, or ended without need](bug-expired-tokens-starve-sessions.md)
 - [Setting a password to what it already was refused logins, and ends sessions](bug-same-password-new-salt.md)
+- [Sites misread two kinds of view](bug-misread-views.md)
 - [Six corners in which a site's value differed from PostgreSQL's](bug-corners-of-values.md)
 - [Small gaps in tokens](bug-tokens-of-held-sessions.md)
 - [State that unread code had made was lost in silence](bug-hidden-setting-lost-in-silence.md)
@@ -220,6 +244,7 @@ among [the known issues](../README.md#known-issues).
 - [The checker allowed 15 s and reported 5](bug-checker-allowed-late-answers.md)
 - [The checker placed every commit wrongly once bare positions had become safe](bug-checker-took-a-bare-position.md)
 - [The count of refused reads was wrong in both directions](bug-refused-reads-miscounted.md)
+- [The Django recipe took a connection for every request](bug-django-held-a-connection.md)
 - [The manual's advice after 08007 could apply a write twice](bug-unsafe-advice-on-unknown-outcomes.md)
 - [The mirror did not verify a server that the pool refused, and the pool refused servers that the mirror took](bug-two-sets-of-tls-rules.md)
 - [The pool's own queries waited for a safe snapshot](bug-own-queries-were-deferrable.md)
@@ -244,12 +269,16 @@ among [the known issues](../README.md#known-issues).
 - [tidemark.queries showed some values to every role](bug-values-in-the-queries-view.md)
 - [Tokens and staleness bounds were lost in statements that were passed through](bug-own-settings-passed-through.md)
 - [Two alerts took WAL positions for microseconds, and a wrong answer had none](bug-alerts-took-positions-for-times.md)
+- [Two faults of the operator's tools, after a full disk and after a restart](bug-after-a-full-disk-or-a-restart.md)
 - [Two fixes of `setup` broke restoring a dump, and gave the publication to a stranger](bug-setup-marked-and-chose-wrongly.md)
+- [Two recipes lost the token away from the request's own thread or fiber](bug-recipes-off-the-requests-thread.md)
 - [Two rights that a pooled session did not have as PostgreSQL gives them](bug-rights-that-the-pool-cannot-mirror.md)
 - [Two small faults that came with other fixes](bug-lock-and-idle-cancel.md)
 - [What a login trigger had made passed to other sessions](bug-what-a-login-trigger-made.md)
+- [What a login trigger had set unseen passed to other sessions](bug-what-a-login-trigger-hid.md)
 - [Where the built-in database differs from PostgreSQL](bug-built-in-differences.md)
 - [While the mirror could not follow a restarted server, replies were slow and one token failed](bug-server-that-is-not-followed.md)
 - [With a helper, an application missed writes that it saw without one](bug-helpers-worse-than-none.md)
 - [With many roles or policies, each temporary table delayed the seals](bug-temporary-tables-and-many-roles.md)
+- [Without a locale, `--exclude bücher` excluded nothing](bug-arguments-without-a-locale.md)
 - [Writes and settings that the pool's scan did not see](bug-unseen-writes-and-settings.md)
