@@ -111,6 +111,19 @@ class SuccessionTest {
   }
 
   @Test
+  @KnownBug(failsWith = "the copy has taken over")
+  void norDoesOneWhosePrimaryAnswersOnlyAfterTheFirstLooks() throws IOException {
+    seeWithSlot(A, "a", 1, 1);
+    restart();
+    succession.beginFirstLooks();
+    seeWithSlot(B, "b", 1, 1);
+    succession.endFirstLooks();
+    seeWithSlot(B, "b", 1, 1);
+    seeWithSlot(A, "a", 1, 1);
+    assertFalse(succession.allows(B), "the copy has taken over");
+  }
+
+  @Test
   void ifHomeKnowsNeitherItUsesNoneUntilOneIsAStandby() throws IOException {
     for (int starts = 0; starts < 2; starts++) {
       restartAndSeeACopyFirst(1);
