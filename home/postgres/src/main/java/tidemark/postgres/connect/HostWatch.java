@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.postgres.connect.PostgresUrl.Host;
-import tidemark.postgres.connect.Succession.Primary;
-import tidemark.postgres.connect.Succession.Reign;
+import tidemark.postgres.connect.PrimaryChoice.Primary;
+import tidemark.postgres.connect.PrimaryChoice.Reign;
 
 /**
- * Keeps a URL's {@link Succession} current, over a connection to each of its hosts if it has
+ * Keeps a URL's {@link PrimaryChoice} current, over a connection to each of its hosts if it has
  * several, and by a new one every second.
  */
 public final class HostWatch implements AutoCloseable {
@@ -156,7 +156,7 @@ public final class HostWatch implements AutoCloseable {
               Reign reign = new Reign(system, timeline);
               url.succession().onPrimary(host, new Primary(server, reign, look.hasSlot));
             } else {
-              url.succession().onLook(host, Succession.Role.STANDBY);
+              url.succession().onLook(host, PrimaryChoice.Role.STANDBY);
               if (isNew) {
                 url.succession().onStandbyDialled(host);
               }

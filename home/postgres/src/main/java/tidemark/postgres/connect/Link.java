@@ -172,7 +172,8 @@ public final class Link implements AutoCloseable {
       Map.Entry<String, Long> found = startAndTimeline();
       if (found.getValue() != 0) {
         primary = found.getKey();
-        Succession.Reign reign = new Succession.Reign(HostWatch.system(this), found.getValue());
+        PrimaryChoice.Reign reign =
+            new PrimaryChoice.Reign(HostWatch.system(this), found.getValue());
         url.succession().onDialled(host, primary, reign, url.machine().nowNanos());
       } else {
         url.succession().onStandbyDialled(host);

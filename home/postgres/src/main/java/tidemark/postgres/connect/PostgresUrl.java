@@ -30,7 +30,7 @@ public record PostgresUrl(
     String user,
     @Nullable String password,
     Map<String, String> parameters,
-    Succession succession,
+    PrimaryChoice succession,
     Machine machine) {
   /** An IPv6 address keeps its brackets. */
   public record Host(String name, int port) {
@@ -100,7 +100,7 @@ public record PostgresUrl(
     String database = take(given, "dbname", user);
     String password = given.remove("password");
     return new PostgresUrl(
-        hosts, database, user, password, Map.copyOf(given), new Succession(), new RealMachine());
+        hosts, database, user, password, Map.copyOf(given), new PrimaryChoice(), new RealMachine());
   }
 
   /** Another database on the same server. */

@@ -24,7 +24,7 @@ final class Standby {
     this.timer = timer;
   }
 
-  /** Completes once the {@link Succession} has had a look that began after this call. */
+  /** Completes once the {@link PrimaryChoice} has had a look that began after this call. */
   synchronized CompletableFuture<Boolean> ask() {
     if (!isWorthAsking || isSilent()) {
       return CompletableFuture.completedFuture(false);

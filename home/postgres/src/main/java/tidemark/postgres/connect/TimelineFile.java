@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.postgres.connect.PostgresUrl.Host;
-import tidemark.postgres.connect.Succession.Past;
-import tidemark.postgres.connect.Succession.Reign;
+import tidemark.postgres.connect.PrimaryChoice.Past;
+import tidemark.postgres.connect.PrimaryChoice.Reign;
 import tidemark.store.files.DataDirectory;
 
 /**
- * Keeps a URL's {@link Succession} across restarts, so that a primary that was replaced is not used
- * again while its successor is down. Each line has a host, its system's id, its timeline, and the
- * host that has replaced it if one has.
+ * Keeps a URL's {@link PrimaryChoice} across restarts, so that a primary that was replaced is not
+ * used again while its successor is down. Each line has a host, its system's id, its timeline, and
+ * the host that has replaced it if one has.
  */
 public final class TimelineFile {
   private static final Logger LOG = LoggerFactory.getLogger(TimelineFile.class);

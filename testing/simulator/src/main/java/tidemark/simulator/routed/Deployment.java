@@ -39,7 +39,7 @@ import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Positions;
 import tidemark.postgres.connect.PostgresUrl;
-import tidemark.postgres.connect.Succession;
+import tidemark.postgres.connect.PrimaryChoice;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.postgres.mirror.MirrorSettings;
 import tidemark.simulator.Consensus;
@@ -143,13 +143,12 @@ final class Deployment {
   }
 
   private void startReplica(SimNode node) {
-    Succession succession = new Succession();
+    PrimaryChoice choice = new PrimaryChoice();
     BooleanSupplier hasRoom = () -> consensus.unapplied(node) < MAX_UNAPPLIED;
-    PostgresUrl url = url(node, succession, () -> true);
+    PostgresUrl url = url(node, choice, () -> true);
     Mirror mirror =
         new Mirror(
-            new MirrorSettings(
-                url(node, succession, hasRoom), TableFilter.ALL, setup.streamLimits()),
+            new MirrorSettings(url(node, choice, hasRoom), TableFilter.ALL, setup.streamLimits()),
             metrics);
     Upstream upstream =
         intake ->
@@ -193,7 +192,7 @@ final class Deployment {
             });
   }
 
-  private PostgresUrl url(SimNode node, Succession succession, BooleanSupplier mayRun) {
+  private PostgresUrl url(SimNode node, PrimaryChoice choice, BooleanSupplier mayRun) {
     Strands.Dialler dialler =
         (machine, address, properties) ->
             Jdbc.connect(postgres, node, machine, address, properties);
@@ -203,7 +202,7 @@ final class Deployment {
         Postgres.USER,
         null,
         Map.of("sslmode", "disable"),
-        succession,
+        choice,
         new Strands(baton, node, world.newRandom(), dialler, mayRun));
   }
 

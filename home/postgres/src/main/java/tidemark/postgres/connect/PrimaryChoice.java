@@ -33,8 +33,8 @@ import tidemark.postgres.connect.PostgresUrl.Host;
  * <p>A host's name or address may also be moved to another server, while connections to the old one
  * live on. Those are closed once a new connection has shown that. Thread-safe.
  */
-public final class Succession {
-  private static final Logger LOG = LoggerFactory.getLogger(Succession.class);
+public final class PrimaryChoice {
+  private static final Logger LOG = LoggerFactory.getLogger(PrimaryChoice.class);
 
   /** Timelines can be compared only within one system, which an upgrade replaces. */
   record Reign(long system, long timeline) {

@@ -15,18 +15,18 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.postgres.connect.PostgresUrl.Host;
-import tidemark.postgres.connect.Succession.Primary;
-import tidemark.postgres.connect.Succession.Reign;
-import tidemark.postgres.connect.Succession.Role;
+import tidemark.postgres.connect.PrimaryChoice.Primary;
+import tidemark.postgres.connect.PrimaryChoice.Reign;
+import tidemark.postgres.connect.PrimaryChoice.Role;
 import tidemark.testkit.KnownBug;
 
 /** Which host is used after what a watch has seen. Nothing is dialled. */
-class SuccessionTest {
+class PrimaryChoiceTest {
   private static final Host A = new Host("a.invalid", 5432);
   private static final Host B = new Host("b.invalid", 5432);
 
   @TempDir Path folder;
-  private Succession succession;
+  private PrimaryChoice choice;
   private TimelineFile file;
 
   @BeforeEach
@@ -34,26 +34,26 @@ class SuccessionTest {
     PostgresUrl url = PostgresUrl.parse("postgresql://app@a.invalid,b.invalid/shop", _ -> null);
     file = new TimelineFile(folder, url);
     file.keep();
-    succession = url.succession();
+    choice = url.succession();
   }
 
   private void see(Host host, String server, long system, long timeline) {
-    succession.onPrimary(host, new Primary(server, new Reign(system, timeline), false));
+    choice.onPrimary(host, new Primary(server, new Reign(system, timeline), false));
   }
 
   private void seeWithSlot(Host host, String server, long system, long timeline) {
-    succession.onPrimary(host, new Primary(server, new Reign(system, timeline), true));
+    choice.onPrimary(host, new Primary(server, new Reign(system, timeline), true));
   }
 
   private void assertUsed(Host host) {
-    assertEquals(List.of(host), List.of(A, B).stream().filter(succession::allows).toList());
+    assertEquals(List.of(host), List.of(A, B).stream().filter(choice::allows).toList());
   }
 
   @Test
   void aStandbyThatIsPromotedToTheSameTimelineReplacesThePrimaryForGood() throws IOException {
     see(A, "a", 1, 2);
-    succession.onLook(B, Role.STANDBY);
-    succession.onLook(A, null);
+    choice.onLook(B, Role.STANDBY);
+    choice.onLook(A, null);
     see(B, "b", 1, 2);
     restart();
     see(A, "a", 1, 2);
@@ -66,10 +66,10 @@ class SuccessionTest {
     // The watch has yet to notice that the first has died.
     seeWithSlot(B, "b", 1, 1);
     assertUsed(A);
-    succession.onLook(A, null);
+    choice.onLook(A, null);
     seeWithSlot(B, "b", 1, 1);
     assertUsed(B);
-    succession.onLook(B, null);
+    choice.onLook(B, null);
     seeWithSlot(A, "a again", 1, 1);
     assertUsed(A);
   }
@@ -80,25 +80,25 @@ class SuccessionTest {
       throws IOException {
     Primary copy = new Primary("b", new Reign(system, timeline), hasSlot);
     seeWithSlot(A, "a", 1, 1);
-    succession.onPrimary(B, copy);
+    choice.onPrimary(B, copy);
     assertUsed(A);
-    assertEquals(2, succession.primaries().size());
+    assertEquals(2, choice.primaries().size());
     seeWithSlot(A, "a", 1, 1);
     restart();
-    succession.onLook(A, Role.STANDBY);
-    succession.onPrimary(B, copy);
+    choice.onLook(A, Role.STANDBY);
+    choice.onPrimary(B, copy);
     assertUsed(A);
-    succession.onLook(B, Role.STANDBY);
+    choice.onLook(B, Role.STANDBY);
     see(B, "rebuilt", 1, 2);
     assertUsed(B);
   }
 
   private void restartAndSeeACopyFirst(long timelineOfA) throws IOException {
     restart();
-    succession.beginFirstLooks();
+    choice.beginFirstLooks();
     seeWithSlot(B, "b", 1, 1);
     seeWithSlot(A, "a", 1, timelineOfA);
-    succession.endFirstLooks();
+    choice.endFirstLooks();
     seeWithSlot(B, "b", 1, 1);
     seeWithSlot(A, "a", 1, timelineOfA);
   }
@@ -115,35 +115,35 @@ class SuccessionTest {
   void norDoesOneWhosePrimaryAnswersOnlyAfterTheFirstLooks() throws IOException {
     seeWithSlot(A, "a", 1, 1);
     restart();
-    succession.beginFirstLooks();
+    choice.beginFirstLooks();
     seeWithSlot(B, "b", 1, 1);
-    succession.endFirstLooks();
+    choice.endFirstLooks();
     seeWithSlot(B, "b", 1, 1);
     seeWithSlot(A, "a", 1, 1);
-    assertFalse(succession.allows(B), "the copy has taken over");
+    assertFalse(choice.allows(B), "the copy has taken over");
   }
 
   @Test
   void ifHomeKnowsNeitherItUsesNoneUntilOneIsAStandby() throws IOException {
     for (int starts = 0; starts < 2; starts++) {
       restartAndSeeACopyFirst(1);
-      assertFalse(succession.allows(A) || succession.allows(B));
-      assertTrue(succession.objection().contains("one is a copy"), succession.objection());
+      assertFalse(choice.allows(A) || choice.allows(B));
+      assertTrue(choice.objection().contains("one is a copy"), choice.objection());
     }
-    succession.onLook(A, null);
+    choice.onLook(A, null);
     seeWithSlot(B, "b", 1, 1);
-    assertFalse(succession.allows(B));
-    succession.onLook(B, Role.STANDBY);
+    assertFalse(choice.allows(B));
+    choice.onLook(B, Role.STANDBY);
     seeWithSlot(A, "a", 1, 1);
     assertUsed(A);
   }
 
   private void restartAndSeeTheSlotOnlyOnB(long timelineOfA, long timelineOfB) throws IOException {
     restart();
-    succession.beginFirstLooks();
+    choice.beginFirstLooks();
     see(A, "a", 1, timelineOfA);
     seeWithSlot(B, "b", 1, timelineOfB);
-    succession.endFirstLooks();
+    choice.endFirstLooks();
     seeWithSlot(B, "b", 1, timelineOfB);
     see(A, "a", 1, timelineOfA);
   }
@@ -153,9 +153,9 @@ class SuccessionTest {
     seeWithSlot(A, "a", 1, 1);
     for (int starts = 0; starts < 2; starts++) {
       restartAndSeeTheSlotOnlyOnB(1, 1);
-      assertFalse(succession.allows(A) || succession.allows(B));
+      assertFalse(choice.allows(A) || choice.allows(B));
     }
-    succession.onLook(B, Role.STANDBY);
+    choice.onLook(B, Role.STANDBY);
     see(A, "a", 1, 1);
     assertUsed(A);
   }
@@ -176,10 +176,10 @@ class SuccessionTest {
     if (whileHomeIsDown) {
       restart();
     }
-    succession.onLook(B, Role.STANDBY);
+    choice.onLook(B, Role.STANDBY);
     seeWithSlot(A, "a", 1, 1);
-    succession.onLook(B, null);
-    succession.onLook(A, null);
+    choice.onLook(B, null);
+    choice.onLook(A, null);
     see(B, "base backup", 1, 1);
     assertUsed(A);
   }
@@ -193,11 +193,11 @@ class SuccessionTest {
   @Test
   void aCopyThatStartsWhileThePrimaryIsDownIsNotUsedUnlessThatBecomesItsStandby() {
     see(A, "a", 1, 1);
-    succession.onLook(A, null);
+    choice.onLook(A, null);
     see(B, "b", 1, 1);
     assertUsed(A);
-    assertTrue(succession.objection().contains("nothing shows"), succession.objection());
-    succession.onLook(A, Role.STANDBY);
+    assertTrue(choice.objection().contains("nothing shows"), choice.objection());
+    choice.onLook(A, Role.STANDBY);
     see(B, "b", 1, 1);
     assertUsed(B);
   }
@@ -224,7 +224,7 @@ class SuccessionTest {
   void aRunningHomeNodeLearnsOfASuccessorOnTheSameTimeline() throws IOException {
     see(A, "a", 1, 2);
     String stale = file.text();
-    succession.onLook(B, Role.STANDBY);
+    choice.onLook(B, Role.STANDBY);
     see(B, "b", 1, 2);
     String known = file.text();
     Files.writeString(folder.resolve("TIMELINES"), stale);
@@ -245,10 +245,10 @@ class SuccessionTest {
     Files.writeString(folder.resolve("TIMELINES"), "");
     restart();
     see(A, "a", 1, 1);
-    succession.onLook(B, Role.STANDBY);
-    succession.trustOwnLooks();
+    choice.onLook(B, Role.STANDBY);
+    choice.trustOwnLooks();
     file.learn(undone);
-    assertTrue(succession.allows(A), "the undone promotion counts again");
+    assertTrue(choice.allows(A), "the undone promotion counts again");
   }
 
   @Test
@@ -261,8 +261,8 @@ class SuccessionTest {
   @Test
   void aStandbyThatMissedAnUpgradeReplacesThePrimaryWhenItIsPromoted() throws IOException {
     seeWithSlot(A, "a", 7, 1);
-    succession.onLook(B, Role.STANDBY);
-    succession.onLook(A, null);
+    choice.onLook(B, Role.STANDBY);
+    choice.onLook(A, null);
     see(B, "b", 1, 2);
     restart();
     seeWithSlot(A, "a", 7, 1);
@@ -275,7 +275,7 @@ class SuccessionTest {
     see(A, "a", 1, 1);
     see(B, "b", 1, 2);
     see(A, "b", 1, 2);
-    assertTrue(succession.allows(A));
+    assertTrue(choice.allows(A));
     see(B, "c", 1, 3);
     restart();
     seeWithSlot(A, "c again", 1, 3);
@@ -286,26 +286,26 @@ class SuccessionTest {
   void twoNamesOfOneServerOutlastItsRestart() {
     see(A, "first", 1, 1);
     see(B, "first", 1, 1);
-    succession.onLook(B, null);
+    choice.onLook(B, null);
     see(B, "second", 1, 1);
-    succession.onLook(A, null);
+    choice.onLook(A, null);
     see(A, "second", 1, 1);
     see(B, "second", 1, 1);
-    assertTrue(succession.allows(A) && succession.allows(B));
+    assertTrue(choice.allows(A) && choice.allows(B));
   }
 
   @Test
   void noOtherHostIsUsedWhileOneTurnsUsAway() {
-    succession.onLook(B, Role.STANDBY);
+    choice.onLook(B, Role.STANDBY);
     seeWithSlot(A, "a", 1, 1);
-    succession.onRefused(A, "too many connections");
+    choice.onRefused(A, "too many connections");
     assertUsed(A);
-    succession.onRefused(B, "wrong password");
-    assertFalse(succession.allows(A) || succession.allows(B));
-    assertTrue(succession.objection().contains("wrong password"), succession.objection());
+    choice.onRefused(B, "wrong password");
+    assertFalse(choice.allows(A) || choice.allows(B));
+    assertTrue(choice.objection().contains("wrong password"), choice.objection());
     seeWithSlot(A, "a", 1, 1);
-    assertFalse(succession.allows(A));
-    succession.onLook(B, Role.STANDBY);
+    assertFalse(choice.allows(A));
+    choice.onLook(B, Role.STANDBY);
     assertUsed(A);
   }
 
@@ -325,17 +325,17 @@ class SuccessionTest {
   void aFormerPrimaryThatTurnsUsAwayCastsNoDoubt() {
     see(A, "a", 1, 1);
     see(B, "b", 1, 2);
-    succession.onRefused(A, "no entry");
+    choice.onRefused(A, "no entry");
     assertUsed(B);
   }
 
   @Test
   void twoHostsThatLeadToOneServerAreOnePrimary() {
-    succession.onLook(B, Role.STANDBY);
+    choice.onLook(B, Role.STANDBY);
     see(A, "same", 1, 2);
     see(B, "same", 1, 2);
-    assertTrue(succession.allows(A) && succession.allows(B));
-    assertEquals(1, succession.primaries().size());
+    assertTrue(choice.allows(A) && choice.allows(B));
+    assertEquals(1, choice.primaries().size());
   }
 
   @Test
@@ -355,9 +355,9 @@ class SuccessionTest {
 
   private boolean dial(String server, Reign reign) {
     Object connection = new Object();
-    succession.enter(connection, A, () -> ended.add(server));
-    succession.onDialled(A, server, reign, 0);
-    return succession.identify(connection, server, 0);
+    choice.enter(connection, A, () -> ended.add(server));
+    choice.onDialled(A, server, reign, 0);
+    return choice.identify(connection, server, 0);
   }
 
   @Test
