@@ -192,6 +192,7 @@ among [the known issues](../README.md#known-issues).
 - [Caches served a lost history after home went back](bug-home-goes-back.md)
 - [Clients that asked for their ids starved the others](bug-asking-for-ids-starved-the-pool.md)
 - [Common ways to write a config file silently meant something else](bug-config-lines-that-mean-something-else.md)
+- [Extensions changed rows of which the stream said nothing](bug-rows-that-change-unseen.md)
 - [Far sites could not reach a home node at its second address](bug-second-address.md)
 - [For a minute after a start, a site missed a short change of offset](bug-zones-at-the-start.md)
 - [Home altered its publication without end, and missed that it was widened](bug-publication-options.md)

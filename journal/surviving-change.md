@@ -27,7 +27,7 @@ neither a file nor a catalog row's `xmin` comes back.
 | Between two footings | Verdict |
 |---|---|
 | The same file | No stored value has changed, whatever was done to the columns. |
-| A new file, and no column's catalog row touched | The same. `ALTER TYPE ... USING` always writes that row, and the stream tells of `TRUNCATE`. |
+| A new file, and no column's catalog row touched | The same. `ALTER TYPE ... USING` always writes that row, and the stream tells of `TRUNCATE`. This was [wrong for extensions](bug-rows-that-change-unseen.md). |
 | A new file, and a column added or touched | Compare and repair, under the same index ids. |
 | An enum's old label has a new `xmin` | Likewise. |
 | Another key, or a type that we store differently | A new copy. |

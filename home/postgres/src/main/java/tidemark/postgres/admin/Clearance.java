@@ -4,8 +4,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.connect.Link;
@@ -43,19 +45,39 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
     }
   }
 
-  private static final Pattern WORTH_READING = Pattern.compile("(?i)alter|drop");
-  private static final Set<String> MAY_TAKE_KEY = Set.of("drop", "generated", "identity");
+  private static final Pattern WORTH_READING = Pattern.compile("(?i)alter|drop|create_hypertable");
+  private static final Set<String> MAY_HARM = Set.of("drop", "generated", "identity", "access");
   private static final Set<String> HOLDS_KEYS = Set.of("index", "type", "domain", "function");
   private static final Set<String> LEADS_STATEMENT = Set.of(";", "begin", "then", "else", "loop");
 
-  /** Those that this transaction has altered, and whose updates PostgreSQL would now refuse. */
-  private static final String UNIDENTIFIED =
+  /** Extensions' functions that trip over a published table, with the parameter that names it. */
+  private static final Map<String, String> CONVERSIONS =
+      Map.of("create_hypertable", "relation", "alter_table_set_access_method", "table_name");
+
+  private static final Set<String> CALLS = Set.of("select", "perform", "with");
+
+  /**
+   * For a conversion whose table is computed. It is mostly new, and these cost nothing to compare.
+   */
+  private static final String EMPTY_TABLES =
+      """
+      OPERATOR(pg_catalog.=) ANY (SELECT e.oid FROM pg_catalog.pg_class e
+        WHERE CASE WHEN e.oid OPERATOR(pg_catalog.>=) 16384::pg_catalog.oid
+          AND relkind OPERATOR(pg_catalog.=) 'r' AND relpersistence OPERATOR(pg_catalog.=) 'p'
+          AND NOT relispartition AND NOT relhassubclass AND pg_catalog.pg_has_role(relowner, 'USAGE')
+          AND pg_catalog.has_schema_privilege(relnamespace, 'CREATE')
+          AND pg_catalog.has_schema_privilege(relnamespace, 'USAGE')
+          THEN pg_catalog.pg_relation_size(e.oid) OPERATOR(pg_catalog.=) 0 END)
+      """;
+
+  /** Those that this transaction has altered, and whose writes PostgreSQL may now refuse. */
+  private static final String HARMED =
       """
       prrelid OPERATOR(pg_catalog.=) ANY (SELECT relation FROM pg_catalog.pg_locks
         WHERE pid OPERATOR(pg_catalog.=) pg_catalog.pg_backend_pid()
           AND mode OPERATOR(pg_catalog.=) 'AccessExclusiveLock') AND
       """
-          + ReplicaIdentity.IS_LACKING;
+          + Publisher.IS_HARMED;
 
   private record Token(Lexer.Kind kind, String source, int start, int end) {
     String word() {
@@ -128,6 +150,8 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
     }
     if (isNested && words.getFirst().equals("execute")) {
       judgeComputed(statement);
+    } else if (CALLS.contains(words.getFirst())) {
+      judgeCalls(statement, words, isNested);
     } else {
       judgeWritten(statement, words, isNested);
     }
@@ -146,7 +170,36 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
                       new Insertion(
                           statement.getFirst().start, Place.BEFORE, true, insertion.sql)));
     }
-    add(statement.getLast().end, Place.AFTER, true, UNIDENTIFIED);
+    add(statement.getLast().end, Place.AFTER, true, HARMED);
+  }
+
+  private void judgeCalls(List<Token> statement, List<String> words, boolean isNested) {
+    for (int i = 0; i + 1 < words.size(); i++) {
+      String parameter = CONVERSIONS.get(words.get(i).replace("\"", ""));
+      if (parameter != null && words.get(i + 1).equals("(")) {
+        int named = words.subList(i, words.size()).indexOf(parameter);
+        String name = literalAt(named < 0 ? i + 2 : i + named + 2, statement, words);
+        String tables =
+            name == null
+                ? EMPTY_TABLES
+                : "OPERATOR(pg_catalog.=) pg_catalog.to_regclass(%s)".formatted(Link.literal(name));
+        add(
+            statement.getFirst().start,
+            Place.BEFORE,
+            isNested,
+            locking(tables, "SHARE UPDATE EXCLUSIVE"),
+            "prrelid " + tables);
+      }
+    }
+  }
+
+  /** The text of an argument that is a string and no more, but for a cast; else null. */
+  private static @Nullable String literalAt(int at, List<Token> statement, List<String> words) {
+    return at + 1 < words.size()
+            && statement.get(at).kind == Lexer.Kind.STRING
+            && words.get(at + 1).matches("[,)]|::")
+        ? Literals.string(statement.get(at).source)
+        : null;
   }
 
   private void judgeWritten(List<Token> statement, List<String> words, boolean isNested) {
@@ -158,31 +211,36 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
             SELECT relid FROM pg_catalog.pg_partition_tree(pg_catalog.to_regclass(%1$s)))
           """
               .formatted(Link.literal(nameAt(2, statement, words)));
-      add(statement.getFirst().start, Place.BEFORE, isNested, locking(tables), "prrelid " + tables);
+      add(
+          statement.getFirst().start,
+          Place.BEFORE,
+          isNested,
+          locking(tables, "ACCESS EXCLUSIVE"),
+          "prrelid " + tables);
     }
     if (altersTable
-        ? words.stream().anyMatch(MAY_TAKE_KEY::contains)
+        ? words.stream().anyMatch(MAY_HARM::contains)
         : words.getFirst().equals("drop") && HOLDS_KEYS.contains(words.get(1))) {
-      add(statement.getLast().end, Place.AFTER, isNested, UNIDENTIFIED);
+      add(statement.getLast().end, Place.AFTER, isNested, HARMED);
     }
   }
 
   /**
-   * Takes the lock that the statement will, so that home cannot publish the table in between. An
+   * Takes a lock that the statement will, so that home cannot publish the table in between. An
    * owner may have given up the right to {@code LOCK} it, and then gives it the owner that it has.
    */
-  private static String locking(String tables) {
+  private static String locking(String tables, String mode) {
     return """
         FOR t IN SELECT oid FROM pg_catalog.pg_class WHERE oid %s
           AND relkind OPERATOR(pg_catalog.=) ANY ('{r,p}') AND pg_catalog.pg_has_role(relowner, 'USAGE')
           ORDER BY relispartition
         LOOP EXECUTE (SELECT pg_catalog.format(
             CASE WHEN pg_catalog.has_table_privilege(oid, 'UPDATE, DELETE, TRUNCATE')
-              THEN 'LOCK TABLE ONLY %%s' ELSE 'ALTER TABLE ONLY %%s OWNER TO %%s' END,
+              THEN 'LOCK TABLE ONLY %%s IN %s MODE' ELSE 'ALTER TABLE ONLY %%s OWNER TO %%s' END,
             t, relowner::pg_catalog.regrole)
           FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) t::pg_catalog.oid); END LOOP;
         """
-        .formatted(tables);
+        .formatted(tables, mode);
   }
 
   private static boolean sets(List<String> words, String what) {

@@ -51,8 +51,8 @@ public final class Installation {
 
   /**
    * Makes the publication. The slot is left to a running home, since one that nobody reads only
-   * holds WAL. So is any table that is locked just now. One step can call for another, so it plans
-   * until nothing new turns up.
+   * holds WAL. So is any table that is locked just now, or refuses its step. One step can call for
+   * another, so it plans until nothing new turns up.
    */
   public static void setUp(Link link, TableFilter filter, Consumer<String> report)
       throws SQLException {
@@ -68,7 +68,7 @@ public final class Installation {
           continue;
         }
         for (Step step : group) {
-          attempt(link, step, report);
+          attempt(link, server, step, report);
         }
       }
     }
@@ -99,7 +99,8 @@ public final class Installation {
         ServerCatalog.PUBLICATION);
   }
 
-  private static void attempt(Link link, Step step, Consumer<String> report) throws SQLException {
+  private static void attempt(Link link, ServerCatalog server, Step step, Consumer<String> report)
+      throws SQLException {
     try {
       Steps.take(link, step);
       report.accept("done: " + step.purpose());
@@ -107,9 +108,18 @@ public final class Installation {
       if (Link.isLocked(e)) {
         report.accept("left for later, as the table is locked: " + step.purpose());
       } else if (!OVERTAKEN.contains(String.valueOf(e.getSQLState()))) {
-        throw e;
+        if (!step.isForOneTable() || link.jdbc().isClosed() || isOthersPublication(server)) {
+          throw e;
+        }
+        report.accept("could not %s: %s".formatted(step.purpose(), Link.describe(e)));
       }
     }
+  }
+
+  private static boolean isOthersPublication(ServerCatalog server) {
+    ServerCatalog.Publication publication = server.publication();
+    return publication != null
+        && !server.rights(server.database().self()).actsAs(publication.owner());
   }
 
   /** Gives whether nothing is left, or else is {@link Unfinished}. */

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.Followable.Leaf;
+import tidemark.postgres.catalog.PlainTables;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Publication;
 import tidemark.postgres.catalog.ServerCatalog.Published;
@@ -37,6 +38,11 @@ public final class Publisher {
       "SELECT FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid WHERE prpubid = p.oid AND "
           + ReplicaIdentity.IS_LACKING;
 
+  /** Of a published table, under any search path: PostgreSQL may refuse some of its writes. */
+  static final String IS_HARMED =
+      "(%s OR (relkind OPERATOR(pg_catalog.=) 'r' AND NOT %s))"
+          .formatted(ReplicaIdentity.IS_LACKING, PlainTables.IS_HEAP);
+
   /** Such a table cannot be named, and so cannot be unpublished by itself. */
   private static final String OUT_OF_REACH = " AND NOT has_schema_privilege(relnamespace, 'USAGE')";
 
@@ -53,6 +59,9 @@ public final class Publisher {
     /** It takes a table out or puts the options right, which a restore does not run into. */
     MENDS,
 
+    /** It changes a table's replica identity. */
+    ALTERS,
+
     OTHER
   }
 
@@ -68,6 +77,10 @@ public final class Publisher {
 
     boolean onlyPublishes() {
       return kind == Kind.PUBLISHES;
+    }
+
+    boolean isForOneTable() {
+      return table != 0 || kind == Kind.ALTERS;
     }
   }
 
@@ -146,13 +159,15 @@ public final class Publisher {
     steps.addAll(replaceList(link, server, outworn.keySet()));
     for (Leaf leaf : wanted.values()) {
       Relation table = leaf.table();
-      String publish = alter(PUBLICATION, "ADD", table) + requireIdentity(table);
+      String publish = alter(PUBLICATION, "ADD", table) + requireUnharmed(table);
       if (leaf.needsWholeRow()) {
         steps.add(
             new Step(
                 "make the whole row the replica identity of %s, and publish it"
                     .formatted(table.name()),
-                widenIdentity(table) + publish));
+                widenIdentity(table) + publish,
+                0,
+                Kind.ALTERS));
       } else if (!listed.contains(table.oid())) {
         steps.add(new Step("publish " + table.name(), publish, table.oid(), Kind.PUBLISHES));
       }
@@ -245,7 +260,9 @@ public final class Publisher {
         restore
             + (ours.listed(link).contains(table.oid())
                 ? alter(ours.publication, "DROP", table)
-                : ReplicaIdentity.unmarking(table)));
+                : ReplicaIdentity.unmarking(table)),
+        0,
+        Kind.ALTERS);
   }
 
   /**
@@ -271,13 +288,13 @@ public final class Publisher {
     return require("%s <> '%s'".formatted(identityOf(table), ours.code));
   }
 
-  private static String requireIdentity(Relation table) {
+  private static String requireUnharmed(Relation table) {
     return require(
         """
         NOT EXISTS (SELECT FROM pg_publication_rel JOIN pg_class c ON c.oid = prrelid
           WHERE prrelid = %d AND %s)
         """
-            .formatted(table.oid(), ReplicaIdentity.IS_LACKING));
+            .formatted(table.oid(), IS_HARMED));
   }
 
   private static String identityOf(Relation table) {

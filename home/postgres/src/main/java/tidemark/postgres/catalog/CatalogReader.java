@@ -66,9 +66,11 @@ public final class CatalogReader {
         UNION ALL SELECT polrelid, xmin FROM pg_policy
         UNION ALL SELECT unnest(ARRAY[inhrelid, inhparent]), xmin FROM pg_inherits
         UNION ALL SELECT conrelid, xmin FROM pg_constraint WHERE contype = 'n' AND NOT convalidated
+        UNION ALL SELECT unnest(objid || ARRAY(SELECT oid FROM pg_class
+          WHERE relnamespace = objid AND classid = 'pg_namespace'::regclass)), xmin FROM %3$s
       ) written (relation, writer) GROUP BY relation
       """
-          .formatted(ServerCatalog.LARGE_ROWS, DESCRIBABLE);
+          .formatted(ServerCatalog.LARGE_ROWS, DESCRIBABLE, PlainTables.EXTENSIONS_TIES);
 
   private static final String NAMES_VERSION =
       """
@@ -353,12 +355,13 @@ public final class CatalogReader {
             JOIN pg_class i ON i.oid = indexrelid JOIN pg_am a ON a.oid = i.relam
             JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = indexrelid
             WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR amname <> 'btree')),
-          relnatts, relhassubclass
+          relnatts, relhassubclass, c.xmin::text::int8, %s
         %s AND relkind IN ('r', 'p') AND c.oid = ANY (%s)
         """
             .formatted(
                 grantees("relacl", "acldefault('r', relowner)", "SELECT"),
                 ServerCatalog.LARGE_ROWS,
+                PlainTables.OBJECTION,
                 USER_RELATIONS,
                 CHANGED),
         row -> {
@@ -380,6 +383,8 @@ public final class CatalogReader {
               policies.getOrDefault(oid, List.of()),
               row.getString(10).charAt(0),
               row.getLong(11),
+              (int) row.getLong(19),
+              row.getString(20),
               row.getLong(12),
               new TreeSet<>(ids(row, 13)),
               isPartitioned ? children.getOrDefault(oid, List.of()) : List.of(),

@@ -66,6 +66,7 @@ public record Fingerprint(String relations, String hash) {
           "xmin FROM pg_rewrite WHERE oid >= 16384",
           "xmin FROM pg_policy",
           "xmin FROM pg_inherits",
+          "xmin FROM " + PlainTables.EXTENSIONS_TIES,
           "xmin FROM pg_namespace WHERE nspname NOT LIKE 'pg\\_t%'",
           "xmin FROM pg_proc",
           "xmin FROM pg_operator",

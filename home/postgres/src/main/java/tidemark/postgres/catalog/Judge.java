@@ -59,6 +59,7 @@ final class Judge {
           !(table.hasRowSecurity() || table.hasHadChildren()) || server.database().tracksCounts(),
           "home cannot watch its policies or partitions while track_counts is off");
       require(!table.inherits(), "it has a parent or a child by inheritance");
+      requirePlain(table);
 
       List<Carried> columns = columns(table);
       IndexKey key = key(table);
@@ -180,6 +181,7 @@ final class Judge {
         // New queries leave it out already.
         continue;
       }
+      requirePlain(child);
       addLeaves(root, child, key, attachment + "/" + partition.version(), leaves, heaps);
     }
     if (!table.isPartitioned()) {
@@ -230,7 +232,7 @@ final class Judge {
   }
 
   private Leaf leaf(Relation root, Relation table, IndexKey key) throws Objection {
-    String it = table.parent() == 0 ? "it" : "its partition " + table.name();
+    String it = subject(table);
     require(!server.labelled().contains(table.oid()), it + " has a security label");
     require(table.isLogged(), it + " is unlogged");
     require(
@@ -290,6 +292,14 @@ final class Judge {
             .formatted(lack, table.name().quoted()));
     require(isSetUp, lack + ", and `postgres setup` has not been run since it was made");
     return new Leaf(table, inRoot, true);
+  }
+
+  private static void requirePlain(Relation table) throws Objection {
+    require(table.whyNotPlain() == null, subject(table) + " " + table.whyNotPlain());
+  }
+
+  private static String subject(Relation table) {
+    return table.parent() == 0 ? "it" : "its partition " + table.name();
   }
 
   private static Set<String> generated(Relation table) {

@@ -94,6 +94,8 @@ public record ServerCatalog(
    * @param inherits whether it is a parent or a child, other than by partitioning
    * @param identity {@code pg_class.relreplident}
    * @param file changes when it is rewritten or truncated
+   * @param writer the transaction that last wrote its row of {@code pg_class}
+   * @param whyNotPlain words that follow "it"; null if it is one of the {@link PlainTables}
    * @param readers the grantees of {@code SELECT} on the whole table
    * @param partitions its own, of whatever kind
    * @param isLarge by PostgreSQL's estimate of its rows
@@ -115,6 +117,8 @@ public record ServerCatalog(
       List<Policy> policies,
       char identity,
       long file,
+      int writer,
+      @Nullable String whyNotPlain,
       long owner,
       Set<Long> readers,
       List<Partition> partitions,
@@ -250,6 +254,11 @@ public record ServerCatalog(
         ground,
         snapshot,
         texts);
+  }
+
+  /** Files are numbered in the order of their making, until the numbers wrap around. */
+  public long newestFile() {
+    return tables.values().stream().mapToLong(Relation::file).max().orElse(0);
   }
 
   public Rights rights(long role) {

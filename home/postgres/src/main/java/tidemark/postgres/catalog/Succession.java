@@ -4,7 +4,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Footing.Field;
@@ -17,6 +16,15 @@ import tidemark.postgres.catalog.Footing.Slot;
  * number is never used again, and neither a file nor a catalog row's version ever comes back.
  */
 public record Succession(Footing before, Footing after) {
+  /** What is known of a heap's new file. Each gives false if it cannot tell. */
+  public interface Evidence {
+    /** Whether the stream has told of the truncation that made it. */
+    boolean isFromTruncation(long heap);
+
+    /** Whether its rows show that PostgreSQL moved them there as they were. */
+    boolean isFaithfulCopy(long heap);
+  }
+
   @SuppressWarnings("ReferenceEquality") // Between changes of the catalog they are one object.
   public boolean isAlteration() {
     return before != after && !before.equals(after);
@@ -36,12 +44,8 @@ public record Succession(Footing before, Footing after) {
                         || (after.slots().get(i).isDropped() && !isKeyless));
   }
 
-  /**
-   * Why rows may have changed unseen, other than as partitions came and went; null if none has.
-   *
-   * @param keptValues tells whether a heap's rows show that none of their values was computed anew
-   */
-  public @Nullable String loss(LongPredicate keptValues) {
+  /** Why rows may have changed unseen, other than as partitions came and went; null if none has. */
+  public @Nullable String loss(Evidence evidence) {
     for (int i = 0; i < before.slots().size(); i++) {
       Slot now = after.slots().get(i);
       if (now.isCarried()
@@ -57,7 +61,7 @@ public record Succession(Footing before, Footing after) {
       if (old.isPublished() && !old.publication().equals(now.publication())) {
         return "it has not been published throughout";
       }
-      if (isRewritten(old, now) && !(addedFields(now).isEmpty() && keptValues.test(now.oid()))) {
+      if (old.file() != now.file() && !isAccountedFor(old, now, evidence)) {
         return "its rows have been rewritten";
       }
     }
@@ -65,14 +69,17 @@ public record Succession(Footing before, Footing after) {
   }
 
   /**
-   * A new file alone changes no value: {@code VACUUM FULL} and the like keep them all, and the
-   * stream tells of a truncation. Values are computed anew only for a column that is added or
-   * altered. But {@code VACUUM FULL} too alters one that was added with a default.
+   * A new file may hold any rows, since a rewrite or an extension fills it unseen. A copy of an
+   * altered column can still be faithful: {@code VACUUM FULL} alters one that was added with a
+   * default. A heap that was not published is read afresh in any case.
    */
-  private boolean isRewritten(Heap old, Heap now) {
-    return old.file() != now.file()
-        && now.fields().stream()
-            .anyMatch(field -> isCarried(field) && !field.equals(old.field(field.number())));
+  private boolean isAccountedFor(Heap old, Heap now, Evidence evidence) {
+    boolean keepsFields =
+        now.fields().stream()
+            .filter(this::isCarried)
+            .allMatch(field -> field.equals(old.field(field.number())));
+    return (keepsFields && (!old.isPublished() || evidence.isFromTruncation(now.oid())))
+        || (addedFields(now).isEmpty() && evidence.isFaithfulCopy(now.oid()));
   }
 
   /** The partitions whose rows the stream has not given from the start. */

@@ -3,12 +3,10 @@ package tidemark.postgres.mirror;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -82,7 +80,7 @@ final class Arrivals {
 
   private Foreworks.@Nullable Drafted drafted;
   private boolean isTooMuch;
-  private Set<Long> truncated = new HashSet<>();
+  private Map<Long, Integer> truncated = new HashMap<>();
   private long bytes;
 
   /** Null unless a transaction that was open when an enum gained labels may yet commit. */
@@ -93,7 +91,7 @@ final class Arrivals {
     long before = bytes;
     if (change.isTruncation()) {
       long heap = change.layout().table();
-      truncated.add(heap);
+      truncated.put(heap, xid);
       forgoDraft();
       entries.removeIf(entry -> entry.change.layout().table() == heap);
       bytes = entries.stream().mapToLong(entry -> entry.change.bytes()).sum();
@@ -186,10 +184,13 @@ final class Arrivals {
     return !truncated.isEmpty();
   }
 
-  /** The partitions whose stored rows are gone. The changes that are left of them came later. */
-  Set<Long> takeTruncated() {
-    Set<Long> taken = truncated;
-    truncated = new HashSet<>();
+  /**
+   * The partitions whose stored rows are gone, and by which transaction. The changes that are left
+   * of them came later.
+   */
+  Map<Long, Integer> takeTruncated() {
+    Map<Long, Integer> taken = truncated;
+    truncated = new HashMap<>();
     return taken;
   }
 

@@ -38,8 +38,9 @@ final class HeapChecks {
   }
 
   /**
-   * Whether it still has a row from behind the horizon. A rewrite that computes any value anew
-   * gives every row its own transaction's id, so there has then been none.
+   * Whether it still has a row from behind the horizon. Only PostgreSQL's own moving of rows, as by
+   * {@code VACUUM FULL}, keeps their transactions' ids. Any other way to fill a file gives every
+   * row a new one.
    */
   static boolean hasOldRow(Link link, Relation heap, Horizon horizon) {
     return isTrue(

@@ -1,12 +1,13 @@
 package tidemark.postgres.mirror;
 
 /**
- * Tells the rows that PostgreSQL had made by a seal that served their table. It lasts only as long
+ * Tells the rows that PostgreSQL had made by a seal that settled their table. It lasts only as long
  * as one connection, since a server or a database that has been restored uses ids again.
  *
  * @param xid every earlier transaction had ended
+ * @param newestFile of those that any table then had
  */
-record Horizon(long xid) {
+record Horizon(long xid, long newestFile) {
   /** Rows bear only 32 bits of an id, which tell older from newer over twice this distance. */
   private static final long MAX_AGE = 1L << 30;
 

@@ -187,8 +187,9 @@ final class MirroredTable {
       long roomBytes,
       boolean isInSeal,
       Consumer<Doubt> onDoubt) {
-    String loss = form.loss(heap -> hasOldRow(link, heap));
-    Set<Long> truncated = arrivals.takeTruncated();
+    Map<Long, Integer> truncations = arrivals.takeTruncated();
+    String loss = form.loss(new NewFiles(link, stored().source(), horizon, truncations));
+    Set<Long> truncated = truncations.keySet();
     Succession succession = form.settle(truncated, /* mayDropIndexes= */ isCopied());
     arrivals.noteLabels(succession, heartbeatXid);
     upkeep.settle();
@@ -209,14 +210,6 @@ final class MirroredTable {
       purge();
     }
     follow(succession, catalogSnapshot, roomBytes, onDoubt);
-  }
-
-  private boolean hasOldRow(Link link, long heap) {
-    Horizon known = horizon;
-    return known != null
-        && stored().source().leaves().stream()
-            .map(Followable.Leaf::table)
-            .anyMatch(leaf -> leaf.oid() == heap && HeapChecks.hasOldRow(link, leaf, known));
   }
 
   /** New indexes cost nothing to make, where deleting each row would. */
@@ -499,7 +492,9 @@ final class MirroredTable {
 
   void setHorizon(Horizon value) {
     horizon = value;
-    arrivals.onHorizon(value);
+    if (isServed()) {
+      arrivals.onHorizon(value);
+    }
   }
 
   @Nullable Comparison comparison() {

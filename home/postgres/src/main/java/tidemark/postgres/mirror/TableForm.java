@@ -4,7 +4,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.ColumnTypes.Carried;
@@ -88,12 +87,12 @@ final class TableForm {
   }
 
   /** Why rows may have changed unseen since the last settlement, or null. */
-  @Nullable String loss(LongPredicate keptValues) {
+  @Nullable String loss(Succession.Evidence evidence) {
     Succession succession = successionTo(stored.source());
     if (!succession.isAlteration()) {
       return null;
     }
-    String loss = succession.loss(keptValues);
+    String loss = succession.loss(evidence);
     return loss == null && !missing.holdsForAll() ? "its new columns' values are not known" : loss;
   }
 

@@ -387,13 +387,14 @@ final class Tables {
 
   private void raiseHorizons() {
     long xid = horizonXid.getAsLong();
-    if (xid == 0 || copier.nowNanos() - raisedNanos < HORIZON_SPACING_NANOS) {
+    if (xid == 0 || (!isRearranged && copier.nowNanos() - raisedNanos < HORIZON_SPACING_NANOS)) {
       return;
     }
     raisedNanos = copier.nowNanos();
+    Horizon horizon = new Horizon(xid, server.newestFile());
     for (MirroredTable table : all) {
-      if (table.isServed()) {
-        table.setHorizon(new Horizon(xid));
+      if (table.isConfirmed()) {
+        table.setHorizon(horizon);
       }
     }
   }

@@ -391,7 +391,7 @@ class HarmTest extends MirrorTest {
   }
 
   /** As the pool sends it. */
-  private static String cleared(String sql) {
+  static String cleared(String sql) {
     StringBuilder text = new StringBuilder(sql);
     Clearance.of(sql)
         .insertions()

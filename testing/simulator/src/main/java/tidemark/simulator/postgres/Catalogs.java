@@ -104,14 +104,16 @@ final class Catalogs {
   private static List<Relation> describe(Table table) {
     List<Relation> relations = new ArrayList<>();
     table.heaps.forEach(
-        heap -> relations.add(describe(table, heap.oid(), table.nameOf(heap), heap.file())));
+        heap ->
+            relations.add(
+                describe(table, heap.oid(), table.nameOf(heap), heap.file(), heap.filed())));
     if (table.isPartitioned()) {
-      relations.add(describe(table, table.oid, table.name, 0));
+      relations.add(describe(table, table.oid, table.name, 0, 0));
     }
     return relations;
   }
 
-  private static Relation describe(Table table, long oid, String name, long file) {
+  private static Relation describe(Table table, long oid, String name, long file, long filed) {
     boolean isRoot = table.isPartitioned() && oid == table.oid;
     return new Relation(
         oid,
@@ -127,6 +129,8 @@ final class Catalogs {
         List.of(),
         'd',
         file,
+        (int) filed,
+        /* whyNotPlain= */ null,
         ROLE,
         Set.of(ROLE),
         table.heaps.stream()

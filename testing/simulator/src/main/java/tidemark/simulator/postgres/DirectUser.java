@@ -20,6 +20,8 @@ public final class DirectUser {
     RENAME_COLUMN,
     CHANGE_TYPE,
     VACUUM_FULL,
+    /** As an extension does, with no change of a column. */
+    EXCHANGE_FILE,
     TRUNCATE,
     TOGGLE_INDEX,
     TOGGLE_TRIGGER,
@@ -171,17 +173,13 @@ public final class DirectUser {
                 xid,
                 column.byDefault(),
                 null));
-        table.rows.replaceAll(
-            (_, row) -> {
-              Integer value = row.values().get(column.number());
-              return row.with(column.number(), value == null ? null : value + 1);
-            });
-        rewrite(commit, table, true);
+        rewriteRaised(commit, table, column);
       }
+      case EXCHANGE_FILE -> rewriteRaised(commit, table, column);
       case VACUUM_FULL -> rewrite(commit, table, false);
       case TRUNCATE -> {
         table.rows.keySet().removeIf(key -> table.heapOf(key) == part);
-        table.heaps.set(part, heap.truncated(commit.contents.newOid()));
+        table.heaps.set(part, heap.truncated(commit.contents.newOid(), xid));
         commit.stream(new Commit.Change(table, heap, null, null, false));
       }
       case REPLACE_PARTITION -> {
@@ -227,11 +225,20 @@ public final class DirectUser {
     return new Column(old.number(), name, old.isBigint(), xid, old.byDefault(), old.missing());
   }
 
+  private void rewriteRaised(Commit commit, Table table, Column column) {
+    table.rows.replaceAll(
+        (_, row) -> {
+          Integer value = row.values().get(column.number());
+          return row.with(column.number(), value == null ? null : value + 1);
+        });
+    rewrite(commit, table, true);
+  }
+
   /** Every row now has every value, so PostgreSQL forgets those that it kept for older rows. */
   private void rewrite(Commit commit, Table table, boolean changesRows) {
     long file = commit.contents.newOid();
     for (int i = 0; i < table.heaps.size(); i++) {
-      table.heaps.set(i, table.heaps.get(i).rewritten(file + i));
+      table.heaps.set(i, table.heaps.get(i).rewritten(file + i, commit.xid));
     }
     table.columns.replaceAll(
         old ->
