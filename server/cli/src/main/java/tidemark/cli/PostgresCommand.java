@@ -20,6 +20,7 @@ import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.postgres.connect.Seat;
 
 /** Checks a PostgreSQL database, prepares it for Tidemark, and undoes that. */
 @Command(
@@ -31,6 +32,8 @@ import tidemark.postgres.connect.PostgresUrl;
           + " it, in PGPASSWORD or in ~/.pgpass."
     })
 public final class PostgresCommand {
+  private static final String UNDEFINED_OBJECT = "42704";
+
   static final class Target {
     @Parameters(
         paramLabel = "URL",
@@ -99,6 +102,32 @@ public final class PostgresCommand {
           "Home must connect as %s, which owns the publication. To use another role, run `postgres check` as that one.%n",
           owner);
     }
+  }
+
+  @Command(
+      description = {
+        "Have the home nodes use this primary from now on, although nothing shows that it has taken over.",
+        "That is for a disk that has moved, a copy, or an earlier timeline. Writes that it lacks are lost."
+            + " Stop the former primary first. The URL names this one host, and home's URL must list it."
+      })
+  void adopt(@Mixin Target target) throws SQLException {
+    PostgresUrl url = target.url();
+    if (url.hosts().size() > 1) {
+      throw new UserError("give a URL with only the host to adopt, and not all of %s", url.hosts());
+    }
+    PostgresUrl.Host host = url.hosts().getFirst();
+    try (Link link = connect(url)) {
+      if (link.one("SELECT pg_is_in_recovery()", row -> row.getBoolean(1))) {
+        throw new UserError("%s is a standby: promote it, and home will follow by itself", host);
+      }
+      Seat.adopt(link, host);
+    } catch (SQLException e) {
+      if (UNDEFINED_OBJECT.equals(e.getSQLState())) {
+        throw new UserError("%s is not set up for Tidemark: run `postgres setup` first", url);
+      }
+      throw e;
+    }
+    System.out.printf("%s is adopted. Home nodes that list it now use it as the primary%n", host);
   }
 
   @Command(description = "Remove all that Tidemark has made there. Stop the home nodes first.")

@@ -116,6 +116,14 @@ public final class Postgres implements AutoCloseable {
     run("/bin/cp", "-a", "data", "saved");
   }
 
+  /** Starts another primary on that copy. */
+  public Postgres startOnSavedDisk(int copyPort) throws IOException {
+    Postgres copy = new Postgres(programs, allot(programs).folder, copyPort);
+    Files.move(folder.resolve("saved"), copy.data());
+    copy.resume();
+    return copy;
+  }
+
   /** Puts that copy in the place of a stopped server's files. */
   public void restoreDisk() throws IOException {
     Files.move(data(), folder.resolve("replaced"));

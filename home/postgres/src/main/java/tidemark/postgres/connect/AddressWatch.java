@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import org.postgresql.jdbc.PgStatement;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.postgres.connect.PostgresUrl.Host;
 
 /**
  * Finds where a URL's name or address leads now, which only a new connection shows. One thread uses
@@ -25,6 +26,9 @@ final class AddressWatch implements AutoCloseable {
 
   /** To the server that last let us in. */
   private @Nullable Link last;
+
+  /** The run and the host for which this process has recorded the {@link Seat}. */
+  private String seated = "";
 
   AddressWatch(PostgresUrl url, SharedOffset offset) {
     this.url = url;
@@ -56,6 +60,21 @@ final class AddressWatch implements AutoCloseable {
         url.succession().onLeft(last.primary());
         close();
       }
+    }
+  }
+
+  /** Once for each run and host, so that nodes which spell a host differently do not take turns. */
+  void recordSeat() {
+    Link link = last;
+    Host host = link == null ? null : url.succession().hostOf(link.primary()).orElse(null);
+    if (link == null || host == null || seated.equals(link.primary() + host)) {
+      return;
+    }
+    try {
+      Seat.record(link, host);
+      seated = link.primary() + host;
+    } catch (SQLException e) {
+      LOG.debug("Cannot record that {} is the primary", host, e);
     }
   }
 

@@ -34,14 +34,14 @@ public final class HostWatch implements AutoCloseable {
 
   private static final Duration FIRST_LOOK = Duration.ofSeconds(3);
 
-  /** The control file's timeline would trail a promotion by a checkpoint. */
   private static final String LOOK =
       """
-      SELECT CASE WHEN pg_is_in_recovery() THEN 0
-        ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END,
+      SELECT %s,
         EXISTS (SELECT FROM pg_replication_slots WHERE (SELECT NOT pg_is_in_recovery())
-          AND database = current_database() AND slot_name = 'tidemark_' || datoid)
-      """;
+          AND database = current_database() AND slot_name = 'tidemark_' || datoid),
+        CASE WHEN NOT pg_is_in_recovery() THEN (%s) END
+      """
+          .formatted(Seat.TIMELINE, Seat.COMMENT);
 
   private static final String DENIED = "42501";
 
@@ -53,7 +53,13 @@ public final class HostWatch implements AutoCloseable {
   }
 
   /** A standby has the timeline 0. */
-  private record Look(long timeline, boolean hasSlot) {}
+  private record Look(long timeline, boolean hasSlot, Seat seat) {}
+
+  /** Only a home node leaves its mark on the primary. */
+  private enum Purpose {
+    LOOK,
+    SERVE
+  }
 
   private final PostgresUrl url;
   private final ScheduledExecutorService threads;
@@ -66,24 +72,33 @@ public final class HostWatch implements AutoCloseable {
   private final CompletableFuture<Boolean> hasDialled = new CompletableFuture<>();
   private final CompletableFuture<Boolean> allSeen = new CompletableFuture<>();
 
+  /** One that changes nothing. */
   public HostWatch(PostgresUrl url) {
-    this(url, () -> _ -> {});
+    this(url, () -> _ -> {}, Purpose.LOOK);
+  }
+
+  /** A home node's, which keeps the primary's {@link Seat} current. */
+  public HostWatch(PostgresUrl url, Supplier<Chore> chores) {
+    this(url, chores, Purpose.SERVE);
   }
 
   /** Returns once it has asked every host, so that an old primary is not used even at first. */
-  public HostWatch(PostgresUrl url, Supplier<Chore> chores) {
+  private HostWatch(PostgresUrl url, Supplier<Chore> chores, Purpose purpose) {
     this.url = url;
     List<Host> hosts = url.hosts().size() > 1 ? url.hosts() : List.of();
     unseen = new AtomicInteger(hosts.size());
     // One is left for timeouts.
     threads = url.machine().newThreads("postgres-watch", 2 * hosts.size() + 2);
+    if (purpose == Purpose.SERVE && !hosts.isEmpty()) {
+      url.succession().demandLooks();
+    }
     url.succession().beginFirstLooks();
     hosts.forEach(host -> threads.execute(() -> watch(host, chores.get())));
     hosts.forEach(host -> threads.execute(() -> trace(host)));
     try {
       url.machine().await(allSeen, hosts.isEmpty() ? Duration.ZERO : FIRST_LOOK);
       url.succession().endFirstLooks();
-      threads.execute(this::redial);
+      threads.execute(() -> redial(purpose));
       url.machine().await(hasDialled, REDIAL_PERIOD);
     } catch (InterruptedException e) {
       close();
@@ -95,11 +110,14 @@ public final class HostWatch implements AutoCloseable {
     return offset;
   }
 
-  private void redial() {
+  private void redial(Purpose purpose) {
     try (AddressWatch address = new AddressWatch(url, offset)) {
       while (true) {
         address.dial();
         hasDialled.complete(true);
+        if (purpose == Purpose.SERVE) {
+          address.recordSeat();
+        }
         for (long i = REDIAL_PERIOD.dividedBy(PERIOD); i > 0; i--) {
           url.machine().sleep(PERIOD);
           address.shareOffset();
@@ -146,15 +164,18 @@ public final class HostWatch implements AutoCloseable {
           // The name of a host that has been replaced may come to stand for another server.
           for (boolean isWorthKeeping = true; isWorthKeeping; isFirst = false) {
             standby.beginLook();
-            Look look = link.one(LOOK, row -> new Look(row.getLong(1), row.getBoolean(2)));
+            Look look =
+                link.one(
+                    LOOK,
+                    row ->
+                        new Look(row.getLong(1), row.getBoolean(2), Seat.parse(row.getString(3))));
             if (isLost) {
               isLost = false;
               LOG.info("Watching {} again", host);
             }
             long timeline = look.timeline;
             if (timeline != 0) {
-              Reign reign = new Reign(system, timeline);
-              url.succession().onPrimary(host, new Primary(server, reign, look.hasSlot));
+              url.succession().onPrimary(host, primary(look, server, system));
             } else {
               url.succession().onLook(host, PrimaryChoice.Role.STANDBY);
               if (isNew) {
@@ -201,6 +222,17 @@ public final class HostWatch implements AutoCloseable {
     } catch (InterruptedException _) {
       standby.endLook(false);
     }
+  }
+
+  private Primary primary(Look look, String server, long system) {
+    Seat seat = look.seat;
+    boolean isOfThisReign = seat.timeline() == look.timeline;
+    return new Primary(
+        server,
+        new Reign(system, look.timeline, seat.adoption()),
+        look.hasSlot,
+        isOfThisReign ? url.listed(seat.host()).orElse(null) : null,
+        isOfThisReign && seat.server().equals(server));
   }
 
   /** Whether it is the word of a server that is neither starting nor stopping, or of its TLS. */

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -111,6 +112,10 @@ public record PostgresUrl(
   /** The same database, at only these hosts. */
   public PostgresUrl at(List<Host> others) {
     return new PostgresUrl(others, database, user, password, parameters, succession, machine);
+  }
+
+  Optional<Host> listed(@Nullable String name) {
+    return hosts.stream().filter(host -> host.toString().equals(name)).findFirst();
   }
 
   @Override

@@ -25,7 +25,8 @@ import tidemark.postgres.connect.PostgresUrl.Host;
  * {@link HostWatch} has found a primary, every host may be tried.
  *
  * <p>A copy that is started as a primary has no later timeline, and looks just like the real one.
- * So a host takes over only with some sign that it has the right: see {@link #mayBegin}.
+ * So a host takes over only with some sign that it has the right, such as an operator's adoption:
+ * see {@link #mayBegin} and {@link Seat}.
  *
  * <p>A host that runs but turns the watch away could be that successor. So no other is used until
  * it lets the watch in.
@@ -36,9 +37,22 @@ import tidemark.postgres.connect.PostgresUrl.Host;
 public final class PrimaryChoice {
   private static final Logger LOG = LoggerFactory.getLogger(PrimaryChoice.class);
 
-  /** Timelines can be compared only within one system, which an upgrade replaces. */
-  record Reign(long system, long timeline) {
+  private static final String REMEDY =
+      "run `tidemark postgres adopt` with a URL of that host alone";
+
+  /**
+   * An adoption outranks any timeline. Timelines can be compared only within one system, which an
+   * upgrade replaces.
+   */
+  record Reign(long system, long timeline, long adoption) {
+    Reign(long system, long timeline) {
+      this(system, timeline, 0);
+    }
+
     boolean follows(Reign other) {
+      if (adoption != other.adoption) {
+        return adoption > other.adoption;
+      }
       return system == other.system && timeline > other.timeline;
     }
   }
@@ -48,8 +62,11 @@ public final class PrimaryChoice {
    *
    * @param server its run
    * @param hasSlot whether it has Tidemark's, which no base backup and no rewound server does
+   * @param usedAt the listed host at which its {@link Seat} says that home used it in this reign
+   * @param isUsedRun whether that names this very run
    */
-  record Primary(String server, Reign reign, boolean hasSlot) {}
+  record Primary(
+      String server, Reign reign, boolean hasSlot, @Nullable Host usedAt, boolean isUsedRun) {}
 
   /** What is to outlast a restart about a host that has been a primary. */
   record Past(Reign reign, @Nullable Host successor) {}
@@ -86,6 +103,7 @@ public final class PrimaryChoice {
   /** Runs to which their host no longer leads, and since when. */
   private final Map<String, Long> displaced = new HashMap<>();
 
+  private boolean mustSeeFirst;
   private boolean isStarting;
   private final Map<Host, Primary> firstLooks = new LinkedHashMap<>();
 
@@ -199,7 +217,7 @@ public final class PrimaryChoice {
 
   private boolean isLatest(Host host) {
     if (!isIncumbent(host)) {
-      return reigns.isEmpty();
+      return reigns.isEmpty() && !mustSeeFirst;
     }
     return sitting().map(first -> isSameServer(first, host)).orElse(true);
   }
@@ -245,10 +263,10 @@ public final class PrimaryChoice {
   /** Why a primary that runs is not used; null if there is no such one. */
   public synchronized @Nullable String objection() {
     if (twins.stream().anyMatch(this::isTwin)) {
-      return "%s were all primaries as home started, so one is a copy. Make that a standby, or restart home with a URL that does not list it"
-          .formatted(twins);
+      return "%s were all primaries as home started, so one is a copy. Make that a standby. To use one of them, %s"
+          .formatted(twins, REMEDY);
     }
-    String why = null;
+    String why = reigns.isEmpty() && mustSeeFirst ? "no host has answered as a primary" : null;
     for (Host host : refusals.keySet()) {
       if (rival(host) != null) {
         why = "%s does not let home watch for a failover: %s".formatted(host, refusals.get(host));
@@ -259,12 +277,12 @@ public final class PrimaryChoice {
       Host ruler = isIncumbent(host) ? null : ruler(host);
       if (ruler != null && !isFollowed(seen(host).reign)) {
         why =
-            "%s is not used, since nothing shows that it has taken over from %s. If it has, restart home with a URL that does not list the latter"
-                .formatted(host, ruler);
+            "%s is not used, since nothing shows that it has taken over from %s, and it may be a copy that lacks later writes. To use it, %s"
+                .formatted(host, ruler, REMEDY);
       } else if (ruler != null) {
         why =
-            "%s is not used, since %s has replaced it. To go back to it, restart home with a URL that does not list the latter"
-                .formatted(host, ruler);
+            "%s is not used, since %s has replaced it. To go back to it, %s"
+                .formatted(host, ruler, REMEDY);
       } else if (rival != null) {
         return "%s may have taken over from %s, and does not let home ask: %s. Mend that, or take it out of the URL"
             .formatted(rival, host, refusals.get(rival));
@@ -374,6 +392,19 @@ public final class PrimaryChoice {
     uses.remove(connection);
   }
 
+  /** From now on a host is not tried until it has been seen, since it may turn out a copy. */
+  synchronized void demandLooks() {
+    mustSeeFirst = true;
+  }
+
+  /** The host at which a new connection last reached a run of a primary. */
+  synchronized Optional<Host> hostOf(String server) {
+    return servers.entrySet().stream()
+        .filter(each -> each.getValue().server.equals(server))
+        .max(Comparator.comparingLong(each -> each.getValue().nanos))
+        .map(Map.Entry::getKey);
+  }
+
   /** Primaries are judged only at {@link #endFirstLooks}, so that the quickest gains nothing. */
   synchronized void beginFirstLooks() {
     isStarting = true;
@@ -383,6 +414,7 @@ public final class PrimaryChoice {
     change(
         () -> {
           isStarting = false;
+          firstLooks.forEach(this::noteOriginal);
           List<Host> claimants = firstLooks.keySet().stream().filter(this::hasClaim).toList();
           boolean hasIncumbent = claimants.stream().anyMatch(this::isIncumbent);
           claimants.stream().filter(host -> isIncumbent(host) == hasIncumbent).forEach(twins::add);
@@ -394,7 +426,10 @@ public final class PrimaryChoice {
             twins.clear();
           }
           firstLooks.keySet().stream()
-              .sorted(Comparator.comparing(host -> !isIncumbent(host)))
+              .sorted(
+                  Comparator.comparing((Host host) -> !seemsToReignStill(host))
+                      .thenComparing(host -> !firstLook(host).hasSlot)
+                      .thenComparing(host -> !isIncumbent(host)))
               .toList()
               .forEach(host -> judge(host, firstLook(host)));
           firstLooks.clear();
@@ -446,6 +481,10 @@ public final class PrimaryChoice {
     watched.put(host, found);
     refusals.remove(host);
     boolean isPromoted = roles.put(host, Role.PRIMARY) == Role.STANDBY;
+    if (isTwin(host) && twins.stream().allMatch(twin -> isOrPrecedes(twin, host))) {
+      twins.clear();
+    }
+    noteOriginal(host, found);
     Host successor = successors.get(host);
     if (!found.reign.equals(reigns.get(host))) {
       // A twin's reign would outlast the doubt, and let any later copy at its address in.
@@ -458,6 +497,28 @@ public final class PrimaryChoice {
     // This one has just answered, so those that came after it have run beside it.
     if (sitting().equals(Optional.of(host)) && !isTwin(host)) {
       setAsideFor(host, withRole(Role.PRIMARY));
+      // Or else a former name of this server would keep its right, for any copy that it leads to.
+      withRole(Role.STANDBY).stream()
+          .filter(this::isIncumbent)
+          .forEach(standby -> successors.put(standby, host));
+    }
+  }
+
+  private boolean isOrPrecedes(Host other, Host host) {
+    return isSameServer(host, other) || seen(host).reign.follows(seen(other).reign);
+  }
+
+  /** What may be a copy names its original, of which this node may never have heard. */
+  private void noteOriginal(Host host, Primary found) {
+    Host original = found.usedAt;
+    if (original != null
+        && !original.equals(host)
+        && !found.isUsedRun
+        && !found.reign.equals(reigns.get(host))
+        && isNews(original, found.reign)) {
+      reigns.put(original, found.reign);
+      successors.remove(original);
+      noteSuccessors();
     }
   }
 
@@ -478,19 +539,24 @@ public final class PrimaryChoice {
   }
 
   /**
-   * Whether a primary whose promotion was not seen counts. It does if timelines can decide, if it
-   * is or has the disk of the server that was in use, or if that has become a standby.
+   * Whether a primary whose promotion was not seen counts. It does if timelines or adoptions can
+   * decide, if it is the very server that was in use, or if it is of a new system and the old one's
+   * primary has become a standby. The slot shows nothing, since a copy of the disk has it too.
    */
   private boolean mayBegin(Host host, Primary found) {
     List<Host> incumbents = reigns.keySet().stream().filter(this::isIncumbent).toList();
-    return found.hasSlot
+    return found.isUsedRun
         || isFollowed(found.reign)
-        || incumbents.stream().allMatch(other -> roles.get(other) == Role.STANDBY)
         || incumbents.stream()
-            .anyMatch(
+            .allMatch(
                 other ->
-                    isSameServer(host, other)
-                        || found.reign.follows(Objects.requireNonNull(reigns.get(other))));
+                    roles.get(other) == Role.STANDBY && reign(other).system != found.reign.system)
+        || incumbents.stream()
+            .anyMatch(other -> isSameServer(host, other) || found.reign.follows(reign(other)));
+  }
+
+  private Reign reign(Host host) {
+    return Objects.requireNonNull(reigns.get(host));
   }
 
   private void begin(Host host, boolean isPromoted) {

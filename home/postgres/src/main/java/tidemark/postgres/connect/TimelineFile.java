@@ -5,7 +5,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -21,13 +20,13 @@ import tidemark.store.files.DataDirectory;
 
 /**
  * Keeps a URL's {@link PrimaryChoice} across restarts, so that a primary that was replaced is not
- * used again while its successor is down. Each line has a host, its system's id, its timeline, and
- * the host that has replaced it if one has.
+ * used again while its successor is down. Each line has a host, its system's id, its timeline with
+ * any adoption, and the host that has replaced it if one has.
  */
 public final class TimelineFile {
   private static final Logger LOG = LoggerFactory.getLogger(TimelineFile.class);
   private static final Pattern LINE =
-      Pattern.compile("(\\S+) (-?\\d{1,19}) (\\d{1,10})(?: (\\S+))?");
+      Pattern.compile("(\\S+) (-?\\d{1,19}) (\\d{1,10})(?:@(\\d{1,18}))?(?: (\\S+))?");
   private static final long RETRY_SECONDS = 5;
 
   private final Path file;
@@ -66,21 +65,20 @@ public final class TimelineFile {
       if (!line.matches()) {
         return null;
       }
-      Reign reign = new Reign(Long.parseLong(line.group(2)), Long.parseLong(line.group(3)));
-      Past past = new Past(reign, listed(line.group(4)).orElse(null));
-      listed(line.group(1)).ifPresent(host -> pasts.put(host, past));
+      long adoption = line.group(4) == null ? 0 : Long.parseLong(line.group(4));
+      Reign reign =
+          new Reign(Long.parseLong(line.group(2)), Long.parseLong(line.group(3)), adoption);
+      Past past = new Past(reign, url.listed(line.group(5)).orElse(null));
+      url.listed(line.group(1)).ifPresent(host -> pasts.put(host, past));
     }
     return pasts;
   }
 
-  private Optional<Host> listed(@Nullable String name) {
-    return url.hosts().stream().filter(host -> host.toString().equals(name)).findFirst();
-  }
-
   private static String line(Host host, Past past) {
     String successor = past.successor() == null ? "" : " " + past.successor();
-    return "%s %s %s%s\n"
-        .formatted(host, past.reign().system(), past.reign().timeline(), successor);
+    Reign reign = past.reign();
+    String adoption = reign.adoption() == 0 ? "" : "@" + reign.adoption();
+    return "%s %s %s%s%s\n".formatted(host, reign.system(), reign.timeline(), adoption, successor);
   }
 
   /** Writes it now and at each change. The folder must be this process's by then. */

@@ -18,7 +18,6 @@ import tidemark.postgres.connect.PostgresUrl.Host;
 import tidemark.postgres.connect.PrimaryChoice.Primary;
 import tidemark.postgres.connect.PrimaryChoice.Reign;
 import tidemark.postgres.connect.PrimaryChoice.Role;
-import tidemark.testkit.KnownBug;
 
 /** Which host is used after what a watch has seen. Nothing is dialled. */
 class PrimaryChoiceTest {
@@ -38,11 +37,19 @@ class PrimaryChoiceTest {
   }
 
   private void see(Host host, String server, long system, long timeline) {
-    choice.onPrimary(host, new Primary(server, new Reign(system, timeline), false));
+    choice.onPrimary(host, new Primary(server, new Reign(system, timeline), false, null, false));
   }
 
   private void seeWithSlot(Host host, String server, long system, long timeline) {
-    choice.onPrimary(host, new Primary(server, new Reign(system, timeline), true));
+    choice.onPrimary(host, new Primary(server, new Reign(system, timeline), true, null, false));
+  }
+
+  private void seeAdopted(Host host, String server, long timeline, long adoption) {
+    choice.onPrimary(host, new Primary(server, new Reign(1, timeline, adoption), true, host, true));
+  }
+
+  private void seeCopy(Host host, Host original, long timeline) {
+    choice.onPrimary(host, new Primary("copy", new Reign(1, timeline), true, original, false));
   }
 
   private void assertUsed(Host host) {
@@ -61,24 +68,71 @@ class PrimaryChoiceTest {
   }
 
   @Test
-  void aDiskThatMovesBetweenHostsIsFollowed() {
+  void aDiskThatMovesBetweenHostsIsFollowedOnceItIsAdopted() throws IOException {
     seeWithSlot(A, "a", 1, 1);
     // The watch has yet to notice that the first has died.
     seeWithSlot(B, "b", 1, 1);
     assertUsed(A);
     choice.onLook(A, null);
     seeWithSlot(B, "b", 1, 1);
-    assertUsed(B);
-    choice.onLook(B, null);
-    seeWithSlot(A, "a again", 1, 1);
     assertUsed(A);
+    assertTrue(choice.objection().contains("postgres adopt"), choice.objection());
+    seeAdopted(B, "b", 1, 100);
+    assertUsed(B);
+    restart();
+    seeWithSlot(A, "a as it was", 1, 1);
+    assertUsed(B);
+    seeAdopted(A, "a again", 1, 200);
+    assertUsed(A);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aNodeThatKnowsNothingOrTooLittleTakesACopysOwnWord(boolean knowsAnEarlierReign)
+      throws IOException {
+    if (knowsAnEarlierReign) {
+      seeWithSlot(B, "b", 1, 1);
+      restart();
+    }
+    choice.demandLooks();
+    assertFalse(choice.allows(A));
+    seeCopy(B, A, 2);
+    assertUsed(A);
+  }
+
+  @Test
+  void theVeryRunThatWasInUseIsFollowedToAnotherAddress() throws IOException {
+    seeWithSlot(A, "a", 1, 1);
+    restart();
+    choice.onPrimary(B, new Primary("a", new Reign(1, 1), true, A, true));
+    assertTrue(choice.allows(B));
+  }
+
+  @Test
+  void aNameThatHasLeftThePrimaryKeepsNoRightForACopy() {
+    seeWithSlot(A, "a", 1, 1);
+    seeWithSlot(B, "a", 1, 1);
+    choice.onLook(B, Role.STANDBY);
+    seeWithSlot(A, "a", 1, 1);
+    choice.onLook(A, null);
+    choice.onLook(B, null);
+    seeCopy(B, A, 1);
+    assertUsed(A);
+  }
+
+  @Test
+  void anAdoptionDecidesBetweenTwins() throws IOException {
+    restartAndSeeACopyFirst(1);
+    seeAdopted(B, "b", 1, 100);
+    seeWithSlot(A, "a", 1, 1);
+    assertUsed(B);
   }
 
   @ParameterizedTest
   @CsvSource({"1, 1, false", "1, 1, true", "9, 2, false"})
   void aCopyThatHasRunBesideThePrimaryNeverTakesOver(long system, long timeline, boolean hasSlot)
       throws IOException {
-    Primary copy = new Primary("b", new Reign(system, timeline), hasSlot);
+    Primary copy = new Primary("b", new Reign(system, timeline), hasSlot, null, false);
     seeWithSlot(A, "a", 1, 1);
     choice.onPrimary(B, copy);
     assertUsed(A);
@@ -111,7 +165,6 @@ class PrimaryChoiceTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the copy has taken over")
   void norDoesOneWhosePrimaryAnswersOnlyAfterTheFirstLooks() throws IOException {
     seeWithSlot(A, "a", 1, 1);
     restart();
@@ -191,7 +244,7 @@ class PrimaryChoiceTest {
   }
 
   @Test
-  void aCopyThatStartsWhileThePrimaryIsDownIsNotUsedUnlessThatBecomesItsStandby() {
+  void aCopyThatStartsWhileThePrimaryIsDownIsNotUsedEvenIfThatComesBackAsAStandby() {
     see(A, "a", 1, 1);
     choice.onLook(A, null);
     see(B, "b", 1, 1);
@@ -199,7 +252,9 @@ class PrimaryChoiceTest {
     assertTrue(choice.objection().contains("nothing shows"), choice.objection());
     choice.onLook(A, Role.STANDBY);
     see(B, "b", 1, 1);
-    assertUsed(B);
+    assertUsed(A);
+    see(B, "upgraded", 7, 1);
+    assertTrue(choice.allows(B));
   }
 
   @ParameterizedTest
@@ -237,24 +292,28 @@ class PrimaryChoiceTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the undone promotion counts again")
   void aHomeNodeThatMissedTheWayBackBringsNoOldFailoverWithIt() throws IOException {
     see(A, "a", 1, 1);
     see(B, "b", 1, 2);
     String undone = file.text();
-    Files.writeString(folder.resolve("TIMELINES"), "");
-    restart();
-    see(A, "a", 1, 1);
+    seeAdopted(A, "a", 1, 100);
     choice.onLook(B, Role.STANDBY);
     choice.trustOwnLooks();
     file.learn(undone);
     assertTrue(choice.allows(A), "the undone promotion counts again");
+
+    Files.writeString(folder.resolve("TIMELINES"), undone);
+    restart();
+    seeAdopted(A, "a", 1, 100);
+    assertUsed(A);
   }
 
   @Test
   void aNewHomeTakesThePrimaryThatHasTheSlot() {
+    choice.beginFirstLooks();
     see(B, "b", 1, 1);
     seeWithSlot(A, "a", 1, 1);
+    choice.endFirstLooks();
     assertUsed(A);
   }
 
@@ -279,7 +338,10 @@ class PrimaryChoiceTest {
     see(B, "c", 1, 3);
     restart();
     seeWithSlot(A, "c again", 1, 3);
-    assertUsed(A);
+    assertFalse(choice.allows(A), "it could be a copy");
+    seeWithSlot(B, "c again", 1, 3);
+    seeWithSlot(A, "c again", 1, 3);
+    assertTrue(choice.allows(A));
   }
 
   @Test

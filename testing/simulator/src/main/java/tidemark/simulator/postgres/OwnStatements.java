@@ -188,7 +188,7 @@ final class OwnStatements {
     } else if (sql.contains("pg_walfile_name")) {
       return sql.contains("pg_postmaster_start_time")
           ? one(server.run(), server.timeline)
-          : one(server.timeline, false);
+          : one(server.timeline, false, "");
     } else if (sql.contains("FROM pg_locks") || sql.contains("pg_stat")) {
       // Edits take effect at their commit, so no writer is earlier than a publication.
       return NONE;

@@ -1,8 +1,10 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -15,6 +17,7 @@ import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
+import tidemark.testkit.FreePorts;
 import tidemark.testkit.Postgres;
 
 /** A standby is promoted, and nobody stops the old primary. */
@@ -97,6 +100,54 @@ class FailoverTest {
         }
       }
     }
+  }
+
+  @Test
+  void aCopyOfTheDiskIsUsedOnlyOnceItIsAdopted(@TempDir Path dir) throws Exception {
+    int copyPort = FreePorts.one();
+    String url = "postgresql://tidemark@127.0.0.1:%s/postgres";
+    try (Postgres real = Postgres.startLogical(Postgres.versions().getLast())) {
+      try (Session direct = connect(real.port())) {
+        direct
+            .jdbc()
+            .createStatement()
+            .execute("CREATE TABLE t (id int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)");
+      }
+      String both = "--postgres=" + url.formatted(real.port() + ",127.0.0.1:" + copyPort);
+      try (DevCluster cluster =
+          DevCluster.start(dir, both, "--sites=eu=2", "--nodes=1", "--memory=64m")) {
+        int port = cluster.node(Fronted.FAR).sqlPort();
+        awaitLocal(port, "1");
+        real.stop();
+        real.saveDisk();
+        real.resume();
+        Eventually.expect(
+            "a write", () -> read(port, "UPDATE t SET n = 2 RETURNING n").equals("2"));
+        awaitLocal(port, "2");
+        real.stop();
+        try (Postgres copy = real.startOnSavedDisk(copyPort)) {
+          awaitAdviceToAdopt(dir);
+          cluster.fault("kill", "db-1");
+          Files.delete(Path.of(cluster.node("db-1").dataDir(), "TIMELINES"));
+          cluster.fault("start", "db-1");
+          awaitAdviceToAdopt(dir);
+          assertThrows(SQLException.class, () -> read(port, PASSED_THROUGH));
+
+          Programs.run(Programs.tidemark(List.of("postgres", "adopt", url.formatted(copyPort))));
+          awaitLocal(port, "1");
+          real.resume();
+          assertEquals("3", read(port, "UPDATE t SET n = 3 RETURNING n"));
+          assertEquals("3", read(copy.port(), READ));
+        }
+      }
+    }
+  }
+
+  private static void awaitAdviceToAdopt(Path dir) throws InterruptedException {
+    List<String> status = List.of("status", "--dir", dir.toString());
+    Eventually.expect(
+        "status to name the command",
+        () -> Programs.run(Programs.tidemark(status)).output().contains("postgres adopt"));
   }
 
   private static boolean isConfirmed(Session session, String write) {

@@ -1,0 +1,84 @@
+package tidemark.postgres.connect;
+
+import java.sql.SQLException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tidemark.postgres.connect.PostgresUrl.Host;
+
+/**
+ * Where a database last served as home's primary. It is kept in that database, as the comment on
+ * the publication, so every copy carries it. Any home node can thus tell a copy from its original,
+ * and learns of an adoption, with no disk and no peer of its own.
+ *
+ * @param server the run of the server, which no copy can have
+ * @param adoption rises each time that an operator has a server adopted; 0 if none ever was
+ */
+public record Seat(String host, long timeline, String server, long adoption) {
+  /** Gives the comment, or NULL. */
+  static final String COMMENT =
+      "SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE pubname = 'tidemark'";
+
+  /** 0 on a standby. The control file's would trail a promotion by a checkpoint. */
+  static final String TIMELINE =
+      """
+      CASE WHEN pg_is_in_recovery() THEN 0
+        ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END""";
+
+  private static final Seat NONE = new Seat("", 0, "", 0);
+  private static final String FORM = "Used at %s on timeline %s in run %s after adoption %s";
+  private static final Pattern TEXT =
+      Pattern.compile(FORM.formatted("(\\S+)", "(\\d{1,10})", "(\\S+)", "(\\d{1,18})"));
+
+  /** An advisory lock, so that a home node cannot write over an adoption that it has not read. */
+  private static final String BEGIN =
+      "BEGIN; SET LOCAL synchronous_commit = local; SELECT pg_advisory_xact_lock(8388346167727911531)";
+
+  static Seat parse(@Nullable String comment) {
+    Matcher text = TEXT.matcher(String.valueOf(comment));
+    return text.matches()
+        ? new Seat(
+            text.group(1),
+            Long.parseLong(text.group(2)),
+            text.group(3),
+            Long.parseLong(text.group(4)))
+        : NONE;
+  }
+
+  /** Notes that home uses a primary, which it has reached at this host. */
+  static void record(Link primary, Host host) throws SQLException {
+    write(primary, host, 0);
+  }
+
+  /**
+   * Has every home node prefer a primary to all other servers. Its clock orders it after adoptions
+   * that it has never heard of.
+   */
+  public static void adopt(Link primary, Host host) throws SQLException {
+    write(
+        primary,
+        host,
+        primary.one("SELECT (1000 * extract(epoch FROM now()))::int8", row -> row.getLong(1)));
+  }
+
+  private static void write(Link primary, Host host, long adoptedMillis) throws SQLException {
+    long timeline = primary.one("SELECT " + TIMELINE, row -> row.getLong(1));
+    String ending = "ROLLBACK";
+    try {
+      primary.execute(BEGIN);
+      Seat old = primary.one("SELECT (" + COMMENT + ")", row -> parse(row.getString(1)));
+      long adoption = adoptedMillis == 0 ? old.adoption : Math.max(old.adoption + 1, adoptedMillis);
+      Seat seat = new Seat(host.toString(), timeline, primary.serverStart(), adoption);
+      if (!seat.equals(old)) {
+        primary.execute("COMMENT ON PUBLICATION tidemark IS " + Link.literal(seat.text()));
+      }
+      ending = "COMMIT";
+    } finally {
+      primary.execute(ending);
+    }
+  }
+
+  private String text() {
+    return FORM.formatted(host, timeline, server, adoption);
+  }
+}
