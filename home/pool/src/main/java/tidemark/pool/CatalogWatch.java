@@ -26,9 +26,6 @@ final class CatalogWatch {
 
   private record Waiter(long sinceNanos, Consumer<@Nullable Look> then) {}
 
-  /** Those of its database that the catalog does not name. */
-  final AskedSettings askedSettings = new AskedSettings();
-
   private final Scheduler scheduler;
   private final Executor thread;
   private final Lookout lookout;

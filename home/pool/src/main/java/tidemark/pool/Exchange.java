@@ -30,7 +30,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private static final Note LOST_STATE =
       new Note.Ended(
           "the statement may read state that was lost with this session's connection to"
-              + " PostgreSQL, where it had run code that Tidemark cannot read: connect again");
+              + " PostgreSQL, where a migration had changed code as it ran: connect again");
 
   /** The session's side. */
   interface Owner {
@@ -149,6 +149,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   boolean isBusy() {
     return !awaited.isEmpty() || errands > 0;
+  }
+
+  /** Whether it has been given nothing since its last transaction. */
+  boolean isIdle() {
+    return transcript == null && status == 'I' && !isBusy();
   }
 
   /** Whether PostgreSQL has answered a whole group, and home is finding out what came of it. */
@@ -299,7 +304,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         return false;
       }
       preparations.hideShared(transcript(), true);
-      endGroup(clearances.inQuery(message));
+      endGroup(
+          clearances.inQuery(
+              pool.lastValues.answerInPlace(message, connection, state.session, transcript())));
       keepFromIdling(message);
     } else {
       presumed.dropNext();
@@ -667,6 +674,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void pass(FramedMessage message, Sent sent) {
+    if (message.type() == 'N' && Restoration.mayTellOfDroppedSetting(message)) {
+      transcript().code.add(Code.of(Effect.CHANGES_SETTINGS));
+    }
     if (message.type() == 'S') {
       transcript().code.add(Code.of(Effect.CHANGES_SETTINGS));
       if (!held.isEmpty()) {
@@ -729,7 +739,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     isHurried = false;
     if (ready.status() != 'I') {
-      pool.keep(connection, false);
+      pool.keep(connection);
       if (isAskedSoFar && ready.status() == 'T' && errands == 0) {
         errands++;
         Interim.judge(pool, connection, transcript(), soFar -> onSoFar(soFar, ready));

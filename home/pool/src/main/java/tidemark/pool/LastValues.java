@@ -3,8 +3,11 @@ package tidemark.pool;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
@@ -34,6 +37,11 @@ final class LastValues {
       SET TRANSACTION ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = 10;
       DO $$BEGIN RAISE INFO '%', pg_catalog.lastval(); EXCEPTION WHEN OTHERS THEN NULL; END$$
       """;
+
+  /** A whole Query that only asks for the value, with what it calls that. */
+  private static final Pattern QUESTION =
+      Pattern.compile(
+          "(?i)\\s*+select\\s++(?:pg_catalog\\.)?+lastval\\s*+\\(\\s*+\\)(\\s++as\\s++\\w++)?+\\s*+;?+\\s*+");
 
   private static final class Reading {
     /** Until when its answer is waited for; null once that has come. */
@@ -134,7 +142,7 @@ final class LastValues {
               plant(connection, session, opener, then);
             }
           });
-    } else if (reading.value == null) {
+    } else if (reading.value == null || mayAnswerInPlace(connection, opener)) {
       then.run();
     } else {
       connection.query(
@@ -145,6 +153,54 @@ final class LastValues {
             then.run();
           });
     }
+  }
+
+  /** PostgreSQL prepares no transaction that has used a temporary sequence. */
+  private boolean mayAnswerInPlace(ServerConnection connection, Opener opener) {
+    return mayPrepareTransactions(connection)
+        && opener.isWhole()
+        && opener.messages().getLast().type() == 'Q'
+        && opener.texts().size() == 1
+        && QUESTION.matcher(opener.texts().getFirst()).matches();
+  }
+
+  private static boolean mayPrepareTransactions(ServerConnection connection) {
+    return !connection
+        .residue()
+        .profile
+        .settings()
+        .getOrDefault("max_prepared_transactions", "0")
+        .equals("0");
+  }
+
+  /**
+   * Gives a Query, or one with its answer in it if it asks for a value that has not been planted.
+   *
+   * @param transcript of its transaction, which must have written nothing
+   */
+  FramedMessage answerInPlace(
+      FramedMessage query, ServerConnection connection, long session, Transcript transcript) {
+    Reading reading = readings.get(session);
+    if (reading == null
+        || reading.value == null
+        || query.type() != 'Q'
+        || !query.isLast()
+        || !mayPrepareTransactions(connection)) {
+      return query;
+    }
+    Matcher question = QUESTION.matcher(FramedMessage.string(query.body()));
+    if (!question.matches()) {
+      return query;
+    }
+    Reach reach = transcript.graphBefore.namedReachOf(transcript.code);
+    return mayChangeIt(reach)
+            || reach.has(Effect.RUNS_ROUTINES)
+            || !Set.of().equals(reach.written())
+        ? query
+        : FramedMessage.query(
+            "SELECT '%d'::pg_catalog.int8%s"
+                .formatted(
+                    reading.value, Objects.requireNonNullElse(question.group(1), " AS lastval")));
   }
 
   /** Only {@code nextval} sets it, and the session's own sequence must not move. */

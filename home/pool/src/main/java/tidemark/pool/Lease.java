@@ -21,7 +21,7 @@ import tidemark.passthrough.wire.Splitter;
  * Home's end of a session's stream. It borrows a connection whenever there is something to run, and
  * gives it back as soon as the session has neither a transaction nor anything else that pins it.
  */
-final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
+final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner, Pins.Holder {
   private static final int MAX_WHOLE_BYTES = 80 << 20;
 
   /** The notices that one statement is overdue come within this, and the next one's after it. */
@@ -29,6 +29,11 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
 
   /** For a quick statement that started just before the first notice. */
   private static final long LAST_START_NANOS = 250 * Scheduler.MILLIS;
+
+  private static final Note GAVE_WAY =
+      new Note.Ended(
+          "this session has run code that Tidemark cannot read, and so kept its connection to"
+              + " PostgreSQL, which others now need: connect again, and see home's --stateless");
 
   private final Pool pool;
   private final Convoys convoys;
@@ -313,8 +318,24 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
       restoration.run(
           lent,
           doubtsToken ? SessionSql.POSITION : "",
-          Reply.of(rows -> onRestored(lent, rows, doubtsToken), this::refuseToRestore));
+          Reply.of(
+              rows -> onRestored(lent, rows, doubtsToken), error -> onNotRestored(lent, error)));
     }
+  }
+
+  /** On a new connection, PostgreSQL deals with a library's setting as it would have directly. */
+  private void onNotRestored(ServerConnection lent, SqlException error) {
+    if (state().needsNewConnection
+        || !Restoration.isLibrarysRefusal(error.state())
+        || state().settings.keySet().stream().noneMatch(name -> name.contains("."))) {
+      refuseToRestore(error);
+      return;
+    }
+    state().needsNewConnection = true;
+    connection = null;
+    lent.isRetired = true;
+    pool.giveBack(lent, false);
+    proceed();
   }
 
   private void onRestored(
@@ -357,6 +378,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   }
 
   private void start(ServerConnection lent) {
+    state().needsNewConnection = false;
     if (pool.tokens.knows(lent.residue().server) && convoys.tryToStart(this, lent)) {
       connection = null;
       isWaiting = true;
@@ -406,7 +428,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
   public void onSettled(boolean usedSequences) {
     ServerConnection held = Objects.requireNonNull(connection);
     if (state().isPinned()) {
-      pool.keep(held, true);
+      pool.pin(held, this);
     } else {
       // With more at hand, it keeps its turn: the rest of a pipeline must not be shed.
       if (peek() == null) {
@@ -416,6 +438,21 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner {
         pool.giveBack(held, usedSequences);
       }
     }
+  }
+
+  @Override
+  public boolean mayGiveWay() {
+    return state().isPinnedByDoubt()
+        && exchange != null
+        && exchange.isIdle()
+        && !hasMore()
+        && !replies.isHolding();
+  }
+
+  @Override
+  public void giveWay() {
+    tell(GAVE_WAY.message());
+    lose();
   }
 
   @Override

@@ -101,7 +101,7 @@ final class Pool {
   private final Map<Borrower, Queue.Line> dialling = new HashMap<>();
   private final Map<ServerConnection, Queue.Line> lent = new LinkedHashMap<>();
 
-  private final Set<ServerConnection> pinned = new HashSet<>();
+  private final Pins pinned = new Pins();
 
   /** Those that wait for a look at the catalog, on their way to a borrower. */
   private final Set<ServerConnection> vetted = new HashSet<>();
@@ -118,6 +118,7 @@ final class Pool {
   private final Set<String> sitesToHurry = new HashSet<>();
   private final LongAdder loans;
   private final LongAdder shed;
+  private final LongAdder endedPins;
 
   /** Connections in any state, from dialling to closing. */
   private int count;
@@ -132,9 +133,6 @@ final class Pool {
   private boolean isPacingSeals;
   private boolean willServe;
 
-  /**
-   * @param fixedSize 0 for half of PostgreSQL's {@code max_connections}
-   */
   Pool(
       PoolThread scheduler,
       Dialler dialler,
@@ -143,7 +141,7 @@ final class Pool {
       ReadLimit readLimit,
       DelayProbe probe,
       PostgresUrl url,
-      int fixedSize,
+      PoolSettings settings,
       Metrics metrics) {
     this.scheduler = scheduler;
     this.dialler = dialler;
@@ -153,8 +151,8 @@ final class Pool {
     this.readLimit = readLimit;
     database = url.database();
     random = url.machine().random();
-    this.fixedSize = fixedSize;
-    watches = new Watches(scheduler, url, this::complain);
+    fixedSize = settings.size();
+    watches = new Watches(scheduler, url, settings.stateless(), this::complain);
     size = fixedSize > 0 ? fixedSize : FIRST_SIZE;
     lockWaits = new LockWaits(probe::findLockWaits, () -> size);
     queue = new Queue<>(scheduler, readLimit, () -> size, this::beyondSize);
@@ -173,6 +171,9 @@ final class Pool {
     metrics.gauge("tidemark_pool_waiting", "Sessions that wait for a connection", queue::size);
     loans = metrics.counter("tidemark_pool_loans_total", "Times that a session took a connection");
     shed = metrics.counter("tidemark_pool_shed_total", "Sessions that waited for one in vain");
+    endedPins =
+        metrics.counter(
+            "tidemark_pool_pins_ended_total", "Pinned sessions that were ended to make room");
     scheduler.repeat(TICK_NANOS, this::tick);
   }
 
@@ -264,7 +265,7 @@ final class Pool {
   private @Nullable Integer onLockWait(int pid) {
     for (Map.Entry<ServerConnection, Queue.Line> loan : lent.entrySet()) {
       if (loan.getKey().pid() == pid) {
-        keep(loan.getKey(), false);
+        keep(loan.getKey());
         return loan.getValue().topic();
       }
     }
@@ -315,15 +316,46 @@ final class Pool {
   }
 
   /** The connection stays with its session between groups, and so is no longer a mere read's. */
-  void keep(ServerConnection connection, boolean isPinned) {
+  void keep(ServerConnection connection) {
     Queue.Line line = lent.get(connection);
     if (line != null && line.need() != Note.Need.WRITE) {
       end(lent.put(connection, start(new Queue.Line(Note.Need.WRITE, line.site(), line.topic()))));
       serveSoon();
     }
-    if (isPinned) {
-      pinned.add(connection);
+  }
+
+  /** It stays between transactions too. */
+  void pin(ServerConnection connection, Pins.Holder holder) {
+    keep(connection);
+    pinned.add(connection, holder);
+  }
+
+  /** Ends a pinned session if a borrower has waited long for the room that such ones take. */
+  private void maybeMakeRoom(Borrower borrower) {
+    PostgresLogin login = borrower.opening().login();
+    ConnectionLimit limit = limitOn(login);
+    boolean lacksRoom = borrower.need() == Note.Need.WRITE || !canDialFor(login);
+    if (!lacksRoom
+        || lockWaits.holdsBack(borrower.topic())
+        || (limit == null && holdsBack(borrower))) {
+      return;
     }
+    Predicate<ServerConnection> isRival = each -> limit == null || limit.counts(each.login);
+    long pins = pinned.count(isRival);
+    long shared =
+        Stream.concat(lent.keySet().stream(), idle.stream()).filter(isRival).count() - pins;
+    long beyondSize = limit == null && mayDial() ? roomForPinned : 0;
+    if (Pins.isDue(scheduler.nowNanos() - queue.sinceNanos(borrower), pins - beyondSize, shared)) {
+      pinned.longestIdle(isRival).ifPresent(this::endPin);
+    }
+  }
+
+  private void endPin(Pins.Holder holder) {
+    endedPins.increment();
+    complain(
+        "Ending idle sessions that are pinned by code which home cannot read, since others need"
+            + " their connections. `tidemark postgres check` lists the routines, for --stateless");
+    holder.giveWay();
   }
 
   /** Whether a borrower needs a connection that is lent, whatever room the pool has. */
@@ -366,7 +398,7 @@ final class Pool {
 
   /** Other databases leave half of the pool to the mirrored one. */
   private boolean haveOthersTheirShare() {
-    long pins = pinned.stream().filter(each -> !isMirrored(each.login)).count();
+    long pins = pinned.count(each -> !isMirrored(each.login));
     return busyLogins().filter(login -> !isMirrored(login)).count()
         >= Math.min(pins, roomForPinned) + Math.max(1, size / 2);
   }
@@ -606,6 +638,7 @@ final class Pool {
     int bestFit = -1;
     for (ServerConnection each : idle) {
       if ((!each.isPrivate() || each.isLastOf(session))
+          && (each.residue == null || !borrower.state().needsNewConnection)
           && external.areAlike(each.login, opening.login())) {
         if (each.isLastOf(session) && !each.residue().isBetterLeftBy(borrower.state())) {
           return each;
@@ -773,6 +806,9 @@ final class Pool {
     lockWaits.update(lent.size() - pinned.size(), this::onLockWait);
     if (lockWaits.count() > 0) {
       queue.all().forEach(this::heedLocks);
+    }
+    if (pinned.size() > 0 && timeline.canMakeTokens()) {
+      queue.oldest(MAX_DIALLING).forEach(this::maybeMakeRoom);
     }
     queue.review().forEach(this::shed);
     long bytes = 0;

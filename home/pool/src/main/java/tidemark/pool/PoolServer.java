@@ -22,7 +22,6 @@ public final class PoolServer implements AutoCloseable {
 
   /**
    * @param network gives the network for a thread
-   * @param size the most connections; 0 for half of PostgreSQL's {@code max_connections}
    * @param credentials with certificates, roles that PostgreSQL lets in without a password are
    *     refused
    */
@@ -30,7 +29,7 @@ public final class PoolServer implements AutoCloseable {
       Function<EventLoopScheduler, Network> network,
       PostgresUrl url,
       Timeline timeline,
-      int size,
+      PoolSettings settings,
       Credentials credentials,
       Metrics metrics) {
     service =
@@ -41,7 +40,7 @@ public final class PoolServer implements AutoCloseable {
                     network.apply(own),
                     url,
                     timeline,
-                    size,
+                    settings,
                     credentials,
                     metrics));
   }

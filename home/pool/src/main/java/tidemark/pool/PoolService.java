@@ -17,7 +17,6 @@ public final class PoolService {
   final HomeEnd tunnel;
 
   /**
-   * @param size the most connections; 0 for half of PostgreSQL's {@code max_connections}
    * @param credentials with certificates, roles that PostgreSQL lets in without a password are
    *     refused
    */
@@ -26,7 +25,7 @@ public final class PoolService {
       Network network,
       PostgresUrl url,
       Timeline timeline,
-      int size,
+      PoolSettings settings,
       Credentials credentials,
       Metrics metrics) {
     probe = new DelayProbe(thread, url);
@@ -41,7 +40,7 @@ public final class PoolService {
             readLimit,
             probe,
             url,
-            size,
+            settings,
             metrics);
     roles = new RoleWatch(thread, url, pool::hasConnections, pool::onRolesAltered);
     LoginChecks checks = new LoginChecks(pool, roles);

@@ -276,6 +276,16 @@ final class Queue<T extends Queue.Waiter> {
     return lines.values().stream().flatMap(line -> line.keySet().stream()).toList();
   }
 
+  /** Some of those who have waited longest, whatever their lines. */
+  List<T> oldest(int most) {
+    return lines.values().stream()
+        .flatMap(line -> line.entrySet().stream().limit(most))
+        .sorted(Map.Entry.comparingByValue())
+        .limit(most)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   /** Those who have waited too long, and are to be shed. Call it many times a second. */
   List<T> review() {
     long nowNanos = scheduler.nowNanos();

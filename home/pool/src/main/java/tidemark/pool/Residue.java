@@ -58,7 +58,7 @@ final class Residue {
   boolean isPrivate;
 
   /** Whether it may have a custom setting whose name home does not know. */
-  boolean hasRunUnreadCode;
+  boolean hasUnreadNames;
 
   /** All that a reset would undo. */
   private Map<String, String> settings = Map.of();
@@ -90,7 +90,7 @@ final class Residue {
   /** What a login trigger has left for its first session, if anything. */
   private @Nullable Holdings fromLogin;
 
-  private boolean hasHiddenStateFromLogin;
+  private Reach reachOfLogin = new Reach();
 
   Residue(
       String server,
@@ -108,9 +108,13 @@ final class Residue {
 
   /** Takes what the login triggers have been found to hold, and all that they can do. */
   void noteLogin(Holdings found, Reach reach) {
-    hasHiddenStateFromLogin = reach.has(Effect.HIDES_STATE);
-    hasRunUnreadCode = hasHiddenStateFromLogin || reach.has(Effect.RUNS_UNREAD_CODE);
-    fromLogin = hasRunUnreadCode || !found.equals(Holdings.NONE) ? found : null;
+    reachOfLogin = reach;
+    hasUnreadNames = mayAddUnreadNames(reach);
+    fromLogin = hasUnreadNames || !found.equals(Holdings.NONE) ? found : null;
+  }
+
+  private static boolean mayAddUnreadNames(Reach reach) {
+    return reach.mayHideState() || reach.has(Effect.ADDS_UNREAD_NAMES);
   }
 
   private static Map<String, String> union(Map<String, String> some, Map<String, String> others) {
@@ -267,8 +271,8 @@ final class Residue {
               || Stream.concat(reach.settings().stream(), reach.localSettings().stream())
                   .anyMatch(Residue::bearsOnCompiling);
     }
-    hasRunUnreadCode |= reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE);
-    isPrivate |= hasOwnRoutines || hasRunUnreadCode;
+    hasUnreadNames |= mayAddUnreadNames(reach);
+    isPrivate |= hasOwnRoutines || hasUnreadNames;
     hasSequences |= reach.has(Effect.ADVANCES_SEQUENCES);
     hasPlpgsql |= hasCompiled || hasSequences;
     hasPlans |= reach.has(Effect.RUNS_ROUTINES);
@@ -316,7 +320,8 @@ final class Residue {
       isPrivate = true;
       state.hold(fromLogin, CatalogGraph.onLogin());
       // Even if it drops them, the trigger would make them again on any other connection.
-      state.hidesState |= state.holdsAnything() || hasHiddenStateFromLogin;
+      state.hidesState |= state.holdsAnything();
+      state.noteRun(reachOfLogin);
       fromLogin = null;
     }
     Restoration change = changeTo(state);

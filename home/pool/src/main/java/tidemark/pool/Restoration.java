@@ -7,6 +7,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Profile;
 import tidemark.passthrough.wire.SettingSql;
 
@@ -47,6 +48,18 @@ record Restoration(String sql, Map<String, String> roles) {
           }
         });
     return new Restoration(sql + (startsInRole ? "RESET ROLE;" : ""), roles);
+  }
+
+  /**
+   * Until a library is loaded, PostgreSQL takes any value for its settings. It then drops those
+   * that are wrong, with a warning of the state that it would have refused them with.
+   */
+  static boolean isLibrarysRefusal(String state) {
+    return state.matches("22023|42602|42501|55P02");
+  }
+
+  static boolean mayTellOfDroppedSetting(FramedMessage notice) {
+    return notice.isLast() && isLibrarysRefusal(notice.field('C'));
   }
 
   private static boolean isOfRoles(String name) {

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.passthrough.wire.Doings;
-import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Profile;
 import tidemark.pool.effects.CatalogGraph;
@@ -47,11 +46,7 @@ final class Review {
   private Doings doings = Doings.ANYTHING;
   private long token;
 
-  /** Whether nothing but a migration beside it says that it may have run unread code. */
-  private boolean isOnlySuspected;
-
-  /** The settings to read back because clients ask for them. */
-  private Set<String> asked = Set.of();
+  private boolean isSuspected;
 
   /** If the connection ends first, there is no reply. */
   Review(
@@ -102,12 +97,12 @@ final class Review {
   }
 
   /**
-   * Any transaction beside a migration may have run some, so it does not count as keeping state.
+   * Any transaction beside a migration may have run some. Pinning them all would have an ordinary
+   * migration fill the pool, so such a session only ends if it comes to miss its connection.
    */
   private void suspectUnreadCode() {
-    isOnlySuspected =
-        !pool.watchOf(connection).graph().reachOf(transcript.code).has(Effect.RUNS_UNREAD_CODE);
-    transcript.code.add(Code.of(Effect.RUNS_UNREAD_CODE));
+    isSuspected = true;
+    transcript.code.add(Code.of(Effect.RUNS_UNREAD_CODE, Effect.ADDS_UNREAD_NAMES));
   }
 
   private void judge(Lookout.@Nullable Look look) {
@@ -135,12 +130,11 @@ final class Review {
       connection.statements.doubtShared();
     }
     boolean routinesMayDiffer = hadOwnPlans || residue.hasOwnRoutines(graph);
-    state.hidesState |= reach.has(Effect.HIDES_STATE);
-    noteHiddenState();
+    state.noteRun(reach);
+    state.hidden = isSuspected ? state.hidden.afterRunning() : state.hidden;
     Set<String> written = reach.written();
     boolean mayShowHiddenSetting =
-        residue.hasRunUnreadCode
-            && !residue.settings().keySet().containsAll(code.possibleSettings());
+        residue.hasUnreadNames && !residue.settings().keySet().containsAll(code.possibleSettings());
     doings =
         new Doings(
             written,
@@ -150,23 +144,6 @@ final class Review {
             isProved
                 && !mayShowHiddenSetting
                 && !(routinesMayDiffer && reach.has(Effect.RUNS_ROUTINES)));
-  }
-
-  private void noteHiddenState() {
-    boolean ranUnreadCode = reach.has(Effect.RUNS_UNREAD_CODE);
-    if (reach.has(Effect.KEEPS_UNREAD_STATE)) {
-      state.hidden = state.hidden.afterRunning(Hidden.Risk.LIKELY);
-    } else if (reach.has(Effect.KEEPS_STATE_INDIRECTLY)) {
-      state.hidden = state.hidden.afterRunning(Hidden.Risk.INDIRECT);
-    } else if (ranUnreadCode && !isOnlySuspected) {
-      state.hidden = state.hidden.afterRunning(Hidden.Risk.POSSIBLE);
-    }
-    if (state.hidden.held() != Hidden.Risk.NONE) {
-      Hidden before = state.hidden;
-      state.hidden =
-          before.afterChecking(pool.watchOf(connection).askedSettings.of(connection.login.user()));
-      asked = ranUnreadCode || !state.hidden.equals(before) ? state.hidden.checked() : Set.of();
-    }
   }
 
   /** No catalog has the timestamp of a position that cannot be placed. */
@@ -240,7 +217,7 @@ final class Review {
 
   private void readSettings(boolean readsAll) {
     Set<String> names = new HashSet<>(reach.settings());
-    names.addAll(asked);
+
     for (String name : reach.localSettings()) {
       if (!residue.settings().containsKey(name) && !residue.profile.settings().containsKey(name)) {
         names.add(name);
@@ -266,7 +243,7 @@ final class Review {
     askPatiently(
         (readsAll ? SessionSql.listedSettings(connection.login.user()) : "")
             + SessionSql.namedSettings(names),
-        this::onUnreadable,
+        reply::fail,
         rows -> {
           if (!readsAll && rows.stream().anyMatch(row -> row.get(1) == null)) {
             readSettings(true);
@@ -274,12 +251,6 @@ final class Review {
             onSettings(rows, readsAll);
           }
         });
-  }
-
-  /** A client may have asked for a setting that its role has no right to read. */
-  private void onUnreadable(SqlException error) {
-    pool.watchOf(connection).askedSettings.forget(connection.login.user());
-    reply.fail(error);
   }
 
   private void onSettings(List<List<@Nullable String>> rows, boolean areAll) {

@@ -9,6 +9,8 @@ import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.pool.effects.Code;
+import tidemark.pool.effects.Effect;
+import tidemark.pool.effects.Reach;
 
 /** What a session has in PostgreSQL between its transactions. A {@link Review} keeps it current. */
 final class SessionState {
@@ -42,6 +44,9 @@ final class SessionState {
   /** Whether what it waits with may set one of PL/pgSQL's settings. */
   boolean namesPlpgsqlSetting;
 
+  /** Whether a used connection has refused one of its settings, perhaps for a library there. */
+  boolean needsNewConnection;
+
   boolean hasTemporaries;
   boolean hasPrepared;
 
@@ -53,6 +58,9 @@ final class SessionState {
 
   /** Whether it may have something that PostgreSQL cannot show, and that so pins it for good. */
   boolean hidesState;
+
+  /** Whether it has run code that only may have left such a thing. That pins it for good too. */
+  private boolean hasRunUnreadCode;
 
   /** What it ran while it had temporary objects or prepared statements, which may run it again. */
   Code retained = new Code();
@@ -93,7 +101,24 @@ final class SessionState {
     return hasTemporaries || hasPrepared || holdsMore;
   }
 
+  void noteRun(Reach reach) {
+    hidesState |= reach.has(Effect.HIDES_STATE);
+    if (reach.has(Effect.KEEPS_UNREAD_STATE)) {
+      hasRunUnreadCode = true;
+      hidden = hidden.afterRunning();
+    }
+  }
+
   boolean isPinned() {
+    return hasRunUnreadCode || isKnownToHold();
+  }
+
+  /** Such a session may be ended to make room, since most have nothing that they would miss. */
+  boolean isPinnedByDoubt() {
+    return hasRunUnreadCode && !isKnownToHold();
+  }
+
+  private boolean isKnownToHold() {
     return holdsAnything() || hasPrivilegedSetting || hidesState;
   }
 

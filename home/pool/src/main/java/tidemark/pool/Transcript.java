@@ -32,7 +32,7 @@ final class Transcript {
   boolean hasShared;
 
   private final Statements statements;
-  private final AskedSettings asked;
+
   private final ServerConnection connection;
   private final Map<String, Statement> prepared = new HashMap<>(2);
 
@@ -48,7 +48,7 @@ final class Transcript {
   Transcript(Pool pool, ServerConnection connection) {
     this.connection = connection;
     statements = pool.statements;
-    asked = pool.watchOf(connection).askedSettings;
+
     graphBefore = pool.watchOf(connection).graph();
   }
 
@@ -176,17 +176,12 @@ final class Transcript {
     return foreseen.has(effect);
   }
 
-  /** Whether it may read what unread code has left on a connection that is gone. */
+  /** Whether it may read what a migration's passing code has left on a connection that is gone. */
   boolean mayMissState(SessionState state) {
-    Hidden hidden = state.hidden;
-    boolean mayMiss = hidden.lost() == Hidden.Risk.LIKELY && foresees(Effect.READS_UNREAD_STATE);
-    for (String name : code.readSettings()) {
-      if (!isCarried(name, state)) {
-        asked.add(connection.login.user(), name);
-        mayMiss |= hidden.lost().hasSigns() && !hidden.checked().contains(name);
-      }
-    }
-    return mayMiss;
+    return state.hidden == Hidden.LOST
+        && (foresees(Effect.READS_UNREAD_STATE)
+            || foresees(Effect.KEEPS_UNREAD_STATE)
+            || !code.readSettings().stream().allMatch(name -> isCarried(name, state)));
   }
 
   /** Whether it was read back after that code, or has been set since. */

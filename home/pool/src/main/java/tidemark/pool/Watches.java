@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import tidemark.core.Scheduler;
 import tidemark.pool.effects.Lookout;
+import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.connect.PostgresUrl;
 
 /** A {@link CatalogWatch} for each database that sessions use. */
@@ -27,18 +28,22 @@ final class Watches implements AutoCloseable {
 
   private final Scheduler scheduler;
   private final PostgresUrl url;
+  private final NamePatterns stateless;
   private final Executor othersThread;
   private final Map<String, CatalogWatch> others = new HashMap<>();
 
   /** For the databases beyond the limit. It never looks. */
   private final CatalogWatch blind;
 
-  Watches(PoolThread scheduler, PostgresUrl url, Consumer<String> complain) {
+  Watches(
+      PoolThread scheduler, PostgresUrl url, NamePatterns stateless, Consumer<String> complain) {
+    this.stateless = stateless;
     this.scheduler = scheduler;
     this.url = url;
     othersThread = scheduler.newWorker("pool-lookout-others");
     Executor thread = scheduler.newWorker("pool-lookout");
-    mirrored = new CatalogWatch(scheduler, thread, new Lookout(url), IDLE_NANOS, 0, complain);
+    mirrored =
+        new CatalogWatch(scheduler, thread, new Lookout(url, stateless), IDLE_NANOS, 0, complain);
     blind = watch(url.database());
     blind.rest(Long.MAX_VALUE);
   }
@@ -53,7 +58,7 @@ final class Watches implements AutoCloseable {
   }
 
   private CatalogWatch watch(String database) {
-    Lookout lookout = new Lookout(url.ofDatabase(database));
+    Lookout lookout = new Lookout(url.ofDatabase(database), stateless);
     return new CatalogWatch(
         scheduler, othersThread, lookout, OTHERS_IDLE_NANOS, OTHERS_REST_NANOS, _ -> {});
   }

@@ -112,7 +112,7 @@ class PoolTest {
         limit,
         probe,
         URL,
-        50,
+        PoolSettings.ofSize(50),
         Metrics.NONE);
   }
 

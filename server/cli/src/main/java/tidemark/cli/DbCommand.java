@@ -13,6 +13,7 @@ import tidemark.net.Peer;
 import tidemark.node.Node;
 import tidemark.node.NodeSettings;
 import tidemark.node.ReplicaRole;
+import tidemark.pool.PoolSettings;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.mirror.MirrorSettings;
 import tidemark.postgres.stream.StreamLimits;
@@ -73,6 +74,7 @@ final class DbCommand extends NodeCommand {
   private int poolSize;
 
   @Mixin private TableOptions tables = new TableOptions();
+  @Mixin private RoutineOptions routines = new RoutineOptions();
 
   DbCommand() {
     ContainerLimit.bytes().ifPresent(limit -> memoryBytes = JvmOptions.databaseMemoryWithin(limit));
@@ -119,7 +121,7 @@ final class DbCommand extends NodeCommand {
                 ? null
                 : new MirrorSettings(
                     PostgresUrl.parse(postgres), tables.filter(), StreamLimits.DEFAULT),
-            poolSize);
+            new PoolSettings(poolSize, routines.stateless()));
     Node node = Node.replica(settings, replica);
     Control.serve(
         dataDir,

@@ -42,7 +42,7 @@ public final class TableOptions {
     return tables.stream().filter(table -> !table.isBlank()).toList();
   }
 
-  /** A name in quotes, or several in one, would match no table, and so exclude none. */
+  /** A name in quotes, or several in one, would match nothing. */
   static final class Unquoted implements ITypeConverter<String> {
     @Override
     public String convert(String table) {
@@ -52,7 +52,7 @@ public final class TableOptions {
       }
       if (table.strip().matches(".*[\\s;%].*")) {
         throw new TypeConversionException(
-            "put commas between tables, and * for any text or odd character: " + table);
+            "put commas between names, and * for any text or odd character: " + table);
       }
       return table;
     }

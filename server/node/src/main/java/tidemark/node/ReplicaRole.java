@@ -24,6 +24,7 @@ import tidemark.origin.Backend;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.pool.PoolServer;
+import tidemark.pool.PoolSettings;
 import tidemark.postgres.admin.StandbySlot;
 import tidemark.postgres.catalog.Survey;
 import tidemark.postgres.connect.HostWatch;
@@ -57,19 +58,18 @@ public final class ReplicaRole {
   private final HomeLimits limits;
   private volatile @Nullable Serving serving;
   private final @Nullable MirrorSettings postgres;
-  private final int poolSize;
+  private final PoolSettings poolSettings;
   private @Nullable Mirror mirror;
   private @Nullable HostWatch hostWatch;
   private boolean isFolderNew;
 
-  /**
-   * Given PostgreSQL's settings, its store is a mirror of that.
-   *
-   * @param poolSize the most connections to PostgreSQL for clients; 0 for half of those it allows
-   */
+  /** Given PostgreSQL's settings, its store is a mirror of that. */
   public ReplicaRole(
-      Path dataDir, HomeLimits limits, @Nullable MirrorSettings postgres, int poolSize) {
-    this.poolSize = poolSize;
+      Path dataDir,
+      HomeLimits limits,
+      @Nullable MirrorSettings postgres,
+      PoolSettings poolSettings) {
+    this.poolSettings = poolSettings;
     this.postgres = postgres;
     this.dataDir = dataDir;
     this.limits = limits;
@@ -203,7 +203,7 @@ public final class ReplicaRole {
                       Objects.requireNonNull(mirror),
                       settings.self().name(),
                       feed::hurry),
-                  poolSize,
+                  poolSettings,
                   wiring.network().credentials(),
                   wiring.metrics());
     }

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -36,7 +37,18 @@ public final class CatalogGraph {
   /** Stands for a relation. A computed name after a dot can call any routine that takes a row. */
   static final String FIELDS = "\0fields";
 
+  /** Before the name of a routine that an operator vouches for, with all that it runs. */
+  static final String VOUCHED = "\0vouched ";
+
   static final int MAX_SETTINGS = 2_000;
+
+  /** What that operator's word rules out. */
+  private static final Set<Effect> VOUCHED_AGAINST =
+      Set.of(
+          Effect.HIDES_STATE,
+          Effect.KEEPS_UNREAD_STATE,
+          Effect.ADDS_UNREAD_NAMES,
+          Effect.NAMES_ANY_RELATION);
 
   private static final Set<Effect> OF_UNKNOWN_TARGET =
       Set.of(
@@ -44,6 +56,13 @@ public final class CatalogGraph {
           Effect.CHANGES_SETTINGS,
           Effect.CHANGES_MEANINGS,
           Effect.ADVANCES_SEQUENCES);
+
+  /**
+   * One of the user's.
+   *
+   * @param extension the one that it belongs to, or empty
+   */
+  public record Routine(String extension, String schema, String name) {}
 
   final Map<Long, String> routineNames = new HashMap<>();
 
@@ -57,6 +76,8 @@ public final class CatalogGraph {
 
   /** The names by which routines declare their variables. */
   final Set<String> declaredTypes = new HashSet<>();
+
+  final Set<Routine> pinningRoutines = new HashSet<>();
 
   /** By the routines' names. */
   private final Map<String, Set<Reach.Declared>> declarations = new HashMap<>();
@@ -104,14 +125,6 @@ public final class CatalogGraph {
   /** Call it once all nodes are there. */
   void finish() {
     List.copyOf(nodes.keySet()).forEach(this::addGiving);
-    boolean hasSetterOfAnyName =
-        nodes.values().stream()
-            .anyMatch(code -> code.has(Effect.RUNS_ROUTINES) && code.has(Effect.HIDES_STATE));
-    for (Code code : nodes.values()) {
-      if (hasSetterOfAnyName && code.has(Effect.CALLS_ANY_ROUTINE)) {
-        code.effects.addAll(Set.of(Effect.KEEPS_UNREAD_STATE, Effect.SPELLS_STATE));
-      }
-    }
     for (String name : immutables) {
       if (walk(List.of(new Name(Use.CALL, name))).has(Effect.READS_STATE)) {
         node(Use.CALL, name).effects.add(Effect.FOLDS_STATE);
@@ -136,7 +149,7 @@ public final class CatalogGraph {
         runners.add(name.name());
         node(Use.GIVE, name.name()).add(called);
       }
-      called.effects.addAll(Set.of(Effect.KEEPS_UNREAD_STATE, Effect.READS_UNREAD_STATE));
+      called.addUnreadable();
     }
   }
 
@@ -161,6 +174,11 @@ public final class CatalogGraph {
   /** Whether any statement may run a routine of the user's, by an operator, a cast or a domain. */
   public boolean hasRoutinesAnywhere() {
     return hasRoutinesAnywhere;
+  }
+
+  /** The routines whose own code may pin a session that runs them. */
+  public Set<Routine> pinningRoutines() {
+    return Set.copyOf(pinningRoutines);
   }
 
   /** What the login triggers run. */
@@ -191,7 +209,6 @@ public final class CatalogGraph {
     if (reach.has(Effect.NAMES_ANY_RELATION)) {
       reach.add(reaches.computeIfAbsent(new Name(Use.WRITE, Code.ANY_NAME), _ -> ofAllRelations()));
     }
-    reach.runSpelledSql();
     if (reach.has(Effect.RUNS_UNREAD_CODE) || reach.has(Effect.HIDES_STATE)) {
       reach.effects.add(Effect.CHANGES_MEANINGS);
       reach.widen(this, code);
@@ -244,6 +261,9 @@ public final class CatalogGraph {
   private void addReach(Name name, Reach reach) {
     if (nodes.containsKey(name)) {
       reach.add(reaches.computeIfAbsent(name, _ -> walk(List.of(name))));
+    } else if (name.use() == Use.GIVE) {
+      // The routine has been changed since its argument was read.
+      addReach(new Name(Use.CALL, name.name()), reach);
     } else {
       addLeaf(name, reach);
     }
@@ -258,33 +278,22 @@ public final class CatalogGraph {
         reach.addOwn(code);
       }
     }
-    // What a trigger, a default or a view runs is given no SQL by the client, and runs for every
-    // session. So it is taken to keep state only if the catalog's code spells that out.
-    reach.runSpelledSql();
-    if (!reach.has(Effect.SPELLS_STATE) && !reach.has(Effect.SPELLS_SET_CONFIG)) {
-      boolean mayKeep = reach.has(Effect.KEEPS_UNREAD_STATE);
-      keepOnlyIfCalled(Effect.KEEPS_UNREAD_STATE, starts, reach);
-      if (mayKeep && !reach.has(Effect.KEEPS_UNREAD_STATE)) {
-        reach.effects.add(Effect.KEEPS_STATE_INDIRECTLY);
-      }
+    if (VOUCHED_AGAINST.stream().anyMatch(reach::has)) {
+      dropVouchedEffects(starts, reach);
     }
-    keepOnlyIfCalled(Effect.RUNS_GIVEN_SQL, starts, reach);
     return reach;
   }
 
-  private void keepOnlyIfCalled(Effect effect, List<Name> starts, Reach reach) {
-    if (reach.has(effect)
-        && reachedFrom(starts, CatalogGraph::isCalled).stream()
-            .map(nodes::get)
-            .noneMatch(code -> code != null && code.has(effect))) {
-      reach.effects.remove(effect);
+  /** Code that they came from still counts as unread, and so as writing anywhere. */
+  private void dropVouchedEffects(List<Name> starts, Reach reach) {
+    Set<Effect> vouched = new HashSet<>(VOUCHED_AGAINST);
+    reachedFrom(starts, name -> !name.name().startsWith(VOUCHED)).stream()
+        .map(nodes::get)
+        .filter(Objects::nonNull)
+        .forEach(code -> vouched.removeAll(code.effects));
+    if (reach.effects.removeAll(vouched)) {
+      reach.effects.add(Effect.RUNS_UNREAD_CODE);
     }
-  }
-
-  private static boolean isCalled(Name name) {
-    return (name.use() == Use.CALL || name.use() == Use.GIVE)
-        && !name.name().equals(ANYWHERE)
-        && !name.name().equals(ON_DEFINITION);
   }
 
   private Set<Name> reachedFrom(List<Name> starts, Predicate<Name> isFollowed) {

@@ -75,6 +75,13 @@ public final class Code {
     return code;
   }
 
+  /** Code of which nothing is known. */
+  static Code unreadable() {
+    Code code = new Code();
+    code.addUnreadable();
+    return code;
+  }
+
   /** A call by the protocol's FunctionCall. */
   public static Code calling(long routineId) {
     Code code = new Code();
@@ -146,7 +153,11 @@ public final class Code {
 
   void use(Use use, String name) {
     if (name.equals(ANY_NAME)) {
-      effects.add(use == Use.CALL ? Effect.RUNS_UNREAD_CODE : Effect.NAMES_ANY_RELATION);
+      if (use == Use.CALL) {
+        addUnreadable();
+      } else {
+        effects.add(Effect.NAMES_ANY_RELATION);
+      }
     } else {
       names.add(new Name(use, name));
     }
@@ -158,7 +169,10 @@ public final class Code {
       effects.add(Effect.SETS_LOCALLY);
     }
     if (name.contains(ANY_NAME)) {
-      effects.add(isLocal ? Effect.RUNS_UNREAD_CODE : Effect.HIDES_STATE);
+      effects.addAll(
+          isLocal
+              ? Set.of(Effect.RUNS_UNREAD_CODE, Effect.ADDS_UNREAD_NAMES)
+              : Set.of(Effect.HIDES_STATE));
     } else if (name.equals("seed")) {
       effects.add(Effect.HIDES_STATE);
     } else if (name.contains(".")) {

@@ -3,7 +3,7 @@ package tidemark.pool.effects;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** What the routines do whose code cannot be read: PostgreSQL's own, compiled and interpreted. */
+/** What the routines do whose code cannot be read: PostgreSQL's own, and extensions' in C. */
 final class CompiledRoutines {
   /** These are volatile, but change nothing and leave nothing in the session. */
   private static final Pattern HARMLESS =
@@ -24,9 +24,9 @@ final class CompiledRoutines {
           "(current|has|inet|pg|txid)_.*|.*_(description|user)|(statement|transaction)_timestamp"
               + "|age|now|row_security_active|to_reg.*");
 
-  private static final Pattern RUNS_SQL =
-      Pattern.compile("(query|cursor|table|schema|database)_to_xml.*|ts_stat|ts_rewrite");
-
+  private static final Pattern RUNS_ARGUMENT = Pattern.compile("query_to_xml.*|ts_stat");
+  private static final Pattern READS_ANY_RELATION =
+      Pattern.compile("(cursor|table|schema|database)_to_xml.*");
   private static final Pattern HIDES_STATE =
       Pattern.compile(
           "setseed|dblink_connect(_u)?|pg_backup_start|pg_replication_origin_session_setup"
@@ -47,14 +47,6 @@ final class CompiledRoutines {
                   + " postgis_raster postgis_topology timescaledb")
               .split(" ", -1));
 
-  /** How Python, Tcl, Perl and JavaScript keep a value for a session, or have SQL do so. */
-  private static final Pattern KEEPS_VALUES =
-      Pattern.compile(
-          "\\b(GD|_SHARED|globalThis|set_config)\\b|(?im)^\\s*+global\\s|[\"'`{]set\\s");
-
-  /** Python's store for one routine, which mostly holds nothing but its plans. */
-  private static final Pattern OWN_STORE = Pattern.compile("\\bSD\\b");
-
   private CompiledRoutines() {}
 
   static Code ofBuiltIn(String name, boolean isVolatile) {
@@ -74,13 +66,16 @@ final class CompiledRoutines {
       case "currval", "lastval" -> Code.of(Effect.RECALLS_SEQUENCES);
       case "statement_timestamp" -> Code.of(Effect.TIMES_STATEMENT);
       case "pg_prepared_statement" -> Code.of(Effect.LISTS_PREPARED);
-      case CatalogGraph.SET_CONFIG -> Code.of(Effect.RUNS_UNREAD_CODE, Effect.KEEPS_UNREAD_STATE);
+      case CatalogGraph.SET_CONFIG, "ts_rewrite" -> Code.unreadable();
       default -> {
         if (HIDES_STATE.matcher(name).matches()) {
           yield Code.of(Effect.HIDES_STATE);
         }
-        if (RUNS_SQL.matcher(name).matches()) {
-          yield Code.of(Effect.RUNS_UNREAD_CODE, Effect.RUNS_GIVEN_SQL);
+        if (RUNS_ARGUMENT.matcher(name).matches()) {
+          yield runningArgument();
+        }
+        if (READS_ANY_RELATION.matcher(name).matches()) {
+          yield Code.of(Effect.RUNS_UNREAD_CODE, Effect.NAMES_ANY_RELATION);
         }
         if (LOCKS.matcher(name).matches()) {
           yield Code.of(Effect.LOCKS);
@@ -100,11 +95,12 @@ final class CompiledRoutines {
     };
   }
 
-  /**
-   * The mark of compiled code is believed, unless it is known to run the SQL that it is given. One
-   * that takes no arguments, such as a trigger's or a maker of ids, is given nothing to keep.
-   */
-  static Code ofExtension(String name, String extension, String volatility, boolean hasArguments) {
+  static Code runningArgument() {
+    return Code.of(Effect.RUNS_UNREAD_CODE, Effect.RUNS_ARGUMENT);
+  }
+
+  /** The mark of compiled code is believed, unless it is known to run the SQL that it is given. */
+  static Code ofExtension(String name, String extension, String volatility) {
     if (HIDES_STATE.matcher(name).matches()) {
       return Code.of(Effect.HIDES_STATE);
     }
@@ -112,31 +108,15 @@ final class CompiledRoutines {
       return Code.of(Effect.WRITES_ANYTHING);
     }
     if (extension.equals("tablefunc")) {
-      return Code.of(Effect.RUNS_UNREAD_CODE, Effect.RUNS_GIVEN_SQL);
+      return name.startsWith("crosstab") ? runningArgument() : Code.unreadable();
     }
-    Code code = new Code();
     if (STATELESS_EXTENSIONS.contains(extension) || volatility.equals("i")) {
-      return code;
+      return new Code();
     }
-    if (volatility.equals("v")) {
-      code.effects.add(Effect.RUNS_UNREAD_CODE);
+    boolean isVolatile = volatility.equals("v");
+    if (FORGETFUL_EXTENSIONS.contains(extension)) {
+      return isVolatile ? Code.of(Effect.RUNS_UNREAD_CODE, Effect.ADDS_UNREAD_NAMES) : new Code();
     }
-    if (!FORGETFUL_EXTENSIONS.contains(extension)) {
-      code.effects.add(Effect.READS_UNREAD_STATE);
-      if (volatility.equals("v") && hasArguments) {
-        code.effects.add(Effect.KEEPS_UNREAD_STATE);
-      }
-    }
-    return code;
-  }
-
-  /** One in another language than SQL or PL/pgSQL. */
-  static Code ofInterpreted(String source) {
-    Code code = Code.of(Effect.RUNS_UNREAD_CODE, Effect.READS_UNREAD_STATE);
-    if (KEEPS_VALUES.matcher(source).find()
-        || (OWN_STORE.matcher(source).find() && !source.contains("plpy.prepare"))) {
-      code.effects.addAll(Set.of(Effect.KEEPS_UNREAD_STATE, Effect.SPELLS_STATE));
-    }
-    return code;
+    return isVolatile ? Code.unreadable() : Code.of(Effect.READS_UNREAD_STATE);
   }
 }

@@ -3,7 +3,6 @@ package tidemark.pool.effects;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
-import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
 
 /**
@@ -24,42 +23,6 @@ record ComputedSql(String text, boolean isWhole) {
 
   private static final Set<String> TRIGGER_NAMES =
       Set.of("tg_table_name", "tg_table_schema", "tg_relname");
-
-  /** How a command begins that runs no other, and sets nothing without naming it. */
-  private static final Pattern PLAIN_VERB =
-      Pattern.compile(
-          "(?is)(?:[\\s(]++|--[^\\n]*+|/\\*.*?\\*/)*+"
-              + "(?:alter|analy[sz]e|cluster|comment|copy|create|delete|drop|explain|grant|insert|lock"
-              + "|merge|notify|refresh|reindex|revoke|select|table|truncate|update|values|with"
-              + "|set\\s++[\\w.\"]++(?=\\s*+=|\\s))\\b");
-
-  /** A {@code SET} whose setting's name goes on beyond what is written. */
-  private static final Pattern OPEN_SET =
-      Pattern.compile("(?i)set\\s++(?:session\\s++)?+[\\w.\"]*+(?:%|\\z)");
-
-  /** Whether an expression begins by spelling such a command. */
-  static boolean isPlain(Lexemes expression) {
-    return isPlain(expression.at(expression.at(0).is("format") ? 2 : 0));
-  }
-
-  private static boolean isPlain(Lexeme token) {
-    return token.isString()
-        && PLAIN_VERB.matcher(token.text()).lookingAt()
-        && !OPEN_SET.matcher(token.text()).lookingAt();
-  }
-
-  /** Whether a program writes any command itself, and so need not be given one. */
-  static boolean spellsCommand(Lexemes source) {
-    return source.all().stream().anyMatch(ComputedSql::isPlain);
-  }
-
-  /** Whether a program has the start of a {@code SET} that is no part of an {@code UPDATE}. */
-  static boolean spellsOpenSet(Lexemes source) {
-    List<String> strings =
-        source.all().stream().filter(Lexeme::isString).map(Lexeme::text).toList();
-    return strings.stream().anyMatch(text -> OPEN_SET.matcher(text).lookingAt())
-        && strings.stream().noneMatch(text -> Code.fold(text.strip()).startsWith("update"));
-  }
 
   static ComputedSql of(Lexemes expression) {
     ComputedSql sql = joined(expression);

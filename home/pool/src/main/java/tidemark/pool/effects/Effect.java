@@ -45,29 +45,16 @@ public enum Effect {
   /** It runs code that cannot be read: another language's, or SQL that it computes. */
   RUNS_UNREAD_CODE,
 
-  /** That code may leave a custom setting of no known name, or state inside a library. */
+  /** Nothing proves that this code leaves no state that PostgreSQL has no way to show. */
   KEEPS_UNREAD_STATE,
 
-  /** A trigger, a default or a view runs such code, which spells out nothing that it keeps. */
-  KEEPS_STATE_INDIRECTLY,
+  /**
+   * It may make the name of a custom setting known to its connection, and home cannot tell which.
+   */
+  ADDS_UNREAD_NAMES,
 
-  /** That code may run SQL of its caller's, though only as a part of a command of its own. */
-  RUNS_GIVEN_SQL,
-
-  /** A routine runs its argument as it is, and so may keep or read whatever that does. */
+  /** A routine runs its arguments as they are, and so does whatever those do. */
   RUNS_ARGUMENT,
-
-  /** A routine of it spells a {@code SET} of a computed name, or names its interpreter's store. */
-  SPELLS_STATE,
-
-  /** It has a string which would set a setting of no known name, if that were run. */
-  SPELLS_SET_CONFIG,
-
-  /** It has a string which would read a setting, if that were run. */
-  SPELLS_CURRENT_SETTING,
-
-  /** It calls a routine whose name it computes. */
-  CALLS_ANY_ROUTINE,
 
   /** It may use any relation, as by computing a name. */
   NAMES_ANY_RELATION,

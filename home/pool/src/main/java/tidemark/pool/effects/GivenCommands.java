@@ -2,6 +2,8 @@ package tidemark.pool.effects;
 
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.pool.effects.Code.Name;
 import tidemark.pool.effects.Code.Use;
@@ -11,7 +13,20 @@ import tidemark.sql.syntax.Lexer;
 
 /** Reads the commands that a statement hands to routines which run their argument as it is. */
 final class GivenCommands {
+  /** The whole of a source that does nothing but run one of its variables. */
+  private static final Pattern RUNNER =
+      Pattern.compile(
+          "(?i)\\s*+begin\\s++(?:return\\s++query\\s++)?+execute\\s++(\\$\\d++|\\w++)"
+              + "(?:\\s++into\\s++(?:strict\\s++)?+\\w++)?+\\s*+;\\s*+(?:return\\s*+;\\s*+)?+end\\s*+;?+\\s*+");
+
   private GivenCommands() {}
+
+  /** Whether PL/pgSQL is proved to run an argument as it is, and nothing else. */
+  static boolean runsArgument(String source, List<String> argumentNames) {
+    Matcher runner = RUNNER.matcher(source);
+    return runner.matches()
+        && (runner.group(1).startsWith("$") || argumentNames.contains(Code.fold(runner.group(1))));
+  }
 
   /**
    * The code of a statement, in which each such routine counts for its commands, if all of those
@@ -49,14 +64,25 @@ final class GivenCommands {
       }
       if (token.isName() && token.text().equals(routine)) {
         List<Lexemes> arguments = tokens.at(at + 1).is("(") ? tokens.argumentsOf(at) : List.of();
-        String command = arguments.size() == 1 ? textOf(arguments.getFirst(), values) : null;
-        if (command == null || command.equals(Code.ANY_NAME) || command.indexOf('\\') >= 0) {
+        if (arguments.isEmpty()) {
           return null;
         }
-        given.add(TextScan.ofSource(command, false));
+        for (Lexemes argument : arguments.stream().filter(it -> !isFlagOrNumber(it)).toList()) {
+          String command = textOf(argument, values);
+          if (command == null || command.equals(Code.ANY_NAME) || command.indexOf('\\') >= 0) {
+            return null;
+          }
+          given.add(TextScan.ofSource(command, false));
+        }
       }
     }
     return given.names.isEmpty() ? null : given;
+  }
+
+  private static boolean isFlagOrNumber(Lexemes argument) {
+    return argument.size() == 1
+        && (argument.at(0).kind() == Lexer.Kind.NUMBER
+            || argument.at(0).keyword().matches("true|false"));
   }
 
   private static @Nullable String textOf(Lexemes argument, List<String> values) {

@@ -1,5 +1,6 @@
 package tidemark.pool.effects;
 
+import java.sql.Array;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.Arrays;
@@ -9,7 +10,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tidemark.pool.effects.Code.Use;
+import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
@@ -70,13 +73,13 @@ final class GraphReader {
         concat(prosqlbody, proargdefaults), coalesce(proconfig, '{}'),
         coalesce((SELECT min(extname::text) FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
           WHERE p.oid >= 16384 AND classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'), ''),
-        pronargs > 0,
+        CASE WHEN pronargdefaults = 0 AND p.oid >= 16384 THEN coalesce(proargnames, '{}') END,
         p.oid >= 16384 AND pronargs - pronargdefaults <= 1 AND EXISTS (SELECT FROM pg_type t
           JOIN pg_type base ON base.oid IN (t.oid, t.typbasetype)
-          WHERE t.oid = proargtypes[0] AND base.typtype IN ('c', 'p'))
-      FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+          WHERE t.oid = proargtypes[0] AND base.typtype IN ('c', 'p')), nspname
+      FROM pg_proc p JOIN pg_language l ON l.oid = prolang JOIN pg_namespace n ON n.oid = pronamespace
       WHERE p.oid >= 16384 AND prokind <> 'a' OR p.oid < 16384 AND provolatile <> 'i'
-      UNION ALL SELECT oid, proname, 'v', 'aggregate', '', '', '{}', '', true, false FROM pg_proc
+      UNION ALL SELECT oid, proname, 'v', 'aggregate', '', '', '{}', '', NULL, false, '' FROM pg_proc
       WHERE oid >= 16384 AND prokind = 'a'
       """;
 
@@ -146,9 +149,11 @@ final class GraphReader {
       """;
 
   private final CatalogGraph graph;
+  private final NamePatterns stateless;
   private final Map<Long, String> relations = new HashMap<>();
 
-  private GraphReader(CatalogGraph graph) {
+  private GraphReader(CatalogGraph graph, NamePatterns stateless) {
+    this.stateless = stateless;
     this.graph = graph;
   }
 
@@ -159,8 +164,9 @@ final class GraphReader {
   }
 
   /** Fills a new graph, and ends the transaction of one snapshot that the link must be in. */
-  static CatalogGraph read(Link link, CatalogGraph empty) throws SQLException {
-    GraphReader reader = new GraphReader(empty);
+  static CatalogGraph read(Link link, CatalogGraph empty, NamePatterns stateless)
+      throws SQLException {
+    GraphReader reader = new GraphReader(empty, stateless);
     Batch batch = new Batch();
     batch.each(STAMPED_RELATIONS, reader::addRelation);
     batch.each("SELECT 'pg_prepared_statements'::regclass::oid", reader::addListOfPrepared);
@@ -212,11 +218,11 @@ final class GraphReader {
     Code code =
         switch (language) {
           case "" -> CompiledRoutines.ofBuiltIn(name, volatility.equals("v"));
-          case "c", "internal" ->
-              CompiledRoutines.ofExtension(name, row.getString(8), volatility, row.getBoolean(9));
-          case "sql", "plpgsql" -> TextScan.ofSource(row.getString(5), language.equals("plpgsql"));
+          case "c", "internal" -> CompiledRoutines.ofExtension(name, row.getString(8), volatility);
+          case "plpgsql" -> ofProgram(row.getString(5), row.getArray(9));
+          case "sql" -> TextScan.ofSource(row.getString(5), false);
           case "aggregate" -> new Code();
-          default -> CompiledRoutines.ofInterpreted(row.getString(5));
+          default -> Code.unreadable();
         };
     graph.addDeclarations(name, row.getLong(1), code);
     if (row.getBoolean(10)) {
@@ -251,8 +257,36 @@ final class GraphReader {
     if (language.isEmpty() && !code.effects.isEmpty()) {
       graph.node(Use.CALL, CatalogGraph.SYMBOL + row.getString(5)).use(Use.CALL, name);
     }
-    if (!language.isEmpty() || !code.effects.isEmpty()) {
+    if (!language.isEmpty()) {
+      addUsersRoutine(row.getString(11), name, row.getString(8), code);
+    } else if (!code.effects.isEmpty()) {
       graph.node(Use.CALL, name).add(code);
+    }
+  }
+
+  /**
+   * @param argumentNames null if a caller may leave some out
+   */
+  private static Code ofProgram(String source, @Nullable Array argumentNames) throws SQLException {
+    return argumentNames != null
+            && GivenCommands.runsArgument(source, List.of((String[]) argumentNames.getArray()))
+        ? CompiledRoutines.runningArgument()
+        : TextScan.ofSource(source, true);
+  }
+
+  private void addUsersRoutine(String schema, String name, String extension, Code code) {
+    if (stateless.match(schema, name)) {
+      // Whatever its language, it may have made plans, which the next session must not get.
+      code.effects.add(Effect.RUNS_ROUTINES);
+      graph.node(Use.CALL, name).use(Use.CALL, CatalogGraph.VOUCHED + name);
+      graph.node(Use.CALL, CatalogGraph.VOUCHED + name).add(code);
+      return;
+    }
+    graph.node(Use.CALL, name).add(code);
+    if (code.has(Effect.KEEPS_UNREAD_STATE)
+        || code.has(Effect.RUNS_ARGUMENT)
+        || code.has(Effect.HIDES_STATE)) {
+      graph.pinningRoutines.add(new CatalogGraph.Routine(extension, schema, name));
     }
   }
 

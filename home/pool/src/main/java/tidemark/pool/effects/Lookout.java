@@ -5,6 +5,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.replication.LogSequenceNumber;
 import tidemark.core.Scheduler;
+import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
@@ -60,6 +61,7 @@ public final class Lookout implements AutoCloseable {
   private static final long SETTLING_NANOS = 2 * Scheduler.SECONDS;
 
   private final PostgresUrl url;
+  private final NamePatterns stateless;
   private volatile @Nullable Link link;
   private String server = "";
   private String sign = "";
@@ -76,7 +78,11 @@ public final class Lookout implements AutoCloseable {
 
   private long settlingNanos;
 
-  public Lookout(PostgresUrl url) {
+  /**
+   * @param stateless the routines that are vouched to leave nothing in a session
+   */
+  public Lookout(PostgresUrl url, NamePatterns stateless) {
+    this.stateless = stateless;
     this.url = url;
   }
 
@@ -156,7 +162,8 @@ public final class Lookout implements AutoCloseable {
     if (newHash.equals(hash)) {
       open.execute("COMMIT");
     } else {
-      graph = GraphReader.read(open, new CatalogGraph(new Stamps(ground), hashes.position));
+      graph =
+          GraphReader.read(open, new CatalogGraph(new Stamps(ground), hashes.position), stateless);
       hash = newHash;
     }
   }

@@ -23,6 +23,11 @@ public final class Reach {
     return effects.contains(effect);
   }
 
+  /** Whether it may leave something that PostgreSQL cannot show, and no other connection has. */
+  public boolean mayHideState() {
+    return has(Effect.HIDES_STATE) || has(Effect.KEEPS_UNREAD_STATE);
+  }
+
   /** The names of the tables whose rows it may change. Null stands for any. */
   public @Nullable Set<String> written() {
     return has(Effect.WRITES_ANYTHING) || written.size() > MAX_WRITTEN
@@ -56,16 +61,6 @@ public final class Reach {
     effects.addAll(code.effects);
     settings.addAll(code.settings);
     localSettings.addAll(code.localSettings);
-  }
-
-  /** Takes it that its strings are run, if any of its code runs SQL that it is given. */
-  void runSpelledSql() {
-    if (has(Effect.RUNS_GIVEN_SQL) && has(Effect.SPELLS_SET_CONFIG)) {
-      effects.add(Effect.KEEPS_UNREAD_STATE);
-    }
-    if (has(Effect.RUNS_GIVEN_SQL) && has(Effect.SPELLS_CURRENT_SETTING)) {
-      effects.add(Effect.READS_UNREAD_STATE);
-    }
   }
 
   /** Takes it that anything has been done which PostgreSQL can be asked about. */

@@ -37,7 +37,7 @@ final class TextScan {
   private static final Set<String> BEFORE_STATEMENT = words("; begin then else loop");
   private static final Set<String> AFTER_VARIABLE = words(": = . [ ; , ) end when else");
   private static final Set<String> AFTER_COMPUTED_SQL = words("; into using loop");
-  private static final Set<String> BEFORE_QUERY = words("for in query");
+
   private static final Set<String> BEFORE_LOCKING = words("for key");
   private static final Set<String> AFTER_INSERTED =
       words("( as default overriding select values with");
@@ -59,15 +59,6 @@ final class TextScan {
       Pattern.compile("(?U)(?<!\\w)[\\w&&\\D]\\w{0,62}+(?:\\.[\\w&&\\D]\\w{0,62}+){1,4}");
   private static final Pattern TIME_WORD = Pattern.compile("(?i)now|today|tomorrow|yesterday|\\\\");
 
-  /** A name that is written out is read back, like any that a string has. */
-  private static final Pattern SETS_ANY_NAME =
-      Pattern.compile("(?i)set_config\\s*+\\((?!\\s*+'++[\\w.]++'++\\s*+,)");
-
-  private static final Pattern OPEN_CALL =
-      Pattern.compile("(?i)\\s*+(?:call|select(?:\\s++\\*\\s++from)?+)\\s++[\\w.]*+%[^\\s(]++\\(");
-
-  private static final Pattern READS_SETTING = Pattern.compile("(?i)current_setting\\s*+\\(");
-
   private final Code code;
   private final Lexemes tokens;
   private final boolean isProgram;
@@ -81,9 +72,6 @@ final class TextScan {
 
   private boolean isInDefinition;
   private boolean targetsEveryName;
-
-  /** A block has no caller that could give it a command. */
-  private boolean takesArguments;
 
   private TextScan(String text, boolean isProgram, int depth, Code code) {
     this.code = code;
@@ -120,7 +108,7 @@ final class TextScan {
   static Code ofSource(String source, boolean isProgram) {
     Code code = new Code();
     TextScan scan = new TextScan(source, isProgram, 1, code);
-    scan.takesArguments = true;
+
     scan.run();
     code.forgoParameters();
     if (isProgram) {
@@ -139,7 +127,7 @@ final class TextScan {
   }
 
   private void run() {
-    addIf(isProgram && ComputedSql.spellsOpenSet(tokens), Effect.SPELLS_STATE);
+
     for (int at = 0; at < tokens.size(); at++) {
       if (beginsStatement(at)) {
         takeCommand(at);
@@ -246,7 +234,7 @@ final class TextScan {
       for (int at = 0; at < statement.size(); at++) {
         if (statement.at(at).isString()) {
           String body = statement.at(at).text();
-          takeNested(body, !isSql, isDo);
+          takeNested(body, !isSql, /* isRun= */ isDo);
           boolean goesOn = statement.at(at + 1).isString();
           giveUpIf(goesOn || body.equals(Code.ANY_NAME));
         }
@@ -261,15 +249,19 @@ final class TextScan {
     code.use(Use.CALL, CatalogGraph.ON_DEFINITION);
   }
 
-  private void takeNested(String text, boolean isNestedProgram, boolean mayKeepState) {
+  /**
+   * @param isRun otherwise it is only defined, and the catalog shows what a call of it does
+   */
+  private void takeNested(String text, boolean isNestedProgram, boolean isRun) {
     Code nested = new Code();
-    new TextScan(text, isNestedProgram, depth + 1, nested).run();
+    TextScan scan = new TextScan(text, isNestedProgram, depth + 1, nested);
+    scan.run();
+    scan.giveUpIf(text.indexOf('\\') >= 0 && !isNestedProgram);
     nested.forgoParameters();
-    if (!mayKeepState) {
+    if (!isRun) {
       nested.effects.remove(Effect.KEEPS_UNREAD_STATE);
     }
     code.add(nested);
-    addIf(text.indexOf('\\') >= 0 && !isNestedProgram, Effect.RUNS_UNREAD_CODE);
   }
 
   private void takeName(int at) {
@@ -281,7 +273,7 @@ final class TextScan {
     if (isCalled || (isQualified && !name.equals(Code.ANY_NAME))) {
       code.use(Use.CALL, name);
     }
-    addIf(isCalled && name.equals(Code.ANY_NAME) && !isInDefinition, Effect.CALLS_ANY_ROUTINE);
+
     if (isCalled
         && name.equals("set_config")
         && (!isQualified || tokens.at(at - 2).text().matches("pg_catalog|\\?"))) {
@@ -420,46 +412,15 @@ final class TextScan {
   }
 
   private void takeComputed(int at) {
-    Lexemes expression = tokens.until(at + 1, AFTER_COMPUTED_SQL);
-    ComputedSql sql = ComputedSql.of(expression);
-    boolean isPlain = ComputedSql.isPlain(expression);
-    if (!sql.isWhole()) {
-      code.effects.addAll(Set.of(Effect.RUNS_UNREAD_CODE, Effect.RUNS_GIVEN_SQL));
-      boolean maySet = !isPlain && maySet(at, expression);
-      if (maySet && !code.has(Effect.SPELLS_STATE) && Arguments.isOne(expression, tokens)) {
-        code.effects.add(Effect.RUNS_ARGUMENT);
-      } else {
-        addIf(!isPlain, Effect.READS_UNREAD_STATE);
-        addIf(maySet, Effect.KEEPS_UNREAD_STATE);
-      }
-    }
-    takeNested(sql.text(), false, !isPlain);
-  }
-
-  /** Whether an {@code EXECUTE} may be of a {@code SET}, which gives no rows. */
-  private boolean maySet(int at, Lexemes expression) {
-    if (BEFORE_QUERY.contains(tokens.at(at - 1).keyword())
-        || tokens.until(at, Set.of(";")).has("into")) {
-      return false;
-    }
-    return code.has(Effect.SPELLS_STATE)
-        || (takesArguments
-            && (expression.at(0).kind() == Lexer.Kind.PARAMETER
-                || !ComputedSql.spellsCommand(tokens)
-                || Arguments.mayBeOne(expression, tokens)));
+    ComputedSql sql = ComputedSql.of(tokens.until(at + 1, AFTER_COMPUTED_SQL));
+    giveUpIf(!sql.isWhole());
+    takeNested(sql.text(), false, /* isRun= */ true);
   }
 
   private void takeString(String value) {
     if (value.length() > MAX_SEARCHED_CHARS) {
       code.mayFixTime = true;
-      addIf(value.contains("set_config"), Effect.SPELLS_SET_CONFIG);
-      addIf(value.contains("current_setting"), Effect.SPELLS_CURRENT_SETTING);
       return;
-    }
-    addIf(isProgram && OPEN_CALL.matcher(value).lookingAt(), Effect.CALLS_ANY_ROUTINE);
-    if (value.indexOf('(') > 0) {
-      addIf(SETS_ANY_NAME.matcher(value).find(), Effect.SPELLS_SET_CONFIG);
-      addIf(READS_SETTING.matcher(value).find(), Effect.SPELLS_CURRENT_SETTING);
     }
     code.mayFixTime |= TIME_WORD.matcher(value).find();
     if (value.indexOf('.') > 0) {

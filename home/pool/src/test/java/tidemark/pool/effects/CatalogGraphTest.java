@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.testkit.Postgres;
@@ -91,6 +92,13 @@ record CatalogGraphTest(Path programs) {
       CREATE FUNCTION suffixed(text) RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE format('SELECT %I_all()', $1); END$$;
       CREATE FUNCTION by_word(function text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE function; END';
       CREATE FUNCTION by_prepared() RETURNS void LANGUAGE plpgsql AS $$BEGIN EXECUTE 'EXECUTE p'; END$$;
+      CREATE FUNCTION swapped(a text) RETURNS void LANGUAGE plpgsql
+        AS 'DECLARE b text; BEGIN SELECT what, what INTO b, a FROM log; EXECUTE a; END';
+      CREATE FUNCTION optional(text, text DEFAULT 'SET a.b = 1') RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE $2; END';
+      CREATE FUNCTION billing.vouched(a text) RETURNS void LANGUAGE plpgsql
+        AS $$BEGIN EXECUTE 'DELETE FROM ' || a; PERFORM run(a); END$$;
+      CREATE FUNCTION billing.vouched_twin(int) RETURNS int RETURN 1;
+      CREATE FUNCTION vouched_twin(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; END';
       CREATE TABLE account (id int);
       CREATE TABLE billing.account (id int);
       CREATE FUNCTION of_one() RETURNS void LANGUAGE plpgsql
@@ -111,7 +119,6 @@ record CatalogGraphTest(Path programs) {
           Effect.NEEDS_OWN_TRANSACTION,
           Effect.RUNS_ROUTINES,
           Effect.RESETS,
-          Effect.KEEPS_STATE_INDIRECTLY,
           Effect.CHANGES_SYNTAX,
           Effect.CHANGES_MEANINGS);
 
@@ -130,7 +137,7 @@ record CatalogGraphTest(Path programs) {
       admin.execute(sql);
     }
     admin.execute("SELECT pg_create_logical_replication_slot('held', 'pgoutput')");
-    lookout = new Lookout(url);
+    lookout = new Lookout(url, new NamePatterns(List.of("billing.vouched*")));
   }
 
   @AfterParameterizedClassInvocation
@@ -249,30 +256,23 @@ record CatalogGraphTest(Path programs) {
           void ^ BEGIN EXECUTE a; END ^ true
           void ^ BEGIN EXECUTE 'SET ' || a; END ^ true
           void ^ BEGIN a := a || ' LIMIT 1'; EXECUTE a; END ^ true
-          void ^ DECLARE s text := 'SELECT 1'; BEGIN IF true THEN s := a; END IF; EXECUTE s; END ^ true
-          void ^ BEGIN EXECUTE $1; EXECUTE 'SELECT ' || a; END ^ true
-          void ^ BEGIN RAISE NOTICE 'update begins'; EXECUTE a; END ^ true
-          void ^ DECLARE s text := format('SET app.%s = 1', a); BEGIN EXECUTE s; END ^ true
-          void ^ BEGIN EXECUTE 'SET app.' || a || ' = 1'; END ^ true
           void ^ BEGIN EXECUTE format('SELECT %I($1)', a) USING a; END ^ true
-          void ^ BEGIN EXECUTE 'SELECT ' || a || '($1)' USING a; END ^ true
-          void ^ DECLARE s text := format('SELECT %s($1)', a); BEGIN EXECUTE s USING a; END ^ true
-          setof int ^ BEGIN RETURN QUERY EXECUTE a; END ^ false
-          void ^ BEGIN EXECUTE a INTO a; END ^ false
-          void ^ BEGIN SELECT concat('/* all */ DELETE FROM ', a) INTO a; EXECUTE a; END ^ false
-          void ^ BEGIN a := concat('UPDATE log ', 'SET ', a); EXECUTE a; END ^ false
-          void ^ BEGIN EXECUTE 'SET search_path TO ' || a; EXECUTE 'SET ROLE ' || a; END ^ false
-          void ^ BEGIN EXECUTE 'SELECT set_config(' || a || ', null, false)' || a; END ^ true
-          void ^ BEGIN EXECUTE 'SELECT * FROM log ORDER BY ' || a; END ^ false
-          void ^ BEGIN EXECUTE format('CREATE TABLE %s (a int)', a); END ^ false
-          void ^ DECLARE s text; BEGIN s := format('UPDATE %s', a); s := s || ' SET a = 1'; EXECUTE s; END ^ false
+          setof int ^ BEGIN RETURN QUERY EXECUTE a; END ^ true
+          void ^ BEGIN EXECUTE a INTO a; END ^ true
+          void ^ BEGIN EXECUTE 'SELECT * FROM log ORDER BY ' || a; END ^ true
+          void ^ BEGIN EXECUTE format('CREATE TABLE %s (a int)', a); END ^ true
+          void ^ BEGIN EXECUTE format('SET app.%I = 1', a); END ^ true
+          void ^ BEGIN PERFORM query_to_xml(a, true, true, ''); END ^ true
+          trigger ^ BEGIN EXECUTE TG_ARGV[0]; RETURN NEW; END ^ true
+          trigger ^ BEGIN PERFORM run('DELETE FROM ' || TG_ARGV[0]); RETURN NEW; END ^ true
+          trigger ^ BEGIN PERFORM billing.vouched(''); PERFORM run(NEW.what); RETURN NEW; END ^ true
+          trigger ^ BEGIN PERFORM vouched_twin(''); RETURN NEW; END ^ true
+          trigger ^ BEGIN PERFORM billing.vouched(NEW.what); RETURN NEW; END ^ false
+          void ^ BEGIN EXECUTE format('UPDATE log SET %I = %L', a, a); END ^ false
+          void ^ BEGIN EXECUTE 'SELECT 1 FROM log WHERE what = ' || quote_literal(a); END ^ false
           void ^ BEGIN PERFORM set_config(a, '', true); END ^ false
-          trigger ^ BEGIN EXECUTE TG_ARGV[0]; RETURN NEW; END ^ false
-          trigger ^ BEGIN EXECUTE 'SET ' || NEW.a; RETURN NEW; END ^ true
-          trigger ^ BEGIN PERFORM run('DELETE FROM ' || TG_ARGV[0]); RETURN NEW; END ^ false
-          trigger ^ BEGIN PERFORM run('SET ' || NEW.a); RETURN NEW; END ^ true
           """)
-  void onlyCodeThatMayRunAnyCommandIsTakenToKeepState(String type, String body, boolean keeps)
+  void allUnreadCodeMayKeepStateUnlessItIsVouchedFor(String type, String body, boolean keeps)
       throws SQLException {
     admin.execute(
         "CREATE FUNCTION probe(%s) RETURNS %s LANGUAGE plpgsql AS $$%s$$"
@@ -284,27 +284,20 @@ record CatalogGraphTest(Path programs) {
       }
       String sql = isTrigger ? "SELECT logged()" : "SELECT probe()";
       Reach reach = lookout.look().graph().reachOf(Statement.of(sql, true, true).code());
-      assertEquals(keeps, reach.has(Effect.KEEPS_UNREAD_STATE));
+      assertEquals(keeps, reach.mayHideState());
     } finally {
       admin.execute("DROP FUNCTION probe CASCADE");
     }
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '^',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          GD["user"] = a ^ true
-          $_SHARED{user} = $_[0]; ^ true
-          SD["n"] = SD.get("n", 0) + 1 ^ true
-          plpy.execute("SET " + a) ^ true
-          SD.setdefault("plan", plpy.prepare("UPDATE t SET a = 1")) ^ false
-          return set(a) ^ false
-          """)
-  void anInterpretersSourceShowsWhetherItKeepsState(String source, boolean keeps) {
-    assertEquals(keeps, CompiledRoutines.ofInterpreted(source).has(Effect.KEEPS_UNREAD_STATE));
+  @Test
+  void aRoutineThatIsVouchedForMayStillWriteAnywhere() throws SQLException {
+    CatalogGraph graph = lookout.look().graph();
+    assertNull(graph.reachOf(Statement.of("SELECT vouched('')", true, true).code()).written());
+    List<String> pinning =
+        graph.pinningRoutines().stream().map(it -> it.schema() + "." + it.name()).toList();
+    assertTrue(pinning.containsAll(List.of("public.run", "public.put", "public.vouched_twin")));
+    assertTrue(pinning.stream().noneMatch(name -> name.matches("billing.*|public.note")));
   }
 
   @ParameterizedTest
@@ -320,6 +313,12 @@ record CatalogGraphTest(Path programs) {
           SELECT run('SELECT run(what) FROM log') ^ true
           SELECT run('SELECT 1'); DO 'BEGIN PERFORM run (what) FROM log; END' ^ true
           SELECT run($1) ^ true
+          SELECT query_to_xml('TABLE log', true, false, '') ^ false
+          SELECT query_to_xml('SELECT run(what) FROM log', true, false, '') ^ true
+          SELECT query_to_xml(what, true, false, '') FROM log ^ true
+          SELECT by_word('DELETE FROM log') ^ false
+          SELECT swapped('DELETE FROM log') ^ true
+          SELECT optional('DELETE FROM log') ^ true
           """)
   void aCommandThatIsGivenToARoutineCountsForWhatItIs(String sql, boolean keeps)
       throws SQLException {
@@ -329,11 +328,11 @@ record CatalogGraphTest(Path programs) {
   }
 
   @Test
-  void aMigrationsLoopKeepsNoState() throws SQLException {
+  void aBlockThatComputesItsCommandsMayKeepState() throws SQLException {
     String sql =
         "DO $$DECLARE r record; BEGIN FOR r IN TABLE log LOOP EXECUTE r.what; END LOOP; END$$";
     Reach reach = lookout.look().graph().reachOf(Statement.of(sql, true, true).code());
-    assertFalse(reach.has(Effect.KEEPS_UNREAD_STATE));
+    assertTrue(reach.has(Effect.KEEPS_UNREAD_STATE));
   }
 
   @Test
@@ -440,7 +439,7 @@ record CatalogGraphTest(Path programs) {
     PostgresUrl url =
         PostgresUrl.parse("postgresql://tidemark@127.0.0.1:" + server.port() + "/fresh", _ -> null);
     try (Link link = Link.open(url);
-        Lookout own = new Lookout(url)) {
+        Lookout own = new Lookout(url, NamePatterns.NONE)) {
       link.execute("CREATE TABLE public.t (a int DEFAULT 1 CHECK (a > 0), b int DEFAULT 2, c int)");
       own.look();
       long before = own.look().blindSpots();

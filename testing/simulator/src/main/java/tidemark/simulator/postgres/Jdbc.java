@@ -95,7 +95,7 @@ public final class Jdbc {
       case "getInt" -> value == null ? 0 : ((Number) value).intValue();
       case "getBoolean" -> Objects.requireNonNullElse(value, false);
       case "getBytes" -> value;
-      case "getArray" -> Proxies.of(Array.class, (_, _) -> value);
+      case "getArray" -> value == null ? null : Proxies.of(Array.class, (_, _) -> value);
       default -> throw unknown(getter);
     };
   }

@@ -34,6 +34,7 @@ import tidemark.net.Peer;
 import tidemark.node.MirrorTimeline;
 import tidemark.origin.HandedOverBackend;
 import tidemark.pool.PoolService;
+import tidemark.pool.PoolSettings;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.HostWatch;
@@ -179,7 +180,7 @@ final class Deployment {
                       mirror,
                       node.self().name(),
                       feed::hurry),
-                  setup.poolSize(),
+                  PoolSettings.ofSize(setup.poolSize()),
                   Credentials.insecure(),
                   metrics);
         };

@@ -17,23 +17,25 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.KnownBug;
+import tidemark.testkit.Postgres;
 
 /** A session that has lost the pool's one connection gets its state back, or an error. */
 class CarriedStateTest {
   private static final String ELSEWHERE = " FROM pg_sleep(0)";
   private static final String INSERT = "INSERT INTO item DEFAULT VALUES RETURNING id";
 
-  private static Fronted fronted;
-  private static int tests;
+  private static final String READ_HIDDEN =
+      "SELECT current_setting(concat('app', '.hidden'), true)";
 
-  /** A name is carried once a client has asked for it, so each test hides one of its own. */
-  private final String hidden = "hidden" + tests++;
+  private static Fronted fronted;
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
     fronted =
         Fronted.start(
             dir,
+            Postgres.versions().getLast(),
+            "",
             4,
             1,
             """
@@ -49,7 +51,8 @@ class CarriedStateTest {
             CREATE TABLE job (command text);
             CREATE FUNCTION zone() RETURNS text LANGUAGE sql AS $$SELECT current_setting('shop.zone')$$;
             CREATE FUNCTION obey() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN EXECUTE NEW.command; RETURN NEW; END';
-            """);
+            """,
+            "--db-flag=--stateless=public.aud*");
     fronted.direct(
         "CREATE FUNCTION alike(text, text) RETURNS real AS '$libdir/pg_trgm', 'similarity' LANGUAGE c IMMUTABLE");
     setOnServer("shop.region", "eu");
@@ -174,6 +177,23 @@ class CarriedStateTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_trgm.similarity_threshold = 7", "pg_trgm.of_a_later_release = on"})
+  void aSettingThatItsLibraryRefusesFailsNoLaterQuery(String setting) throws Exception {
+    String read =
+        "SELECT current_setting('pg_trgm.similarity_threshold')%s WHERE alike('a', 'a') > 0"
+            .formatted(ELSEWHERE);
+    try (RawClient client = connect()) {
+      assertEquals("0.3", ask(client, read));
+      client.run("SET " + setting);
+      for (int i = 0; i < 2; i++) {
+        assertEquals("0.3", ask(client, read));
+        takeConnection();
+      }
+      assertEquals("0.3", ask(client, "SHOW pg_trgm.similarity_threshold; " + read + " LIMIT 0"));
+    }
+  }
+
   @Test
   void aSessionKeepsItsRoleWhenRolesSwapNames() throws Exception {
     fronted.direct("CREATE ROLE one ROLE app; CREATE ROLE two ROLE app");
@@ -214,51 +234,56 @@ class CarriedStateTest {
     }
   }
 
-  private String own(String sql) {
-    return sql.replace("hidden", hidden);
-  }
-
   private static void assertEnds(RawClient client, String why) throws IOException {
     String reply = client.until("EZ").getLast();
     assertTrue(reply.contains("FATAL") && reply.contains(why), reply);
   }
 
-  private RawClient withLostSetting() throws IOException {
-    RawClient client = connect();
-    runEach(client, own("SET app.known = 1 / SELECT run(concat('SET app', '.hidden = 7'))"));
-    assertEquals("7", ask(client, own("SELECT current_setting('app' || '.hidden')")));
-    takeConnection();
-    return client;
+  /** Any computed SQL may reach that trigger, so it is there for no other test. */
+  private static void runBesideJobs(RawClient client, String sql) throws Exception {
+    fronted.direct("CREATE TRIGGER obey AFTER INSERT ON job FOR EACH ROW EXECUTE FUNCTION obey()");
+    runEach(client, sql);
+    fronted.direct("DROP TRIGGER obey ON job");
   }
 
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT current_setting('app.hidden', true)",
-        "SELECT current_setting('app' || '.hidden', true)",
-        "SHOW app.hidden",
-        "SELECT answer('SELECT current_setting(''app.hidden'', true)')",
-        "SELECT answer(concat('SH', 'OW app', '.hidden'))",
-        "SELECT worth(concat('current_setting(''app', '.hidden'', true)'))",
-        "INSERT INTO post VALUES (current_setting('app.hidden', true))"
+        "SELECT run(concat('SET app', '.hidden = 7'))",
+        "SELECT worth(concat('set_', 'config(''app', '.hidden'', ''7'', false)'))",
+        "INSERT INTO job VALUES (concat('SET app', '.hidden = 7'))",
+        "SELECT query_to_xml(concat('SELECT set_', 'config(''app', '.hidden'', ''7'', false)'), true, true, '')",
+        "DO $$BEGIN EXECUTE concat('SET app', '.hidden = 7'); END$$"
       })
-  void aSessionEndsBeforeItCanMissASettingOfUnreadCodes(String read) throws Exception {
-    try (RawClient client = withLostSetting()) {
-      assertEquals("1", ask(client, "SELECT current_setting('app.known')" + ELSEWHERE));
-      client.send(RawClient.query(own(read)));
-      String reply = client.until("EZ").getLast();
-      assertTrue(reply.matches(".*FATAL.*57P01.*was lost.*"), reply);
+  void aSessionThatHasRunUnreadCodeKeepsItsConnectionOrEnds(String code) throws Exception {
+    try (RawClient client = connect()) {
+      runBesideJobs(client, code);
+      assertEquals("7", ask(client, READ_HIDDEN));
+      takeConnection();
+      client.send(RawClient.query("SELECT 1" + ELSEWHERE));
+      assertEnds(client, "code that Tidemark cannot read");
     }
   }
 
   @Test
-  void aSettingThatACallerSpellsOutCountsAsLostToo() throws Exception {
+  void soDoesOneThatHasCalledAnUnknownExtension() throws Exception {
+    fronted.direct(
+        "CREATE FUNCTION recall() RETURNS real AS '$libdir/pg_trgm', 'show_limit' LANGUAGE c");
     try (RawClient client = connect()) {
-      runEach(
-          client, own("SELECT worth('set_config(concat(''app'', ''.hidden''), ''7'', false)')"));
+      runEach(client, "SELECT recall()");
       takeConnection();
-      client.send(RawClient.query(own("SHOW app.hidden")));
-      assertEnds(client, "was lost");
+      assertEnds(client, "code that Tidemark cannot read");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT pg_advisory_lock(1)", "BEGIN / DELETE FROM job"})
+  void oneThatIsKnownToHoldSomethingGivesWayToNobody(String holding) throws Exception {
+    try (RawClient client = connect();
+        RawClient other = connect()) {
+      runEach(client, "SELECT run(concat('SET app', '.hidden = 7')) / " + holding);
+      assertEquals("53000", ask(other, "SELECT 1" + ELSEWHERE));
+      assertEquals("7", ask(client, READ_HIDDEN));
     }
   }
 
@@ -267,51 +292,70 @@ class CarriedStateTest {
       strings = {
         "INSERT INTO post VALUES ('set_config(name, current_setting(name), false)')",
         "SELECT count(current_setting(name)) FROM pg_settings",
-        "SELECT current_setting('app.unset', true), worth('1')"
+        "SELECT set_config('app.' || k, 'a', true) FROM lower('local') AS k",
+        "SELECT current_setting('app.unset', true), answer('SELECT 1')"
       })
-  void ordinaryComputedSqlEndsNoSession(String sql) throws Exception {
+  void codeThatIsVouchedForOrProvedEndsNoSession(String sql) throws Exception {
     try (RawClient client = connect()) {
-      runEach(client, "INSERT INTO post VALUES ('') / SELECT worth('1') / " + sql);
+      runEach(client, "INSERT INTO post VALUES ('') / " + sql);
       takeConnection();
       runEach(client, sql);
-    }
-  }
-
-  @Test
-  void anAuditTriggerEndsNoSessionThatReadsASettingForTheFirstTime() throws Exception {
-    try (RawClient client = connect()) {
-      runEach(client, "INSERT INTO post VALUES ('')");
-      takeConnection();
-      assertEquals("t", ask(client, own("SELECT current_setting('app.hidden', true) IS NULL")));
-    }
-  }
-
-  @Test
-  void aValueEndsNoSessionThatHasLostASetting() throws Exception {
-    try (RawClient client = withLostSetting()) {
-      runEach(client, "INSERT INTO post VALUES ('current_setting(name)')");
-    }
-  }
-
-  @Test
-  void aMigrationBesideATransactionEndsNoSession() throws Exception {
-    try (RawClient client = connect()) {
-      client.run("BEGIN; INSERT INTO item DEFAULT VALUES");
-      fronted.direct("CREATE FUNCTION passing() RETURNS int RETURN 1; DROP FUNCTION passing");
-      client.run("COMMIT");
-      takeConnection();
       assertEquals("t", ask(client, "SELECT current_setting('app.unset', true) IS NULL"));
     }
   }
 
   @Test
+  void aVouchedTriggerLeavesItsConnectionToOthers() throws Exception {
+    String insert = "INSERT INTO post VALUES ('') RETURNING pg_backend_pid()";
+    try (RawClient one = connect();
+        RawClient other = connect()) {
+      // A new connection's first look may find traces of the other tests' migrations.
+      Eventually.expect("a shared connection", () -> ask(one, insert).equals(ask(other, insert)));
+    }
+  }
+
+  /** Its transaction has called a function that was dropped before it ended. */
+  private static RawClient afterPassingCode() throws Exception {
+    RawClient client = connect();
+    runEach(client, "BEGIN; INSERT INTO item DEFAULT VALUES");
+    fronted.direct(
+        "CREATE FUNCTION passing() RETURNS text LANGUAGE sql AS $$SELECT set_config('app.hidden', '7', false)$$");
+    runEach(client, "SELECT passing()");
+    fronted.direct("DROP FUNCTION passing");
+    runEach(client, "COMMIT");
+    takeConnection();
+    return client;
+  }
+
+  @Test
+  void aMigrationBesideATransactionEndsNoSessionThatCannotMissItsConnection() throws Exception {
+    try (RawClient client = afterPassingCode()) {
+      runEach(client, INSERT + " / INSERT INTO post VALUES ('') / SELECT zone()" + ELSEWHERE);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SHOW app.hidden",
+        READ_HIDDEN,
+        "SELECT answer(concat('SH', 'OW app', '.hidden'))"
+      })
+  void butItsPassingCodeLosesNothingInSilence(String read) throws Exception {
+    try (RawClient client = afterPassingCode()) {
+      client.send(RawClient.query(read));
+      assertEnds(client, "was lost");
+    }
+  }
+
+  @Test
   void aPipelineRunsUpToTheStatementThatWouldMissIt() throws Exception {
-    try (RawClient client = withLostSetting()) {
+    try (RawClient client = afterPassingCode()) {
       client.send(
           RawClient.parse("", "SELECT 1" + ELSEWHERE),
           RawClient.bind("", ""),
           RawClient.execute("", 0),
-          RawClient.parse("", own("SELECT current_setting('app.hidden', true)")),
+          RawClient.parse("", "SELECT current_setting('app.hidden', true)"),
           RawClient.bind("", ""),
           RawClient.execute("", 0),
           FramedMessage.SYNC);
@@ -329,60 +373,6 @@ class CarriedStateTest {
           "t",
           ask(client, "SELECT current_setting('app' || '.hidden', true) IS DISTINCT FROM '7'"));
     }
-  }
-
-  @Test
-  void unreadCodeFindsTheSettingThatUnreadCodeMade() throws Exception {
-    try (RawClient client = withLostSetting()) {
-      client.send(RawClient.query(own("SELECT answer('SHOW app' || '.hidden')")));
-      assertTrue(RawClient.valuesIn(client.until("EZ")).matches("7|57P01"));
-    }
-  }
-
-  @Test
-  void aSessionEndsBeforeItCanMissAnExtensionsState() throws Exception {
-    fronted.direct(
-        """
-        CREATE FUNCTION remember(real) RETURNS real AS '$libdir/pg_trgm', 'set_limit' LANGUAGE c;
-        CREATE FUNCTION recall() RETURNS real AS '$libdir/pg_trgm', 'show_limit' LANGUAGE c STABLE
-        """);
-    try (RawClient client = connect()) {
-      runEach(client, "SELECT remember(0.5)");
-      takeConnection();
-      client.send(RawClient.query("SELECT recall()"));
-      assertEnds(client, "was lost");
-    }
-  }
-
-  /** Any computed SQL may reach that trigger, so it is there for no other test. */
-  private static void runBesideJobs(RawClient client, String sql) throws Exception {
-    fronted.direct("CREATE TRIGGER obey AFTER INSERT ON job FOR EACH ROW EXECUTE FUNCTION obey()");
-    runEach(client, sql);
-    fronted.direct("DROP TRIGGER obey ON job");
-  }
-
-  /** Gives what a read of a setting finds, once a trigger has made it on an earlier connection. */
-  private static String afterJob(String name, String read) throws Exception {
-    try (RawClient client = connect()) {
-      runBesideJobs(
-          client, "INSERT INTO job VALUES (concat('SET app', '.%s = 7'))".formatted(name));
-      takeConnection();
-      client.send(RawClient.query(read));
-      return RawClient.valuesIn(client.until("EZ"));
-    }
-  }
-
-  @Test
-  void aSettingThatATriggerFoundInARowIsNotLostInSilence() throws Exception {
-    assertEquals("57P01", afterJob("found", "SHOW app.found"));
-    assertEquals("7", afterJob("found", "SHOW app.found"), "once a client has asked for it");
-  }
-
-  @Test
-  @KnownBug(failsWith = "lost in silence")
-  void norIsOneThatIsReadByAComputedNameToo() throws Exception {
-    String found = afterJob("unnamed", "SELECT current_setting(concat('app', '.unnamed'), true)");
-    assertTrue(found.matches("7|57P01"), "lost in silence");
   }
 
   @Test
@@ -455,8 +445,8 @@ class CarriedStateTest {
   @Test
   void itOutlastsAConnectionThatIsClosedToo() throws Exception {
     try (RawClient client = connect()) {
-      // Unread code keeps the connection from others, so it is replaced.
-      runEach(client, "INSERT INTO post VALUES ('')");
+      // A name that home cannot tell keeps the connection from others, so it is replaced.
+      runEach(client, "SELECT set_config('app.' || k, 'a', true) FROM lower('local') AS k");
       String id = ask(client, INSERT);
       takeConnection();
       assertEquals(id, ask(client, "SELECT lastval()"));
