@@ -263,6 +263,7 @@ among [the known issues](../README.md#known-issues).
 - [The tools said nothing of a listed host that they could not reach](bug-unreachable-host-unreported.md)
 - [Three HTTP queries of short rows ended a cache](bug-http-rows-exhaust-the-heap.md)
 - [Three migrations failed although they were sent through Tidemark](bug-forbidden-migrations.md)
+- [The row that an insert had just collided with was missed](bug-collision-missed.md)
 - [Three more corners in which a value differed from PostgreSQL's](bug-three-more-corners.md)
 - [Three set-back replicas served clients before a cache had stopped them](bug-listening-ended-early.md)
 - [Three small differences from a direct connection (open)](bug-small-differences-of-sessions.md)

@@ -39,6 +39,7 @@ final class CatalogWatch {
 
   private @Nullable Runnable atNextStart;
   private CatalogGraph graph = new CatalogGraph();
+  private @Nullable Look lastLook;
   private long changes;
   private long blindSpots;
   private long askedNanos;
@@ -74,6 +75,11 @@ final class CatalogWatch {
   /** As of the last look. */
   CatalogGraph graph() {
     return graph;
+  }
+
+  /** What the last of those who asked for a look was given. */
+  @Nullable Look lastLook() {
+    return lastLook;
   }
 
   long blindSpots() {
@@ -145,6 +151,7 @@ final class CatalogWatch {
   private void finish(@Nullable Look look) {
     List<Waiter> waiters = served == null ? List.of() : served;
     served = null;
+    lastLook = look;
     lookedNanos = scheduler.nowNanos();
     seenNanos = look == null ? seenNanos : beganNanos;
     blindSpots = look == null ? blindSpots : look.blindSpots();
@@ -185,6 +192,7 @@ final class CatalogWatch {
     }
     for (List<Waiter> waiters : served == null ? List.of(next) : List.of(served, next)) {
       while (!waiters.isEmpty() && nowNanos - waiters.getFirst().sinceNanos > PATIENCE_NANOS) {
+        lastLook = null;
         waiters.removeFirst().then.accept(null);
       }
     }

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.Reply;
@@ -24,6 +25,9 @@ import tidemark.postgres.connect.Link;
 final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** That there is no row is as much of a finding as a row. */
   private static final Set<String> FINDS_NONE = Set.of("SELECT 0", "FETCH 0", "COPY 0");
+
+  private static final Pattern COUNTS_ROWS =
+      Pattern.compile("INSERT|UPDATE|DELETE|MERGE|COPY|MOVE");
 
   private static final String HURRIED_TIMEOUT = "5ms";
 
@@ -174,6 +178,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   boolean mayHaveWritten() {
     return transcript != null
         && !Set.of().equals(transcript.graphBefore.reachOf(transcript.code).written());
+  }
+
+  /** For the group at hand. Null unless the transaction has run something. */
+  @Nullable Witness witness() {
+    return ran ? new Witness(pool, connection, state, transcript(), blindSpotsAtStart) : null;
   }
 
   /** Whether it waits for a {@link Note.Heard}, which {@link #onHeard} takes out of turn. */
@@ -692,12 +701,18 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         if (tag.equals("ROLLBACK")) {
           transcript().wasUndone = true;
         }
-        if (FINDS_NONE.contains(tag)) {
+        transcript().onCompleted(tag);
+        if (FINDS_NONE.contains(tag) || (COUNTS_ROWS.matcher(tag).lookingAt() && mayCollide())) {
           owner.expectRows();
         }
         if (groupHasEnded || awaitsProof) {
           held.add(message);
           return;
+        }
+      }
+      case 'V' -> {
+        if (mayCollide()) {
+          owner.expectRows();
         }
       }
       case 'G' -> takesCopyData = true;
@@ -723,6 +738,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       default -> {}
     }
     owner.tell(message);
+  }
+
+  private boolean mayCollide() {
+    Witness witness = witness();
+    return witness != null && witness.expectsCollisions();
   }
 
   private void releaseCompletion() {
@@ -811,6 +831,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     owner.tell(ready);
     preparations.endGroup();
     clearances.endGroup();
+    if (transcript != null) {
+      transcript.endGroup();
+    }
     cancel.end();
 
     isAskedSoFar = false;

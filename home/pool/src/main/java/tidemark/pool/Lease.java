@@ -12,6 +12,7 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.passthrough.tunnel.Stream;
+import tidemark.passthrough.wire.Collisions;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
@@ -407,7 +408,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner, Pins
     for (int i = 1; i < read.length(); i++) {
       input.next();
     }
-    tell(new Note.Seen(token, 0).message());
+    tell(new Note.Seen(token, 0, Collisions.NONE).message());
     answer.subList(0, answer.size() - 1).forEach(this::tell);
     tell(state().settled(token, Doings.NOTHING, null).message());
     tell(answer.getLast());

@@ -212,6 +212,12 @@ final class Pool {
     }
   }
 
+  /** No catalog has the timestamp of a position that cannot be placed. */
+  long timestampOf(ServerConnection connection, long position) {
+    long ts = timeline.tokenOf(connection.residue().server, position);
+    return ts == 0 ? Long.MAX_VALUE : ts;
+  }
+
   private void hurryForReads() {
     isPacingSeals = !sitesToHurry.isEmpty();
     if (isPacingSeals) {

@@ -12,6 +12,7 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlState;
 import tidemark.passthrough.tunnel.Stream;
+import tidemark.passthrough.wire.Collisions;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 
@@ -158,8 +159,17 @@ final class Replies {
     if (gathering == null && source != null && pool.isMirrored(source.login)) {
       Exchange current = exchange.get();
       long floorTs = current == null ? 0 : current.floorTs();
-      gathering = hold(token -> new Note.Seen(token, floorTs));
+      Witness witness = current == null ? null : current.witness();
+      gathering = hold(token -> seen(token, floorTs, witness));
     }
+  }
+
+  private Note seen(long token, long floorTs, @Nullable Witness witness) {
+    Collisions collisions = witness == null ? Collisions.NONE : witness.collisions();
+    if (collisions.arePossible()) {
+      pool.timeline.hurryTo(site, token);
+    }
+    return new Note.Seen(token, floorTs, collisions);
   }
 
   private Part hold(LongFunction<Note> noteOf) {

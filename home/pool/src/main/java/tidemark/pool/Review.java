@@ -139,17 +139,12 @@ final class Review {
         new Doings(
             written,
             look != null && written != null && isProved && !reach.has(Effect.WRITES_INDIRECTLY)
-                ? Meanings.of(written, transcript.graphBefore, look, this::timestampOf)
+                ? Meanings.of(
+                    written, transcript.graphBefore, look, at -> pool.timestampOf(connection, at))
                 : List.of(),
             isProved
                 && !mayShowHiddenSetting
                 && !(routinesMayDiffer && reach.has(Effect.RUNS_ROUTINES)));
-  }
-
-  /** No catalog has the timestamp of a position that cannot be placed. */
-  private long timestampOf(long position) {
-    long ts = pool.timeline.tokenOf(residue.server, position);
-    return ts == 0 ? Long.MAX_VALUE : ts;
   }
 
   private void askForPosition() {

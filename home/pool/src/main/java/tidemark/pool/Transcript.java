@@ -31,6 +31,9 @@ final class Transcript {
   /** Whether it has used a statement that the connection shares among sessions. */
   boolean hasShared;
 
+  /** The sum of the counts that its inserts have given. */
+  long insertedRows;
+
   private final Statements statements;
 
   private final ServerConnection connection;
@@ -38,6 +41,14 @@ final class Transcript {
 
   /** Null unless the site began the transaction with settings of its own. */
   private @Nullable Code sinceHandOver;
+
+  /** Null while it is all of {@link #code}. */
+  private @Nullable Code ofGroup;
+
+  private boolean isBetweenGroups;
+
+  /** Whether a portal may outlast the next statement, and run its own in a later group. */
+  private boolean hasPortals;
 
   /** A Query that comes in pieces. */
   private @Nullable StringBuilder longQuery;
@@ -107,9 +118,37 @@ final class Transcript {
     if (sinceHandOver != null) {
       sinceHandOver.add(more);
     }
+    if (ofGroup != null) {
+      ofGroup.add(more);
+    }
+  }
+
+  /** What the last group may have run. It grows with that group. */
+  Code ofGroup() {
+    return ofGroup == null ? code : ofGroup;
+  }
+
+  void endGroup() {
+    isBetweenGroups = true;
+  }
+
+  private void maybeBeginGroup() {
+    if (isBetweenGroups) {
+      isBetweenGroups = false;
+      // No graph has what the transaction itself has defined.
+      ofGroup = hasPortals || code.has(Effect.HOLDS) ? null : new Code();
+    }
+  }
+
+  void onCompleted(String tag) {
+    hasPortals |= tag.equals("DECLARE CURSOR");
+    if (tag.startsWith("INSERT ")) {
+      insertedRows += Long.parseLong(tag.substring(tag.lastIndexOf(' ') + 1));
+    }
   }
 
   private void addQuery(String sql) {
+    maybeBeginGroup();
     Statement statement = read(sql);
     addRun(statement, null);
     if (statement.needsValues()) {
@@ -118,8 +157,10 @@ final class Transcript {
   }
 
   private void addBind(FramedMessage bind) {
+    maybeBeginGroup();
     ByteBuffer body = bind.body();
-    FramedMessage.string(body);
+    String portal = FramedMessage.string(body);
+    hasPortals |= !portal.isEmpty() && !portal.startsWith("tidemark ");
     Statement statement = prepared.get(FramedMessage.string(body));
     if (statement == null) {
       // No Parse has given the name, so it can only be one of SQL's PREPARE.

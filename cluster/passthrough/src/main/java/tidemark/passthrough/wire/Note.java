@@ -232,8 +232,9 @@ public sealed interface Note {
    * Comes before rows or an error, and covers all that they may show.
    *
    * @param floorTs their snapshot has every commit up to this; 0 if that is not known
+   * @param collisions what the role's other sessions have to see as well
    */
-  record Seen(long token, long floorTs) implements Note {}
+  record Seen(long token, long floorTs, Collisions collisions) implements Note {}
 
   /**
    * The site takes the next statement to only read, by a catalog that may be behind. So home lets
@@ -352,7 +353,8 @@ public sealed interface Note {
       case SoFar soFar ->
           out.int8('y').varLong(soFar.token).list(soFar.written, (name, to) -> to.string(name));
       case Covered covered -> out.int8('v').varLong(covered.token);
-      case Seen seen -> out.int8('V').varLong(seen.token).varLong(seen.floorTs);
+      case Seen seen ->
+          seen.collisions.writeTo(out.int8('V').varLong(seen.token).varLong(seen.floorTs));
       case Presume presume -> out.int8('P').string(presume.sql).bool(presume.opensTransaction);
       case Prove _ -> out.int8('?');
       case Guard guard -> out.int8('g').string(guard.sql).varLong(guard.token);
@@ -420,7 +422,7 @@ public sealed interface Note {
       case 'Y' -> new AskSoFar();
       case 'y' -> new SoFar(in.varLong(), Set.copyOf(in.list(ByteReader::string)));
       case 'v' -> new Covered(in.varLong());
-      case 'V' -> new Seen(in.varLong(), in.varLong());
+      case 'V' -> new Seen(in.varLong(), in.varLong(), Collisions.readFrom(in));
       case 'P' -> new Presume(in.string(), in.bool());
       case '?' -> new Prove();
       case 'g' -> new Guard(in.string(), in.varLong());

@@ -17,7 +17,7 @@ import tidemark.sql.catalog.Table;
 public final class Imprint {
   private final Table table;
 
-  /** As {@link Table#bit}s; all of them for an insert or a delete. */
+  /** As {@link Table#bit}s; all for an insert or a delete, and none for rows that were only met. */
   private final long changedColumns;
 
   /** One for each column. An insert has none before, and a delete none after. */
@@ -43,7 +43,7 @@ public final class Imprint {
       if (!before.isEmpty()) {
         all.addAll(Bounds.ranges(before, index, columns));
       }
-      if ((changedColumns & bitsOf(columns)) != 0) {
+      if (after.isEmpty() || (changedColumns & bitsOf(columns)) != 0) {
         reordered.add(index.id());
         if (!after.isEmpty()) {
           all.addAll(Bounds.ranges(after, index, columns));
@@ -55,6 +55,11 @@ public final class Imprint {
     for (int i = 0; i < ranges.length; i++) {
       reorders[i] = reordered.contains(ranges[i].indexId());
     }
+  }
+
+  /** Of rows that a write has run into. Others may just have made or changed them. */
+  static Imprint ofMet(Table table, List<Bounds> rows) {
+    return new Imprint(table, 0, rows, List.of());
   }
 
   private static long bitsOf(List<Integer> columns) {
@@ -121,7 +126,7 @@ public final class Imprint {
   long columnsChangedIn(KeyRange row) {
     for (int i = 0; i < ranges.length && !before.isEmpty(); i++) {
       if (ranges[i].overlaps(row)) {
-        return reorders[i] ? Rows.ALL_COLUMNS : changedColumns;
+        return reorders[i] && changedColumns != 0 ? Rows.ALL_COLUMNS : changedColumns;
       }
     }
     return 0;

@@ -82,7 +82,45 @@ public final class Imprints {
     };
   }
 
-  private @Nullable List<Imprint> of(Command.Insert insert) {
+  /** How many rows a mutation lists to be inserted. */
+  public static int listedRows(Shape mutation) {
+    return Parser.parse(mutation).command() instanceof Command.Insert insert
+        ? insert.rows().size()
+        : 0;
+  }
+
+  /**
+   * Likewise, for the rows that it may have run into without failing.
+   *
+   * @param hasInsertedAll whether its count was that of its {@link #listedRows}
+   */
+  public static @Nullable List<Imprint> ofCollisions(
+      Shape shape,
+      List<? extends @Nullable Object> arguments,
+      Targets.Target target,
+      long alteredNumbers,
+      boolean hasInsertedAll) {
+    if (!(Parser.parse(shape).command() instanceof Command.Insert insert)) {
+      return List.of();
+    }
+    if (insert.query() != null) {
+      return null;
+    }
+    Command.OnConflict conflict = insert.onConflict();
+    if (conflict == null || (hasInsertedAll && conflict.assignments().isEmpty())) {
+      return List.of();
+    }
+    Imprints imprints = new Imprints(target, alteredNumbers, new GivenValues(shape, arguments));
+    List<List<Bounds>> rows = imprints.rowsOf(insert);
+    return rows == null
+        ? null
+        : rows.stream()
+            .map(
+                row -> Imprint.ofMet(target.table(), imprints.conflicting(row, conflict.columns())))
+            .toList();
+  }
+
+  private @Nullable List<List<Bounds>> rowsOf(Command.Insert insert) {
     List<Integer> positions =
         insert.columns().isEmpty()
             ? table
@@ -96,7 +134,7 @@ public final class Imprints {
         || (positions.contains(-1) && !isAltered)) {
       return null;
     }
-    List<Imprint> imprints = new ArrayList<>();
+    List<List<Bounds>> rows = new ArrayList<>();
     for (List<Node> given : insert.rows()) {
       List<Bounds> row = unbounded();
       for (int i = 0; i < Math.min(given.size(), positions.size()); i++) {
@@ -105,6 +143,18 @@ public final class Imprints {
           row.set(position, values.stored(given.get(i), table.columns().get(position)));
         }
       }
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  private @Nullable List<Imprint> of(Command.Insert insert) {
+    List<List<Bounds>> rows = rowsOf(insert);
+    if (rows == null) {
+      return null;
+    }
+    List<Imprint> imprints = new ArrayList<>();
+    for (List<Bounds> row : rows) {
       imprints.add(new Imprint(table, Rows.ALL_COLUMNS, List.of(), row));
       Command.OnConflict conflict = insert.onConflict();
       if (conflict != null && !conflict.assignments().isEmpty()) {

@@ -91,6 +91,7 @@ public final class CatalogGraph {
   private boolean hasRoutinesAnywhere;
   private final Set<String> customSettings = new LinkedHashSet<>();
 
+  public final Encounters encounters = new Encounters(this);
   final Stamps stamps;
 
   /** A position of the WAL before which the catalog had come to this state; 0 if it is empty. */
@@ -232,12 +233,16 @@ public final class CatalogGraph {
     if (equals(earlier)) {
       return true;
     }
-    List<Name> starts = new ArrayList<>(List.of(new Name(Use.CALL, ANYWHERE)));
-    forEachName(code, starts::add);
     return stamps.hasSameGround(earlier.stamps)
         && !reachOf(code).has(Effect.NAMES_ANY_RELATION)
-        && reachedFrom(starts, _ -> true).stream()
+        && namesReachedBy(code).stream()
             .allMatch(name -> stamps.hasSameRelation(name.name(), earlier.stamps));
+  }
+
+  Set<Name> namesReachedBy(Code code) {
+    List<Name> starts = new ArrayList<>(List.of(new Name(Use.CALL, ANYWHERE)));
+    forEachName(code, starts::add);
+    return reachedFrom(starts, _ -> true);
   }
 
   private Reach ofAllRelations() {

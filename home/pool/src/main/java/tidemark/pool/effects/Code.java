@@ -69,6 +69,9 @@ public final class Code {
   /** Whether it begins with an insert, an update or a delete, and returns no rows. */
   boolean onlyWrites;
 
+  /** False if each of its inserts adds all the rows that it lists, or fails. */
+  boolean mayInsertFewer;
+
   public static Code of(Effect... effects) {
     Code code = new Code();
     Collections.addAll(code.effects, effects);
@@ -125,6 +128,7 @@ public final class Code {
 
   public void add(Code other) {
     effects.addAll(other.effects);
+    mayInsertFewer |= other.mayInsertFewer;
     if (size() > MAX_NAMES) {
       addUnreadable();
       return;

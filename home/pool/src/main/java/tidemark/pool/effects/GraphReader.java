@@ -110,17 +110,17 @@ final class GraphReader {
       """;
 
   /**
-   * A write to the first relation may be one to the second, whether by a cascade, a stamp, and
-   * whether the cascade sets defaults.
+   * A write to the first relation bears on the second, whether by a cascade, a stamp, whether the
+   * cascade sets defaults, and whether it is by a foreign key.
    */
   private static final String SPREADS =
       """
-      SELECT source, target, cascades, hashtextextended(writer::text, 0), defaults FROM (
-        SELECT inhparent, inhrelid, false, xmin, false FROM pg_inherits
-        UNION ALL SELECT inhrelid, inhparent, false, xmin, false FROM pg_inherits
-        UNION ALL SELECT confrelid, conrelid, true, xmin, 'd' IN (confupdtype, confdeltype) FROM pg_constraint
-          WHERE confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd')
-      ) AS spreads (source, target, cascades, writer, defaults)
+      SELECT source, target, cascades, hashtextextended(writer::text, 0), defaults, is_key FROM (
+        SELECT inhparent, inhrelid, false, xmin, false, false FROM pg_inherits
+        UNION ALL SELECT inhrelid, inhparent, false, xmin, false, false FROM pg_inherits
+        UNION ALL SELECT confrelid, conrelid, confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd'),
+          xmin, 'd' IN (confupdtype, confdeltype), true FROM pg_constraint WHERE contype = 'f'
+      ) AS spreads (source, target, cascades, writer, defaults, is_key)
       """;
 
   /** The names that several types have. Every table has a type of its own name. */
@@ -320,6 +320,13 @@ final class GraphReader {
       return;
     }
     graph.stamps.addToRelation(from, row.getLong(4));
+    if (row.getBoolean(6)) {
+      graph.stamps.addToRelation(to, row.getLong(4));
+      graph.encounters.addForeignKey(to, from);
+    } else {
+      graph.encounters.addKin(from, to);
+      spread(from, to);
+    }
     if (row.getBoolean(3)) {
       Code change = graph.node(Use.CHANGE, from);
       change.effects.add(Effect.WRITES_INDIRECTLY);
@@ -327,8 +334,6 @@ final class GraphReader {
       if (row.getBoolean(5)) {
         change.use(Use.INSERT, to);
       }
-    } else {
-      spread(from, to);
     }
   }
 

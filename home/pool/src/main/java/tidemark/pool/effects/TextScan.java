@@ -41,6 +41,7 @@ final class TextScan {
   private static final Set<String> BEFORE_LOCKING = words("for key");
   private static final Set<String> AFTER_INSERTED =
       words("( as default overriding select values with");
+  private static final Set<String> AFTER_ROWS = words("; ) returning");
   private static final Set<String> OF_TRIGGER = words("function procedure");
   private static final Set<String> TEXT_TYPES = words("text varchar");
 
@@ -361,12 +362,31 @@ final class TextScan {
     if (before.equals("insert") && AFTER_INSERTED.contains(tokens.at(target + 1).keyword())) {
       lastTarget = target;
       takeTarget(target, Use.INSERT);
+      code.mayInsertFewer |= !onlyListsRows(target + 1);
     } else if (before.equals("merge") && leadsTo(target, "using")) {
+      code.mayInsertFewer = true;
       takeTarget(target, Use.INSERT);
       takeTarget(target, Use.CHANGE);
     } else if (!isProgram || MUTATIONS.contains(before)) {
       define();
     }
+  }
+
+  /** Whether the rest of an insert is its columns, its values and what it returns. */
+  private boolean onlyListsRows(int start) {
+    int at = afterParentheses(start);
+    at += tokens.at(at).is("default") ? 1 : 0;
+    if (!tokens.at(at).is("values")) {
+      return false;
+    }
+    do {
+      at = afterParentheses(at + 1);
+    } while (tokens.at(at).is(","));
+    return at >= tokens.size() || AFTER_ROWS.contains(tokens.at(at).keyword());
+  }
+
+  private int afterParentheses(int at) {
+    return tokens.at(at).is("(") ? at + 2 + tokens.until(at + 1, Set.of()).size() : at;
   }
 
   /** Where the name of a table ends. */

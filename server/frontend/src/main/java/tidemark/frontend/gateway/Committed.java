@@ -23,6 +23,10 @@ public record Committed(
     List<Imprint> imprints,
     boolean altersLogins) {
 
+  public boolean isEmpty() {
+    return wholeTables != null && wholeTables.isEmpty() && imprints.isEmpty() && !altersLogins;
+  }
+
   void writeTo(ByteWriter out) {
     out.varLong(token).bool(wholeTables == null);
     out.list(

@@ -544,11 +544,13 @@ public final class Passage implements Pipe.Listener {
       }
       case Note.Settled settled -> settle(settled, out);
       case Note.Covered covered -> reckoning.onCovered(covered.token());
-      case Note.Seen _ when outbound.snapshot.keepsToken() && !isTokenShort(client.state) -> {}
       case Note.Seen seen -> {
-        reckoning.ownChanges.onIssued(seen.token());
-        outbound.snapshot.own.onFloor(seen.floorTs());
-        hasToken = true;
+        reckoning.onSeen(seen);
+        if (!outbound.snapshot.keepsToken() || isTokenShort(client.state)) {
+          reckoning.ownChanges.onIssued(seen.token());
+          outbound.snapshot.own.onFloor(seen.floorTs());
+          hasToken = true;
+        }
       }
       case Note.Objection objection -> {
         reckoning.presumptions.onObjection(objection);

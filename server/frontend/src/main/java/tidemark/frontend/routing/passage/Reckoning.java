@@ -133,6 +133,14 @@ final class Reckoning {
 
   void onCovered(long token) {
     coveredToken = token;
+    // Nothing says yet what the transaction wrote.
+    share(token, Doings.ANYTHING);
+  }
+
+  void onSeen(Note.Seen seen) {
+    if (seen.collisions().arePossible()) {
+      share(writes.met(seen.token(), seen.collisions(), client.routing));
+    }
   }
 
   /** Before each reply, in case a {@link Note.Covered} has come for it. */
@@ -146,8 +154,6 @@ final class Reckoning {
     if (reply.type() == 'C' && deed == Deed.WRITE) {
       state.snapshot = coveredToken;
     }
-    // Nothing says yet what the transaction wrote.
-    share(coveredToken, Doings.ANYTHING);
     coveredToken = 0;
     // While it waits for a notification, JDBC fails on a ParameterStatus.
     if (!isNotification) {
@@ -175,7 +181,12 @@ final class Reckoning {
   private void share(long token, Doings doings) {
     client.state.mayHaveWritten |= doings.mayHaveWritten();
     if (token != 0 && doings.mayHaveWritten()) {
-      Committed write = writes.committed(token, doings, client.routing);
+      share(writes.committed(token, doings, client.routing));
+    }
+  }
+
+  private void share(Committed write) {
+    if (!write.isEmpty()) {
       long number = lastNotice + 1;
       Runnable release =
           () -> {

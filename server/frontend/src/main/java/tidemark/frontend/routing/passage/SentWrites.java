@@ -19,9 +19,11 @@ import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
+import tidemark.passthrough.wire.Collisions;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Limits;
+import tidemark.sql.Shape;
 import tidemark.sql.imprint.Imprint;
 import tidemark.sql.imprint.Imprints;
 import tidemark.sql.imprint.Targets;
@@ -82,7 +84,46 @@ final class SentWrites {
     }
   }
 
+  /** Gives the imprints of a mutation on one table, or null if they may be any. */
+  private interface Reader {
+    @Nullable List<Imprint> read(Shape shape, List<?> values, Targets.Target table, long altered);
+  }
+
   Committed committed(long token, Doings doings, Routing routing) {
+    return narrow(token, doings, routing, Imprints::of);
+  }
+
+  /** The rows that they may have run into, which count as if they had been written. */
+  Committed met(long token, Collisions collisions, Routing routing) {
+    boolean hasInsertedAll =
+        !collisions.tables().bases().isEmpty() && listedRows() == collisions.insertedRows();
+    return narrow(
+        token,
+        collisions.tables(),
+        routing,
+        (shape, values, table, altered) ->
+            Imprints.ofCollisions(shape, values, table, altered, hasInsertedAll));
+  }
+
+  /** How many its inserts list, or -1 if that is not known. */
+  private long listedRows() {
+    long rows = 0;
+    try {
+      for (Sent write : sent) {
+        for (Parsed parsed : statementsOf(write)) {
+          if (parsed.statement() instanceof Statement.Plannable mutation
+              && mutation.kind() == Statement.Kind.MUTATION) {
+            rows += Imprints.listedRows(mutation.shape());
+          }
+        }
+      }
+      return rows;
+    } catch (SqlException outsideOurSql) {
+      return -1;
+    }
+  }
+
+  private Committed narrow(long token, Doings doings, Routing routing, Reader reader) {
     Set<String> names = doings.written();
     for (Doings.Basis basis : doings.bases()) {
       Targets targets = routing.targetsAt(basis.ts());
@@ -90,7 +131,7 @@ final class SentWrites {
         Set<String> wholeTables = new HashSet<>(names);
         List<Imprint> imprints = new ArrayList<>();
         if (sent.stream()
-            .allMatch(write -> addImprints(write, targets, basis, imprints, wholeTables))) {
+            .allMatch(write -> addImprints(write, targets, basis, reader, imprints, wholeTables))) {
           return new Committed(token, wholeTables, imprints, altersLogins);
         }
       }
@@ -103,6 +144,7 @@ final class SentWrites {
       Sent write,
       Targets targets,
       Doings.Basis basis,
+      Reader reader,
       List<Imprint> imprints,
       Set<String> wholeTables) {
     try {
@@ -117,7 +159,7 @@ final class SentWrites {
             List<?> values = write.bind == null ? parsed.literals() : valuesOf(write.bind);
             long altered = basis.alteredColumns().getOrDefault(name, 0L);
             for (Targets.Target table : tables) {
-              List<Imprint> found = Imprints.of(mutation.shape(), values, table, altered);
+              List<Imprint> found = reader.read(mutation.shape(), values, table, altered);
               if (found == null || imprints.size() + found.size() > MAX_IMPRINTS) {
                 return false;
               }

@@ -1,0 +1,104 @@
+package tidemark.pool;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.passthrough.wire.Collisions;
+import tidemark.passthrough.wire.Doings;
+import tidemark.pool.effects.CatalogGraph;
+import tidemark.pool.effects.Code;
+import tidemark.pool.effects.Effect;
+import tidemark.pool.effects.Lookout;
+import tidemark.pool.effects.Meanings;
+import tidemark.pool.effects.Reach;
+
+/**
+ * Says which rows the replies to one group may tell of, because a write has run into them. The
+ * role's other connections have to see those, whatever becomes of the transaction.
+ */
+final class Witness {
+  private final Pool pool;
+  private final ServerConnection connection;
+  private final Transcript transcript;
+  private final CatalogGraph graph;
+  private final Code ofGroup;
+  private final Code retained;
+  private final boolean hadTemporaries;
+  private final long blindSpotsBefore;
+
+  Witness(
+      Pool pool,
+      ServerConnection connection,
+      SessionState state,
+      Transcript transcript,
+      long blindSpotsBefore) {
+    this.pool = pool;
+    this.connection = connection;
+    this.transcript = transcript;
+    this.blindSpotsBefore = blindSpotsBefore;
+    graph = transcript.graphBefore;
+    ofGroup = transcript.ofGroup();
+    retained = state.retained;
+    hadTemporaries = state.hasTemporaries;
+  }
+
+  private Code code() {
+    if (!hadTemporaries && !ofGroup.has(Effect.RUNS_PREPARED)) {
+      return ofGroup;
+    }
+    Code both = new Code();
+    both.add(ofGroup);
+    both.add(retained);
+    return both;
+  }
+
+  /** By the catalog as it was last seen. */
+  boolean expectsCollisions() {
+    return graph.encounters.mayPassQuietly(code());
+  }
+
+  /** Those that gave no error. Ask once a look has ended that began after the replies. */
+  Collisions collisions() {
+    Code code = code();
+    Lookout.Look look = lookThatAgrees(code);
+    if (look == null) {
+      CatalogWatch watch = pool.watchOf(connection);
+      boolean onlyReads =
+          watch.blindSpots() == blindSpotsBefore
+              && Set.of().equals(graph.reachOf(code).written())
+              && Set.of().equals(watch.graph().reachOf(code).written());
+      return onlyReads ? Collisions.NONE : Collisions.in(null);
+    }
+    if (!expectsCollisions()) {
+      return Collisions.NONE;
+    }
+    Reach reach = graph.reachOf(code);
+    Set<String> written = reach.written();
+    if (written == null || reach.has(Effect.NOTICES_TIMEOUT)) {
+      // It may have caught any error, such as a foreign key's.
+      return Collisions.in(graph.encounters.tablesOf(code));
+    }
+    // The site reads the words of all the transaction's writes.
+    Reach whole = graph.reachOf(transcript.code);
+    Set<String> all = whole.written();
+    if (all == null
+        || whole.has(Effect.WRITES_INDIRECTLY)
+        || !look.graph().agreesOn(transcript.code, graph)) {
+      return Collisions.in(written);
+    }
+    List<Doings.Basis> bases =
+        Meanings.of(all, graph, look, position -> pool.timestampOf(connection, position));
+    return new Collisions(new Doings(written, bases, false), transcript.insertedRows);
+  }
+
+  /** Null unless the code has surely set off what the graph says. */
+  private Lookout.@Nullable Look lookThatAgrees(Code code) {
+    Lookout.Look look = pool.watchOf(connection).lastLook();
+    return look != null
+            && look.server().equals(connection.residue().server)
+            && look.blindSpots() == blindSpotsBefore
+            && look.graph().agreesOn(code, graph)
+        ? look
+        : null;
+  }
+}
