@@ -32,6 +32,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Keeping transactions in the site](transactions-in-the-site.md)
 - [One connection for both kinds of database](one-connection.md)
 - [Judging a transaction by the catalog](judging-by-the-catalog.md)
+- [Pinning the sessions that run unread code](pinning-unread-code.md)
 - [What a reply from PostgreSQL waits for](what-a-reply-waits-for.md)
 - [Writers that wait for locks](lock-waits.md)
 - [What a write costs PostgreSQL](cost-of-a-write.md)

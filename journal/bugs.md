@@ -120,6 +120,7 @@ among [the known issues](../README.md#known-issues).
 - [A session's own token was refused after two failovers in quick succession](bug-foreseen-token-outlived-its-server.md)
 - [A SET LOCAL ROLE that the site followed was replayed by name](bug-local-role-replayed-by-name.md)
 - [A setting in two spellings showed another tenant's rows](bug-setting-in-two-spellings.md)
+- [A setting that its library refused failed later queries](bug-setting-refused-by-a-library.md)
 - [A setting that was set to its default followed a reload](bug-setting-equal-to-its-default.md)
 - [A setting was lost in silence if the code that made it showed no sign](bug-unread-code-without-signs.md)
 - [A short `statement_timeout` failed a statement that had finished](bug-review-under-a-short-timeout.md)
@@ -149,6 +150,7 @@ among [the known issues](../README.md#known-issues).
 - [A token was ignored once a transaction had its snapshot](bug-token-newer-than-snapshot.md)
 - [A transaction could last twice its `transaction_timeout`](bug-timeout-began-again.md)
 - [A transaction had a snapshot that the site did not know of](bug-snapshot-taken-unseen.md)
+- [A transaction that had asked for `lastval()` could not be prepared](bug-lastval-and-two-phase-commit.md)
 - [A transaction that had been rolled back got `08007`](bug-doubt-after-rollback.md)
 - [A transaction that was open across a repair left a value that was never committed](bug-writer-open-across-a-repair.md)
 - [A transaction that was sent whole could get 40001](bug-whole-transaction-split.md)

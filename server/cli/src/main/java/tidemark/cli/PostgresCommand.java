@@ -54,7 +54,8 @@ public final class PostgresCommand {
         "Say what the server and the role lack, and which tables the sites will serve.",
         "Changes nothing. Exits with 0 only if `setup` would work."
       })
-  int check(@Mixin Target target, @Mixin TableOptions tables) throws SQLException {
+  int check(@Mixin Target target, @Mixin TableOptions tables, @Mixin RoutineOptions routines)
+      throws SQLException {
     PostgresUrl url = target.url();
     try (Link link = connect(url)) {
       System.out.printf("%s is PostgreSQL %s%n", url, link.setting("server_version"));
@@ -65,6 +66,9 @@ public final class PostgresCommand {
         verdicts.stream().map(PostgresCommand::describe).sorted().forEach(System.out::println);
         Requirements.restrictions(link, server, verdicts)
             .forEach(restriction -> System.out.println("note: " + restriction));
+      }
+      if (lacks.isEmpty()) {
+        routines.describePinning(url).forEach(line -> System.out.println("note: " + line));
       }
       url.hosts().forEach(host -> noteIfUnseen(url, host));
       System.out.println(lacks.isEmpty() ? "Nothing is lacking." : describe(lacks));

@@ -1,6 +1,7 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
+import tidemark.harness.Programs;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
@@ -302,6 +304,16 @@ class CarriedStateTest {
       runEach(client, sql);
       assertEquals("t", ask(client, "SELECT current_setting('app.unset', true) IS NULL"));
     }
+  }
+
+  @Test
+  void theCheckListsTheRoutinesThatPin() throws Exception {
+    String url = "postgresql://app@127.0.0.1:%d/shop".formatted(fronted.server().port());
+    String output =
+        Programs.run(Programs.tidemark("postgres", "check", url, "--stateless=aud*,worth"))
+            .requireSuccess();
+    assertTrue(output.matches("(?s).*pinned.* by running public.answer, public.obey, .*"), output);
+    assertFalse(output.matches("(?s).*public.(audit|worth).*"), output);
   }
 
   @Test
