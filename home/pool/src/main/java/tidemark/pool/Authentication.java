@@ -44,6 +44,9 @@ final class Authentication {
   /** Set once the server has taken the password, or done without. */
   boolean hasPassed;
 
+  /** Set if the server has failed the login after its key, when only login triggers are left. */
+  boolean hasMetTrigger;
+
   /** Set if that is what has then kept the login out. */
   @Nullable ConnectionLimit limitMet;
 

@@ -328,6 +328,7 @@ final class Dialler {
             onNotAdmitted(message.asError());
           } else {
             if (authentication != null) {
+              authentication.hasMetTrigger = opened.pid() != 0;
               authentication.limitMet = ConnectionLimit.behind(message, login);
             }
             fail(message.asError());

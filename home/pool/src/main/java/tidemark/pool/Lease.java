@@ -291,6 +291,10 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner, Pins
    * resets.
    */
   private void onStarted(ServerConnection lent) {
+    if (!lent.suits(state())) {
+      takeOlderThan(lent);
+      return;
+    }
     Map<String, String> needed = new HashMap<>(state().startsWith);
     needed.putAll(lent.residue().lacking(state().defaults));
     if (needed.equals(state().startsWith)) {
@@ -305,6 +309,18 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner, Pins
     connection = null;
     pool.giveBack(lent, false);
     proceed();
+  }
+
+  private void takeOlderThan(ServerConnection unsuitable) {
+    connection = null;
+    pool.giveBack(unsuitable, false);
+    isWaiting = true;
+    if (!pool.lendOlder(this)) {
+      endWith(
+          new Note.Ended(
+              "PostgreSQL now starts this role's sessions with settings that cannot be undone for"
+                  + " an older session: connect again"));
+    }
   }
 
   private void restore(ServerConnection lent) {

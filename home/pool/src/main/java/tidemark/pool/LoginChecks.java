@@ -13,10 +13,12 @@ import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
+import tidemark.passthrough.wire.TriggerRun;
 
 /**
  * Tries logins on PostgreSQL itself, which is the only way to check a password without the right to
@@ -40,13 +42,19 @@ final class LoginChecks {
   private static final long ROOM_NANOS = 100 * Scheduler.MILLIS;
 
   /**
+   * What a try has found on its connection.
+   *
    * @param server differs after a failover
+   */
+  private record Start(
+      Profile profile, Endowment endowment, String server, TriggerRun run, long walOffset) {}
+
+  /**
    * @param mark where the watch on roles stood when it was tried
    */
   @SuppressWarnings("ArrayRecordComponent")
   private record Passed(
-      Profile profile,
-      String server,
+      Start start,
       long startedNanos,
       boolean neededPassword,
       long mark,
@@ -122,7 +130,7 @@ final class LoginChecks {
     Check begun = running.get(login);
     if (known != null
         && !known.watch.mayExpire()
-        && known.profile.isMirrored()
+        && known.start.profile.isMirrored()
         && ageOf(known) < SHARED_NANOS
         && isUnchanged(login, known.mark)) {
       answer.accept(admitted(known));
@@ -155,7 +163,9 @@ final class LoginChecks {
 
   private Note admitted(Passed check) {
     return new Note.Admitted(
-        check.profile,
+        check.start.profile,
+        check.start.run,
+        check.start.walOffset,
         ageOf(check),
         check.neededPassword,
         check.mark,
@@ -216,20 +226,55 @@ final class LoginChecks {
             }
           });
       String server = String.valueOf(connection.channel.remoteAddress());
-      pool.profiles.read(
-          connection,
+      Reply<Profile> read =
           Reply.of(
               profile -> {
                 connection.leave(() -> {});
-                admit(profile, server);
+                onRead(connection, profile, server);
               },
               error -> {
                 connection.leave(() -> {});
                 fail(error);
-              }));
+              });
+      pool.profiles.read(
+          connection, Reply.of(profile -> place(connection, profile, read), read::fail));
     }
 
-    private void admit(Profile profile, String server) {
+    /** What a login trigger has done needs a token, even if the look has failed. */
+    private void place(ServerConnection connection, Profile profile, Reply<Profile> then) {
+      if (connection.loginPosition != 0 || !profile.hasLoginTriggers()) {
+        then.succeed(profile);
+        return;
+      }
+      connection.ask(
+          SessionSql.POSITION,
+          then,
+          rows -> {
+            connection.loginPosition = SessionSql.position(rows.getFirst().getFirst());
+            then.succeed(profile);
+          });
+    }
+
+    private void onRead(ServerConnection connection, Profile profile, String address) {
+      String server = connection.residue().server;
+      Endowment endowment = Objects.requireNonNull(connection.endowment);
+      long offset = pool.tokens.offsetAt(server, connection.loginPosition);
+      Consumer<TriggerRun> admit =
+          run -> admit(new Start(profile, endowment, address, run, offset));
+      if (!profile.hasLoginTriggers() || !profile.isMirrored()) {
+        admit.accept(TriggerRun.NONE);
+      } else if (pool.timeline.canMakeTokens()) {
+        Doings doings =
+            new Doings(
+                Profiles.reachOfLogin(pool.watches.mirrored.graph()).written(), List.of(), false);
+        pool.tokens.await(
+            server, connection.loginPosition, token -> admit.accept(new TriggerRun(token, doings)));
+      } else {
+        fail(new SqlException("57P03", "the home node is still starting"));
+      }
+    }
+
+    private void admit(Start start) {
       Authentication how = Objects.requireNonNull(exchange);
       Note.Watch watch =
           how.sentPasswordInClear()
@@ -238,8 +283,7 @@ final class LoginChecks {
       String verifier = how.usedScram() ? roles.verifierOf(login.user()) : "";
       Passed now =
           new Passed(
-              profile,
-              server,
+              start,
               startedNanos,
               how.wasAskedForPassword(),
               mark,
@@ -252,16 +296,22 @@ final class LoginChecks {
           passed.remove(Objects.requireNonNullElse(pool.external.newestFor(login), login));
       passed.put(login, now);
       pool.external.onAccepted(login, watch.mayExpire());
-      if (before != null && !(before.profile.equals(profile) && before.server.equals(server))) {
+      if (before != null && !before.start.server.equals(start.server)) {
         pool.retire(login);
+      } else if (before != null && !before.start.profile.equals(start.profile)) {
+        pool.renew(login, start.endowment);
       }
-      pool.learn(profile);
+      pool.learn(start.profile);
       finish(admitted(now));
     }
 
     @Override
     public void fail(SqlException error) {
-      if (error.is(Pool.TOO_MANY_CONNECTIONS)) {
+      if (exchange != null && exchange.hasMetTrigger && !error.state().startsWith("57")) {
+        // All that ends open sessions is checked before a trigger runs.
+        pool.renew(login, null);
+        finish(noNewSessions(error));
+      } else if (error.is(Pool.TOO_MANY_CONNECTIONS)) {
         onFull(error);
       } else if (Note.PasswordWanted.is(error)) {
         finish(
@@ -288,7 +338,7 @@ final class LoginChecks {
         finish(Note.Refused.of(error));
       } else if (before != null && isAsBefore) {
         // Our own connections may be what fills the role's limit.
-        admit(before.profile, before.server);
+        admit(before.start);
       } else if (isKnown) {
         finish(noNewSessions(error));
       } else {
@@ -300,7 +350,7 @@ final class LoginChecks {
     }
 
     private boolean hasLoginTriggers(@Nullable Passed before) {
-      return (before != null && before.profile.hasLoginTriggers())
+      return (before != null && before.start.profile.hasLoginTriggers())
           || (pool.isMirrored(login) && pool.watches.mirrored.graph().hasLoginTriggers());
     }
 
@@ -328,7 +378,9 @@ final class LoginChecks {
     }
 
     private Note noNewSessions(SqlException error) {
-      return new Note.NoNewSessions(Note.Refused.of(error), mark, standing.id());
+      Note.Refused refusal = Note.Refused.of(error);
+      boolean hasExpired = refusal.endsLogin() && !Objects.requireNonNull(exchange).hasMetTrigger;
+      return new Note.NoNewSessions(refusal, hasExpired, mark, standing.id());
     }
 
     @Override

@@ -448,6 +448,33 @@ final class Pool {
     connections().stream().filter(isAlike).forEach(this::retire);
   }
 
+  /**
+   * The same, but for those that its open sessions could not get again.
+   *
+   * @param newest that of its new connections; null if PostgreSQL makes none
+   */
+  void renew(PostgresLogin login, @Nullable Endowment newest) {
+    for (ServerConnection each : connections()) {
+      if (external.areAlike(each.login, login)) {
+        each.isIrreplaceable =
+            each.endowment != null && (newest == null || !newest.canReplace(each.endowment));
+        if (!each.isIrreplaceable) {
+          retire(each);
+        }
+      }
+    }
+  }
+
+  /** For one whom no new connection suits. Gives false if none is idle that does. */
+  boolean lendOlder(Borrower borrower) {
+    ServerConnection older = freeFor(borrower, /* mayDial= */ false);
+    if (older != null) {
+      older.isIrreplaceable = true;
+      lendIdle(older, borrower);
+    }
+    return older != null;
+  }
+
   private void retire(ServerConnection connection) {
     connection.isRetired = true;
     if (idle.contains(connection)) {
@@ -638,6 +665,10 @@ final class Pool {
 
   /** The session's last connection, or else the one that is least likely to be missed. */
   private @Nullable ServerConnection freeFor(Borrower borrower) {
+    return freeFor(borrower, /* mayDial= */ true);
+  }
+
+  private @Nullable ServerConnection freeFor(Borrower borrower, boolean mayDial) {
     Note.Open opening = borrower.opening();
     long session = borrower.state().session;
     ServerConnection best = null;
@@ -645,14 +676,18 @@ final class Pool {
     for (ServerConnection each : idle) {
       if ((!each.isPrivate() || each.isLastOf(session))
           && (each.residue == null || !borrower.state().needsNewConnection)
-          && external.areAlike(each.login, opening.login())) {
+          && external.areAlike(each.login, opening.login())
+          && (each.isLastOf(session) || each.suits(borrower.state()))) {
         if (each.isLastOf(session) && !each.residue().isBetterLeftBy(borrower.state())) {
           return each;
         }
         int fit = each.residue == null ? 0 : each.residue.fitFor(borrower.state());
         // Its session would lose currval(), which nothing can restore.
         boolean isMissed = each.residue != null && each.residue.hasSequences();
-        fit = fit < 0 || (isMissed && canDialFor(opening.login())) ? -1 : isMissed ? 0 : fit + 1;
+        fit =
+            fit < 0 || (isMissed && mayDial && !each.isIrreplaceable && canDialFor(opening.login()))
+                ? -1
+                : isMissed ? 0 : fit + 1;
         if (fit > bestFit && each.reservedNanos <= scheduler.nowNanos()) {
           best = each;
           bestFit = fit;
@@ -681,7 +716,9 @@ final class Pool {
   private @Nullable ServerConnection spareFor(PostgresLogin login) {
     return idleUnder(limitOn(login))
         .filter(each -> each.reservedNanos <= scheduler.nowNanos())
-        .min(Comparator.comparing(each -> each.isPrivate() || external.has(each.login)))
+        .min(
+            Comparator.comparing(
+                each -> each.isPrivate() || each.isIrreplaceable || external.has(each.login)))
         .orElse(null);
   }
 
@@ -862,7 +899,9 @@ final class Pool {
       // Its sessions' tokens may have expired, and then no other can be made.
       return Long.MAX_VALUE;
     }
-    return connection.isPrivate() ? MAX_PRIVATE_IDLE_NANOS : MAX_IDLE_NANOS;
+    return connection.isPrivate() || connection.isIrreplaceable
+        ? MAX_PRIVATE_IDLE_NANOS
+        : MAX_IDLE_NANOS;
   }
 
   private void shed(Borrower borrower) {

@@ -12,9 +12,11 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 import tidemark.pool.effects.CatalogGraph;
+import tidemark.pool.effects.Code;
 import tidemark.pool.effects.Effect;
 import tidemark.pool.effects.Lookout;
 import tidemark.pool.effects.Reach;
@@ -28,7 +30,7 @@ final class Profiles {
       default_transaction_deferrable default_transaction_isolation default_transaction_read_only
       extra_float_digits idle_in_transaction_session_timeout idle_session_timeout integer_datetimes
       intervalstyle lock_timeout max_connections max_identifier_length max_index_keys row_security
-      search_path server_encoding server_version server_version_num standard_conforming_strings
+      scram_iterations search_path server_encoding server_version server_version_num standard_conforming_strings
       timezone timezone_abbreviations transform_null_equals application_name\
       """;
 
@@ -40,36 +42,47 @@ final class Profiles {
   static final String LACK_PLPGSQL = "tidemark.lack_plpgsql";
 
   /**
-   * Rows of a name, a value, where that comes from, and the built-in value. The session's own
-   * timeout must not fail the query, so it is read first. PostgreSQL does not list custom settings,
-   * so any that a new session may have are asked for. Some databases hide {@code pg_proc}, {@code
-   * pg_database} or the server's activity, so it reads none of those.
+   * Rows for {@link StartingSettings}. The session's own timeout must not fail the query, so it is
+   * read first. PostgreSQL does not list custom settings, so any that a new session may have are
+   * asked for. Some databases hide {@code pg_proc}, {@code pg_database} or the server's activity,
+   * so it reads none of those.
    */
   private static final String QUERY =
       """
       SELECT %1$s, %2$s, NULL, '30'; SET LOCAL statement_timeout = 0;
-      WITH given (name) AS (SELECT pg_catalog.split_part(item, '=', 1)
+      WITH entries (name, entry) AS (SELECT pg_catalog.split_part(item, '=', 1),
+          pg_catalog.concat_ws(' ', setrole, setdatabase, item)
         FROM pg_catalog.pg_db_role_setting, pg_catalog.unnest(setconfig) AS item
         WHERE setrole OPERATOR(pg_catalog.=) ANY (SELECT 0 UNION SELECT %16$s)
           AND setdatabase OPERATOR(pg_catalog.=) ANY (SELECT 0 UNION SELECT objid FROM
-            pg_catalog.pg_get_object_address('database', ARRAY[CURRENT_CATALOG::pg_catalog.text], '{}')))
+            pg_catalog.pg_get_object_address('database', ARRAY[CURRENT_CATALOG::pg_catalog.text], '{}'))),
+        given AS (SELECT name FROM entries)
       SELECT %3$s, %4$s, origin, %5$s FROM (
         SELECT name, pg_catalog.current_setting(name), CASE
-            WHEN context OPERATOR(pg_catalog.=) 'user'
-              AND source OPERATOR(pg_catalog.=) ANY ('{global,database,user,database user}') THEN 'login'
-            WHEN source OPERATOR(pg_catalog.<>) ALL ('{client,session}') THEN 'server' END, boot_val
+            WHEN source OPERATOR(pg_catalog.=) 'client' THEN NULL
+            WHEN source OPERATOR(pg_catalog.<>) ALL ('{global,database,user,database user,session}')
+              THEN 'SERVER'
+            WHEN context OPERATOR(pg_catalog.<>) 'user'
+              AND NOT pg_catalog.has_parameter_privilege(SESSION_USER, name, 'SET') THEN 'LOCKED'
+            WHEN source OPERATOR(pg_catalog.<>) 'session' THEN 'LOGIN' END, boot_val
           FROM pg_catalog.pg_settings WHERE name OPERATOR(pg_catalog.<>) 'statement_timeout' AND %6$s
             AND (source OPERATOR(pg_catalog.<>) ALL ('{default,override}')
               OR pg_catalog.lower(name) OPERATOR(pg_catalog.=) ANY ('{%7$s}'))
-        UNION ALL SELECT name, NULL, 'login', NULL FROM given
+        UNION ALL SELECT name, NULL, 'LOGIN', NULL FROM given
           WHERE name OPERATOR(pg_catalog.=) 'statement_timeout'
-        UNION ALL SELECT name, pg_catalog.current_setting(name, true),
-            CASE WHEN name OPERATOR(pg_catalog.=) ANY (TABLE given) THEN 'login' END, ''
+        UNION ALL SELECT entry, NULL, 'HIDDEN', NULL FROM entries
+          WHERE name OPERATOR(pg_catalog.<>) 'role'
+            AND (name OPERATOR(pg_catalog.!~) '[.]' OR NOT %8$s)
+            AND pg_catalog.lower(name) OPERATOR(pg_catalog.<>)
+              ALL (SELECT pg_catalog.lower(listed.name) FROM pg_catalog.pg_settings AS listed)
+        UNION ALL SELECT name, pg_catalog.current_setting(name, true), CASE
+            WHEN name OPERATOR(pg_catalog.~*) '^tidemark[.]' THEN 'TIDEMARK'
+            WHEN name OPERATOR(pg_catalog.=) ANY (TABLE given) THEN 'CUSTOM_DEFAULT'
+            ELSE 'CUSTOM' END, ''
           FROM (SELECT pg_catalog.unnest(%%s) UNION TABLE given) AS names (name)
-          WHERE name OPERATOR(pg_catalog.~) '[.]' AND name OPERATOR(pg_catalog.!~*) '^tidemark[.]'
-            AND %8$s
+          WHERE name OPERATOR(pg_catalog.~) '[.]' AND %8$s
         UNION ALL SELECT 'role', pg_catalog.current_setting('role'),
-          CASE WHEN pg_catalog.current_setting('role') OPERATOR(pg_catalog.<>) 'none' THEN 'login' END,
+          CASE WHEN pg_catalog.current_setting('role') OPERATOR(pg_catalog.<>) 'none' THEN 'LOGIN' END,
           'none'
         UNION ALL SELECT 'session_authorization', SESSION_USER::pg_catalog.text, NULL, NULL
         UNION ALL SELECT '%9$s', pg_catalog.string_agg(prefix, ' ' ORDER BY prefix), NULL, NULL FROM (
@@ -78,7 +91,7 @@ final class Profiles {
           WHERE name OPERATOR(pg_catalog.~) '[.]' UNION SELECT 'tidemark') AS taken (prefix)
         UNION ALL SELECT '%10$s', %11$s, NULL, NULL
         UNION ALL SELECT '%13$s', %14$s,
-          CASE WHEN pg_catalog.current_setting('role') OPERATOR(pg_catalog.<>) 'none' THEN 'login' END,
+          CASE WHEN pg_catalog.current_setting('role') OPERATOR(pg_catalog.<>) 'none' THEN 'LOGIN' END,
           NULL
         UNION ALL SELECT '%15$s', 'yes', NULL, NULL WHERE NOT pg_catalog.has_function_privilege('public',
           'pg_catalog.set_config(pg_catalog.text, pg_catalog.text, pg_catalog.bool)', 'EXECUTE')
@@ -115,6 +128,10 @@ final class Profiles {
   private static final String OWNERS =
       "SELECT refobjid FROM pg_catalog.pg_shdepend WHERE deptype OPERATOR(pg_catalog.=) 'o' UNION";
 
+  /** The server's files or a login trigger may give these, and then no catalog names them. */
+  private static final Set<String> OWN_NAMES =
+      Set.of(Profile.STALENESS, "tidemark.token", "tidemark.snapshot", "tidemark.source");
+
   private static final Pattern CUSTOM_NAME = Pattern.compile("(?U)\\w++(?:\\.\\w++)++");
 
   private final Pool pool;
@@ -148,7 +165,16 @@ final class Profiles {
         .look(
             look -> {
               if (connection.isOpen()) {
-                new Reading(connection, reported, look != null, reply).start(OWNERS);
+                Reply<Profile> placed =
+                    Reply.of(
+                        profile -> {
+                          if (look != null && look.server().equals(connection.residue().server)) {
+                            connection.loginPosition = SessionSql.position(look.position());
+                          }
+                          reply.succeed(profile);
+                        },
+                        reply::fail);
+                new Reading(connection, reported, look != null, placed).start(OWNERS);
               }
             });
   }
@@ -220,13 +246,17 @@ final class Profiles {
     }
   }
 
-  private static Reach reachOfLogin(CatalogGraph graph) {
+  static Reach reachOfLogin(CatalogGraph graph) {
     return graph.hasLoginTriggers() ? graph.reachOf(CatalogGraph.onLogin()) : new Reach();
   }
 
   private static Set<String> customNames(ServerConnection connection, CatalogGraph graph) {
     PostgresLogin login = connection.login;
     Set<String> names = new HashSet<>(graph.customSettings());
+    names.addAll(OWN_NAMES);
+    reachOfLogin(graph).settings().stream()
+        .filter(name -> name.startsWith("tidemark."))
+        .forEach(names::add);
     names.addAll(connection.startedWith.keySet());
     CUSTOM_NAME
         .matcher(login.parameters().keySet() + " " + login.parameters().get("options"))
@@ -242,45 +272,80 @@ final class Profiles {
       List<List<@Nullable String>> asStarted,
       List<List<@Nullable String>> afterReset,
       Holdings fromLogin) {
-    Map<String, String> settings = SessionSql.settingsIn(afterReset);
-    Map<String, String> preset = SessionSql.settingsIn(asStarted);
-    preset.entrySet().removeAll(settings.entrySet());
+    StartingSettings first = new StartingSettings(asStarted);
+    StartingSettings reset = new StartingSettings(afterReset);
+    boolean hasLoginTriggers = pool.watchOf(connection).graph().hasLoginTriggers();
+    Map<String, String> settings = new HashMap<>(reset.values);
     String server = Objects.requireNonNull(settings.remove(SERVER));
     boolean canCheckClient = settings.remove(CAN_CHECK_CLIENT) != null;
     boolean isGuarded = settings.remove(GUARDS_SET_CONFIG) != null;
     guardsSetConfig = pool.isMirrored(connection.login) ? isGuarded : guardsSetConfig;
-    if (pool.watchOf(connection).graph().hasLoginTriggers()) {
+    if (hasLoginTriggers) {
       settings.put(Profile.HAS_LOGIN_TRIGGERS, "on");
     }
     if (fromLogin.hasTemporaries()) {
       settings.put(Profile.HAS_TEMPORARIES, "on");
     }
-    Map<String, String> defaults = new HashMap<>();
-    Map<String, String> builtIn = SessionSql.settingsIn(afterReset, 3);
-    for (List<@Nullable String> row : afterReset) {
-      String name = SessionSql.nameIn(row);
-      String value = settings.get(name);
-      if (value != null
-          && ("login".equals(row.get(2)) || connection.startedWith.containsKey(name))) {
-        defaults.put(name, value);
-      } else if (value != null && "server".equals(row.get(2))) {
-        serverValues.put(name, value);
-      }
-    }
+    Endowment endowment =
+        new Endowment(reset.lockedWith(first), reset.customNames(hasLoginTriggers));
+    settings.compute(Endowment.LOCKED_SETTINGS, (_, _) -> endowment.lockedSettings());
+    Map<String, String> defaults = defaultsIn(settings, reset, endowment, connection);
     Map<String, String> beneath = new HashMap<>();
-    for (String name : defaults.keySet()) {
-      beneath.put(name, serverValues.getOrDefault(name, builtIn.getOrDefault(name, "")));
+    for (String name : reset.namesFromServer()) {
+      serverValues.put(name, reset.values.get(name));
     }
+    for (String name : defaults.keySet()) {
+      beneath.put(name, serverValues.getOrDefault(name, reset.builtIn.getOrDefault(name, "")));
+    }
+    Map<String, String> preset = changes(reset.values, first.values);
     Profile profile =
         new Profile(
             pool.isMirrored(connection.login),
-            reported,
+            afterReset(reported, preset.keySet(), settings),
             Map.copyOf(settings),
-            Map.copyOf(defaults),
-            Map.copyOf(preset));
+            defaults,
+            preset,
+            new Profile.Own(Map.copyOf(reset.own), changes(reset.own, first.own)));
+    connection.endowment = endowment;
     connection.residue =
         new Residue(server, profile, beneath, connection.startedWith, canCheckClient);
     connection.residue.noteLogin(fromLogin, reachOfLogin(pool.watchOf(connection).graph()));
     return profile;
+  }
+
+  private static Map<String, String> defaultsIn(
+      Map<String, String> settings,
+      StartingSettings reset,
+      Endowment endowment,
+      ServerConnection connection) {
+    Set<String> names = reset.namesFromLogin();
+    names.addAll(endowment.customNames());
+    names.addAll(connection.startedWith.keySet());
+    names.add(Endowment.LOCKED_SETTINGS);
+    Map<String, String> defaults = new HashMap<>(settings);
+    defaults.keySet().retainAll(names);
+    // The site keeps the bound, but takes it from the connection after a reset there.
+    defaults.compute(Profile.STALENESS, (name, _) -> reset.own.get(name));
+    return Map.copyOf(defaults);
+  }
+
+  private static Map<String, String> changes(Map<String, String> from, Map<String, String> to) {
+    Map<String, String> changes = new HashMap<>(to);
+    changes.entrySet().removeAll(from.entrySet());
+    return Map.copyOf(changes);
+  }
+
+  /** PostgreSQL reports nothing of a reset that is rolled back at once. */
+  private static Map<String, String> afterReset(
+      Map<String, String> reported, Set<String> preset, Map<String, String> settings) {
+    Map<String, String> reset = new HashMap<>(reported);
+    for (String anyCase : reported.keySet()) {
+      String name = Code.fold(anyCase);
+      String value = settings.get(name);
+      if (value != null && preset.contains(name) && !SessionSql.ROLES.contains(name)) {
+        reset.put(anyCase, FramedMessage.fromText(value));
+      }
+    }
+    return Map.copyOf(reset);
   }
 }

@@ -301,6 +301,7 @@ final class Residue {
     overrides.putAll(defaults);
     overrides.remove(Profile.ROLE_ID);
     overrides.entrySet().removeAll(profile.settings().entrySet());
+    overrides.entrySet().removeAll(profile.defaults().entrySet());
     overrides.entrySet().removeAll(startedWith.entrySet());
     return overrides;
   }

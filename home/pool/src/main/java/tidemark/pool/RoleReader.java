@@ -49,13 +49,14 @@ final class RoleReader {
       SELECT rolname,
         concat_ws(' ', r.oid, rolcanlogin, rolconnlimit, rolsuper, rolinherit, rolbypassrls,
           r.oid = (SELECT datdba FROM pg_database WHERE datname = current_database()),
-          rolvaliduntil < now(), s.stamp, m.stamp),
+          rolvaliduntil < now(), m.stamp),
         ARRAY[pg_stat_get_xact_numscans('pg_authid_oid_index'::regclass),
           length(pg_get_userbyid(r.oid)),
           pg_stat_get_xact_numscans('pg_authid_oid_index'::regclass)],
         rolname = current_user OR (current_setting('server_version_num')::int < 160000
           AND NOT current_setting('is_superuser')::boolean AND pg_has_role(r.oid, 'USAGE')),
-        r.oid, coalesce(m.groups, '{}'), rolcanlogin AND (rolsuper OR rolconnlimit <> 0)
+        r.oid, coalesce(m.groups, '{}'), rolcanlogin AND (rolsuper OR rolconnlimit <> 0),
+        coalesce(s.stamp, 0)
       FROM pg_roles r
       LEFT JOIN (SELECT setrole, sum(xmin::text::bigint) AS stamp FROM pg_db_role_setting
         GROUP BY 1) s ON setrole = r.oid
@@ -99,10 +100,13 @@ final class RoleReader {
       boolean allChanged,
       Set<String> changed,
       Set<String> altered,
-      Map<String, String> stamps,
+      Map<String, Stamp> stamps,
       Set<String> watched,
       Map<String, Standing> standings,
       Map<String, String> verifiers) {}
+
+  /** Each part differs once that has changed. Defaults bear on no connection that is open. */
+  record Stamp(String rights, long defaults) {}
 
   /**
    * What the catalog says of a role's logins.
@@ -131,7 +135,7 @@ final class RoleReader {
 
   private record Role(
       String name,
-      String stamp,
+      Stamp stamp,
       boolean wasScanned,
       boolean isOurs,
       long oid,
@@ -142,7 +146,7 @@ final class RoleReader {
       boolean isOurs = row.getBoolean(4);
       return new Role(
           row.getString(1),
-          row.getString(2) + isOurs,
+          new Stamp(row.getString(2) + isOurs, row.getLong(8)),
           scans[2] > scans[0],
           isOurs,
           row.getLong(5),
@@ -153,12 +157,12 @@ final class RoleReader {
 
   private final Link link;
   private Server server = new Server("", false, false, 0);
-  private Map<String, String> stamps;
+  private Map<String, Stamp> stamps;
 
   /** The roles for which a scan has been seen, which shows that the method works here. */
   private final Set<String> proved = new HashSet<>();
 
-  RoleReader(Link link, Map<String, String> earlierStamps) {
+  RoleReader(Link link, Map<String, Stamp> earlierStamps) {
     this.link = link;
     stamps = earlierStamps;
   }
@@ -179,11 +183,11 @@ final class RoleReader {
                 row -> Map.entry(row.getString(1), row.getString(2)))
             : List.of();
     Set<String> changed = new HashSet<>(stamps.keySet());
-    Map<String, String> found = new HashMap<>();
+    Map<String, Stamp> found = new HashMap<>();
     ArrayDeque<Role> spreading = new ArrayDeque<>();
     ArrayDeque<Role> differing = new ArrayDeque<>();
     for (Role role : roles) {
-      if (!role.stamp.equals(stamps.getOrDefault(role.name, role.stamp))) {
+      if (!role.stamp.rights.equals(stamps.getOrDefault(role.name, role.stamp).rights)) {
         differing.add(role);
       }
       changed.remove(role.name);

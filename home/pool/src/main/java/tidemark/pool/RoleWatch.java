@@ -37,7 +37,7 @@ final class RoleWatch implements AutoCloseable {
   private Set<String> watched = Set.of();
   private Map<String, RoleReader.Standing> standings = Map.of();
   private Map<String, String> verifiers = Map.of();
-  private volatile Map<String, String> stamps = Map.of();
+  private volatile Map<String, RoleReader.Stamp> stamps = Map.of();
   private long mark;
   private long allChanged;
   private long lookedNanos;

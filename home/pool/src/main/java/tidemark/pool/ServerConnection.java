@@ -67,6 +67,15 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
   /** Null until {@link Profiles} has read how it started. */
   @Nullable Residue residue;
 
+  /** Null for as long. */
+  @Nullable Endowment endowment;
+
+  /** A position of its server's WAL that covers its login; 0 if no look has given one. */
+  long loginPosition;
+
+  /** Whether it is kept for open sessions, since its login can make no other like it. */
+  boolean isIrreplaceable;
+
   /** Start-up parameters that stand for an older session's defaults. */
   Map<String, String> startedWith = Map.of();
 
@@ -110,6 +119,10 @@ final class ServerConnection extends ChannelInboundHandlerAdapter {
 
   boolean isPrivate() {
     return residue != null && residue.isPrivate;
+  }
+
+  boolean suits(SessionState state) {
+    return endowment == null || endowment.suits(state);
   }
 
   boolean isOpen() {

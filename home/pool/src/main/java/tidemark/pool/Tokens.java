@@ -69,6 +69,15 @@ final class Tokens {
     return highest;
   }
 
+  /** What it adds to a position to make a token, or will once it has sealed there; or 0. */
+  long offsetAt(String server, long position) {
+    if (position == 0 || !timeline.canMakeTokens()) {
+      return 0;
+    }
+    long token = timeline.tokenOf(server, position);
+    return (token != 0 ? token : timeline.foreseenToken(position)) - position;
+  }
+
   /** A server that was replaced before any seal had the offset that its successor now has. */
   private void turnTo(String server, long position, long lostBytes) {
     furthestServer = server;

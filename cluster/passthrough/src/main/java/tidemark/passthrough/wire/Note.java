@@ -28,6 +28,7 @@ public sealed interface Note {
   /**
    * It does.
    *
+   * @param walOffset what home adds to a position of the WAL to make a token; 0 if it cannot yet
    * @param ageNanos how long ago it did
    * @param neededPassword false if it took the login on trust, whatever password that has
    * @param mark where {@link RoleNews} stood by then
@@ -37,6 +38,8 @@ public sealed interface Note {
    */
   record Admitted(
       Profile profile,
+      TriggerRun run,
+      long walOffset,
       long ageNanos,
       boolean neededPassword,
       long mark,
@@ -74,9 +77,9 @@ public sealed interface Note {
 
   /**
    * It does not, but the role has the right to connect. Either another service has refused the
-   * password, or the password has passed and there is no room.
+   * password, or the password has passed and there is no room or a login trigger has failed.
    */
-  record NoNewSessions(Refused refusal, long mark, long role) implements Note {}
+  record NoNewSessions(Refused refusal, boolean hasExpired, long mark, long role) implements Note {}
 
   /**
    * Asks, as a stream's only message, which roles have changed since a mark.
@@ -312,12 +315,17 @@ public sealed interface Note {
       case CheckAlone check -> check.login.writeTo(out.int8('C'));
       case Admitted admitted -> {
         admitted.profile.writeTo(out.int8('a'));
-        out.varLong(admitted.ageNanos).bool(admitted.neededPassword);
+        admitted.run.writeTo(out);
+        out.varLong(admitted.walOffset).varLong(admitted.ageNanos).bool(admitted.neededPassword);
         out.int64(admitted.mark).int8(admitted.watch.ordinal()).string(admitted.verifier);
         out.varLong(admitted.role).bytes(admitted.ticket);
       }
       case NoNewSessions barred ->
-          out.int8('X').bytes(barred.refusal.error).int64(barred.mark).varLong(barred.role);
+          out.int8('X')
+              .bytes(barred.refusal.error)
+              .bool(barred.hasExpired)
+              .int64(barred.mark)
+              .varLong(barred.role);
       case AskRoles ask -> out.int8('N').int64(ask.since).bool(ask.awaitsLook);
       case Roles roles -> roles.news.writeTo(out.int8('R'));
       case PasswordWanted wanted -> out.int8('w').string(wanted.verifier);
@@ -382,6 +390,8 @@ public sealed interface Note {
       case 'a' ->
           new Admitted(
               Profile.readFrom(in),
+              TriggerRun.readFrom(in),
+              in.varLong(),
               in.varLong(),
               in.bool(),
               in.int64(),
@@ -389,7 +399,8 @@ public sealed interface Note {
               in.string(),
               in.varLong(),
               in.bytes());
-      case 'X' -> new NoNewSessions(new Refused(in.bytes(), 0), in.int64(), in.varLong());
+      case 'X' ->
+          new NoNewSessions(new Refused(in.bytes(), 0), in.bool(), in.int64(), in.varLong());
       case 'N' -> new AskRoles(in.int64(), in.bool());
       case 'R' -> new Roles(RoleNews.readFrom(in));
       case 'w' -> new PasswordWanted(in.string());

@@ -14,18 +14,33 @@ import tidemark.core.ByteWriter;
  * that {@code SHOW} gives.
  *
  * @param isMirrored whether it is of the database that Tidemark follows
- * @param reported what its ParameterStatus messages say
+ * @param reported what its ParameterStatus messages say after a reset
  * @param settings what a reset returns to: the commonly read ones, and all that are not at their
  *     built-in defaults
  * @param defaults those of them that its role or its database gives it, and that a session keeps
  * @param preset what login triggers set on top of those
+ * @param own the same for Tidemark's own settings, which the site keeps
  */
 public record Profile(
     boolean isMirrored,
     Map<String, String> reported,
     Map<String, String> settings,
     Map<String, String> defaults,
-    Map<String, String> preset) {
+    Map<String, String> preset,
+    Own own) {
+  /**
+   * Settings whose names start with {@code tidemark.}. PostgreSQL has checked neither the names nor
+   * the values.
+   *
+   * @param defaults what the role, the database or the server's files give
+   * @param preset what login triggers set on top of those
+   */
+  public record Own(Map<String, String> defaults, Map<String, String> preset) {
+    public static final Own NONE = new Own(Map.of(), Map.of());
+  }
+
+  public static final String STALENESS = "tidemark.max_staleness";
+
   /** Among the settings: the words, with blanks between, that extensions' settings start with. */
   public static final String TAKEN_PREFIXES = "tidemark.taken_prefixes";
 
@@ -43,6 +58,16 @@ public record Profile(
    * and has whatever a reset gives. The server's files or a library may give it a default.
    */
   public static final String AS_RESET = "\0";
+
+  /** One that gives none of Tidemark's own settings. */
+  public Profile(
+      boolean isMirrored,
+      Map<String, String> reported,
+      Map<String, String> settings,
+      Map<String, String> defaults,
+      Map<String, String> preset) {
+    this(isMirrored, reported, settings, defaults, preset, Own.NONE);
+  }
 
   /** A trigger may go by anything, so only a new login shows what a new session starts with. */
   public boolean hasLoginTriggers() {
@@ -68,6 +93,7 @@ public record Profile(
     Map<String, String> merged = new HashMap<>(newer.settings);
     merged.keySet().removeAll(fixed);
     merged.putAll(kept);
+    kept.putAll(atLogin.defaults);
     merged.compute(ROLE_ID, (name, _) -> settings.get(name));
     Map<String, String> told = new HashMap<>(newer.reported);
     reported.forEach(
@@ -80,7 +106,12 @@ public record Profile(
           }
         });
     return new Profile(
-        isMirrored, Map.copyOf(told), Map.copyOf(merged), Map.copyOf(kept), atLogin.preset);
+        isMirrored,
+        Map.copyOf(told),
+        Map.copyOf(merged),
+        Map.copyOf(kept),
+        atLogin.preset,
+        atLogin.own);
   }
 
   void writeTo(ByteWriter out) {
@@ -88,10 +119,17 @@ public record Profile(
     Note.writeMap(settings, out);
     Note.writeMap(defaults, out);
     Note.writeMap(preset, out);
+    Note.writeMap(own.defaults, out);
+    Note.writeMap(own.preset, out);
   }
 
   static Profile readFrom(ByteReader in) {
     return new Profile(
-        in.bool(), Note.readMap(in), Note.readMap(in), Note.readMap(in), Note.readMap(in));
+        in.bool(),
+        Note.readMap(in),
+        Note.readMap(in),
+        Note.readMap(in),
+        Note.readMap(in),
+        new Own(Note.readMap(in), Note.readMap(in)));
   }
 }

@@ -21,6 +21,7 @@ import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 import tidemark.passthrough.wire.RoleNews;
+import tidemark.passthrough.wire.TriggerRun;
 
 /**
  * The logins that PostgreSQL is known to have accepted in the last few seconds, so that only the
@@ -123,7 +124,7 @@ final class Admissions {
     }
     Known known = use(login);
     Waiter waiter = new Waiter(known.usedNanos, isRepeat, asOfNanos, onEnd, reply);
-    if (known.admitsUnasked() && !known.needsNewTry(waiter, known.confirmedNanos)) {
+    if (known.admitsUnasked() && !known.needsNewTry(waiter, known.asOfNanos())) {
       known.admitOnceSeen(waiter);
     } else {
       known.tryFor(waiter);
@@ -230,6 +231,8 @@ final class Admissions {
   final class Known {
     final PostgresLogin login;
     volatile @Nullable Profile profile;
+    volatile TriggerRun run = TriggerRun.NONE;
+    volatile long walOffset;
     volatile byte[] ticket = {};
 
     /** Whether a login trigger has set something that it had not set in the try before. */
@@ -272,6 +275,9 @@ final class Admissions {
     private boolean isInDoubt;
     private boolean isBeingChecked;
 
+    /** Whether home was still starting, and could not say how it makes tokens. */
+    private boolean lacksOffset;
+
     private Known(PostgresLogin login) {
       this.login = login;
     }
@@ -281,11 +287,12 @@ final class Admissions {
     }
 
     /** Any thread may ask. The answer is one session's, and changes nothing here. */
-    void tryAlone(Executor loop, Reply<Profile> reply) {
+    void tryAlone(Executor loop, Reply<LoginShare.Start> reply) {
       Consumer<Note> tell =
           answer -> {
             switch (answer) {
-              case Note.Admitted admitted -> reply.succeed(admitted.profile());
+              case Note.Admitted admitted ->
+                  reply.succeed(new LoginShare.Start(admitted.profile(), admitted.run()));
               case Note.Refused refused -> reply.fail(refused.reason());
               case Note.NoNewSessions barred -> reply.fail(barred.refusal().reason());
               case Note.PasswordWanted _ -> reply.fail(Note.PasswordWanted.error());
@@ -325,6 +332,11 @@ final class Admissions {
           && ageNanos() < GOOD_NANOS;
     }
 
+    /** News of roles says nothing of what a login trigger would do now. */
+    private long asOfNanos() {
+      return Objects.requireNonNull(profile).hasLoginTriggers() ? passedNanos : confirmedNanos;
+    }
+
     /** Whether its token may have been withdrawn, or its defaults changed, since some time. */
     private boolean needsNewTry(Waiter waiter, long asOfNanos) {
       return waiter.sinceNanos > asOfNanos
@@ -344,7 +356,7 @@ final class Admissions {
         // Counted from the last try's start, so that slow ones do not let it lapse.
         return unconfirmedNanos > RECHECK_NANOS && nowNanos - triedNanos > 2 * URGENT_NANOS;
       }
-      if (isInDoubt || unconfirmedNanos > LATE_NEWS_NANOS) {
+      if (isInDoubt || lacksOffset || unconfirmedNanos > LATE_NEWS_NANOS) {
         return nowNanos - triedNanos > RECHECK_NANOS;
       }
       return watch == Note.Watch.BY_NEWS && nowNanos - triedNanos > VOUCH_NANOS;
@@ -417,7 +429,7 @@ final class Admissions {
     }
 
     private void keepOpenSessions(Note.NoNewSessions answer, long askedNanos) {
-      boolean hasExpired = answer.refusal().endsLogin();
+      boolean hasExpired = answer.hasExpired();
       boolean isOver = (hasExpired && !watch.mayExpire()) || isOfAnotherRole(answer.role());
       watch = hasExpired ? Note.Watch.ROLE_ONLY : watch;
       mark = answer.mark();
@@ -530,11 +542,19 @@ final class Admissions {
       neededPassword = answer.neededPassword();
       verifier = answer.verifier();
       ticket = answer.ticket();
+      run = answer.run();
+      walOffset = Math.max(walOffset, answer.walOffset());
+      lacksOffset = walOffset == 0;
       takesNewSessions = true;
       endDoubt();
       Profile before = profile;
       Map<String, String> preset = answer.profile().preset();
-      presetVaries = !preset.isEmpty() && (before == null || !preset.equals(before.preset()));
+      Map<String, String> own = answer.profile().own().preset();
+      presetVaries =
+          !(preset.isEmpty() && own.isEmpty())
+              && (before == null
+                  || !preset.equals(before.preset())
+                  || !own.equals(before.own().preset()));
       if (!answer.profile().equals(before)) {
         profile = answer.profile();
       }

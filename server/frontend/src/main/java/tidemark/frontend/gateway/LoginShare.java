@@ -9,9 +9,13 @@ import tidemark.core.SqlException;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
+import tidemark.passthrough.wire.TriggerRun;
 
 /** One session's share in a login that PostgreSQL has accepted. It is for that session's loop. */
 public final class LoginShare {
+  /** What one try of the login has found. */
+  public record Start(Profile profile, TriggerRun run) {}
+
   final long admittedNanos;
   private final Runnable onEnd;
   private volatile @Nullable SqlException refusal;
@@ -62,10 +66,26 @@ public final class LoginShare {
     return Objects.requireNonNull(known.profile);
   }
 
+  /** That of the newest try. */
+  public Start sharedStart() {
+    // Read in this order, the run is no older than the profile.
+    return new Start(profile(), known.run);
+  }
+
+  /** See {@link Note.Admitted#walOffset}. */
+  public long walOffset() {
+    return known.walOffset;
+  }
+
+  /** Whether its shared token has a write, which the bound on staleness may not cover yet. */
+  public boolean hasRoleJustWritten(long nowNanos) {
+    return sharedToken.forAny(nowNanos) != 0;
+  }
+
   /** What a login trigger sets anew each time, such as a visit's id, takes a try of its own. */
-  public void findOwnProfile(Executor loop, Reply<Profile> reply) {
+  public void findOwnStart(Executor loop, Reply<Start> reply) {
     // Read in this order, a profile that is the first to differ comes with that news.
-    Profile shared = profile();
+    Start shared = sharedStart();
     if (known.presetVaries) {
       known.tryAlone(loop, reply);
     } else {

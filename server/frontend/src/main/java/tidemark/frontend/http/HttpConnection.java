@@ -357,6 +357,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
         routing,
         new PostgresLogin(login.user(), database, login.password(), parameters),
         login.equals(lastLogin),
+        asked.inText(),
         this::wake,
         Reply.of(
             session -> {

@@ -13,6 +13,7 @@ import tidemark.core.SqlState;
 import tidemark.core.TextFormat;
 import tidemark.frontend.clients.Turn;
 import tidemark.frontend.http.HttpRoute.Response;
+import tidemark.frontend.routing.Logins;
 import tidemark.frontend.routing.state.ClientSession;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.state.Step;
@@ -70,7 +71,11 @@ final class HttpQuery {
    * @param sql a byte to a character
    */
   record Asked(
-      Map<String, String> settings, String sql, List<QueryParameter> parameters, Traits traits) {
+      Map<String, String> settings,
+      String sql,
+      List<QueryParameter> parameters,
+      Traits traits,
+      Logins.InText inText) {
     /**
      * Refuses up front, so that the error never follows a commit.
      *
@@ -92,7 +97,7 @@ final class HttpQuery {
         throw new SqlException(SqlState.PROGRAM_LIMIT_EXCEEDED, "there are too many \"params\"");
       }
       List<QueryParameter> parameters = request.params().stream().map(QueryParameter::of).toList();
-      return new Asked(request.settings(), sql, parameters, traits);
+      return new Asked(request.settings(), sql, parameters, traits, Logins.InText.of(sql, traits));
     }
   }
 

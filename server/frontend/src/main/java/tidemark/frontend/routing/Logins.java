@@ -3,15 +3,18 @@ package tidemark.frontend.routing;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.frontend.gateway.LoginShare;
-import tidemark.frontend.routing.local.SessionStatements;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.text.OwnChange;
+import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.routing.text.Traits;
 import tidemark.passthrough.wire.PostgresLogin;
-import tidemark.passthrough.wire.Profile;
+import tidemark.sql.syntax.GivenToken;
 
 /** Opens sessions in front of PostgreSQL. */
 public final class Logins {
@@ -20,23 +23,49 @@ public final class Logins {
   /** Refusals that are not taken for a trigger's. A second try could lock a directory's account. */
   private static final Pattern OF_SERVER = Pattern.compile("(08|28|3D|53|57)...");
 
+  /**
+   * What a text says of Tidemark's own settings.
+   *
+   * @param token the one in a comment, or 0
+   * @param setsOurs whether a statement sets the token or the bound on staleness
+   */
+  public record InText(String sql, long token, boolean setsOurs) {
+    public static InText of(String sql, Traits traits) {
+      boolean setsOurs =
+          traits.namesOurs && !OwnChange.in(new Text(sql, null), _ -> null).isEmpty();
+      return new InText(sql, traits.givenToken, setsOurs);
+    }
+  }
+
   private final Routing routing;
   private final PostgresLogin asked;
   private final boolean isForQuery;
   private final boolean isRepeat;
-  private final long asOfNanos;
+  private final Demand demand;
+  private final long cameNanos;
+  private long asOfNanos;
   private final Runnable wake;
   private final Reply<Router> reply;
+
+  /**
+   * What a session asks of the age of its login.
+   *
+   * @param asOfNanos its defaults must have every change that was confirmed before then
+   * @param hasToken if so, a login trigger must have read all that the token covers
+   */
+  private record Demand(long asOfNanos, boolean hasToken) {}
 
   private Logins(
       Routing routing,
       PostgresLogin asked,
       boolean isForQuery,
       boolean isRepeat,
-      long asOfNanos,
+      Demand demand,
       Runnable wake,
       Reply<Router> reply) {
-    this.asOfNanos = asOfNanos;
+    this.demand = demand;
+    cameNanos = routing.nowNanos();
+    asOfNanos = demand.asOfNanos;
     this.routing = routing;
     this.asked = asked;
     this.isForQuery = isForQuery;
@@ -60,7 +89,7 @@ public final class Logins {
             asked,
             /* isForQuery= */ false,
             /* isRepeat= */ false,
-            routing.nowNanos(),
+            new Demand(routing.nowNanos(), false),
             wake,
             reply)
         .logIn(/* showsName= */ false);
@@ -70,25 +99,41 @@ public final class Logins {
    * The same for a single query, whose defaults may be as old as its rows.
    *
    * @param isRepeat whether the client's connection has logged in with this password before
+   * @param inText what the query's own text hands in
    */
   public static void openForQuery(
-      Routing routing, PostgresLogin asked, boolean isRepeat, Runnable wake, Reply<Router> reply) {
-    long asOfNanos = oldestFor(routing, asked.parameters());
-    new Logins(routing, asked, /* isForQuery= */ true, isRepeat, asOfNanos, wake, reply)
+      Routing routing,
+      PostgresLogin asked,
+      boolean isRepeat,
+      InText inText,
+      Runnable wake,
+      Reply<Router> reply) {
+    Demand demand = demandOf(routing, asked.parameters(), inText);
+    new Logins(routing, asked, /* isForQuery= */ true, isRepeat, demand, wake, reply)
         .logIn(/* showsName= */ false);
   }
 
-  private static long oldestFor(Routing routing, Map<String, String> parameters) {
+  private static Demand demandOf(Routing routing, Map<String, String> parameters, InText inText) {
+    if (inText.setsOurs) {
+      return new Demand(routing.nowNanos(), true);
+    }
     String bound = parameters.get(State.STALENESS);
     String token = parameters.get(State.TOKEN);
     try {
       State.Staleness staleness =
           bound == null ? State.Staleness.DEFAULT : State.Staleness.of(bound);
       long oldestNanos = routing.nowNanos() - staleness.limitNanos();
-      return token == null ? oldestNanos : Math.max(oldestNanos, routing.catalogSinceNanos(token));
+      long given = token == null ? 0 : GivenToken.parse(token);
+      if (token != null) {
+        oldestNanos = Math.max(oldestNanos, routing.catalogSinceNanos(given, token));
+      }
+      if (inText.token != 0) {
+        oldestNanos = Math.max(oldestNanos, routing.catalogSinceNanos(inText.token, inText.sql));
+      }
+      return new Demand(oldestNanos, given != 0 || inText.token != 0);
     } catch (SqlException malformed) {
       // It is refused once its password has been checked.
-      return routing.nowNanos();
+      return new Demand(routing.nowNanos(), false);
     }
   }
 
@@ -123,12 +168,12 @@ public final class Logins {
                 admission.leave();
                 logIn(/* showsName= */ true);
               } else if (isForQuery) {
-                start(admission, admission.profile(), own);
+                startQuery(admission, own, showsName);
               } else {
-                admission.findOwnProfile(
+                admission.findOwnStart(
                     routing.loop,
                     Reply.of(
-                        profile -> start(admission, profile, own),
+                        found -> startSession(admission, found, own),
                         refusal -> refuse(admission, refusal)));
               }
             },
@@ -141,15 +186,46 @@ public final class Logins {
             }));
   }
 
-  private void start(LoginShare admission, Profile profile, Map<String, String> own) {
-    Router router;
-    try {
-      router = new Router(routing, admission, SessionStatements.start(routing, profile, own), wake);
-    } catch (SqlException refusal) {
-      refuse(admission, refusal);
+  private void startSession(LoginShare admission, LoginShare.Start start, Map<String, String> own) {
+    LoginSettings settings = settingsOf(admission, start, own);
+    if (settings != null) {
+      Router router = new Router(routing, admission, settings, wake);
+      router.passage.share(start.run());
+      reply.succeed(router);
+    }
+  }
+
+  /** Only the profile can show that a query needs a later one. */
+  private void startQuery(LoginShare admission, Map<String, String> own, boolean showsName) {
+    LoginShare.Start start = admission.sharedStart();
+    LoginSettings settings = settingsOf(admission, start, own);
+    if (settings == null) {
       return;
     }
-    reply.succeed(router);
+    boolean needsOwnRun =
+        start.profile().hasLoginTriggers()
+            && (demand.hasToken || admission.hasRoleJustWritten(cameNanos));
+    long limitNanos = needsOwnRun ? 0 : settings.first.stalenessNanos();
+    if (limitNanos < State.Staleness.DEFAULT.limitNanos() && cameNanos - limitNanos > asOfNanos) {
+      asOfNanos = cameNanos - limitNanos;
+      admission.leave();
+      logIn(showsName);
+    } else {
+      reply.succeed(new Router(routing, admission, settings, wake));
+    }
+  }
+
+  /** Null if it has refused the login. */
+  private @Nullable LoginSettings settingsOf(
+      LoginShare admission, LoginShare.Start start, Map<String, String> own) {
+    try {
+      LoginSettings settings = new LoginSettings(routing, start.profile(), own);
+      settings.first.raiseToken(start.run().token());
+      return settings;
+    } catch (SqlException refusal) {
+      refuse(admission, refusal);
+      return null;
+    }
   }
 
   private void refuse(LoginShare admission, SqlException refusal) {

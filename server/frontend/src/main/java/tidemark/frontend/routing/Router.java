@@ -18,7 +18,6 @@ import tidemark.frontend.routing.state.PostgresSettings;
 import tidemark.frontend.routing.state.Repeats;
 import tidemark.frontend.routing.state.RoutedSession;
 import tidemark.frontend.routing.state.Routing;
-import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
@@ -89,8 +88,9 @@ public final class Router extends RoutedSession {
   /** When a respite last kept the group at the front from falling back; 0 if it has run since. */
   private long heldNanos;
 
-  Router(Routing routing, LoginShare admission, State initial, Runnable wake) {
-    super(routing, admission, initial, wake);
+  Router(Routing routing, LoginShare admission, LoginSettings settings, Runnable wake) {
+    super(routing, admission, settings.initial, wake);
+    state = settings.first;
     followedProfile = initial.settings.profile;
     passage = new Passage(this);
   }

@@ -25,6 +25,7 @@ import tidemark.passthrough.wire.Note.Need;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
 import tidemark.passthrough.wire.RoleNews;
+import tidemark.passthrough.wire.TriggerRun;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 
@@ -51,7 +52,7 @@ class GatewayTest {
 
   private static Note admitted(Note.Watch watch) {
     Profile profile = new Profile(true, Map.of(), Map.of(), Map.of(), Map.of());
-    return new Note.Admitted(profile, 0, false, 0, watch, "", 0, new byte[0]);
+    return new Note.Admitted(profile, TriggerRun.NONE, 1, 0, false, 0, watch, "", 0, new byte[0]);
   }
 
   private record Admitting(Stream stream, Note answer) implements Stream.Listener {

@@ -1,10 +1,6 @@
 package tidemark.frontend.routing.local;
 
-import java.nio.charset.StandardCharsets;
-import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +14,6 @@ import tidemark.frontend.routing.text.Keywords;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Sql;
-import tidemark.passthrough.wire.Profile;
 import tidemark.sql.SessionFunctions;
 import tidemark.sql.syntax.Statement;
 
@@ -61,40 +56,6 @@ public final class SessionStatements implements SessionFunctions {
     this.initial = initial;
     this.passage = passage;
     transaction = new LocalTransaction(state, passage);
-  }
-
-  /** A session's first state, from those start-up parameters that are not in its login. */
-  public static State start(Routing routing, Profile profile, Map<String, String> parameters) {
-    Map<String, String> rest = new HashMap<>(parameters);
-    String name = rest.remove("application_name");
-    String staleness = rest.remove(State.STALENESS);
-    String token = rest.remove(State.TOKEN);
-    if (!rest.isEmpty()) {
-      throw State.unrecognized(rest.keySet().iterator().next());
-    }
-    Map<String, String> changed =
-        name == null ? Map.of() : Map.of("application_name", escaped(name, profile));
-    State state =
-        new State(
-            PostgresSettings.atLogin(profile, changed),
-            staleness == null ? State.Staleness.DEFAULT : State.Staleness.of(staleness),
-            routing::nowNanos);
-    state.takeToken(token == null ? 0 : routing.parseToken(token, state));
-    return state;
-  }
-
-  /** An application's name as PostgreSQL keeps it, cut to what a {@code SET} can restore. */
-  private static String escaped(String name, Profile profile) {
-    String version = profile.settings().getOrDefault("server_version_num", "");
-    StringBuilder text = new StringBuilder();
-    for (byte each : name.getBytes(StandardCharsets.UTF_8)) {
-      if (each >= ' ' && each <= '~') {
-        text.append((char) each);
-      } else {
-        text.append(version.startsWith("15") ? "?" : "\\x" + HexFormat.of().toHexDigits(each));
-      }
-    }
-    return text.substring(0, Math.min(text.length(), 63));
   }
 
   /** The name of the one column of a {@code SHOW}. */

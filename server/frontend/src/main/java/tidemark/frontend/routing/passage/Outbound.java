@@ -123,14 +123,15 @@ final class Outbound {
       RoutedNamespace namespace,
       ParameterReporter reporter,
       Awaited<Sent> awaited,
-      OwnChanges ownChanges) {
+      OwnChanges ownChanges,
+      OwnSettings ownSettings) {
     this.ownChanges = ownChanges;
     this.reporter = reporter;
     this.routing = routing;
     this.namespace = namespace;
     this.awaited = awaited;
     snapshot = new HeldSnapshot(routing);
-    ownSettings = new OwnSettings(routing::origin);
+    this.ownSettings = ownSettings;
   }
 
   /** PostgreSQL has answered all that was sent. */

@@ -50,6 +50,9 @@ final class OwnChanges {
 
   private long lastCommented;
 
+  /** Whether the last change of the bound that was sent is a reset. */
+  private boolean wasStalenessReset;
+
   OwnChanges(RoutedSession client) {
     this.client = client;
   }
@@ -82,6 +85,7 @@ final class OwnChanges {
         String value = change.value();
         if (change.name().equals(State.STALENESS)) {
           settingStaleness.add(text);
+          wasStalenessReset = "".equals(value);
           state.lowerStaleness(value == null ? STRICTEST : stalenessOf(value), change.isLocal());
         } else if (value == null) {
           // Whatever it comes to, its writes were confirmed before now.
@@ -141,8 +145,14 @@ final class OwnChanges {
     return number > declared.size() || TEXT_TYPES.contains(declared.get(number - 1));
   }
 
+  /** A connection resets to the session's default, and never to its start-up option. */
+  State.Staleness stalenessReadBack(String value) {
+    String byDefault = client.initial.settings.profile.own().defaults().get(State.STALENESS);
+    return stalenessOf(wasStalenessReset && value.equals(byDefault) ? "" : value);
+  }
+
   /** PostgreSQL takes any value, so one that is no good gets the strictest meaning. */
-  State.Staleness stalenessOf(String value) {
+  private State.Staleness stalenessOf(String value) {
     try {
       return value.isEmpty() ? client.initial.staleness : State.Staleness.of(value);
     } catch (SqlException _) {

@@ -3,6 +3,7 @@ package tidemark.frontend.routing.passage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.state.State;
@@ -20,6 +21,7 @@ final class OwnSettings {
   static final String UPDATE = "tidemark settings";
 
   private final Supplier<@Nullable Origin> origins;
+  private final LongSupplier homesOffset;
 
   /** When the last position was handed in that a token of home's has covered. */
   private long coveredNanos;
@@ -42,7 +44,11 @@ final class OwnSettings {
   /** Whether a statement that was sent has set the staleness bound, which PostgreSQL then keeps. */
   boolean hasStaleness;
 
-  OwnSettings(Supplier<@Nullable Origin> origins) {
+  /**
+   * @param homesOffset stands in for the origin's until the node has joined the log
+   */
+  OwnSettings(Supplier<@Nullable Origin> origins, LongSupplier homesOffset) {
+    this.homesOffset = homesOffset;
     this.origins = origins;
   }
 
@@ -219,7 +225,7 @@ final class OwnSettings {
         .formatted(
             isKnownServer(),
             origin == null ? 0 : origin.token(0),
-            origin == null ? 0 : origin.foreseenToken(0, 0));
+            origin == null ? homesOffset.getAsLong() : origin.foreseenToken(0, 0));
   }
 
   private String isKnownServer() {

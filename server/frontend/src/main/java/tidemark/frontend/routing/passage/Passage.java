@@ -26,6 +26,7 @@ import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.Profile;
 import tidemark.passthrough.wire.Splitter;
+import tidemark.passthrough.wire.TriggerRun;
 
 /**
  * A session's way through to PostgreSQL. It has a pipe only while something is unanswered, or
@@ -95,7 +96,12 @@ public final class Passage implements Pipe.Listener {
     reckoning = new Reckoning(client);
     outbound =
         new Outbound(
-            client.routing, client.namespace, client.reporter, awaited, reckoning.ownChanges);
+            client.routing,
+            client.namespace,
+            client.reporter,
+            awaited,
+            reckoning.ownChanges,
+            new OwnSettings(client.routing::origin, client.admission::walOffset));
     outcomes = new Outcomes(awaited, outbound, reckoning);
     descriptions = new Descriptions(client.routing);
     hasTemporaries = client.state.settings.profile.settings().containsKey(Profile.HAS_TEMPORARIES);
@@ -112,6 +118,11 @@ public final class Passage implements Pipe.Listener {
 
   private void withdrawChanges(Awaited.Request<Outbound.Sent> skipped) {
     skipped.remark().changes().forEach(client.namespace::withdraw);
+  }
+
+  /** Tells the role's other connections of what a login trigger may have written. */
+  public void share(TriggerRun run) {
+    reckoning.share(run.token(), run.doings());
   }
 
   public boolean isOpen() {

@@ -178,7 +178,7 @@ final class Reckoning {
     client.reporter.reportLabels(state, out);
   }
 
-  private void share(long token, Doings doings) {
+  void share(long token, Doings doings) {
     client.state.mayHaveWritten |= doings.mayHaveWritten();
     if (token != 0 && doings.mayHaveWritten()) {
       share(writes.committed(token, doings, client.routing));
@@ -220,7 +220,7 @@ final class Reckoning {
       state.settings = new PostgresSettings(state.settings.profile, Map.copyOf(changed));
     }
     if (staleness != null) {
-      State.Staleness bound = ownChanges.stalenessOf(staleness);
+      State.Staleness bound = ownChanges.stalenessReadBack(staleness);
       // A routine may have left the connection with an earlier session's bound.
       if (hasRolledBack || !hasSetStaleness) {
         state.lowerStaleness(bound, false);

@@ -135,15 +135,16 @@ public final class Routing extends LoopShare {
 
   /**
    * A time before which every change of the catalog, or of a role's defaults, that a token covers
-   * had been confirmed. Throws 22023 if it is no token.
+   * had been confirmed.
+   *
+   * @param text in which the token was given
    */
-  public long catalogSinceNanos(String token) {
-    long given = GivenToken.parse(token);
+  public long catalogSinceNanos(long given, String text) {
     LogSight sight = backend.sight(0, State.Staleness.DEFAULT.limitNanos());
     Origin origin = sight == null ? null : sight.catalog().origin();
     if (sight == null
-        || GivenToken.isOfUnknownServer(given, token, origin)
-        || GivenToken.resolve(given, token, origin) > sight.closedTs()) {
+        || GivenToken.isOfUnknownServer(given, text, origin)
+        || GivenToken.resolve(given, text, origin) > sight.closedTs()) {
       return nowNanos();
     }
     Redefinition last = new Redefinition(sight.history(), sight.redefinedTs());

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Profile;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Lexer;
@@ -17,7 +18,7 @@ import tidemark.sql.syntax.Lexer;
  */
 public record OwnChange(String name, @Nullable String value, boolean isLocal) {
   public static final String TOKEN = "tidemark.token";
-  public static final String STALENESS = "tidemark.max_staleness";
+  public static final String STALENESS = Profile.STALENESS;
 
   /**
    * Those of a text, in order. A token in a comment is not among them.

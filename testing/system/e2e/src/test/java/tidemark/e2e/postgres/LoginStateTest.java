@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
@@ -196,6 +197,119 @@ class LoginStateTest {
         assertEquals(tenant, ask(client, "SHOW app.tenant"));
         assertEquals(tenant, ask(client, "SELECT current_setting('app.tenant')" + ELSEWHERE));
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"member", "comment", "statement", "shared"})
+  void aQueryOverHttpHasTheTenantThatItsTokenCovers(String how) throws Exception {
+    String role = "by_" + how;
+    fronted.direct(
+        """
+        CREATE TABLE %s (tenant text PRIMARY KEY); INSERT INTO %1$s VALUES ('');
+        GRANT ALL ON %1$s TO PUBLIC
+        """
+            .formatted(role));
+    greet(role, "PERFORM set_config('app.tenant', tenant, false) FROM public." + role);
+    String request =
+        switch (how) {
+          case "member" -> "{\"sql\": \"SHOW app.tenant\", \"token\": \"%s\"}";
+          case "comment" -> "{\"sql\": \"/* tidemark.token=%s */ SHOW app.tenant\"}";
+          case "statement" -> "{\"sql\": \"SET tidemark.token = '%s'; SHOW app.tenant\"}";
+          default -> "{\"sql\": \"SHOW app.tenant\"}";
+        };
+    try (RawClient writer = connect(how.equals("shared") ? role : "tidemark")) {
+      for (int i = 1; i <= 4; i++) {
+        ask(writer, "UPDATE %s SET tenant = 't%d'".formatted(role, i));
+        String token = ask(writer, "SHOW tidemark.token");
+        ask(writer, "SELECT id FROM item");
+        String answer = fronted.post(role + ":any", request.replace("%s", token)).body();
+        assertTrue(answer.contains("\"t%d\"".formatted(i)), answer);
+      }
+    }
+  }
+
+  @Test
+  void itReadsWhatItsLoginTriggerHasWritten() throws Exception {
+    fronted.direct(
+        "SET ROLE app; CREATE TABLE call (id uuid PRIMARY KEY); GRANT ALL ON call TO PUBLIC");
+    String count = "SELECT count(*) FROM call";
+    fronted.awaitLocal(count);
+    greet("caller", "INSERT INTO public.call VALUES (gen_random_uuid())");
+    // The site still has its proofs, and so would answer from what it has.
+    fronted.cluster().fault("stall", "eu");
+    try {
+      for (String first : List.of("SHOW tidemark.token", "SELECT tidemark.use_token('')")) {
+        int before = Integer.parseInt(fronted.direct(count));
+        try (RawClient client = connect("caller")) {
+          ask(client, first);
+          assertTrue(Integer.parseInt(ask(client, count)) > before, "it misses its row");
+        }
+      }
+    } finally {
+      fronted.cluster().fault("heal");
+    }
+  }
+
+  @Test
+  void aResetUndoesWhatALoginTriggerHasSet() throws Exception {
+    greet(
+        "traveller",
+        """
+        SET client_encoding = LATIN1; SET timezone = 'Asia/Tokyo'; SET application_name = 'trip';
+        SET tidemark.max_staleness = 0
+        """);
+    try (RawClient direct = new RawClient(fronted.server().port(), "traveller");
+        RawClient client = connect("traveller")) {
+      assertEquals("0", ask(client, "SHOW tidemark.max_staleness"));
+      for (String sql : List.of("SELECT 1", "DISCARD ALL", "SELECT 1" + ELSEWHERE)) {
+        assertEquals(ask(direct, sql), ask(client, sql));
+        for (String name : List.of("client_encoding", "TimeZone", "application_name")) {
+          assertEquals(direct.parameters.get(name), client.parameters.get(name), sql);
+          assertEquals(ask(direct, "SHOW " + name), ask(client, "SHOW " + name), sql);
+        }
+      }
+      assertEquals("2s", ask(client, "SHOW tidemark.max_staleness"));
+    }
+  }
+
+  @Test
+  void aBadValueFromALoginTriggerRefusesTheLogin() throws Exception {
+    greet("sloppy", "SET tidemark.max_staleness = 'soon'");
+    String refusal = assertThrows(IOException.class, () -> connect("sloppy")).toString();
+    assertTrue(refusal.contains("22023") && refusal.contains("in a login trigger"), refusal);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raise_exception", "insufficient_privilege"})
+  void aLoginTriggerThatBeginsToRefuseEndsNoSession(String error) throws Exception {
+    fronted.direct("CREATE TABLE %s (); GRANT SELECT ON %1$s TO PUBLIC".formatted(error));
+    String role = "late_" + error;
+    greet(role, "IF EXISTS (TABLE public.%s) THEN RAISE %1$s; END IF".formatted(error));
+    try (RawClient client = connect(role)) {
+      assertEquals("1", ask(client, "SELECT 1" + ELSEWHERE));
+      fronted.direct("INSERT INTO %s DEFAULT VALUES".formatted(error));
+      assertThrows(IOException.class, () -> connect(role));
+      assertEquals("1", ask(client, "BEGIN; SELECT 1" + ELSEWHERE));
+      // Longer than a login may stay in doubt.
+      ask(client, "SELECT pg_sleep(%d)".formatted(error.startsWith("raise") ? 7 : 0));
+      assertEquals("", ask(client, "COMMIT"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"app.later, 5, missing", "session_replication_role, replica, origin"})
+  void aLaterLoginTriggerDoesNotReachIt(String name, String value, String before) throws Exception {
+    String role = "before_" + value;
+    String show = "SELECT coalesce(current_setting('%s', true), 'missing')".formatted(name);
+    greet(role, "SET %s = %s".formatted(name, value));
+    fronted.direct("ALTER FUNCTION greet SECURITY DEFINER; ALTER EVENT TRIGGER greet DISABLE");
+    try (RawClient client = connect(role)) {
+      assertEquals(before, ask(client, show + ELSEWHERE));
+      fronted.direct("ALTER EVENT TRIGGER greet ENABLE");
+      assertEquals(value, askOnce(fronted.port(Fronted.FAR), show, role));
+      assertEquals(before, ask(client, show));
+      assertEquals(before, ask(client, show + ELSEWHERE));
     }
   }
 

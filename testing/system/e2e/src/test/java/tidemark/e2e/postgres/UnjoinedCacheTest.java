@@ -52,6 +52,26 @@ class UnjoinedCacheTest {
     }
   }
 
+  @Test
+  void aStatementThatIsPassedThroughMayAskForTheToken() throws Exception {
+    try (RawClient client = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      String write = "BEGIN; SET LOCAL synchronous_commit = local; DELETE FROM item; COMMIT;";
+      for (String sql :
+          List.of(
+              write + "SHOW tidemark.token",
+              "SELECT current_setting('tidemark.token') FROM pg_sleep(0)")) {
+        long before = tokenAfter(client, READ);
+        long shown = Long.parseLong(RawClient.valuesIn(client.run(sql)));
+        assertTrue(before <= shown && shown <= tokenAfter(client, READ), sql + " gave " + shown);
+      }
+    }
+  }
+
+  private static long tokenAfter(RawClient client, String sql) throws IOException {
+    client.run(sql);
+    return Long.parseLong(RawClient.valuesIn(client.run("SHOW tidemark.token")));
+  }
+
   /** Four reads that stay at PostgreSQL begin a respite, which holds others back for 3 s. */
   @Test
   void nothingWaitsForASiteThatHasNoCatalog() throws Exception {

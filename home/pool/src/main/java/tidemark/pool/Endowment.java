@@ -1,0 +1,36 @@
+package tidemark.pool;
+
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a connection was given as it logged in, and the pool can neither take away nor give to
+ * another. A session that logged in with anything else cannot run on it. See
+ * journal/defaults-that-cannot-be-restored.md.
+ *
+ * @param lockedSettings those that its role may not be able to set, as one text; null for none
+ * @param customNames PostgreSQL never forgets one, so it would read as empty and not as missing
+ */
+record Endowment(@Nullable String lockedSettings, Set<String> customNames) {
+  /** Among a profile's settings and defaults, by which a session brings its own along. */
+  static final String LOCKED_SETTINGS = "tidemark.locked_settings";
+
+  boolean suits(SessionState state) {
+    if (!Objects.equals(lockedSettings, state.defaults.get(LOCKED_SETTINGS))) {
+      return false;
+    }
+    for (String name : customNames) {
+      if (!state.defaults.containsKey(name) && !state.settings.containsKey(name)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Whether a connection that has this can be made for every session that the other suits. */
+  boolean canReplace(Endowment older) {
+    return Objects.equals(lockedSettings, older.lockedSettings)
+        && older.customNames.containsAll(customNames);
+  }
+}
