@@ -11,12 +11,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param lockedSettings those that its role may not be able to set, as one text; null for none
  * @param customNames PostgreSQL never forgets one, so it would read as empty and not as missing
+ * @param pins whether a login trigger may have left something else, which is one new session's
  */
-record Endowment(@Nullable String lockedSettings, Set<String> customNames) {
+record Endowment(@Nullable String lockedSettings, Set<String> customNames, boolean pins) {
   /** Among a profile's settings and defaults, by which a session brings its own along. */
   static final String LOCKED_SETTINGS = "tidemark.locked_settings";
 
   boolean suits(SessionState state) {
+    if (pins && !state.isArriving) {
+      return false;
+    }
     if (!Objects.equals(lockedSettings, state.defaults.get(LOCKED_SETTINGS))) {
       return false;
     }
@@ -30,7 +34,8 @@ record Endowment(@Nullable String lockedSettings, Set<String> customNames) {
 
   /** Whether a connection that has this can be made for every session that the other suits. */
   boolean canReplace(Endowment older) {
-    return Objects.equals(lockedSettings, older.lockedSettings)
+    return !pins
+        && Objects.equals(lockedSettings, older.lockedSettings)
         && older.customNames.containsAll(customNames);
   }
 }

@@ -117,6 +117,11 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner, Pins
     if (open == null) {
       taken.remove();
       begin(Note.read(message));
+    } else if (opener == null
+        && message.type() == Note.TYPE
+        && Note.read(message) instanceof Note.Arrive) {
+      taken.remove();
+      state().isArriving = true;
     } else if (exchange != null) {
       if (!exchange.offer(message)) {
         return false;
@@ -132,7 +137,7 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner, Pins
       opener = Opener.of(message, input);
       state().namesPlpgsqlSetting = opener.spells("plpgsql.");
       topic = pool.topicOf(opener, opening().login());
-      loneRead = need() == Note.Need.WRITE ? null : LoneRead.of(opener);
+      loneRead = need() == Note.Need.WRITE || state().isArriving ? null : LoneRead.of(opener);
       pool.borrow(this);
       return false;
     }
@@ -291,6 +296,9 @@ final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner, Pins
    * resets.
    */
   private void onStarted(ServerConnection lent) {
+    if (state().isArriving) {
+      state().settings = lent.residue().profile.preset();
+    }
     if (!lent.suits(state())) {
       takeOlderThan(lent);
       return;

@@ -669,6 +669,9 @@ final class Pool {
   }
 
   private @Nullable ServerConnection freeFor(Borrower borrower, boolean mayDial) {
+    if (borrower.state().isArriving) {
+      return null; // The login triggers have to run after it has come.
+    }
     Note.Open opening = borrower.opening();
     long session = borrower.state().session;
     ServerConnection best = null;

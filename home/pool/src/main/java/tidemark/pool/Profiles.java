@@ -283,11 +283,14 @@ final class Profiles {
     if (hasLoginTriggers) {
       settings.put(Profile.HAS_LOGIN_TRIGGERS, "on");
     }
-    if (fromLogin.hasTemporaries()) {
-      settings.put(Profile.HAS_TEMPORARIES, "on");
+    Reach reach = reachOfLogin(pool.watchOf(connection).graph());
+    boolean holds = fromLogin.hasTemporaries() || fromLogin.hasPrepared() || fromLogin.hasMore();
+    boolean pins = hasLoginTriggers && (holds || reach.mayHideState());
+    if (pins) {
+      settings.put(Profile.PINS_AT_LOGIN, "on");
     }
     Endowment endowment =
-        new Endowment(reset.lockedWith(first), reset.customNames(hasLoginTriggers));
+        new Endowment(reset.lockedWith(first), reset.customNames(hasLoginTriggers), pins);
     settings.compute(Endowment.LOCKED_SETTINGS, (_, _) -> endowment.lockedSettings());
     Map<String, String> defaults = defaultsIn(settings, reset, endowment, connection);
     Map<String, String> beneath = new HashMap<>();
@@ -309,7 +312,9 @@ final class Profiles {
     connection.endowment = endowment;
     connection.residue =
         new Residue(server, profile, beneath, connection.startedWith, canCheckClient);
-    connection.residue.noteLogin(fromLogin, reachOfLogin(pool.watchOf(connection).graph()));
+    connection.residue.noteLogin(fromLogin, reach);
+    // If its session does not take it, nobody else may.
+    connection.isRetired |= pins;
     return profile;
   }
 

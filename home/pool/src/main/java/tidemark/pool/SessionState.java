@@ -47,6 +47,9 @@ final class SessionState {
   /** Whether a used connection has refused one of its settings, perhaps for a library there. */
   boolean needsNewConnection;
 
+  /** From its {@link Note.Arrive} until the site has been told what settings that gave it. */
+  boolean isArriving;
+
   boolean hasTemporaries;
   boolean hasPrepared;
 
@@ -148,7 +151,8 @@ final class SessionState {
   }
 
   Note.Settled settled(long token, Doings doings, @Nullable Map<String, String> newSettings) {
-    return new Note.Settled(
-        token, doings, isPinned(), hasTemporaries, newSettings, session, hidden);
+    Map<String, String> told = newSettings == null && isArriving ? settings : newSettings;
+    isArriving = false;
+    return new Note.Settled(token, doings, isPinned(), hasTemporaries, told, session, hidden);
   }
 }

@@ -154,6 +154,12 @@ public sealed interface Note {
       implements Note {}
 
   /**
+   * Follows the {@link Open} of a session that is still logging in. It gets a new connection, with
+   * whatever the login triggers leave there in the place of its settings.
+   */
+  record Arrive() implements Note {}
+
+  /**
    * Has the connection hold a prepared statement.
    *
    * @param id tells apart a session's statements of one name
@@ -339,6 +345,7 @@ public sealed interface Note {
         out.int8(open.need.ordinal()).int8(open.readers.ordinal()).varLong(open.token);
         out.varLong(open.timeoutNanos);
       }
+      case Arrive _ -> out.int8('A');
       case Prepare prepare ->
           out.int8('p')
               .varLong(prepare.id)
@@ -417,6 +424,7 @@ public sealed interface Note {
               in.oneOf(Readers.values()),
               in.varLong(),
               in.varLong());
+      case 'A' -> new Arrive();
       case 'p' -> new Prepare(in.varLong(), in.bytes(), in.oneOf(Prepare.Use.values()), in.int64());
       case 'f' -> new Forget(in.string());
       case 'r' -> new Replay(in.string(), (char) in.int8());

@@ -47,8 +47,8 @@ public record Profile(
   /** Among the settings, if the database has a login trigger. */
   public static final String HAS_LOGIN_TRIGGERS = "tidemark.has_login_triggers";
 
-  /** Among the settings, if such a trigger makes temporary objects. */
-  public static final String HAS_TEMPORARIES = "tidemark.has_temporaries";
+  /** Among the settings, if such a trigger may leave what only its own connection can have. */
+  public static final String PINS_AT_LOGIN = "tidemark.pins_at_login";
 
   /** Among the settings, and a session's changes to them: the id of its {@code current_user}. */
   public static final String ROLE_ID = "tidemark.role_id";
@@ -72,6 +72,10 @@ public record Profile(
   /** A trigger may go by anything, so only a new login shows what a new session starts with. */
   public boolean hasLoginTriggers() {
     return settings.containsKey(HAS_LOGIN_TRIGGERS);
+  }
+
+  public boolean pinsAtLogin() {
+    return settings.containsKey(PINS_AT_LOGIN);
   }
 
   /**

@@ -86,7 +86,7 @@ public final class LoginShare {
   public void findOwnStart(Executor loop, Reply<Start> reply) {
     // Read in this order, a profile that is the first to differ comes with that news.
     Start shared = sharedStart();
-    if (known.presetVaries) {
+    if (known.presetVaries && !shared.profile.pinsAtLogin()) {
       known.tryAlone(loop, reply);
     } else {
       reply.succeed(shared);

@@ -2,6 +2,7 @@ package tidemark.frontend.routing;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
@@ -14,6 +15,7 @@ import tidemark.frontend.routing.text.OwnChange;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.passthrough.wire.TriggerRun;
 import tidemark.sql.syntax.GivenToken;
 
 /** Opens sessions in front of PostgreSQL. */
@@ -189,9 +191,14 @@ public final class Logins {
   private void startSession(LoginShare admission, LoginShare.Start start, Map<String, String> own) {
     LoginSettings settings = settingsOf(admission, start, own);
     if (settings != null) {
-      Router router = new Router(routing, admission, settings, wake);
-      router.passage.share(start.run());
-      reply.succeed(router);
+      Consumer<Router> share =
+          router -> {
+            router.passage.share(
+                new TriggerRun(
+                    Math.max(start.run().token(), router.state.settledTs), start.run().doings()));
+            reply.succeed(router);
+          };
+      start(admission, settings, Reply.of(share, reply::fail));
     }
   }
 
@@ -211,7 +218,15 @@ public final class Logins {
       admission.leave();
       logIn(showsName);
     } else {
-      reply.succeed(new Router(routing, admission, settings, wake));
+      start(admission, settings, reply);
+    }
+  }
+
+  private void start(LoginShare admission, LoginSettings settings, Reply<Router> then) {
+    if (settings.initial.settings.profile.pinsAtLogin()) {
+      new Arrival(own -> new Router(routing, admission, settings, own), wake, then).start();
+    } else {
+      then.succeed(new Router(routing, admission, settings, wake));
     }
   }
 

@@ -24,7 +24,6 @@ import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
-import tidemark.passthrough.wire.Profile;
 import tidemark.passthrough.wire.Splitter;
 import tidemark.passthrough.wire.TriggerRun;
 
@@ -73,6 +72,7 @@ public final class Passage implements Pipe.Listener {
   /** Whether the pipe began with a read that fell back, and has carried no write since. */
   private boolean hasFallenBack;
 
+  private boolean isArriving;
   private boolean isInGroup;
   private boolean hasTemporaries;
   private boolean owesToken;
@@ -104,7 +104,6 @@ public final class Passage implements Pipe.Listener {
             new OwnSettings(client.routing::origin, client.admission::walOffset));
     outcomes = new Outcomes(awaited, outbound, reckoning);
     descriptions = new Descriptions(client.routing);
-    hasTemporaries = client.state.settings.profile.settings().containsKey(Profile.HAS_TEMPORARIES);
     session = client.routing.random.nextLong();
   }
 
@@ -123,6 +122,14 @@ public final class Passage implements Pipe.Listener {
   /** Tells the role's other connections of what a login trigger may have written. */
   public void share(TriggerRun run) {
     reckoning.share(run.token(), run.doings());
+  }
+
+  /** Sends a session's first query, for which it takes the connection on which it logs in. */
+  public void arrive(WaitingMessage query, long patienceNanos) {
+    long nowNanos = client.routing.nowNanos();
+    isArriving = true;
+    send(List.of(query), new Departure(null, null, true, nowNanos, nowNanos), false, patienceNanos);
+    isArriving = false;
   }
 
   public boolean isOpen() {
@@ -255,6 +262,9 @@ public final class Passage implements Pipe.Listener {
               client.admission.readers(),
               token,
               state.settings.nanosOf("statement_timeout")));
+      if (isArriving) {
+        outbound.note(new Note.Arrive());
+      }
       outbound.handOver(state.cursors);
     }
     if (!isBusy()) {

@@ -53,6 +53,15 @@ public final class ParameterReporter {
     told = profile.reported();
   }
 
+  /** What it has sent so far has not reached the client. */
+  public void startOver() {
+    snapshot = Long.MIN_VALUE;
+    token = Long.MIN_VALUE;
+    source = "";
+    settings = null;
+    literals = null;
+  }
+
   /** Passes on a ParameterStatus of PostgreSQL's. */
   public void pass(FramedMessage status, PostgresSettings initial, Output out) {
     ByteBuffer body = status.body();

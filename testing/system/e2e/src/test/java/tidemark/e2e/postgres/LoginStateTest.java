@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidemark.testkit.KnownBug;
+import tidemark.harness.Eventually;
 import tidemark.testkit.Postgres;
 
 /** A session starts with what PostgreSQL would give it. */
@@ -353,7 +353,6 @@ class LoginStateTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <early> but was: <late>")
   void whatItSetsUnseenIsAsOfTheLogin() throws Exception {
     greet("slow", "PERFORM set_config(name, value, false) FROM public.mood");
     fronted.direct(
@@ -361,6 +360,36 @@ class LoginStateTest {
     try (RawClient client = connect("slow")) {
       fronted.direct("UPDATE mood SET value = 'late'");
       assertEquals("early", ask(client, "SHOW app.mood"));
+    }
+  }
+
+  @Test
+  void allThatItLeavesIsFromOneRunAndGoesWithTheSession() throws Exception {
+    greet(
+        "guest",
+        """
+        PERFORM set_config('app.visit', gen_random_uuid()::text, false), pg_advisory_lock_shared(9);
+        CREATE TEMP TABLE badge AS SELECT current_setting('app.visit') AS visit
+        """);
+    String locks = "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objid = 9";
+    try (RawClient client = connect("guest")) {
+      assertNotEquals("0", fronted.direct(locks));
+      assertEquals(ask(client, "SHOW app.visit"), ask(client, "TABLE badge"));
+    }
+    Eventually.expect("the lock to be freed", () -> fronted.direct(locks).equals("0"));
+    String same = "{\"sql\": \"SELECT visit = current_setting('app.visit') FROM badge\"}";
+    String answer = fronted.post("guest:any", same).body();
+    assertTrue(answer.contains("[[true]]"), answer);
+  }
+
+  @Test
+  void aSessionFromBeforeSuchATriggerEndsRatherThanRunIt() throws Exception {
+    greet("veteran", "CREATE TEMP TABLE item AS SELECT 7 AS id");
+    fronted.direct("ALTER EVENT TRIGGER greet DISABLE");
+    try (RawClient client = connect("veteran")) {
+      fronted.direct("ALTER EVENT TRIGGER greet ENABLE");
+      client.send(RawClient.query("SELECT id FROM item, pg_sleep(0)"));
+      assertEquals("57P01", RawClient.valuesIn(client.until("EZ")));
     }
   }
 
