@@ -150,11 +150,11 @@ public final class BenchCommand implements Callable<Integer> {
         "the hub must drive home");
 
     Database.Contents contents =
-        loaded.filter(found -> found.complete() && found.dataSet().equals(data)).orElse(null);
+        loaded.filter(found -> found.isUsable() && found.dataSet().equals(data)).orElse(null);
     if (contents == null) {
       require(teamOptions.alone(), data + " is not loaded; run bench load first");
       LoadCommand.load(database, data, out());
-      contents = new Database.Contents(data, 0);
+      contents = new Database.Contents(data, 0, true);
     }
     String run =
         "%s; %s; %s; warm-up %d s, timed %d s; checked: %b"
@@ -334,10 +334,11 @@ public final class BenchCommand implements Callable<Integer> {
   private static String describe(LoadSettings settings) {
     return String.format(
         Locale.ROOT,
-        "%.0f reads/s a site, %.0f writes/s%s, %s tokens",
+        "%.0f reads/s a site, %.0f writes/s%s (%s), %s tokens",
         settings.readsPerSite(),
         settings.writes(),
         settings.writesAtSites() ? " from the sites" : "",
+        settings.mix().describe(),
         switch (settings.tokens()) {
           case USER -> "per-user";
           case POOLED -> "pooled";

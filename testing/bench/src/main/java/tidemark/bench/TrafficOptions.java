@@ -16,6 +16,7 @@ import tidemark.bench.cluster.Cluster;
 import tidemark.bench.cluster.Node;
 import tidemark.bench.load.LoadSettings;
 import tidemark.bench.load.Tokens;
+import tidemark.bench.load.WriteMix;
 import tidemark.bench.pg.Login;
 import tidemark.bench.pg.PoolSettings;
 import tidemark.bench.workload.DataSet;
@@ -54,6 +55,32 @@ final class TrafficOptions {
       description =
           "Sends all writes through the far sites' caches. Otherwise home makes 95%% of them.")
   boolean writesAtSites;
+
+  @Option(
+      names = "--failing",
+      paramLabel = "PERCENT",
+      description =
+          "Writes that break a CHECK or a unique key, and have to fail. Default: ${DEFAULT-VALUE}.")
+  double failingPercent = 5;
+
+  @Option(
+      names = "--batches",
+      paramLabel = "PERCENT",
+      description =
+          "Of the writes that no user makes, those that change several rows. Default: ${DEFAULT-VALUE}.")
+  double batchPercent = 25;
+
+  @Option(
+      names = "--batch-rows",
+      paramLabel = "N",
+      description = "The rows that each of those changes. Default: ${DEFAULT-VALUE}.")
+  int batchRows = 10;
+
+  @Option(
+      names = "--orm",
+      description =
+          "Makes each write a transaction that first loads its row, and awaits the answer to every statement.")
+  boolean orm;
 
   @Option(
       names = "--threads",
@@ -120,6 +147,12 @@ final class TrafficOptions {
     require(!(pooled && noTokens), "--pooled and --no-tokens exclude each other");
     require(reads >= 0 && writes >= 0, "rates cannot be negative");
     require(
+        failingPercent >= 0 && failingPercent <= 100 && batchPercent >= 0 && batchPercent <= 100,
+        "--failing and --batches must be from 0 to 100");
+    require(
+        batchRows >= 1 && batchRows <= Workload.MAX_BATCH_ROWS,
+        "--batch-rows must be from 1 to " + Workload.MAX_BATCH_ROWS);
+    require(
         (connections == null || connections >= 1) && pipeline >= 1,
         "--connections and --pipeline must be at least 1");
     require(
@@ -140,6 +173,7 @@ final class TrafficOptions {
         reads,
         writes,
         writesAtSites,
+        new WriteMix(failingPercent, batchPercent, batchRows, orm),
         rampSeconds,
         parts,
         entrances,

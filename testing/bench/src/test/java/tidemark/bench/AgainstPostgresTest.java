@@ -25,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -44,7 +45,9 @@ import tidemark.bench.pg.Reply;
 import tidemark.bench.pg.Request;
 import tidemark.bench.pg.SitePool;
 import tidemark.bench.pg.Sql;
+import tidemark.bench.report.Operations;
 import tidemark.bench.report.Result;
+import tidemark.bench.report.Series;
 import tidemark.bench.workload.DataSet;
 import tidemark.bench.workload.Fernway;
 import tidemark.bench.workload.Workload;
@@ -95,6 +98,17 @@ class AgainstPostgresTest {
           ts % 3 == 0
               ? traffic.userWrite(user, Workload.FIRST_NEW_ID + ts, 0)
               : traffic.homeWrite(0);
+      if (ts % 7 == 0) {
+        write = traffic.batch(1 + random.nextInt(Workload.MAX_BATCH_ROWS), 0);
+      }
+      if (ts % 11 == 0) {
+        Write failing = traffic.failingWrite(0);
+        var error = assertInstanceOf(Reply.Failed.class, send(pool, failing.calls()).join());
+        assertEquals(failing.failsWith(), error.code());
+        model.apply(workload.write(failing.words()).effect());
+        assertAgrees(pool, model, workload.load(failing));
+      }
+      assertAgrees(pool, model, workload.load(write));
       if (ts % 500 == 0 && workload instanceof Fernway fernway) {
         write = fernway.raisePrices(fernway.hotels() / 2, Fernway.BULK_NIGHTS);
       }
@@ -134,11 +148,16 @@ class AgainstPostgresTest {
 
   @Test
   void aRunPassesAgainOnChangedDataAndFailsOnAWrongRow() throws Exception {
+    new Database(address, LOGIN, 1).load(new DataSet("fernway", 0.0002, 9), _ -> {});
     assertEquals(0, bench());
-    assertEquals(0, bench());
+    assertEquals(0, bench("--orm", "--failing=30"));
     Result result = Result.read(folder.resolve("result.json"));
     assertTrue(result.verdict().right() > 0);
     assertEquals(0, result.verdict().skipped());
+    Operations all = result.timed().select(_ -> true);
+    assertTrue(
+        all.countBy(Series::kind).keySet().containsAll(List.of("load", "duplicate", "excessive")));
+    assertEquals(0, all.outcome("23505").count() + all.outcome("25P02").count());
 
     try (Connection connection = LOGIN.connect(address)) {
       connection.createStatement().execute("UPDATE hotels SET stars = stars + 1");
@@ -151,6 +170,17 @@ class AgainstPostgresTest {
             .examples()
             .getFirst()
             .contains("FROM hotels"));
+  }
+
+  @Test
+  void aWriteThatHadToFailIsAWrongAnswerAndAnEarlierLayoutIsLoadedAgain() throws Exception {
+    var database = new Database(address, LOGIN, 1);
+    database.load(new DataSet("fernway", 0.0002, 9), _ -> {});
+    database.execute("ALTER TABLE nights DROP CONSTRAINT nights_free_rooms_check");
+    assertEquals(1, bench("--failing=100", "--read-rate=0"));
+
+    database.execute("DELETE FROM bench_data WHERE workload LIKE '% layout %'");
+    assertEquals(0, bench("--failing=100"));
   }
 
   @Test
@@ -181,10 +211,9 @@ class AgainstPostgresTest {
     assertArrayEquals(model.inspect(write.effect()), found.inspect(write.effect()));
   }
 
-  private int bench() {
-    return new CommandLine(new BenchCommand())
-        .setOut(new PrintWriter(new StringWriter()))
-        .execute(
+  private int bench(String... more) {
+    Stream<String> usual =
+        Stream.of(
             "--site=home=127.0.0.1:" + postgres.port(),
             "--database=postgres",
             "--scale=0.0002",
@@ -195,6 +224,10 @@ class AgainstPostgresTest {
             "--write-rate=100",
             "--connections=8",
             "--out=" + folder.resolve("result.json"));
+    return new CommandLine(new BenchCommand())
+        .setOverwrittenOptionsAllowed(true)
+        .setOut(new PrintWriter(new StringWriter()))
+        .execute(Stream.concat(usual, Stream.of(more)).toArray(String[]::new));
   }
 
   private static void assertAgrees(SitePool pool, Model model, Read read) {

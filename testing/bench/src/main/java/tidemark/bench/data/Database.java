@@ -43,10 +43,21 @@ public final class Database {
   private static final int MAX_ATTEMPTS = 50;
   private static final int SNAPSHOT_TIMEOUT_MILLIS = 10_000;
 
-  /** A loaded data set, and how many runs have written to it. */
-  public record Contents(DataSet dataSet, int runs) {
+  /** After a workload's name, in a second row. It changes whenever the tables' definitions do. */
+  private static final String LAYOUT = " in layout 2";
+
+  /**
+   * A loaded data set, and how many runs have written to it.
+   *
+   * @param hasLayout whether its tables have the indexes and constraints that this release gives
+   */
+  public record Contents(DataSet dataSet, int runs, boolean hasLayout) {
     public boolean complete() {
       return runs != STILL_LOADING;
+    }
+
+    public boolean isUsable() {
+      return complete() && hasLayout;
     }
   }
 
@@ -95,13 +106,19 @@ public final class Database {
             scale double precision NOT NULL, seed bigint NOT NULL, runs integer NOT NULL)""");
       try (PreparedStatement query =
           connection.prepareStatement(
-              "SELECT scale, seed, runs FROM bench_data WHERE workload = ?")) {
-        query.setString(1, workload);
+              """
+              SELECT loaded.scale, loaded.seed, loaded.runs, mark.workload IS NOT NULL
+              FROM bench_data loaded LEFT JOIN bench_data mark ON mark.workload = ?
+              WHERE loaded.workload = ?""")) {
+        query.setString(1, workload + LAYOUT);
+        query.setString(2, workload);
         ResultSet row = query.executeQuery();
         return row.next()
             ? Optional.of(
                 new Contents(
-                    new DataSet(workload, row.getDouble(1), row.getLong(2)), row.getInt(3)))
+                    new DataSet(workload, row.getDouble(1), row.getLong(2)),
+                    row.getInt(3),
+                    row.getBoolean(4)))
             : Optional.empty();
       }
     }
@@ -139,14 +156,16 @@ public final class Database {
         }
       }
       // Only now: if a table of the user's had one of these names, creating ours has failed.
-      execute(connection, "DELETE FROM bench_data WHERE workload = ?", dataSet.workload());
-      execute(
-          connection,
-          "INSERT INTO bench_data VALUES (?, ?, ?, ?)",
-          dataSet.workload(),
-          dataSet.scale(),
-          dataSet.seed(),
-          STILL_LOADING);
+      for (String name : List.of(dataSet.workload(), dataSet.workload() + LAYOUT)) {
+        execute(connection, "DELETE FROM bench_data WHERE workload = ?", name);
+        execute(
+            connection,
+            "INSERT INTO bench_data VALUES (?, ?, ?, ?)",
+            name,
+            dataSet.scale(),
+            dataSet.seed(),
+            STILL_LOADING);
+      }
     }
   }
 

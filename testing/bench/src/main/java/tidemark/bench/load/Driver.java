@@ -138,9 +138,7 @@ final class Driver {
                     boolean byUser = random.nextDouble(writes) < rates.userWrites();
                     Visits.Visit visit = byUser ? visits.next() : anonymous();
                     Write write =
-                        byUser
-                            ? traffic.userWrite(visit.user, shared.newIds().getAsLong(), seconds)
-                            : traffic.homeWrite(seconds);
+                        shared.mix().draw(traffic, random, visit.user, shared.newIds(), seconds);
                     planned.add(new Planned(at, shared.ledger().plan(write), visit));
                   }));
           tick();
@@ -165,11 +163,15 @@ final class Driver {
   }
 
   void addWrites(double perSecond, long count, Supplier<Write> writes) {
-    add(perSecond, count, at -> client.write(shared.ledger().plan(writes.get()), anonymous(), at));
+    add(
+        perSecond,
+        count,
+        at -> client.write(shared.ledger().plan(writes.get()), anonymous(), at, false));
   }
 
   void write(Write write) {
-    loop.execute(() -> client.write(shared.ledger().plan(write), anonymous(), System.nanoTime()));
+    loop.execute(
+        () -> client.write(shared.ledger().plan(write), anonymous(), System.nanoTime(), false));
   }
 
   void setWithdrawn(String node, boolean isWithdrawn) {
@@ -273,7 +275,7 @@ final class Driver {
         begun++) {
       Planned write = planned.remove();
       noteLateness(write.dueNanos());
-      client.write(write.entry(), write.visit(), write.dueNanos());
+      client.write(write.entry(), write.visit(), write.dueNanos(), shared.mix().isOrm());
     }
     return planned.isEmpty() ? Long.MAX_VALUE : planned.element().dueNanos() - now;
   }

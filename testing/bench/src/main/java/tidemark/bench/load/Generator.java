@@ -68,6 +68,7 @@ public final class Generator implements AutoCloseable {
         new Shared(
             workload,
             settings.tokens(),
+            settings.mix(),
             labelled,
             ledger,
             checker,

@@ -20,6 +20,7 @@ public record LoadSettings(
     double readsPerSite,
     double writes,
     boolean writesAtSites,
+    WriteMix mix,
     int rampSeconds,
     Map<String, Double> shares,
     Map<String, List<Node>> entrances,

@@ -16,6 +16,7 @@ import tidemark.bench.workload.Workload;
 record Shared(
     Workload workload,
     Tokens tokens,
+    WriteMix mix,
     boolean labelled,
     Ledger ledger,
     Checker checker,

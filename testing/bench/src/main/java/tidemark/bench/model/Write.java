@@ -10,10 +10,31 @@ import tidemark.bench.pg.Call;
  *
  * @param words the numbers from which another generator's workload rebuilds it
  * @param readBack what its author reads straight afterwards
+ * @param failsWith the SQLSTATE that it has to get; null if it is to succeed
  */
 public record Write(
     String kind,
     long[] words,
     List<Call> calls,
     Consumer<Changes> effect,
-    @Nullable Read readBack) {}
+    @Nullable Read readBack,
+    @Nullable String failsWith) {
+  public Write(
+      String kind,
+      long[] words,
+      List<Call> calls,
+      Consumer<Changes> effect,
+      @Nullable Read readBack) {
+    this(kind, words, calls, effect, readBack, null);
+  }
+
+  /** One whose insert finds its key taken. */
+  public static Write duplicate(long[] words, List<Call> calls) {
+    return new Write("duplicate", words, calls, _ -> {}, null, "23505");
+  }
+
+  /** One that breaks a {@code CHECK}. */
+  public static Write excessive(long[] words, Call call) {
+    return new Write("excessive", words, List.of(call), _ -> {}, null, "23514");
+  }
+}

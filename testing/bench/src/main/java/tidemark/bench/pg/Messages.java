@@ -72,6 +72,12 @@ final class Messages {
     out.writeByte('E').writeInt(9).writeByte(0).writeInt(0);
   }
 
+  static void query(ByteBuf out, String sql) {
+    int start = begin(out, 'Q');
+    string(out, sql);
+    end(out, start);
+  }
+
   static void sync(ByteBuf out) {
     out.writeByte('S').writeInt(4);
   }

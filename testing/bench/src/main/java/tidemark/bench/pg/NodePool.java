@@ -135,9 +135,7 @@ final class NodePool implements PgConnection.Listener {
   }
 
   private void giveUp(Request request) {
-    request
-        .onReply()
-        .accept(new Reply.Failed(Reply.Failed.UNSENT, "no connection to " + name + " came free"));
+    request.end(new Reply.Failed(Reply.Failed.UNSENT, "no connection to " + name + " came free"));
   }
 
   private void open() {
@@ -176,13 +174,10 @@ final class NodePool implements PgConnection.Listener {
   }
 
   @Override
-  public void onClosed(PgConnection connection, Reply.@Nullable Failed failure) {
+  public void onClosed(PgConnection connection, Reply.Failed failure) {
     connections.remove(connection);
     idle.remove(connection);
     boolean refused = opening.remove(connection);
-    if (failure == null) {
-      return;
-    }
     lastFailure = failure.message();
     // A node at its connection limit still serves the connections that it has.
     mayGrow &= !refused;

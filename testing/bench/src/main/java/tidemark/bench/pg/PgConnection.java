@@ -27,14 +27,14 @@ final class PgConnection extends ByteToMessageDecoder {
   interface Listener {
     void onIdle(PgConnection connection);
 
-    /** {@code failure} is why the connection ended, unless it was closed from this side. */
-    void onClosed(PgConnection connection, Reply.@Nullable Failed failure);
+    void onClosed(PgConnection connection, Reply.Failed failure);
   }
 
   private enum Stage {
     LOGGING_IN,
     PREPARING,
-    READY
+    READY,
+    ROLLING_BACK
   }
 
   private record Sent(Request request, boolean replacedToken) {
@@ -55,7 +55,6 @@ final class PgConnection extends ByteToMessageDecoder {
   private @Nullable ByteBuf unflushed;
   private Stage stage = Stage.LOGGING_IN;
   private boolean labelled;
-  private boolean retired;
   private long label;
   private long token;
   private long tokenAfterLastReply;
@@ -132,12 +131,12 @@ final class PgConnection extends ByteToMessageDecoder {
         failure != null
             ? failure
             : new Reply.Failed(Reply.Failed.LOST, node + " closed the connection");
-    listener.onClosed(this, retired ? null : cause);
+    listener.onClosed(this, cause);
     // Whatever the server said last, a request without its ReadyForQuery has an unknown outcome.
     String code =
         cause.code().equals(Reply.Failed.TIMEOUT) ? Reply.Failed.TIMEOUT : Reply.Failed.LOST;
     for (Sent sent = inFlight.poll(); sent != null; sent = inFlight.poll()) {
-      sent.request().onReply().accept(new Reply.Failed(code, cause.message()));
+      sent.request().end(new Reply.Failed(code, cause.message()));
     }
   }
 
@@ -216,6 +215,10 @@ final class PgConnection extends ByteToMessageDecoder {
     for (byte field = body.readByte(); field != 0; field = body.readByte()) {
       fields.put(field, readString(body));
     }
+    if (stage == Stage.ROLLING_BACK) {
+      // The first error says what became of the transaction.
+      return;
+    }
     failure =
         new Reply.Failed(
             fields.getOrDefault((byte) 'C', "XX000"), node + ": " + fields.get((byte) 'M'));
@@ -234,6 +237,7 @@ final class PgConnection extends ByteToMessageDecoder {
         listener.onIdle(this);
       }
       case READY -> finishRequest(outsideTransaction);
+      case ROLLING_BACK -> onRolledBack(outsideTransaction);
     }
   }
 
@@ -248,6 +252,12 @@ final class PgConnection extends ByteToMessageDecoder {
   }
 
   private void finishRequest(boolean outsideTransaction) {
+    if (failure != null && !outsideTransaction) {
+      stage = Stage.ROLLING_BACK;
+      Messages.query(output(), "ROLLBACK");
+      flush();
+      return;
+    }
     Sent sent = inFlight.remove();
     Reply reply = failure;
     if (reply == null) {
@@ -261,14 +271,23 @@ final class PgConnection extends ByteToMessageDecoder {
     failure = null;
     statementsCompleted = 0;
     tokenAfterLastReply = token;
-    if (!outsideTransaction) {
-      // A failed transaction is rare, and closing rolls it back.
-      retired = true;
-      context().close();
+    Request next = sent.request().next();
+    if (next != null && reply instanceof Reply.Answered) {
+      write(next);
+      flush();
     } else if (inFlight.isEmpty()) {
       listener.onIdle(this);
     }
-    sent.request().onReply().accept(reply);
+    sent.request().end(reply);
+  }
+
+  private void onRolledBack(boolean outsideTransaction) {
+    if (outsideTransaction) {
+      stage = Stage.READY;
+      finishRequest(true);
+    } else {
+      context().close();
+    }
   }
 
   private ByteBuf output() {

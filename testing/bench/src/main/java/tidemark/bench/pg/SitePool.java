@@ -37,7 +37,7 @@ public final class SitePool {
     if (!node.isUp()) {
       List<NodePool> live = nodes.stream().filter(NodePool::isUp).toList();
       if (live.isEmpty()) {
-        request.onReply().accept(new Reply.Failed(Reply.Failed.UNSENT, node.lastFailure()));
+        request.end(new Reply.Failed(Reply.Failed.UNSENT, node.lastFailure()));
         return;
       }
       node = live.get(random.nextInt(live.size()));

@@ -1,6 +1,7 @@
 package tidemark.bench.workload;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
@@ -10,6 +11,7 @@ import tidemark.bench.model.Changes;
 import tidemark.bench.model.Model;
 import tidemark.bench.model.Read;
 import tidemark.bench.model.Write;
+import tidemark.bench.pg.Call;
 import tidemark.bench.pg.Sql;
 
 /**
@@ -43,12 +45,17 @@ final class Brokerage implements Workload {
           "SELECT id, symbol, shares FROM orders WHERE account = $1 ORDER BY id DESC LIMIT 10");
   private static final Sql TICK =
       new Sql("tick", "UPDATE instruments SET price_cents = $2 WHERE symbol = $1");
+  private static final Sql RALLY =
+      new Sql(
+          "rally",
+          "UPDATE instruments SET price_cents = price_cents + $3 WHERE symbol BETWEEN $1 AND $2");
   private static final Sql ADD_SHARES =
       new Sql("add", "UPDATE holdings SET shares = shares + $3 WHERE account = $1 AND symbol = $2");
   private static final Sql ORDER = new Sql("order", "INSERT INTO orders VALUES ($1, $2, $3, $4)");
 
   private static final int PRICE_TICK = 0;
   private static final int PURCHASE = 1;
+  private static final int RISE = 2;
 
   private final long seed;
   private final Noise noise;
@@ -74,8 +81,9 @@ final class Brokerage implements Workload {
             List.of(
                 """
             CREATE TABLE instruments (symbol text PRIMARY KEY, name text NOT NULL, sector text NOT NULL,
-              price_cents bigint NOT NULL)""",
-                "CREATE INDEX instruments_by_sector ON instruments (sector)"),
+              price_cents bigint NOT NULL CHECK (price_cents > 0))""",
+                "CREATE INDEX instruments_by_sector ON instruments (sector)",
+                "CREATE INDEX instruments_by_price ON instruments (price_cents)"),
             instruments,
             1,
             (i, out) -> out.add(symbol(i), noise.name(i, 2), sector(i % sectors), firstPrice(i))),
@@ -89,7 +97,8 @@ final class Brokerage implements Workload {
         new Table(
             "holdings",
             List.of(
-                "CREATE TABLE holdings (account uuid, symbol text, shares bigint NOT NULL, PRIMARY KEY (account, symbol))"),
+                "CREATE TABLE holdings (account uuid, symbol text, shares bigint NOT NULL, PRIMARY KEY (account, symbol))",
+                "CREATE INDEX holdings_by_symbol ON holdings (symbol)"),
             accounts,
             HOLDINGS,
             (i, out) ->
@@ -105,7 +114,8 @@ final class Brokerage implements Workload {
             List.of(
                 """
             CREATE TABLE orders (account uuid, id bigint, symbol text NOT NULL, shares bigint NOT NULL,
-              PRIMARY KEY (account, id))"""),
+              PRIMARY KEY (account, id))""",
+                "CREATE INDEX orders_by_symbol ON orders (symbol, id)"),
             accounts,
             1,
             (i, out) ->
@@ -116,7 +126,7 @@ final class Brokerage implements Workload {
   @Override
   public List<Sql> statements() {
     return List.of(
-        QUOTE, SECTOR, ACCOUNT, PORTFOLIO, ORDERS, TICK, ADD_SHARES, ORDER, BEGIN, COMMIT);
+        QUOTE, SECTOR, ACCOUNT, PORTFOLIO, ORDERS, TICK, RALLY, ADD_SHARES, ORDER, BEGIN, COMMIT);
   }
 
   @Override
@@ -156,6 +166,19 @@ final class Brokerage implements Workload {
       public Write homeWrite(double seconds) {
         int instrument = traded.next(seconds);
         return write(PRICE_TICK, instrument, firstPrice(instrument) + random.nextInt(500));
+      }
+
+      @Override
+      public Write batch(int rows, double seconds) {
+        return write(RISE, Math.min(traded.next(seconds), instruments - rows), rows);
+      }
+
+      @Override
+      public Write failingWrite(double seconds) {
+        int account = 1 + random.nextInt(accounts);
+        return random.nextBoolean()
+            ? write(PRICE_TICK, viewed.next(seconds), 0)
+            : userWrite(account, account, seconds);
       }
 
       @Override
@@ -216,33 +239,64 @@ final class Brokerage implements Workload {
 
   @Override
   public Write write(long... words) {
-    if (words[0] == PRICE_TICK) {
-      int instrument = (int) words[1];
-      return new Write(
-          "tick",
-          words,
-          List.of(TICK.with(symbol(instrument), words[2])),
-          model -> setPrice(model, instrument, words[2]),
-          null);
-    }
+    return switch ((int) words[0]) {
+      case PRICE_TICK -> tick(words, (int) words[1], words[2]);
+      case RISE -> rise(words, (int) words[1], (int) (words[1] + words[2] - 1));
+      case PURCHASE -> purchase(words);
+      default ->
+          throw new IllegalArgumentException("not a brokerage write: " + Arrays.toString(words));
+    };
+  }
+
+  private Write tick(long[] words, int instrument, long cents) {
+    Call call = TICK.with(symbol(instrument), cents);
+    return cents <= 0
+        ? Write.excessive(words, call)
+        : new Write(
+            "tick", words, List.of(call), model -> setPrice(model, instrument, cents), null);
+  }
+
+  private Write rise(long[] words, int first, int last) {
+    return new Write(
+        "rally",
+        words,
+        List.of(RALLY.with(symbol(first), symbol(last), 1)),
+        model ->
+            IntStream.rangeClosed(first, last)
+                .forEach(each -> model.update(each, firstPrice(each), old -> old + 1)),
+        null);
+  }
+
+  private Write purchase(long[] words) {
     int account = (int) words[1];
     int slot = (int) words[2];
     long shares = words[3];
     String id = accountIds.of(account);
     String symbol = symbol(held(account, slot));
-    return new Write(
-        "order",
-        words,
+    List<Call> calls =
         List.of(
             BEGIN.with(),
             ADD_SHARES.with(id, symbol, shares),
             ORDER.with(id, words[4], symbol, shares),
-            COMMIT.with()),
+            COMMIT.with());
+    if (words[4] < FIRST_NEW_ID) {
+      return Write.duplicate(words, calls);
+    }
+    return new Write(
+        "order",
+        words,
+        calls,
         model -> {
           updateShares(model, account, slot, old -> old + shares);
           model.insert(account, words[4], symbol, shares);
         },
         portfolio(account));
+  }
+
+  @Override
+  public Read load(Write write) {
+    int subject = (int) write.words()[1];
+    return write.words()[0] == PURCHASE ? portfolio(subject) : quote(subject);
   }
 
   @Override
@@ -254,10 +308,13 @@ final class Brokerage implements Workload {
 
   @Override
   public List<Survey> surveys(Write write) {
-    int subject = (int) write.words()[1];
-    return write.words()[0] == PRICE_TICK
-        ? List.of(prices("symbol = '" + symbol(subject) + "'"))
-        : holdingsAndNewOrders("account = '" + accountIds.of(subject) + "'");
+    long[] words = write.words();
+    int subject = (int) words[1];
+    if (words[0] == PURCHASE) {
+      return holdingsAndNewOrders("account = '" + accountIds.of(subject) + "'");
+    }
+    int last = words[0] == RISE ? subject + (int) words[2] - 1 : subject;
+    return List.of(prices("symbol BETWEEN '%s' AND '%s'".formatted(symbol(subject), symbol(last))));
   }
 
   private Survey prices(String condition) {

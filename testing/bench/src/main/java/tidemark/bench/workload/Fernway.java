@@ -48,6 +48,14 @@ public final class Fernway implements Workload {
           "SELECT id, user_id, hotel_id, check_in, nights, total_cents FROM bookings WHERE user_id = $1 ORDER BY id");
   private static final Sql SET_PRICE =
       new Sql("price", "UPDATE nights SET price_cents = $3 WHERE hotel_id = $1 AND night = $2");
+  private static final Sql SET_PRICES =
+      new Sql(
+          "prices",
+          "UPDATE nights SET price_cents = $4 WHERE hotel_id = $1 AND night >= $2 AND night < $3");
+  private static final Sql TAKE_MANY =
+      new Sql(
+          "many",
+          "UPDATE nights SET free_rooms = free_rooms - $3 WHERE hotel_id = $1 AND night = $2");
   private static final Sql SET_STOCK =
       new Sql("stock", "UPDATE nights SET free_rooms = $3 WHERE hotel_id = $1 AND night = $2");
   private static final Sql TAKE_ROOMS =
@@ -67,6 +75,8 @@ public final class Fernway implements Workload {
   private static final int STOCK = 1;
   private static final int BOOKING = 2;
   private static final int BULK = 3;
+  private static final int PRICES = 4;
+  private static final int OVERBOOKING = 5;
 
   private final FernwayData data;
   private final long seed;
@@ -90,7 +100,9 @@ public final class Fernway implements Workload {
         PROFILE,
         BOOKINGS,
         SET_PRICE,
+        SET_PRICES,
         SET_STOCK,
+        TAKE_MANY,
         TAKE_ROOMS,
         BOOK,
         RAISE_PRICES,
@@ -181,6 +193,14 @@ public final class Fernway implements Workload {
     return write(PRICE, hotel, night, cents);
   }
 
+  Write setPrices(int hotel, int first, int nights, int cents) {
+    return write(PRICES, hotel, first, nights, cents);
+  }
+
+  Write overbook(int hotel, int night) {
+    return write(OVERBOOKING, hotel, night, FernwayData.MAX_FREE_ROOMS + 1);
+  }
+
   Write setStock(int hotel, int night, int rooms) {
     return write(STOCK, hotel, night, rooms);
   }
@@ -225,6 +245,21 @@ public final class Fernway implements Workload {
               List.of(SET_STOCK.with(hotel, Days.text(night), amount)),
               model -> update(model, hotel, night, old -> Pair.of(Pair.price(old), amount)),
               null);
+      case PRICES ->
+          new Write(
+              "prices",
+              words,
+              List.of(
+                  SET_PRICES.with(hotel, Days.text(night), Days.text(night + amount), words[4])),
+              model ->
+                  updateNights(
+                      model,
+                      hotel,
+                      night,
+                      night + amount,
+                      old -> Pair.of(words[4], Pair.count(old))),
+              null);
+      case OVERBOOKING -> Write.excessive(words, TAKE_MANY.with(hotel, Days.text(night), amount));
       case BOOKING -> booking(words, hotel, night, amount);
       case BULK ->
           new Write(
@@ -245,15 +280,26 @@ public final class Fernway implements Workload {
     int user = (int) words[4];
     Object[] row = {words[5], user, hotel, Days.text(checkIn), stay, stay * data.usualPrice(hotel)};
     Call takeRooms = TAKE_ROOMS.with(hotel, Days.text(checkIn), Days.text(checkIn + stay));
+    List<Call> calls = List.of(BEGIN.with(), takeRooms, BOOK.with(row), COMMIT.with());
+    if (words[5] < FIRST_NEW_ID) {
+      return Write.duplicate(words, calls);
+    }
     return new Write(
         "booking",
         words,
-        List.of(BEGIN.with(), takeRooms, BOOK.with(row), COMMIT.with()),
+        calls,
         model -> {
           updateNights(model, hotel, checkIn, checkIn + stay, Pair::takeOne);
           model.insert(user, row);
         },
         bookings(user));
+  }
+
+  @Override
+  public Read load(Write write) {
+    long[] words = write.words();
+    boolean isRange = words[0] == BOOKING || words[0] == PRICES;
+    return availability((int) words[1], (int) words[2], isRange ? (int) words[3] : 1);
   }
 
   @Override

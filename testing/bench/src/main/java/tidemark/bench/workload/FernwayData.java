@@ -20,7 +20,7 @@ final class FernwayData {
   final int hotelsPerCity;
   final int hotels;
   final int users;
-  private final int bookings;
+  final int bookings;
   private final Noise noise;
   private final Shuffle hotelOfPlace;
   private final Shuffle bookingOfSlot;
@@ -54,7 +54,8 @@ final class FernwayData {
             List.of(
                 """
             CREATE TABLE nights (hotel_id integer, night date, price_cents integer NOT NULL,
-              free_rooms smallint NOT NULL, PRIMARY KEY (hotel_id, night))"""),
+              free_rooms smallint NOT NULL CHECK (free_rooms >= 0), PRIMARY KEY (hotel_id, night))""",
+                "CREATE INDEX nights_by_price ON nights (hotel_id, price_cents)"),
             hotels,
             NIGHTS,
             (index, out) -> writeNights(index + 1, out)),
@@ -62,7 +63,7 @@ final class FernwayData {
             "users",
             List.of(
                 """
-            CREATE TABLE users (id integer PRIMARY KEY, name text NOT NULL, email text NOT NULL,
+            CREATE TABLE users (id integer PRIMARY KEY, name text NOT NULL, email text NOT NULL UNIQUE,
               country text NOT NULL)"""),
             users,
             1,
@@ -73,7 +74,8 @@ final class FernwayData {
                 """
             CREATE TABLE bookings (id bigint PRIMARY KEY, user_id integer NOT NULL, hotel_id integer NOT NULL,
               check_in date NOT NULL, nights smallint NOT NULL, total_cents integer NOT NULL)""",
-                "CREATE INDEX bookings_by_user ON bookings (user_id)"),
+                "CREATE INDEX bookings_by_user ON bookings (user_id)",
+                "CREATE INDEX bookings_by_hotel ON bookings (hotel_id, check_in)"),
             bookings,
             1,
             (index, out) -> out.add(booking(bookingOfSlot.invert(index)))));

@@ -51,6 +51,20 @@ final class FernwayTraffic implements Workload.Traffic {
   }
 
   @Override
+  public Write batch(int rows, double seconds) {
+    int hotel = updatedHotels.next(seconds) + 1;
+    int first = Math.min(checkIn(), FernwayData.NIGHTS - rows);
+    return fernway.setPrices(hotel, first, rows, data.usualPrice(hotel) + random.nextInt(4000));
+  }
+
+  @Override
+  public Write failingWrite(double seconds) {
+    return random.nextBoolean()
+        ? fernway.overbook(viewedHotels.next(seconds) + 1, checkIn())
+        : userWrite(1 + random.nextInt(data.users), 1L + random.nextInt(data.bookings), seconds);
+  }
+
+  @Override
   public Write userWrite(int user, long newId, double seconds) {
     return fernway.book(viewedHotels.next(seconds) + 1, checkIn(), stay(), user, newId);
   }

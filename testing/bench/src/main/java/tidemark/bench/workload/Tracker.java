@@ -15,6 +15,7 @@ import tidemark.bench.model.Model;
 import tidemark.bench.model.Read;
 import tidemark.bench.model.TextRows;
 import tidemark.bench.model.Write;
+import tidemark.bench.pg.Call;
 import tidemark.bench.pg.Sql;
 
 /**
@@ -55,12 +56,17 @@ final class Tracker implements Workload {
       new Sql("status", "UPDATE tickets SET status = $3 WHERE project = $1 AND number = $2");
   private static final Sql SET_PRIORITY =
       new Sql("priority", "UPDATE tickets SET priority = $3 WHERE project = $1 AND number = $2");
+  private static final Sql SET_STATUSES =
+      new Sql(
+          "statuses",
+          "UPDATE tickets SET status = $4 WHERE project = $1 AND number BETWEEN $2 AND $3");
   private static final Sql COMMENT =
       new Sql("comment", "INSERT INTO comments VALUES ($1, $2, $3, $4, $5, $6)");
 
   private static final int MOVE = 0;
   private static final int PRIORITISE = 1;
   private static final int REOPEN = 2;
+  private static final int MOVE_MANY = 3;
 
   private final long seed;
   private final Noise noise;
@@ -90,7 +96,9 @@ final class Tracker implements Workload {
             List.of(
                 """
             CREATE TABLE tickets (project text, number integer, title text NOT NULL, status text NOT NULL,
-              priority smallint NOT NULL, reporter uuid, PRIMARY KEY (project, number))"""),
+              priority smallint NOT NULL CHECK (priority < 5), reporter uuid, PRIMARY KEY (project, number))""",
+                "CREATE INDEX tickets_by_status ON tickets (project, status)",
+                "CREATE INDEX tickets_by_reporter ON tickets (reporter)"),
             projects,
             TICKETS,
             (project, out) ->
@@ -112,7 +120,8 @@ final class Tracker implements Workload {
                 """
             CREATE TABLE comments (id uuid PRIMARY KEY, author uuid NOT NULL, position bigint NOT NULL,
               project text NOT NULL, number integer NOT NULL, body text NOT NULL)""",
-                "CREATE INDEX comments_by_author ON comments (author, position)"),
+                "CREATE INDEX comments_by_author ON comments (author, position)",
+                "CREATE INDEX comments_by_ticket ON comments (project, number)"),
             members,
             1,
             (i, out) -> out.add(comment(i + 1, i + 1, firstCommented(i + 1)))));
@@ -121,7 +130,17 @@ final class Tracker implements Workload {
   @Override
   public List<Sql> statements() {
     return List.of(
-        TICKET, BOARD, QUEUE, MEMBER, ACTIVITY, SET_STATUS, SET_PRIORITY, COMMENT, BEGIN, COMMIT);
+        TICKET,
+        BOARD,
+        QUEUE,
+        MEMBER,
+        ACTIVITY,
+        SET_STATUS,
+        SET_STATUSES,
+        SET_PRIORITY,
+        COMMENT,
+        BEGIN,
+        COMMIT);
   }
 
   @Override
@@ -160,6 +179,20 @@ final class Tracker implements Workload {
         return random.nextBoolean()
             ? write(MOVE, anyTicket(edited, seconds), random.nextInt(STATUSES.size()))
             : write(PRIORITISE, anyTicket(edited, seconds), random.nextInt(PRIORITIES));
+      }
+
+      @Override
+      public Write batch(int rows, double seconds) {
+        int first = edited.next(seconds) * TICKETS + random.nextInt(TICKETS - rows + 1);
+        return write(MOVE_MANY, first, random.nextInt(STATUSES.size()), rows);
+      }
+
+      @Override
+      public Write failingWrite(double seconds) {
+        int member = 1 + random.nextInt(members);
+        return random.nextBoolean()
+            ? write(PRIORITISE, anyTicket(viewed, seconds), PRIORITIES)
+            : userWrite(member, member, seconds);
       }
 
       @Override
@@ -239,30 +272,64 @@ final class Tracker implements Workload {
               List.of(SET_STATUS.with(slug, number(ticket), STATUSES.get(value))),
               model -> update(model, ticket, old -> stateOf(value, priority(old))),
               null);
-      case PRIORITISE ->
-          new Write(
-              "priority",
-              words,
-              List.of(SET_PRIORITY.with(slug, number(ticket), value)),
-              model -> update(model, ticket, old -> stateOf(status(old), value)),
-              null);
-      case REOPEN ->
-          new Write(
-              "comment",
-              words,
-              List.of(
-                  BEGIN.with(),
-                  SET_STATUS.with(slug, number(ticket), "open"),
-                  COMMENT.with(comment(value, words[3], ticket)),
-                  COMMIT.with()),
-              model -> {
-                update(model, ticket, old -> stateOf(OPEN, priority(old)));
-                model.insert(value, words[3], slug, number(ticket));
-              },
-              activity(value));
+      case MOVE_MANY -> moveMany(words, ticket, (int) (ticket + words[3] - 1), value);
+      case PRIORITISE -> prioritise(words, ticket, value);
+      case REOPEN -> reopen(words, ticket, value, words[3]);
       default ->
           throw new IllegalArgumentException("not a tracker write: " + Arrays.toString(words));
     };
+  }
+
+  private Write moveMany(long[] words, int first, int last, int status) {
+    return new Write(
+        "statuses",
+        words,
+        List.of(
+            SET_STATUSES.with(
+                slug(first / TICKETS), number(first), number(last), STATUSES.get(status))),
+        model ->
+            IntStream.rangeClosed(first, last)
+                .forEach(each -> update(model, each, old -> stateOf(status, priority(old)))),
+        null);
+  }
+
+  private Write prioritise(long[] words, int ticket, int priority) {
+    Call call = SET_PRIORITY.with(slug(ticket / TICKETS), number(ticket), priority);
+    return priority >= PRIORITIES
+        ? Write.excessive(words, call)
+        : new Write(
+            "priority",
+            words,
+            List.of(call),
+            model -> update(model, ticket, old -> stateOf(status(old), priority)),
+            null);
+  }
+
+  private Write reopen(long[] words, int ticket, int author, long position) {
+    String slug = slug(ticket / TICKETS);
+    List<Call> calls =
+        List.of(
+            BEGIN.with(),
+            SET_STATUS.with(slug, number(ticket), "open"),
+            COMMENT.with(comment(author, position, ticket)),
+            COMMIT.with());
+    if (position < FIRST_NEW_ID) {
+      return Write.duplicate(words, calls);
+    }
+    return new Write(
+        "comment",
+        words,
+        calls,
+        model -> {
+          update(model, ticket, old -> stateOf(OPEN, priority(old)));
+          model.insert(author, position, slug, number(ticket));
+        },
+        activity(author));
+  }
+
+  @Override
+  public Read load(Write write) {
+    return ticket((int) write.words()[1]);
   }
 
   @Override

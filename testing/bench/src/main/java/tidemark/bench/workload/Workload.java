@@ -15,6 +15,8 @@ public interface Workload {
   double WRITES = 30_000;
   double USER_WRITE_SHARE = 0.05;
 
+  int MAX_BATCH_ROWS = 100;
+
   Sql BEGIN = new Sql("begin", "BEGIN");
   Sql COMMIT = new Sql("commit", "COMMIT");
 
@@ -43,6 +45,12 @@ public interface Workload {
 
     Write homeWrite(double seconds);
 
+    /** One statement that changes so many neighbouring rows, up to {@link #MAX_BATCH_ROWS}. */
+    Write batch(int rows, double seconds);
+
+    /** One that breaks a constraint, on the rows that others read and write most. */
+    Write failingWrite(double seconds);
+
     /** A transaction made at a far site, which inserts a row with {@code newId}. */
     Write userWrite(int user, long newId, double seconds);
   }
@@ -56,6 +64,9 @@ public interface Workload {
 
   /** Together they cover everything that this write can change. */
   List<Survey> surveys(Write write);
+
+  /** What an ORM reads before it makes this write. */
+  Read load(Write write);
 
   int users();
 
