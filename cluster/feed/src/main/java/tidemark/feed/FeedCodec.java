@@ -30,6 +30,7 @@ import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
+import tidemark.origin.LogMark;
 import tidemark.origin.Testimony;
 
 /** The bytes of a {@link FeedMessage}. */
@@ -73,12 +74,15 @@ final class FeedCodec {
       case Appointment m -> m.relay().writeTo(out.int8(APPOINTMENT));
       case Probe m -> {
         out.int8(PROBE).int64(m.term()).varLong(m.sequence()).varLong(m.followers());
-        out.uuid(m.history()).uuid(m.epoch()).varLong(m.positionTs()).varLong(m.provedTs());
+        out.uuid(m.history())
+            .uuid(m.epoch())
+            .varLong(m.positionTs())
+            .list(m.marks(), LogMark::writeTo);
       }
       case Answer m -> {
         out.int8(ANSWER).int64(m.term()).varLong(m.sequence());
         m.epochs().writeTo(out);
-        out.varLong(m.closedTs()).int64(m.homeWallMicros());
+        out.varLong(m.closedTs()).varLong(m.keptAfterTs()).int64(m.homeWallMicros());
         out.list(m.rivals(), Peer::writeTo);
       }
       case Seen m -> m.testimony().writeTo(out.int8(SEEN));
@@ -101,7 +105,7 @@ final class FeedCodec {
       }
       case Heartbeat m -> {
         out.int8(HEARTBEAT).int64(m.incarnation()).varLong(m.sentNanos());
-        out.int64(m.viewTerm()).varLong(m.viewVersion());
+        out.int64(m.viewTerm()).varLong(m.viewVersion()).list(m.marks(), LogMark::writeTo);
       }
       case Status m -> writeStatus(m, out.int8(STATUS));
       case View m ->
@@ -150,12 +154,13 @@ final class FeedCodec {
               in.uuid(),
               in.uuid(),
               in.varLong(),
-              in.varLong());
+              in.list(LogMark::readFrom));
       case ANSWER ->
           new Answer(
               in.int64(),
               in.varLong(),
               Epochs.readFrom(in),
+              in.varLong(),
               in.varLong(),
               in.int64(),
               in.list(Peer::readFrom));
@@ -166,7 +171,9 @@ final class FeedCodec {
       case PIECE ->
           new Piece(Epochs.readFrom(in), readPartition(in), in.varLong(), Frame.readFrom(in));
       case NO_PIECE -> new NoPiece(in.uuid(), readPartition(in), in.varLong(), in.oneOf(REASONS));
-      case HEARTBEAT -> new Heartbeat(in.int64(), in.varLong(), in.int64(), in.varLong());
+      case HEARTBEAT ->
+          new Heartbeat(
+              in.int64(), in.varLong(), in.int64(), in.varLong(), in.list(LogMark::readFrom));
       case STATUS -> readStatus(in);
       case VIEW -> new View(in.int64(), in.varLong(), in.list(Peer::readFrom));
       case LEAVE -> new Leave();
@@ -213,7 +220,7 @@ final class FeedCodec {
     if (proof != null) {
       out.int64(proof.incarnation()).varLong(proof.sentNanos());
       proof.epochs().writeTo(out);
-      out.varLong(proof.closedTs()).int64(proof.homeWallMicros());
+      out.varLong(proof.closedTs()).varLong(proof.keptAfterTs()).int64(proof.homeWallMicros());
       out.string(proof.leader()).varLong(proof.roundTripNanos());
     }
   }
@@ -227,6 +234,7 @@ final class FeedCodec {
                 in.int64(),
                 in.varLong(),
                 Epochs.readFrom(in),
+                in.varLong(),
                 in.varLong(),
                 in.int64(),
                 in.string(),

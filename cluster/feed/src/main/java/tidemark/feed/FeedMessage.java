@@ -7,6 +7,7 @@ import tidemark.log.Frame;
 import tidemark.net.Peer;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
+import tidemark.origin.LogMark;
 import tidemark.origin.Testimony;
 
 /** What the two ends of the log, and the caches of a site, say to each other. */
@@ -27,7 +28,7 @@ sealed interface FeedMessage {
    * A relay asks for proof of freshness, and renews its lease on the live stream.
    *
    * @param history home's id for the one that the relay has joined
-   * @param provedTs that of the newest answer which its node has had for that log, or 0
+   * @param marks home answers only if its log lacks none of them
    */
   record Probe(
       long term,
@@ -36,7 +37,7 @@ sealed interface FeedMessage {
       UUID history,
       UUID epoch,
       long positionTs,
-      long provedTs)
+      List<LogMark> marks)
       implements FeedMessage {}
 
   /**
@@ -48,6 +49,7 @@ sealed interface FeedMessage {
       long sequence,
       Epochs epochs,
       long closedTs,
+      long keptAfterTs,
       long homeWallMicros,
       List<Peer> rivals)
       implements FeedMessage {}
@@ -78,7 +80,8 @@ sealed interface FeedMessage {
   }
 
   /** A member is alive. This is also its probe: the relay echoes the first two fields. */
-  record Heartbeat(long incarnation, long sentNanos, long viewTerm, long viewVersion)
+  record Heartbeat(
+      long incarnation, long sentNanos, long viewTerm, long viewVersion, List<LogMark> marks)
       implements FeedMessage {}
 
   /** The relay is alive, and has got this far. */
@@ -102,6 +105,7 @@ sealed interface FeedMessage {
       long sentNanos,
       Epochs epochs,
       long closedTs,
+      long keptAfterTs,
       long homeWallMicros,
       String leader,
       long roundTripNanos) {}

@@ -1,8 +1,10 @@
 package tidemark.feed;
 
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SequencedSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -28,6 +30,7 @@ import tidemark.net.Peer;
 import tidemark.origin.CommitLog;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
+import tidemark.origin.LogMark;
 import tidemark.origin.Testimony;
 
 /**
@@ -38,6 +41,7 @@ import tidemark.origin.Testimony;
 public final class FeedServer {
   private static final Logger LOG = LoggerFactory.getLogger(FeedServer.class);
   private static final int MAX_PROOFS_UNDER_WAY = 4096;
+  private static final int RECENT_MARKS = 8192;
 
   /** A cache that has missed more tenures than this cannot go on with what it has in memory. */
   private static final int PROVED_EPOCHS = 16;
@@ -49,8 +53,8 @@ public final class FeedServer {
   private final Outbox outbox;
   private final Map<String, FeedFault> faults = new HashMap<>();
 
-  /** The highest timestamp that this process has proved to each site. */
-  final Map<String, Long> provedTs = new HashMap<>();
+  /** They spare nearly all probes a look at the disk. */
+  final SequencedSet<LogMark> recentMarks = new LinkedHashSet<>();
 
   private final Leases leases;
   private final LogShaper shaper;
@@ -139,6 +143,10 @@ public final class FeedServer {
   private void onFrame(Frame frame) {
     History history = database.history();
     if (history != null && frame.closedTs() > frame.afterTs()) {
+      recentMarks.add(history.epochs().mark());
+      if (recentMarks.size() > RECENT_MARKS) {
+        recentMarks.removeFirst();
+      }
       Frame trimmed = shaper.admit(frame);
       log.remember(history.id(), trimmed);
       live.add(history, trimmed);
@@ -214,14 +222,17 @@ public final class FeedServer {
   }
 
   /**
-   * Only this process gives answers in its epoch. If the relay has had one that it does not
-   * remember, it has been resumed from a snapshot, however far its timestamps have come since.
+   * Whether the site has had a point of one of this log's epochs that the log lacks. Then a leader
+   * has been resumed from a snapshot, however far its timestamps have come since.
    */
-  private boolean hasSeenAnotherRun(Peer relay, Probe probe, Epochs epochs, long closedTs) {
-    long givenTs =
-        Math.max(epochs.list().getLast().afterTs(), provedTs.getOrDefault(relay.site(), 0L));
-    return probe.epoch().equals(epochs.current())
-        && (probe.positionTs() > closedTs || probe.provedTs() > givenTs);
+  private boolean hasSeenAnotherRun(Probe probe, Epochs epochs, long closedTs) {
+    return (probe.epoch().equals(epochs.current()) && probe.positionTs() > closedTs)
+        || probe.marks().stream()
+            .anyMatch(
+                mark ->
+                    !recentMarks.contains(mark)
+                        && epochs.has(mark.epoch(), mark.ts())
+                        && database.lacks(mark));
   }
 
   private void answer(Peer relay, Probe probe, long closedTs, long arrivalMicros) {
@@ -232,7 +243,7 @@ public final class FeedServer {
     if (isShownUp(relay, testimony, closedTs) || database.isListening()) {
       return;
     }
-    if (hasSeenAnotherRun(relay, probe, epochs, closedTs)) {
+    if (hasSeenAnotherRun(probe, epochs, closedTs)) {
       LOG.warn("{} has had a log that this leader never gave, so it has gone back", relay.name());
       if (onSetBack == null) {
         database.forgetEpochs();
@@ -241,7 +252,6 @@ public final class FeedServer {
       }
       return;
     }
-    provedTs.merge(relay.site(), closedTs, Math::max);
     if (leases.renew(relay, probe.followers())) {
       LOG.info("Streaming the log to {}", relay.name());
       live.open(relay.site());
@@ -262,6 +272,7 @@ public final class FeedServer {
             probe.sequence(),
             epochs.last(PROVED_EPOCHS),
             closedTs,
+            database.keptAfterTs(),
             arrivalMicros,
             leases.rivals(relay)));
   }

@@ -2,6 +2,7 @@ package tidemark.feed;
 
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import tidemark.feed.FeedMessage.Proof;
 import tidemark.protocol.Branch;
@@ -17,6 +18,7 @@ final class Freshness {
   private static final int CAPACITY = 256;
 
   private final long incarnation;
+  private final LongSupplier probeClock;
   private final long[] sentNanos = new long[CAPACITY];
   private final long[] closedTs = new long[CAPACITY];
   private final long[] homeWallMicros = new long[CAPACITY];
@@ -31,7 +33,8 @@ final class Freshness {
    * @param incarnation tells this process's probes from those of others that had its name, whose
    *     clocks mean nothing here
    */
-  Freshness(long incarnation) {
+  Freshness(long incarnation, LongSupplier probeClock) {
+    this.probeClock = probeClock;
     this.incarnation = incarnation;
   }
 
@@ -49,13 +52,15 @@ final class Freshness {
     if (proof.incarnation() != incarnation || proof.sentNanos() > nowNanos) {
       return false;
     }
-    if (!branch.admits(proof.epochs(), proof.closedTs())) {
+    if (branch.unchecked().predate(proof.keptAfterTs())
+        || !branch.admits(proof.epochs(), proof.closedTs())) {
       // Branches have no order of their own. One that answers a probe sent after this one was
       // adopted has outlived it; any other answer may be a straggler from before a restore.
       if (proof.sentNanos() <= branchAdoptedNanos) {
         return false;
       }
-      branch = new Branch(new UUID(incarnation, end + 1), proof.epochs(), proof.closedTs());
+      branch =
+          new Branch(new UUID(incarnation, end + 1), proof.epochs(), proof.closedTs(), probeClock);
       branchAdoptedNanos = nowNanos;
       oldest = end;
     } else if (proof.sentNanos() <= sentNanos[slot(end - 1)]) {
@@ -76,6 +81,7 @@ final class Freshness {
             inOrder(homeWallMicros),
             elapsedNanos,
             inOrder(leftNanos));
+    branch.unchecked().onProof(proof.sentNanos(), proof.keptAfterTs());
     return true;
   }
 

@@ -21,8 +21,10 @@ import tidemark.feed.FeedMessage.Redirect;
 import tidemark.feed.FeedMessage.Status;
 import tidemark.feed.FeedMessage.View;
 import tidemark.net.Peer;
+import tidemark.origin.LogMark;
 import tidemark.protocol.HomeRoute;
 import tidemark.protocol.ProbeClock;
+import tidemark.protocol.UncheckedMarks;
 
 /**
  * A cache's place in its site. It is in one of three states:
@@ -65,7 +67,7 @@ final class Membership {
 
     UUID history();
 
-    long provedTs();
+    UncheckedMarks marks();
 
     /** See {@link ProbeClock}. */
     long probeClockNanos();
@@ -335,7 +337,8 @@ final class Membership {
   }
 
   private Heartbeat heartbeat() {
-    return new Heartbeat(incarnation, host.probeClockNanos(), view.term(), view.version());
+    return new Heartbeat(
+        incarnation, host.probeClockNanos(), view.term(), view.version(), host.marks().toProbe());
   }
 
   private void install(View next) {
@@ -371,8 +374,8 @@ final class Membership {
     }
 
     @Override
-    public long provedTs() {
-      return host.provedTs();
+    public LogMark newestMark() {
+      return host.marks().newest();
     }
 
     @Override

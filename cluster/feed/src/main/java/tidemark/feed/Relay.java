@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
@@ -19,6 +20,7 @@ import tidemark.feed.FeedMessage.Redirect;
 import tidemark.feed.FeedMessage.Status;
 import tidemark.feed.FeedMessage.View;
 import tidemark.net.Peer;
+import tidemark.origin.LogMark;
 import tidemark.protocol.HomeRoute;
 
 /**
@@ -46,8 +48,7 @@ final class Relay {
     /** Home's id for the history that the node has joined. */
     UUID history();
 
-    /** See {@link Probe}. */
-    long provedTs();
+    LogMark newestMark();
 
     /** A heartbeat of the relay's own, as of now. */
     Heartbeat heartbeat();
@@ -188,6 +189,7 @@ final class Relay {
                   heartbeat.sentNanos(),
                   answer.epochs(),
                   answer.closedTs(),
+                  answer.keptAfterTs(),
                   answer.homeWallMicros(),
                   leader.name(),
                   roundTripNanos);
@@ -249,12 +251,23 @@ final class Relay {
             host.history(),
             progress.epoch(),
             progress.positionTs(),
-            host.provedTs());
+            marksToProbe());
     HomeRoute route = host.route();
     leaderKnown &= tick - answeredTick <= LEADER_SILENT_TICKS;
     for (Peer replica : leaderKnown ? List.of(route.leader()) : route.replicas()) {
       outbox.sendLive(replica, probe);
     }
+  }
+
+  /** Those of every heartbeat that the answer will serve. A node's latest has all that count. */
+  private List<LogMark> marksToProbe() {
+    Map<String, Heartbeat> latest = new LinkedHashMap<>();
+    unanswered.forEach(probe -> latest.putAll(probe.heartbeats));
+    return Stream.concat(
+            Stream.of(host.newestMark()),
+            latest.values().stream().flatMap(heartbeat -> heartbeat.marks().stream()))
+        .distinct()
+        .toList();
   }
 
   /** One answer that sat out a failover or a pause must not pass for the distance. */

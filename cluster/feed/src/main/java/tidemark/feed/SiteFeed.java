@@ -34,6 +34,7 @@ import tidemark.protocol.Feed;
 import tidemark.protocol.Floor;
 import tidemark.protocol.HomeRoute;
 import tidemark.protocol.ProbeClock;
+import tidemark.protocol.UncheckedMarks;
 import tidemark.sql.catalog.Catalog;
 
 /**
@@ -104,7 +105,7 @@ public final class SiteFeed implements Feed {
     leader = replicas.getFirst();
     outbox = new Outbox(network);
     probeClock = new ProbeClock(scheduler);
-    freshness = new Freshness(random.nextLong());
+    freshness = new Freshness(random.nextLong(), () -> probeClock.at(scheduler.nowNanos()));
     membership = new Membership(scheduler, outbox, new Host(), random, freshness.incarnation());
     pastFetches = new PastFetches(scheduler, outbox, this, () -> ++lastRequestId);
     counters = FeedCounters.register(metrics, this);
@@ -420,8 +421,8 @@ public final class SiteFeed implements Feed {
     }
 
     @Override
-    public long provedTs() {
-      return proofsApply ? freshness.proofs().newestTs() : 0;
+    public UncheckedMarks marks() {
+      return branch().unchecked();
     }
 
     @Override

@@ -21,6 +21,7 @@ import tidemark.origin.CommitLog;
 import tidemark.origin.Database;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
+import tidemark.origin.LogMark;
 import tidemark.sql.catalog.Catalog;
 import tidemark.testkit.Links;
 import tidemark.testkit.RecordedMetrics;
@@ -44,6 +45,7 @@ final class FakeHome {
   private final Map<UUID, TreeMap<Long, RowChange>> records = new HashMap<>();
 
   private final TreeMap<Long, Frame> frames = new TreeMap<>();
+  private final Map<Long, LogMark> marks = new HashMap<>();
   private final List<Reply<Long>> proofs = new ArrayList<>();
   History history;
   long closedTs = EPOCH_MICROS;
@@ -117,7 +119,9 @@ final class FakeHome {
     frames.tailMap(snapshotTs, false).clear();
     records.get(epoch()).tailMap(snapshotTs, false).clear();
     confirmed.values().removeIf(ts -> ts > snapshotTs);
-    replicas.forEach(each -> each.server.provedTs.replaceAll((_, ts) -> Math.min(ts, snapshotTs)));
+    history = history.reaching(marks.get(snapshotTs));
+    replicas.forEach(each -> each.server.recentMarks.removeIf(mark -> mark.ts() > snapshotTs));
+    marks.keySet().removeIf(ts -> ts > snapshotTs);
   }
 
   private void openEpoch() {
@@ -164,6 +168,8 @@ final class FakeHome {
     Frame frame = Frame.of(closedTs, ts, changes);
     closedTs = ts;
     frames.put(ts, frame);
+    marks.put(ts, new LogMark(epoch(), ts, world.nowNanos()));
+    history = history.reaching(marks.get(ts));
     frames.headMap(ts - keptMicros).clear();
     List<Reply<Long>> proved = List.copyOf(proofs);
     proofs.clear();
@@ -221,6 +227,16 @@ final class FakeHome {
     @Override
     public void follow(LogListener listener) {
       listeners.add(listener);
+    }
+
+    @Override
+    public long keptAfterTs() {
+      return frames.firstEntry().getValue().afterTs();
+    }
+
+    @Override
+    public boolean lacks(LogMark mark) {
+      return mark.ts() > keptAfterTs() && !mark.equals(marks.get(mark.ts()));
     }
 
     @Override

@@ -17,7 +17,7 @@ class FreshnessTest {
   private static final UUID OLD = new UUID(1, 1);
   private static final UUID NEW = new UUID(2, 2);
 
-  private final Freshness freshness = new Freshness(INCARNATION);
+  private final Freshness freshness = new Freshness(INCARNATION, () -> 0);
 
   @Test
   void theBoundCountsFromWhenTheProbeWasSent() {
@@ -42,7 +42,7 @@ class FreshnessTest {
   void anAnswerMeantForAnEarlierProcessOfTheSameNameProvesNothing() {
     assertFalse(
         freshness.accept(
-            new Proof(7, SECONDS, Epochs.startingWith(OLD), 100, 0, "db", 0),
+            new Proof(7, SECONDS, Epochs.startingWith(OLD), 100, 0, 0, "db", 0),
             2 * SECONDS,
             2 * SECONDS));
     assertEquals(Feed.UNPROVED, freshness.proofs().floor(2 * SECONDS, 2 * SECONDS));
@@ -64,6 +64,7 @@ class FreshnessTest {
             sentNanos,
             Epochs.startingWith(history),
             closedTs,
+            0,
             sentNanos / 1000,
             "db",
             0),

@@ -16,7 +16,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.log.RowChange;
 import tidemark.net.Peer;
-import tidemark.testkit.KnownBug;
 import tidemark.testkit.Links;
 import tidemark.testkit.Weather;
 
@@ -283,7 +282,6 @@ class LogDeliveryTest {
   }
 
   @Test
-  @KnownBug(failsWith = "it keeps the lost log")
   void itLearnsItEvenIfItsTenureHasEndedMeanwhile() {
     Scene scene = overtakenByAResumedHome();
     scene.home.failOver(100 * MILLIS);

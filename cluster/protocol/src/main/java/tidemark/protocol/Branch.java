@@ -1,7 +1,12 @@
 package tidemark.protocol;
 
+import java.util.List;
 import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import tidemark.origin.Epochs;
+import tidemark.origin.Lineage;
+import tidemark.origin.LogMark;
 
 /**
  * The one log from which all that a cache holds has come. It belongs to the cache's thread.
@@ -10,26 +15,29 @@ import tidemark.origin.Epochs;
  * as its history instead, which stays the same from one leader to the next. What cannot be shown to
  * lie on the branch keeps its epoch's id, and so counts as another history's.
  */
-public final class Branch {
+public final class Branch implements Lineage {
   /** How many epochs a message names, so that it can be the first news of a new leader. */
   public static final int TOLD_EPOCHS = 3;
 
   private final UUID name;
+  private final UncheckedMarks unchecked;
   private volatile Epochs epochs;
 
   /** The highest timestamp that has been let in. Results and rows may be ahead of the log. */
   private long highestTs;
 
   /** The name must be no epoch's id, and no other branch's in this process. */
-  public Branch(UUID name, Epochs epochs, long ts) {
+  public Branch(UUID name, Epochs epochs, long ts, LongSupplier probeClock) {
     this.name = name;
-    this.epochs = epochs;
+    this.epochs = epochs.reaching(LogMark.NONE);
     highestTs = ts;
+    unchecked = new UncheckedMarks(probeClock);
+    learn(epochs);
   }
 
   /** That of a node which holds nothing. It lets nothing in. */
   public static Branch none() {
-    return new Branch(Floor.NO_HISTORY, Epochs.NONE, 0);
+    return new Branch(Floor.NO_HISTORY, Epochs.NONE, 0, () -> 0);
   }
 
   public UUID name() {
@@ -37,14 +45,34 @@ public final class Branch {
   }
 
   /** Any thread may ask. */
+  @Override
   public Epochs epochs() {
     return epochs;
+  }
+
+  public UncheckedMarks unchecked() {
+    return unchecked;
+  }
+
+  @Override
+  public List<LogMark> marks() {
+    return unchecked.all();
+  }
+
+  @Override
+  public void check(List<LogMark> marks, Consumer<Boolean> verdict) {
+    unchecked.ask(marks, verdict);
   }
 
   /** Goes on into the epochs of another node, if its log has all that has been let in here. */
   public void learn(Epochs told) {
     if (told.has(epochs.current(), highestTs)) {
-      epochs = epochs.continuedBy(told);
+      epochs = epochs.continuedBy(told).reaching(unchecked.newest());
+    }
+    LogMark mark = told.mark();
+    if (mark.ts() > unchecked.newest().ts() && admits(mark.epoch(), mark.ts())) {
+      unchecked.onNewest(mark);
+      epochs = epochs.reaching(mark);
     }
   }
 

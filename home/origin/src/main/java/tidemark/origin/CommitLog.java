@@ -50,6 +50,14 @@ public interface CommitLog {
     prove(reply);
   }
 
+  /** The log after this timestamp is kept, and its marks with it. */
+  long keptAfterTs();
+
+  /**
+   * Whether a mark that is not older than the kept log is none of its own. It may read the disk.
+   */
+  boolean lacks(LogMark mark);
+
   /**
    * Has the leader soon start an epoch that follows no other, so that all caches drop what they
    * hold. It is for when two logs have had the same one.

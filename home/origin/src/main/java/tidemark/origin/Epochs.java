@@ -12,8 +12,10 @@ import tidemark.core.ByteWriter;
  * <p>A database that starts on an earlier copy of its disk keeps its history's id and may use its
  * timestamps again, but it cannot go on in an earlier epoch. So an epoch and a timestamp together
  * name one point of one log, and all that led up to it.
+ *
+ * @param mark the furthest point that is known, which no resumed leader can reach either
  */
-public record Epochs(List<Epoch> list) {
+public record Epochs(List<Epoch> list, LogMark mark) {
   public static final Epochs NONE = new Epochs(List.of());
 
   /** The epoch of a node that has met none. */
@@ -30,6 +32,14 @@ public record Epochs(List<Epoch> list) {
    */
   public record Epoch(UUID id, long afterTs, long skippedThroughTs) {}
 
+  public Epochs(List<Epoch> list) {
+    this(list, LogMark.NONE);
+  }
+
+  public Epochs reaching(LogMark newest) {
+    return new Epochs(list, newest);
+  }
+
   public static Epochs startingWith(UUID id) {
     return NONE.then(id, 0);
   }
@@ -41,7 +51,7 @@ public record Epochs(List<Epoch> list) {
   public Epochs then(Epoch next) {
     List<Epoch> longer = new ArrayList<>(list);
     longer.add(next);
-    return new Epochs(List.copyOf(longer)).last(MAX_KEPT);
+    return new Epochs(List.copyOf(longer), mark).last(MAX_KEPT);
   }
 
   public UUID current() {
@@ -49,7 +59,9 @@ public record Epochs(List<Epoch> list) {
   }
 
   public Epochs last(int count) {
-    return list.size() <= count ? this : new Epochs(list.subList(list.size() - count, list.size()));
+    return list.size() <= count
+        ? this
+        : new Epochs(list.subList(list.size() - count, list.size()), mark);
   }
 
   /** Whether a timestamp of an epoch is a point of this log. It errs towards no. */
@@ -99,15 +111,26 @@ public record Epochs(List<Epoch> list) {
   public void writeTo(ByteWriter out) {
     out.list(list, (epoch, to) -> to.uuid(epoch.id).varLong(epoch.afterTs));
     list.forEach(epoch -> out.varLong(epoch.skippedThroughTs - epoch.afterTs));
+    int at = indexOf(mark.epoch());
+    out.varLong(at + 1L);
+    if (at >= 0) {
+      out.varLong(mark.ts()).int64(mark.checksum());
+    }
   }
 
-  /** What was skipped comes last, since a folder may have stored its epochs without it. */
+  /** What was skipped and the mark come last, since a folder may have stored its epochs without. */
   public static Epochs readFrom(ByteReader in) {
     List<Epoch> list = new ArrayList<>();
     for (Epoch bare : in.list(from -> new Epoch(from.uuid(), from.varLong(), 0))) {
       long skipped = in.remaining() == 0 ? 0 : in.varLong();
       list.add(new Epoch(bare.id, bare.afterTs, bare.afterTs + skipped));
     }
-    return new Epochs(List.copyOf(list));
+    int place = in.remaining() == 0 ? 0 : in.varInt();
+    if (place > list.size()) {
+      throw ByteReader.malformed();
+    }
+    return new Epochs(
+        List.copyOf(list),
+        place == 0 ? LogMark.NONE : new LogMark(list.get(place - 1).id, in.varLong(), in.int64()));
   }
 }

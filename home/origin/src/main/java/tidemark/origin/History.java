@@ -38,6 +38,10 @@ public record History(UUID id, List<Span> lost, Epochs epochs) {
     return new History(newId, Stream.concat(lost.stream(), skipped).toList()).losing(discarded);
   }
 
+  public History reaching(LogMark mark) {
+    return new History(id, lost, epochs.reaching(mark));
+  }
+
   public History losing(Span span) {
     return new History(id, Stream.concat(lost.stream(), Stream.of(span)).toList(), epochs);
   }

@@ -48,6 +48,7 @@ import tidemark.core.SqlException;
 import tidemark.origin.Database;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
+import tidemark.origin.LogMark;
 import tidemark.origin.Write;
 import tidemark.store.files.Backups;
 import tidemark.store.files.DataDirectory;
@@ -259,7 +260,8 @@ class ClusterIdentityTest {
       List<Epochs.Epoch> epochs = after.epochs().list();
       int earlier = before.epochs().list().size();
       assertEquals(
-          before, new History(after.id(), after.lost(), new Epochs(epochs.subList(0, earlier))));
+          before.reaching(LogMark.NONE),
+          new History(after.id(), after.lost(), new Epochs(epochs.subList(0, earlier))));
       assertTrue(epochs.get(earlier).afterTs() >= aloneTs);
     }
   }

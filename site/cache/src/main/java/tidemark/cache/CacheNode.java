@@ -89,7 +89,8 @@ public final class CacheNode implements Backend {
     this.feed = feed;
 
     this.placement = new Placement(scheduler, network.self());
-    this.neighbours = new Neighbours(scheduler, network, placement, feed::branch, random);
+    this.neighbours =
+        new Neighbours(scheduler, network, placement, feed::branch, feed::hasFreshProof, random);
     this.home = new HomeClient(scheduler, network, feed, placement::size, random);
     this.logWait = new LogWait(scheduler, feed);
     this.activity = new Activity(metrics);

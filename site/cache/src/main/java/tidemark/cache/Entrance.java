@@ -75,16 +75,26 @@ final class Entrance {
       sink.fail(Read.pinnedTooEarly());
       return null;
     }
-    // A pinned snapshot was fresh when the transaction's first read chose it.
     Floor floor =
         read.pinnedTs() != 0 && held != null
-            ? new Floor(held.history.id(), read.pinnedTs(), read.pinnedTs(), true)
+            ? pinnedFloor(held, read.pinnedTs(), arrivalNanos, floors)
             : floor(held, read.token(), read.maxStalenessNanos(), arrivalNanos, floors)
                 .atLeast(read.schemaTs());
     long deadlineNanos = arrivalNanos - waitedNanos + HomeClient.PATIENCE_NANOS;
     Demand demand = new Demand(read.call(), floor, read.pinnedTs(), deadlineNanos, sink);
     demand.mayHop = true;
     return demand;
+  }
+
+  /**
+   * A pinned snapshot was fresh when the transaction's first read chose it. But home may have
+   * answered that, and only a proof shows that this node's rows are from the same log.
+   */
+  private static Floor pinnedFloor(
+      Holdings held, long ts, long arrivalNanos, FreshnessFloors floors) {
+    UUID history = held.history.id();
+    long freshTs = floors.freshnessFloor(history, arrivalNanos, Read.MAX_STALENESS_NANOS);
+    return new Floor(history, ts, ts, freshTs != Feed.UNPROVED);
   }
 
   Floor floor(@Nullable Holdings held, long token, long maxStalenessNanos, long arrivalNanos) {

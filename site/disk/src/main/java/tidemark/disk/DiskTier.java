@@ -25,6 +25,8 @@ import tidemark.disk.blocks.Tree.Reach;
 import tidemark.log.Frame;
 import tidemark.log.LogPoint;
 import tidemark.origin.Epochs;
+import tidemark.origin.Lineage;
+import tidemark.origin.LogMark;
 import tidemark.origin.Slice;
 import tidemark.results.Frontier;
 import tidemark.results.LogView;
@@ -60,7 +62,7 @@ public final class DiskTier {
   private static final long MAX_REST_NANOS = 600 * Scheduler.SECONDS;
   private static final Report NOTHING = new Report(0, Spans.NONE, 0, 0, 0);
 
-  private record Joined(UUID history, Supplier<Epochs> epochs, LogView log) {}
+  private record Joined(UUID history, Lineage lineage, LogView log) {}
 
   private final Scheduler scheduler;
   private final DiskSettings settings;
@@ -146,8 +148,8 @@ public final class DiskTier {
   }
 
   /** The node has joined the log, and will pass on every frame once it is in this view. */
-  public void onJoin(UUID history, Supplier<Epochs> epochs, LogView log) {
-    joined = new Joined(history, epochs, log);
+  public void onJoin(UUID history, Lineage lineage, LogView log) {
+    joined = new Joined(history, lineage, log);
     detach();
     step();
   }
@@ -321,7 +323,7 @@ public final class DiskTier {
     }
     if (!attached) {
       if (!writing) {
-        attach(joined);
+        checkAndAttach(joined);
       }
     } else if (handedTs < queueAfterTs) {
       catchUp();
@@ -336,12 +338,36 @@ public final class DiskTier {
     }
   }
 
-  private void attach(Joined now) {
+  /** The rows may be from a run of home that has been undone since. */
+  private void checkAndAttach(Joined now) {
+    writing = true;
+    int startedIn = starts.get();
+    Consumer<Boolean> onVerdict =
+        isSound -> scheduler.execute(unlessStartedAfresh(startedIn, () -> attach(now, isSound)));
+    settings
+        .writer()
+        .execute(
+            () -> {
+              List<LogMark> marks = writer.marks();
+              if (marks.isEmpty()) {
+                onVerdict.accept(true);
+              } else {
+                scheduler.execute(
+                    unlessStartedAfresh(startedIn, () -> now.lineage.check(marks, onVerdict)));
+              }
+            });
+  }
+
+  private void attach(Joined now, boolean isSound) {
+    if (!isSound) {
+      LOG.warn("Discarding the rows on the disk: the log after them is no longer kept");
+      settings.writer().execute(writer::discard);
+    }
     Frontier frontier = now.log.frontier();
     queue.clear();
     queuedBytes = 0;
     queueAfterTs = frontier.ts();
-    Epochs epochs = now.epochs.get();
+    Epochs epochs = now.lineage.epochs();
     onWriter(
         () -> writer.attach(now.history, epochs, frontier.ts(), frontier.catalog()),
         done -> {
@@ -380,10 +406,12 @@ public final class DiskTier {
     if (flushes) {
       flushDueNanos = nowNanos + (promisedBytes > 0 ? FETCHED_FLUSH_NANOS : LOG_FLUSH_NANOS);
     }
-    UUID epoch = Objects.requireNonNull(joined).epochs.get().current();
+    Lineage lineage = Objects.requireNonNull(joined).lineage;
+    UUID epoch = lineage.epochs().current();
+    List<LogMark> marks = lineage.marks();
     onWriter(
         () -> {
-          writer.reach(epoch);
+          writer.reach(epoch, marks);
           return writer.run(jobs, flushes);
         },
         _ -> jobs.forEach(this::forget));

@@ -13,6 +13,7 @@ import tidemark.disk.Format.Contents;
 import tidemark.disk.blocks.DiskFile;
 import tidemark.disk.blocks.Store;
 import tidemark.origin.Epochs;
+import tidemark.origin.LogMark;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Table;
 
@@ -74,6 +75,12 @@ final class DiskWriter {
     }
   }
 
+  /** Those for which home must vouch before the rows are used. */
+  List<LogMark> marks() {
+    Contents found = keeper == null ? null : keeper.contents();
+    return found == null || found.coverage().ranges().isEmpty() ? List.of() : found.marks();
+  }
+
   /** Goes on with the rows that are there if the log can bring them to a timestamp. */
   Report attach(UUID joinedHistory, Epochs epochs, long ts, Catalog catalog) {
     if (closed) {
@@ -91,12 +98,15 @@ final class DiskWriter {
     }
     closeStore();
     disk.erase();
-    keeper = new RowKeeper(open().rows(), new Contents(epochs.current(), ts, catalog, Spans.NONE));
+    keeper =
+        new RowKeeper(
+            open().rows(), new Contents(epochs.current(), List.of(), ts, catalog, Spans.NONE));
     return publish();
   }
 
   private @Nullable String objection(Contents found, Epochs epochs, long ts) {
-    if (!epochs.has(found.epoch(), found.ts())) {
+    if (!epochs.has(found.epoch(), found.ts())
+        || !found.marks().stream().allMatch(mark -> epochs.has(mark.epoch(), mark.ts()))) {
       return "they are from another cluster or history, or the database has gone back";
     }
     return found.ts() > ts ? "they are ahead of the database" : exclusion(found);
@@ -115,10 +125,10 @@ final class DiskWriter {
     return null;
   }
 
-  /** The jobs that follow come from a log that has got as far as this epoch. */
-  void reach(UUID epoch) {
+  /** The jobs that follow come from a log that has got as far as this epoch and these marks. */
+  void reach(UUID epoch, List<LogMark> marks) {
     if (keeper != null) {
-      keeper.reach(epoch);
+      keeper.reach(epoch, marks);
     }
   }
 

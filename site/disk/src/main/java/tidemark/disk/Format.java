@@ -1,9 +1,11 @@
 package tidemark.disk;
 
+import java.util.List;
 import java.util.UUID;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
+import tidemark.origin.LogMark;
 import tidemark.sql.catalog.Catalog;
 
 /** The label that is saved with a cache's rows. */
@@ -12,7 +14,7 @@ final class Format {
   static final int VERSION = 5;
 
   /** Which rows a store holds, and as of which point of the log. */
-  record Contents(UUID epoch, long ts, Catalog catalog, Spans coverage) {}
+  record Contents(UUID epoch, List<LogMark> marks, long ts, Catalog catalog, Spans coverage) {}
 
   private Format() {}
 
@@ -23,6 +25,7 @@ final class Format {
         .int64(contents.catalog.version())
         .bytes(contents.catalog.encode())
         .list(contents.coverage.ranges(), KeyRange::writeTo)
+        .list(contents.marks, LogMark::writeTo)
         .toBytes();
   }
 
@@ -32,6 +35,8 @@ final class Format {
     long ts = in.int64();
     long catalogVersion = in.int64();
     Catalog catalog = Catalog.decode(in.bytes()).withVersion(catalogVersion);
-    return new Contents(epoch, ts, catalog, new Spans(in.list(KeyRange::readFrom)));
+    Spans coverage = new Spans(in.list(KeyRange::readFrom));
+    List<LogMark> marks = in.remaining() == 0 ? List.of() : in.list(LogMark::readFrom);
+    return new Contents(epoch, marks, ts, catalog, coverage);
   }
 }

@@ -20,6 +20,7 @@ import tidemark.log.RowChange;
 import tidemark.log.RowPatch;
 import tidemark.log.SchemaChange;
 import tidemark.log.Touch;
+import tidemark.origin.LogMark;
 import tidemark.origin.Slice;
 import tidemark.results.BulkRewrites;
 import tidemark.rows.Entries;
@@ -46,6 +47,7 @@ final class RowKeeper {
   private final Map<KeyRange, Long> awaited = new HashMap<>();
 
   private UUID epoch;
+  private List<LogMark> marks;
   private long ts;
   private Plans plans;
   private Spans coverage;
@@ -54,16 +56,18 @@ final class RowKeeper {
   RowKeeper(TreeWriter rows, Contents contents) {
     this.rows = rows;
     this.epoch = contents.epoch();
+    this.marks = contents.marks();
     this.ts = contents.ts();
     this.plans = new Plans(contents.catalog());
     this.coverage = contents.coverage();
   }
 
   Contents contents() {
-    return new Contents(epoch, ts, plans.catalog(), coverage);
+    return new Contents(epoch, marks, ts, plans.catalog(), coverage);
   }
 
-  void reach(UUID newEpoch) {
+  void reach(UUID newEpoch, List<LogMark> newMarks) {
+    marks = newMarks;
     epoch = newEpoch;
   }
 

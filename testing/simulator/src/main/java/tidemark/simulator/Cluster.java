@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Executor;
@@ -41,6 +42,9 @@ final class Cluster {
     MemoryStorage disk = new MemoryStorage();
     Consensus.@Nullable Member member;
     @Nullable FeedServer feed;
+
+    /** Of the next process's random numbers, if they are to repeat an earlier one's. */
+    @Nullable Long seed;
   }
 
   private record Backup(MemoryStorage storage, long ts) {}
@@ -183,11 +187,39 @@ final class Cluster {
     Backups.beginNewHistory(restored, ledger.closedTs());
     ledger.restoreTo(backup.ts);
     backup = null;
-    machines.values().forEach(machine -> machine.disk = restored);
+    startLogFrom(restored);
+    return true;
+  }
+
+  /**
+   * Restarts a lone replica, and gives the way back to that moment. Its disk, its clock and its
+   * random numbers are all the memory that it has then, so it will open the same epoch again.
+   */
+  Runnable snapshotMemory(Peer replica) {
+    endpoint(replica).node().kill();
+    MemoryStorage disk = consensus.backup();
+    long ts = ledger.closedTs();
+    long nanos = world.nowNanos();
+    long seed = random.nextLong();
+    Runnable resume =
+        () -> {
+          endpoint(replica).node().kill();
+          shiftClock(replica, (nanos - world.nowNanos()) / 1000);
+          ledger.undoAfter(ts);
+          startLogFrom(disk);
+          machine(replica).seed = seed;
+          start(replica);
+          machine(replica).seed = null;
+        };
+    resume.run();
+    return resume;
+  }
+
+  private void startLogFrom(MemoryStorage storage) {
+    machines.values().forEach(machine -> machine.disk = storage);
     consensus =
         new Consensus(
-            world, diary, scenario.replicas(), scenario.store(), restored, ledger::onFrame);
-    return true;
+            world, diary, scenario.replicas(), scenario.store(), storage, ledger::onFrame);
   }
 
   private DatabaseMachine machine(Peer replica) {
@@ -223,7 +255,7 @@ final class Cluster {
             workers,
             node::wallMicros,
             node::nowNanos,
-            world.newRandom());
+            machine.seed == null ? world.newRandom() : new SplittableRandom(machine.seed));
     Replica replica = new Replica(node.self().name(), environment, scenario.store(), metrics);
     machine.member = consensus.join(node, replica, machine.disk.copy());
     machine.feed = new FeedServer(node, node, replica, metrics, scenario.feed());

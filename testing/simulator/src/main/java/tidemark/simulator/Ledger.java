@@ -34,6 +34,7 @@ final class Ledger {
   private final TreeMap<Long, Long> commitTsByDurableNanos = new TreeMap<>();
   private final TreeMap<Long, Long> catalogVersions = new TreeMap<>(Map.of(0L, 0L));
   private final List<History.Span> lost = new ArrayList<>();
+  private final List<State> undone = new ArrayList<>();
   private @Nullable Transaction openBare;
   private long transactions;
   private long closedTs;
@@ -108,6 +109,19 @@ final class Ledger {
   /** The next frame will start a history from the data at this timestamp. */
   void restoreTo(long ts) {
     restoredToTs = ts;
+  }
+
+  /** The database has gone back without knowing it, and will use the later timestamps again. */
+  void undoAfter(long ts) {
+    closedTs = ts;
+    undone.addAll(states.tailMap(ts, false).values());
+    states.tailMap(ts, false).clear();
+    catalogVersions.tailMap(ts, false).clear();
+    commitTsByDurableNanos.values().removeIf(commitTs -> commitTs > ts);
+  }
+
+  List<State> undone() {
+    return undone;
   }
 
   boolean awaitsNewHistory() {

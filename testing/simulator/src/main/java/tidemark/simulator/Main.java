@@ -52,6 +52,9 @@ public final class Main implements Callable<Integer> {
       description = "Stall that mirror under more reads than PostgreSQL has room for.")
   boolean isFallingBack;
 
+  @Option(names = "--resumed", description = "Resume home from a snapshot of its memory.")
+  boolean isResumed;
+
   @Option(names = "--threads", description = "How many seeds run at a time.")
   int threads = Runtime.getRuntime().availableProcessors();
 
@@ -117,6 +120,9 @@ public final class Main implements Callable<Integer> {
   private Map<String, Long> run(long seed) {
     if (isFallingBack) {
       return FallingBack.run(seed);
+    }
+    if (isResumed) {
+      return Simulation.runResumed(seed);
     }
     if (isRouted) {
       return RoutedRun.run(seed);

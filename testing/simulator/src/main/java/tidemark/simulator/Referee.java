@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.origin.History;
@@ -97,7 +98,8 @@ final class Referee {
     ModelStatement statement = asked.statement();
     Promise.SCHEMA_IS_FRESH.require(
         statement.kind() == Kind.CATALOG
-            || ledger.between(asked.token, Long.MAX_VALUE).stream()
+            || Stream.concat(
+                    ledger.between(asked.token, Long.MAX_VALUE).stream(), ledger.undone().stream())
                 .anyMatch(
                     state ->
                         failure(() -> statement.columns().apply(state)) == null

@@ -49,6 +49,23 @@ record Scenario(
     return of(random, sites, oneOf(random, 30, 80), random.nextLong(3, 9) * SECONDS);
   }
 
+  Scenario withLoneReplica() {
+    return new Scenario(
+        1,
+        sites,
+        cache,
+        diskBytes,
+        feed,
+        home,
+        store,
+        readsPerSecond,
+        writesPerSecond,
+        definitionShare,
+        workerDelayNanos,
+        faultGapNanos,
+        durationNanos);
+  }
+
   /** Five far sites of this many nodes each, and three more at home. */
   static Scenario large(RandomGenerator random, int nodesPerSite) {
     List<Site> sites = new ArrayList<>(List.of(new Site(Links.HOME, 0, 3)));

@@ -68,6 +68,45 @@ public final class Simulation {
     return new Simulation(seed, random -> Scenario.large(random, nodesPerSite)).run();
   }
 
+  /** Runs a small cluster through a {@link Resumption}, with no other fault. */
+  public static Map<String, Long> runResumed(long seed) {
+    return new Simulation(seed, random -> Scenario.small(random).withLoneReplica()).runResumed();
+  }
+
+  private Map<String, Long> runResumed() {
+    application.setUp().forEach(this::define);
+    serveClients(SECONDS);
+    new Resumption(world, cluster, diary).strike(() -> serveClients(3 * SECONDS));
+    serveClients(2 * SECONDS);
+    world.runFor(RECOVERY_NANOS);
+    checkService();
+    for (Peer cache : cluster.caches()) {
+      for (ModelStatement query : application.readEverything()) {
+        read(cluster.endpoint(cache), query, ledger.closedTs(), _ -> {});
+      }
+      await();
+    }
+    cluster.metrics().counters().forEach(diary::count);
+    return diary.counts();
+  }
+
+  private void serveClients(long nanos) {
+    Clients clients = new Clients(context, scenario, cluster, application);
+    clients.start();
+    world.runFor(nanos);
+    clients.stop();
+    // A client that has been answered may still read its write back.
+    do {
+      awaitClients();
+      world.runFor(2 * SECONDS);
+    } while (!deadlines.allAnswered());
+  }
+
+  private void awaitClients() {
+    Promise.ANSWER_IN_TIME.require(
+        world.runUntil(deadlines::allAnswered, BACKLOG_NANOS), () -> "home never finishes a write");
+  }
+
   private Map<String, Long> run() {
     Faults faults = new Faults(world, scenario, cluster, diary);
     Clients clients = new Clients(context, scenario, cluster, application);
@@ -84,8 +123,7 @@ public final class Simulation {
       Promise.SERVICE_RETURNS.require(
           cluster.endpoint(cache).backend().isReady(), () -> cache.name() + " is not ready");
     }
-    Promise.ANSWER_IN_TIME.require(
-        world.runUntil(deadlines::allAnswered, BACKLOG_NANOS), () -> "home never finishes a write");
+    awaitClients();
     checkService();
     checkWritesWithoutCaches();
     diary.count("events", world.eventCount());

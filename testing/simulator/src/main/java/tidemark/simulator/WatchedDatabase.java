@@ -13,6 +13,7 @@ import tidemark.log.Frame;
 import tidemark.origin.Database;
 import tidemark.origin.History;
 import tidemark.origin.Layout;
+import tidemark.origin.LogMark;
 import tidemark.origin.Slice;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
@@ -69,6 +70,16 @@ record WatchedDatabase(Database replica, SimNode node, Consumer<UUID> onRunning)
   @Override
   public long closedTs() {
     return replica.closedTs();
+  }
+
+  @Override
+  public long keptAfterTs() {
+    return replica.keptAfterTs();
+  }
+
+  @Override
+  public boolean lacks(LogMark mark) {
+    return replica.lacks(mark);
   }
 
   @Override

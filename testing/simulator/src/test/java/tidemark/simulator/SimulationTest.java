@@ -83,6 +83,12 @@ class SimulationTest {
     assertEquals(Sealing.run(1), Sealing.run(1));
   }
 
+  @ParameterizedTest
+  @MethodSource("someSeeds")
+  void noCacheKeepsWhatAResumedHomeHasUndone(long seed) {
+    assertTrue(Simulation.runResumed(seed).get("reads from node") > 0);
+  }
+
   static LongStream someSeeds() {
     return LongStream.rangeClosed(1, 15);
   }

@@ -26,6 +26,7 @@ import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.origin.Database;
 import tidemark.origin.History;
+import tidemark.origin.LogMark;
 import tidemark.results.Fill;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
@@ -199,7 +200,7 @@ final class Home implements AutoCloseable {
   }
 
   History history() {
-    return ask((database, reply) -> reply.succeed(database.history()));
+    return ask((database, reply) -> reply.succeed(database.history().reaching(LogMark.NONE)));
   }
 
   Catalog catalog() {

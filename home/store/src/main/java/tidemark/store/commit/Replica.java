@@ -20,6 +20,7 @@ import tidemark.log.Frame;
 import tidemark.origin.Database;
 import tidemark.origin.History;
 import tidemark.origin.Layout;
+import tidemark.origin.LogMark;
 import tidemark.origin.Slice;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
@@ -298,6 +299,16 @@ public final class Replica implements Database {
   @Override
   public void prove(Reply<Long> reply) {
     prove(/* isUrgent= */ true, reply);
+  }
+
+  @Override
+  public long keptAfterTs() {
+    return view == null ? 0 : view.progress().logStartTs();
+  }
+
+  @Override
+  public boolean lacks(LogMark mark) {
+    return view != null && KeptLog.lacks(view, mark);
   }
 
   @Override

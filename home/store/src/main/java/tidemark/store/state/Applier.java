@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
+import tidemark.origin.LogMark;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plans;
 import tidemark.store.rows.Progress;
@@ -34,6 +35,9 @@ public final class Applier {
   private @Nullable History history;
   private Plans plans;
 
+  /** The last batch's, or the start of the epoch if that has none yet. */
+  private LogMark mark;
+
   public Applier(Storage storage, Executor folder, StoreLimits limits) {
     this.storage = storage;
     this.runs = new StagedRuns(storage, folder);
@@ -42,6 +46,9 @@ public final class Applier {
     try {
       progress = Meta.progress(stored);
       history = Meta.history(stored);
+      LogMark last = Meta.mark(stored);
+      // An earlier release may have run on this folder since.
+      mark = last.ts() == progress.closedTs() ? last : LogMark.NONE;
       restoredAboveTs = Meta.restoredAboveTs(stored);
       plans = new Plans(Meta.catalog(stored));
       keptLog.recover(stored, progress);
@@ -71,7 +78,8 @@ public final class Applier {
   }
 
   public View view() {
-    return new View(storage.snapshot(), progress, history, plans, runs.committed());
+    History marked = history == null ? null : history.reaching(mark);
+    return new View(storage.snapshot(), progress, marked, plans, runs.committed());
   }
 
   public long closedTs() {
@@ -135,6 +143,8 @@ public final class Applier {
         }
       }
       Meta.put(edits, history);
+      mark = new LogMark(opening.historyId(), ts, 0);
+      Meta.put(edits, mark);
       runs.abandonAll(edits);
       progress =
           new Progress(
@@ -166,6 +176,7 @@ public final class Applier {
         if (mirrored.newHistory() != null) {
           history = new History(mirrored.newHistory(), List.of());
           Meta.put(edits, history);
+          mark = new LogMark(mirrored.newHistory(), progress.closedTs(), 0);
         }
       }
       runs.retireFolded(edits);
@@ -182,6 +193,8 @@ public final class Applier {
         Layouts.store(edits, key, in.bytes());
       }
       batch.sequences().forEach(mark -> Meta.put(edits, mark));
+      mark = Checksums.after(mark, batch);
+      Meta.put(edits, mark);
       long logBytes = progress.logBytes() + batch.frame().encoded().length;
       progress =
           new Progress(
@@ -189,7 +202,7 @@ public final class Applier {
               batch.tenure(),
               closedTs,
               Math.max(progress.lastCommitTs(), batch.lastCommitTs()),
-              keptLog.append(edits, batch, logBytes, progress.logStartTs()),
+              keptLog.append(edits, batch, mark, logBytes, progress.logStartTs()),
               logBytes,
               lastRunId,
               runs.committedIds());

@@ -6,6 +6,7 @@ import java.util.List;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.log.Frame;
+import tidemark.origin.LogMark;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Progress;
 import tidemark.store.rows.Storage;
@@ -52,7 +53,7 @@ public final class KeptLog {
   }
 
   /** Stores a batch's frame and outcomes, and gives the timestamp after which frames are kept. */
-  long append(Storage.Edits edits, LogEntry.Batch batch, long logBytes, long startTs) {
+  long append(Storage.Edits edits, LogEntry.Batch batch, LogMark end, long logBytes, long startTs) {
     Frame frame = batch.frame();
     if (frame.closedTs() == frame.afterTs()) {
       return startTs;
@@ -60,8 +61,9 @@ public final class KeptLog {
     byte[] key = StorageKeys.ofNumber(frame.closedTs());
     ByteWriter value = new ByteWriter(frame.encoded().length + 64).int64(logBytes);
     frame.writeTo(value);
-    if (batch.mirrored() != null) {
-      value.int64(batch.micros());
+    value.int64(batch.micros());
+    if (!end.isNone()) {
+      value.int64(end.checksum());
     }
     edits.put(Space.FRAMES, key, value.toBytes());
     if (batch.outcomes().length > 0) {
@@ -100,6 +102,26 @@ public final class KeptLog {
       }
     }
     return frames;
+  }
+
+  /** Whether the log is kept at a mark's timestamp, and has no batch that ends so. */
+  public static boolean lacks(View view, LogMark mark) {
+    // The start of an epoch is no batch's end, and has its random id to show for it.
+    if (mark.checksum() == 0 || mark.ts() < view.progress().logStartTs()) {
+      return false;
+    }
+    byte[] stored = view.stored().get(Space.FRAMES, StorageKeys.ofNumber(mark.ts()));
+    if (stored == null) {
+      return mark.ts() > view.progress().logStartTs();
+    }
+    ByteReader in = new ByteReader(stored);
+    in.int64();
+    Frame.readFrom(in);
+    if (in.remaining() < 2 * Long.BYTES) {
+      return false;
+    }
+    in.int64();
+    return in.int64() != mark.checksum();
   }
 
   /** The outcomes of every write that has not expired, and some more. */

@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.origin.History;
+import tidemark.origin.LogMark;
 import tidemark.sql.catalog.Catalog;
 import tidemark.store.rows.Progress;
 import tidemark.store.rows.Storage;
@@ -15,6 +16,7 @@ import tidemark.store.rows.StorageKeys;
 public final class Meta {
   private static final byte[] PROGRESS = {'p'};
   private static final byte[] HISTORY = {'h'};
+  private static final byte[] MARK = {'m'};
   private static final byte[] CATALOG = {'c'};
   private static final byte[] RESTORED_ABOVE = {'r'};
   private static final byte[] UPSTREAM_POSITION = {'u'};
@@ -40,6 +42,17 @@ public final class Meta {
     ByteWriter out = new ByteWriter();
     history.writeTo(out);
     edits.put(Space.META, HISTORY, out.toBytes());
+  }
+
+  static LogMark mark(Storage.Snapshot stored) {
+    byte[] bytes = stored.get(Space.META, MARK);
+    return bytes == null ? LogMark.NONE : LogMark.readFrom(new ByteReader(bytes));
+  }
+
+  static void put(Storage.Edits edits, LogMark mark) {
+    ByteWriter out = new ByteWriter();
+    mark.writeTo(out);
+    edits.put(Space.META, MARK, out.toBytes());
   }
 
   static Catalog catalog(Storage.Snapshot stored) {

@@ -100,7 +100,7 @@ public final class Holdings {
     this.warmth = new Warmth(parts);
     this.gossip = new PlanGossip(parts, history, plan);
     if (parts.disk() != null) {
-      parts.disk().onJoin(history.id(), branch::epochs, log);
+      parts.disk().onJoin(history.id(), branch, log);
     }
     if (settings.holdRows()) {
       parts.scheduler().schedule(0, this::upkeep);

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -77,6 +78,7 @@ public final class Neighbours implements Network.Receiver {
   private final Network network;
   private final Placement placement;
   private final Supplier<Branch> branch;
+  private final BooleanSupplier hasFreshProof;
   private final Map<Integer, Handler> handlers = new HashMap<>();
   private final PendingRequests<Request<?>> pending;
 
@@ -88,8 +90,10 @@ public final class Neighbours implements Network.Receiver {
       Network network,
       Placement placement,
       Supplier<Branch> branch,
+      BooleanSupplier hasFreshProof,
       RandomGenerator random) {
     this.branch = branch;
+    this.hasFreshProof = hasFreshProof;
     this.scheduler = scheduler;
     this.network = network;
     this.placement = placement;
@@ -133,6 +137,17 @@ public final class Neighbours implements Network.Receiver {
     long id = in.int64();
     branch.get().learn(Epochs.readFrom(in));
     Handler handler = handlers.get(kind);
+    if (handler != null
+        && (kind == code(Ask.READ) || kind == code(Ask.ROWS))
+        && !hasFreshProof.getAsBoolean()) {
+      // What it holds may have been undone meanwhile, and only its next proof will show that.
+      send(
+          from,
+          ERROR,
+          id,
+          new SqlException(NO_ANSWER, "this node has not heard from home")::writeTo);
+      return;
+    }
     if (handler != null) {
       answer(from, id, handler, in);
       return;

@@ -39,6 +39,6 @@ class NeighboursTest {
 
   private Neighbours neighboursOf(SimNode node) {
     return new Neighbours(
-        node, node, new Placement(node, node.self()), Branch::none, world.newRandom());
+        node, node, new Placement(node, node.self()), Branch::none, () -> true, world.newRandom());
   }
 }
