@@ -67,12 +67,16 @@ final class AddressWatch implements AutoCloseable {
   void recordSeat() {
     Link link = last;
     Host host = link == null ? null : url.succession().hostOf(link.primary()).orElse(null);
-    if (link == null || host == null || seated.equals(link.primary() + host)) {
+    if (link == null || host == null) {
       return;
     }
     try {
-      Seat.record(link, host);
-      seated = link.primary() + host;
+      boolean isCurrent =
+          seated.equals(link.primary() + host) && Seat.read(link).server().equals(link.primary());
+      if (!isCurrent && Seat.hasPlace(link)) {
+        Seat.record(link, host, url.succession().adoptionAt(host));
+        seated = link.primary() + host;
+      }
     } catch (SQLException e) {
       LOG.debug("Cannot record that {} is the primary", host, e);
     }

@@ -466,9 +466,24 @@ public final class PrimaryChoice {
             > 1;
   }
 
-  void onPrimary(Host host, Primary found) {
+  /** That of a host which is in use, or 0. */
+  synchronized long adoptionAt(Host host) {
+    return isIncumbent(host) ? reign(host).adoption : 0;
+  }
+
+  /**
+   * A publication that is made anew has lost its {@link Seat}, until a home node writes it back.
+   */
+  private Primary withKnownAdoption(Host host, Primary seen) {
+    Reign own = seen.reign;
+    Reign reign = new Reign(own.system, own.timeline, Math.max(own.adoption, adoptionAt(host)));
+    return new Primary(seen.server, reign, seen.hasSlot, seen.usedAt, seen.isUsedRun);
+  }
+
+  void onPrimary(Host host, Primary seen) {
     change(
         () -> {
+          Primary found = withKnownAdoption(host, seen);
           if (isStarting) {
             firstLooks.put(host, found);
           } else {

@@ -1,6 +1,7 @@
 package tidemark.postgres.connect;
 
 import java.sql.SQLException;
+import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -45,9 +46,17 @@ public record Seat(String host, long timeline, String server, long adoption) {
         : NONE;
   }
 
-  /** Notes that home uses a primary, which it has reached at this host. */
-  static void record(Link primary, Host host) throws SQLException {
-    write(primary, host, 0);
+  static Seat read(Link link) throws SQLException {
+    return link.one("SELECT (" + COMMENT + ")", row -> parse(row.getString(1)));
+  }
+
+  /**
+   * Notes that home uses a primary, which it has reached at this host.
+   *
+   * @param adoption the one that is known for the host, which a new publication would lack
+   */
+  static void record(Link primary, Host host, long adoption) throws SQLException {
+    write(primary, host, old -> Math.max(old, adoption));
   }
 
   /**
@@ -55,20 +64,20 @@ public record Seat(String host, long timeline, String server, long adoption) {
    * that it has never heard of.
    */
   public static void adopt(Link primary, Host host) throws SQLException {
-    write(
-        primary,
-        host,
-        primary.one("SELECT (1000 * extract(epoch FROM now()))::int8", row -> row.getLong(1)));
+    long nowMillis =
+        primary.one("SELECT (1000 * extract(epoch FROM now()))::int8", row -> row.getLong(1));
+    write(primary, host, old -> Math.max(old + 1, nowMillis));
   }
 
-  private static void write(Link primary, Host host, long adoptedMillis) throws SQLException {
+  private static void write(Link primary, Host host, LongUnaryOperator adoption)
+      throws SQLException {
     long timeline = primary.one("SELECT " + TIMELINE, row -> row.getLong(1));
+    String server = primary.serverStart();
     String ending = "ROLLBACK";
     try {
       primary.execute(BEGIN);
-      Seat old = primary.one("SELECT (" + COMMENT + ")", row -> parse(row.getString(1)));
-      long adoption = adoptedMillis == 0 ? old.adoption : Math.max(old.adoption + 1, adoptedMillis);
-      Seat seat = new Seat(host.toString(), timeline, primary.serverStart(), adoption);
+      Seat old = read(primary);
+      Seat seat = new Seat(host.toString(), timeline, server, adoption.applyAsLong(old.adoption));
       if (!seat.equals(old)) {
         primary.execute("COMMENT ON PUBLICATION tidemark IS " + Link.literal(seat.text()));
       }
@@ -76,6 +85,11 @@ public record Seat(String host, long timeline, String server, long adoption) {
     } finally {
       primary.execute(ending);
     }
+  }
+
+  /** Whether there is a publication to keep it in. Trying would leave an error in the log. */
+  static boolean hasPlace(Link link) throws SQLException {
+    return link.one("SELECT EXISTS (" + COMMENT + ")", row -> row.getBoolean(1));
   }
 
   private String text() {

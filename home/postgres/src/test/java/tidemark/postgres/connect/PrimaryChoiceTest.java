@@ -121,6 +121,16 @@ class PrimaryChoiceTest {
   }
 
   @Test
+  void anAdoptionOutlastsItsPublication() {
+    see(A, "a", 1, 1);
+    see(B, "b", 1, 2);
+    seeAdopted(A, "a", 1, 100);
+    seeWithSlot(A, "a", 1, 1);
+    assertUsed(A);
+    assertEquals(100, choice.adoptionAt(A));
+  }
+
+  @Test
   void anAdoptionDecidesBetweenTwins() throws IOException {
     restartAndSeeACopyFirst(1);
     seeAdopted(B, "b", 1, 100);
