@@ -34,6 +34,7 @@ import tidemark.store.commit.Replica;
 import tidemark.store.files.Backups;
 import tidemark.store.files.DataDirectory;
 import tidemark.store.raft.Backup;
+import tidemark.store.raft.ClockLeap;
 import tidemark.store.raft.RaftNode;
 import tidemark.store.raft.Seeds;
 import tidemark.store.raft.StoreSettings;
@@ -249,8 +250,16 @@ public final class DiskDatabase implements AutoCloseable {
       standAside(divergence);
       return;
     }
+    // A mirror gets every commit again, and a lone replica has nobody to ask.
+    boolean hasPromises = settings.upstream() == null && settings.members().size() > 1;
+    ClockLeap leap = new ClockLeap(scheduler);
     RaftNode started =
-        RaftNode.start(settings, directory, replica, name -> unreachable.contains(name));
+        RaftNode.start(
+            settings,
+            directory,
+            replica,
+            name -> unreachable.contains(name),
+            () -> hasPromises && leap.hasHappened());
     isFromSeed = started.isFromSeed();
     node = started;
   }

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +54,7 @@ public final class DiskCluster implements AutoCloseable, Scheduler {
   public final Map<String, DiskDatabase> running = new TreeMap<>();
   final List<StoreSettings.Member> members = new ArrayList<>();
   final Map<String, Upstream> upstreams = new HashMap<>();
+  final Map<String, Long> clockErrorsMicros = new ConcurrentHashMap<>();
   StoreLimits limits = StoreLimits.DEFAULT;
   StoreSettings.Tls tls;
   InetAddress bind = InetAddress.getLoopbackAddress();
@@ -83,7 +85,35 @@ public final class DiskCluster implements AutoCloseable, Scheduler {
     running.put(
         name,
         DiskDatabase.open(
-            settings, this, watchingCommits(name), limits, () -> usableBytes.applyAsLong(name)));
+            settings,
+            withOwnWallClock(name),
+            watchingCommits(name),
+            limits,
+            () -> usableBytes.applyAsLong(name)));
+  }
+
+  private Scheduler withOwnWallClock(String name) {
+    return new Scheduler() {
+      @Override
+      public long nowNanos() {
+        return DiskCluster.this.nowNanos();
+      }
+
+      @Override
+      public long wallMicros() {
+        return DiskCluster.this.wallMicros() + clockErrorsMicros.getOrDefault(name, 0L);
+      }
+
+      @Override
+      public void schedule(long delayNanos, Runnable task) {
+        DiskCluster.this.schedule(delayNanos, task);
+      }
+
+      @Override
+      public void execute(Runnable task) {
+        DiskCluster.this.execute(task);
+      }
+    };
   }
 
   private Metrics watchingCommits(String replica) {

@@ -267,6 +267,25 @@ class ReplicationTest {
   }
 
   @Test
+  void aFollowerThatMayHaveBeenResumedDoesNotVoteUntilItHasHeardFromAll() throws IOException {
+    String leader = cluster.leader();
+    String resumed = cluster.follower();
+    long label = cluster.run("INSERT INTO t VALUES (1, 'confirmed')");
+    // The leader dies with no word, just as the follower's machine wakes.
+    cluster
+        .running
+        .values()
+        .forEach(replica -> replica.setUnreachable(Set.copyOf(cluster.running.keySet())));
+    cluster.stop(leader);
+    cluster.clockErrorsMicros.put(resumed, 60_000_000L);
+    cluster.running.values().forEach(replica -> replica.setUnreachable(Set.of()));
+    assertNoLeaderFor(4 * Scheduler.SECONDS);
+    cluster.start(leader);
+    assertEquals("confirmed", cluster.select(resumed, label, "SELECT pad FROM t"));
+    cluster.run("INSERT INTO t VALUES (2, 'later')");
+  }
+
+  @Test
   void aRestoreStartsANewHistoryAndLosesTheTokensInBetween() throws IOException {
 
     long kept = cluster.run("INSERT INTO t VALUES (1, 'kept')");

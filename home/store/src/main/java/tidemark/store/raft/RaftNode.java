@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.grpc.GrpcConfigKeys;
@@ -94,13 +95,19 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private final LogSegments segments;
   private final Listening listening;
   private final VoteFile vote;
+  private final BooleanSupplier mayHaveForgotten;
   private long handOverDueNanos = System.nanoTime();
   private int unrecordedChecks;
 
   private RaftNode(
-      StoreSettings settings, DataDirectory directory, Replica replica, Predicate<String> isCutOff)
+      StoreSettings settings,
+      DataDirectory directory,
+      Replica replica,
+      Predicate<String> isCutOff,
+      BooleanSupplier mayHaveForgotten)
       throws IOException {
     ClusterIdentity identity = Seeds.prepare(directory, settings.names());
+    this.mayHaveForgotten = mayHaveForgotten;
     listening = replica.listening();
     segments = new LogSegments(directory.log());
     vote = new VoteFile(directory);
@@ -126,7 +133,10 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
             settings,
             new ReplicaFilter(
                 isCutOff,
-                (sender, message) -> machine.failure() == null && recovery.admits(sender, message),
+                (sender, message) ->
+                    machine.failure() == null
+                        && !mayHaveForgotten.getAsBoolean()
+                        && recovery.admits(sender, message),
                 machine::appliedIndex),
             RollCall.service(settings.self(), this::answer));
     server =
@@ -148,12 +158,22 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     abdicator = Thread.ofPlatform().name("db-abdication").daemon().unstarted(abdication);
   }
 
+  /**
+   * Starts a run.
+   *
+   * @param mayHaveForgotten whether its memory may have been set back, votes and acknowledgements
+   *     and all. It then fails, and its next run recovers as after a crash.
+   */
   public static RaftNode start(
-      StoreSettings settings, DataDirectory directory, Replica replica, Predicate<String> isCutOff)
+      StoreSettings settings,
+      DataDirectory directory,
+      Replica replica,
+      Predicate<String> isCutOff,
+      BooleanSupplier mayHaveForgotten)
       throws IOException {
     // Or else a port that is taken would end the process, with no word to the caller.
     ExitUtils.disableSystemExit();
-    RaftNode node = new RaftNode(settings, directory, replica, isCutOff);
+    RaftNode node = new RaftNode(settings, directory, replica, isCutOff, mayHaveForgotten);
     try {
       node.server.start();
       // Only now, with the folder and the port its own, is it sure that its last run has ended.
@@ -293,7 +313,14 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     return rollCall.ask(question);
   }
 
+  private void requireOwnMemory() throws IOException {
+    if (mayHaveForgotten.getAsBoolean()) {
+      throw new IOException("its clock has leapt, so it may have been resumed from a snapshot");
+    }
+  }
+
   private Question.Answer answer(Question question) throws IOException {
+    requireOwnMemory();
     if (question.purpose() == Purpose.SNAPSHOT) {
       isNewSnapshotWanted.set(true);
     }
@@ -346,6 +373,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
 
   /** Throws if the node has failed. Takes a snapshot, and so shortens the log, when one is due. */
   public void maintain() throws IOException {
+    requireOwnMemory();
     Throwable failure = rollCallFailure != null ? rollCallFailure : machine.failure();
     if (failure != null) {
       throw new IOException(failure.getMessage(), failure);
@@ -492,7 +520,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
       abdicator.interrupt();
       endRollCall();
       server.close();
-      if (machine.failure() == null) {
+      if (machine.failure() == null && !mayHaveForgotten.getAsBoolean()) {
         recovery.witness();
         recovery.leave();
       } else if (machine.hasRefusedSnapshot()) {
