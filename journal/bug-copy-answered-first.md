@@ -22,3 +22,5 @@ replace one that is down, since that is how a disk that has moved to another mac
 `SuccessionTest.norDoesOneWhosePrimaryAnswersOnlyAfterTheFirstLooks` is expected to fail.
 
 **Tests.** `SuccessionTest.norDoesOneThatAnswersFirstAsHomeStarts` and `ifHomeKnowsNeitherItUsesNoneUntilOneIsAStandby`. The tester's cases pass.
+
+**Later.** A copy now takes over only when [an operator adopts it](adopting-a-primary.md).

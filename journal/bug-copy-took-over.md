@@ -23,3 +23,5 @@ A home node that starts also learns the others' `TIMELINES` in the roll call. So
 **What has no fix.** A copy of the whole disk, slot and all, that starts while the primary is down is byte for byte a disk that has moved.
 
 **Tests.** `SuccessionTest`, and `FormerPrimaryTest.staysInUseThroughARestartBesideACopyThatWasStartedAsAPrimary`. One test of a moving disk had both hosts run at once and then expected the second to be used, which is this bug. It now has them run in turn.
+
+**Later.** A copy now takes over only when [an operator adopts it](adopting-a-primary.md).

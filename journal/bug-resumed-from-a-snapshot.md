@@ -51,3 +51,11 @@ A resumed node has the very memory, disk and clocks that it would have after a p
 - Take a commit that only the leader and one follower hold. The follower is resumed from before it, and the leader dies. The two that are left have the same state, and get the same messages, as if that follower had been paused
   and the commit never made. They must elect a leader then, or the database would not survive the loss of one node. A cache that has seen the commit stops them afterwards.
 - A resumed cache is [one that was paused with its clocks stopped](paused-clocks.md#what-cannot-be-had).
+
+## Later
+
+[Marks](marks-of-batches.md) have replaced the receipts, and the expected failure passes.
+
+The follower has a fix as far as its clock tells. A replica of the built-in database whose wall clock gains 5 s on its elapsed time now acts as after a crash: it refuses every Raft message and roll call at once, leaves no pass, and takes part again only when it has heard from all the others.
+`ReplicationTest.aFollowerThatMayHaveBeenResumedDoesNotVoteUntilItHasHeardFromAll` elected a leader before. The cost is that a clock which is set forward counts as a crash, so with another replica down the database waits for that one.
+Treating every long pause so would cover a hypervisor that moves both clocks on, but then a paused follower and a dead leader would stop the database, and we did not do it. With its clocks stopped, the argument above stands.
