@@ -19,6 +19,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [The time of a seal, and whether a mirror needs Raft](time-of-a-seal.md)
 - [Keeping the application's migrations working](doing-no-harm.md)
 - [Failovers, restores and the tokens that cross them](failover-and-restore.md)
+- [Adopting a primary: what tells a copy of its disk from the real one](adopting-a-primary.md)
 - [Large transactions in PostgreSQL](large-transactions.md)
 - [Drafting a large transaction before its commit](drafts.md)
 - [Comparing the mirror with PostgreSQL](compare-and-repair.md)
@@ -127,6 +128,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Every bug, by its title](bugs.md)
 - [What the fixes of wrong answers and lost writes cost](cost-of-the-fixes.md)
 - [Epochs: proving that a cache's position is a point of the log](epochs.md)
+- [Marks: telling the two logs of a resumed home apart](marks-of-batches.md)
 - [A read that is passed through has no label](labels-of-passed-reads.md)
 - [Random pipelines, judged by PostgreSQL's rows](generated-outcomes.md)
 
