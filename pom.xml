@@ -19,16 +19,17 @@
     <module>engine/sql</module>
     <module>engine/log</module>
     <module>engine/results</module>
+    <module>engine/origin</module>
     <module>cluster/net</module>
     <module>cluster/protocol</module>
     <module>cluster/transport</module>
     <module>cluster/feed</module>
     <module>cluster/passthrough</module>
-    <module>home/origin</module>
     <module>home/server</module>
     <module>home/store</module>
     <module>home/postgres</module>
-    <module>home/pool</module>
+    <module>home/mirror</module>
+    <module>home/gateway</module>
     <module>site/rows</module>
     <module>site/disk</module>
     <module>site/cache</module>

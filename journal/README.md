@@ -30,6 +30,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Collations](collations.md)
 - [Whose rules of time zones](time-zones.md)
 - [Passing statements through to PostgreSQL](pass-through.md)
+- [The gateway's layout](gateway-layout.md)
 - [Keeping transactions in the site](transactions-in-the-site.md)
 - [One connection for both kinds of database](one-connection.md)
 - [Judging a transaction by the catalog](judging-by-the-catalog.md)

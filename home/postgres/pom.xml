@@ -10,14 +10,10 @@
   </parent>
   <artifactId>tidemark-postgres</artifactId>
 
-  <properties>
-    <forkCount>${slowTestForks}</forkCount>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>tidemark</groupId>
-      <artifactId>tidemark-store</artifactId>
+      <artifactId>tidemark-sql</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

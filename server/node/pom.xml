@@ -17,12 +17,12 @@
   <dependencies>
     <dependency>
       <groupId>tidemark</groupId>
-      <artifactId>tidemark-postgres</artifactId>
+      <artifactId>tidemark-mirror</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>tidemark</groupId>
-      <artifactId>tidemark-pool</artifactId>
+      <artifactId>tidemark-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

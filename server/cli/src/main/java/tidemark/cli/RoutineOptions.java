@@ -7,9 +7,9 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import picocli.CommandLine.Option;
-import tidemark.pool.effects.CatalogGraph;
-import tidemark.pool.effects.Code;
-import tidemark.pool.effects.Lookout;
+import tidemark.gateway.effects.CatalogGraph;
+import tidemark.gateway.effects.Code;
+import tidemark.gateway.effects.Lookout;
 import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -58,10 +58,10 @@ final class RoutineOptions {
   }
 
   private static Stream<String> describeEveryones(CatalogGraph graph) {
-    if (graph.reachOf(Code.of()).mayHideState()) {
+    if (graph.consequencesOf(Code.of()).mayHideState()) {
       return Stream.of("an operator, a cast or a domain runs such code, which pins every session");
     }
-    return graph.reachOf(CatalogGraph.onLogin()).mayHideState()
+    return graph.consequencesOf(CatalogGraph.onLogin()).mayHideState()
         ? Stream.of("a login trigger runs such code, which pins every session")
         : Stream.of();
   }

@@ -15,6 +15,8 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.feed.FeedServer;
 import tidemark.frontend.gateway.Gateway;
+import tidemark.gateway.GatewayServer;
+import tidemark.gateway.lending.PoolSettings;
 import tidemark.home.HomeLimits;
 import tidemark.home.HomeServer;
 import tidemark.net.Peer;
@@ -23,8 +25,6 @@ import tidemark.node.status.RosterFile;
 import tidemark.origin.Backend;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
-import tidemark.pool.PoolServer;
-import tidemark.pool.PoolSettings;
 import tidemark.postgres.admin.StandbySlot;
 import tidemark.postgres.catalog.Survey;
 import tidemark.postgres.connect.HostWatch;
@@ -165,7 +165,7 @@ public final class ReplicaRole {
     private final DiskDatabase store;
     private final FeedServer feed;
     private final Backend backend;
-    private final @Nullable PoolServer pool;
+    private final @Nullable GatewayServer pool;
     private final RosterFile roster;
     private final Listing listing;
 
@@ -192,7 +192,7 @@ public final class ReplicaRole {
       pool =
           postgres == null
               ? null
-              : new PoolServer(
+              : new GatewayServer(
                   wiring.network()::on,
                   postgres.url(),
                   new MirrorTimeline(

@@ -13,8 +13,8 @@ import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.DurableFiles;
 import tidemark.origin.Testimony;
-import tidemark.store.files.DataDirectory;
 
 /**
  * Keeps a cache's {@link Testimony} across its restarts. One that is lost only makes a poorer
@@ -70,7 +70,7 @@ final class TestimonyFile {
     }
     String fields = newest.history() + " " + newest.epoch() + " " + newest.ts();
     try {
-      DataDirectory.replace(file, fields + " " + checksum(fields) + "\n");
+      DurableFiles.replace(file, fields + " " + checksum(fields) + "\n");
       saved = newest;
     } catch (IOException e) {
       LOG.debug("Cannot save {}", file, e);

@@ -13,10 +13,10 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.DurableFiles;
 import tidemark.postgres.connect.PostgresUrl.Host;
 import tidemark.postgres.connect.PrimaryChoice.Past;
 import tidemark.postgres.connect.PrimaryChoice.Reign;
-import tidemark.store.files.DataDirectory;
 
 /**
  * Keeps a URL's {@link PrimaryChoice} across restarts, so that a primary that was replaced is not
@@ -98,7 +98,7 @@ public final class TimelineFile {
     String text = text();
     try {
       if (!text.isEmpty() || Files.exists(file)) {
-        DataDirectory.replace(file, text);
+        DurableFiles.replace(file, text);
       }
     } catch (IOException e) {
       if (!willRetry && Files.isDirectory(file.resolveSibling("."))) {

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.DurableFiles;
 import tidemark.core.Scheduler;
 import tidemark.store.state.Milestone;
 
@@ -43,7 +44,7 @@ public final class AppliedMark implements AutoCloseable {
     try {
       raise(found);
       file.force(false);
-      DataDirectory.sync(directory.group());
+      DurableFiles.sync(directory.group());
     } catch (IOException e) {
       file.close();
       throw e;

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.apache.ratis.server.protocol.TermIndex;
+import tidemark.core.DurableFiles;
 import tidemark.store.rocks.OwnerOnly;
 import tidemark.store.rocks.RocksCheck;
 import tidemark.store.rocks.RocksStorage;
@@ -57,7 +58,7 @@ public final class Backups {
       storage.flush();
       Path checkpoint = directory.scratch("snapshot");
       storage.checkpoint(checkpoint);
-      DataDirectory.move(checkpoint, directory.restored());
+      DurableFiles.move(checkpoint, directory.restored());
     }
   }
 
@@ -98,8 +99,8 @@ public final class Backups {
   private static void copy(Path from, Path to) throws IOException {
     OwnerOnly.folder(to);
     for (Path file : DataDirectory.list(from)) {
-      DataDirectory.sync(Files.copy(file, to.resolve(file.getFileName())));
+      DurableFiles.sync(Files.copy(file, to.resolve(file.getFileName())));
     }
-    DataDirectory.sync(to);
+    DurableFiles.sync(to);
   }
 }

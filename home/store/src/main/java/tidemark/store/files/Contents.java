@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.ratis.thirdparty.com.google.common.hash.Hashing;
 import org.apache.ratis.thirdparty.com.google.common.io.MoreFiles;
+import tidemark.core.DurableFiles;
 import tidemark.store.rocks.OwnerOnly;
 import tidemark.store.rocks.RocksCheck.DamageException;
 
@@ -19,7 +20,7 @@ public final class Contents {
 
   public static void write(Path backup) throws IOException {
     List<String> lines = describe(backup.resolve("state"));
-    DataDirectory.replace(backup.resolve(FILE), String.join("\n", lines) + "\n");
+    DurableFiles.replace(backup.resolve(FILE), String.join("\n", lines) + "\n");
     OwnerOnly.file(backup.resolve(FILE));
   }
 

@@ -2,19 +2,16 @@ package tidemark.store.files;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.Objects;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.util.FileUtils;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.DurableFiles;
 import tidemark.store.rocks.OwnerOnly;
 
 /**
@@ -63,7 +60,7 @@ public record DataDirectory(Path root) {
           root + " holds a restore that did not finish: empty it, and restore again");
     } else {
       OwnerOnly.folderUnlessPresent(root);
-      sync(Files.writeString(directory.joining(), ""));
+      DurableFiles.sync(Files.writeString(directory.joining(), ""));
       writeFormat(root);
     }
     return directory;
@@ -81,7 +78,7 @@ public record DataDirectory(Path root) {
         throw new IOException(
             root + " holds a database of its own: give the mirror another folder");
       }
-      replace(mark, "");
+      DurableFiles.replace(mark, "");
     }
   }
 
@@ -103,7 +100,7 @@ public record DataDirectory(Path root) {
           root + " has tables but no Raft log. If it is a backup, use `tidemark restore`");
     }
     Files.deleteIfExists(sightings());
-    replace(joining(), "");
+    DurableFiles.replace(joining(), "");
   }
 
   /** Precedes any write, so that an older release refuses the folder and does not misread it. */
@@ -118,14 +115,7 @@ public record DataDirectory(Path root) {
   }
 
   public static void writeFormat(Path directory, String format) throws IOException {
-    replace(directory.resolve("FORMAT"), format + "\n");
-  }
-
-  /** Writes a file durably, and wholly or not at all. */
-  public static void replace(Path file, String text) throws IOException {
-    Path draft = file.resolveSibling(file.getFileName() + ".new");
-    sync(Files.writeString(draft, text));
-    move(draft, file);
+    DurableFiles.replace(directory.resolve("FORMAT"), format + "\n");
   }
 
   /** Gives the format, which is one that this program reads. */
@@ -146,7 +136,7 @@ public record DataDirectory(Path root) {
   /** From now on the replica does not start on this data. */
   public void markDiverged(String why) {
     try {
-      replace(diverged(), why);
+      DurableFiles.replace(diverged(), why);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -164,7 +154,7 @@ public record DataDirectory(Path root) {
   }
 
   public void markSnapshotRefused() throws IOException {
-    replace(refused(), "");
+    DurableFiles.replace(refused(), "");
   }
 
   public boolean hasRefusedSnapshot() {
@@ -176,14 +166,14 @@ public record DataDirectory(Path root) {
    * lost its disk.
    */
   public void forgetLog() throws IOException {
-    replace(joining(), "");
+    DurableFiles.replace(joining(), "");
     Files.deleteIfExists(pass());
     for (Path path : List.of(log(), snapshots(), AppliedMark.path(this))) {
       FileUtils.deleteFully(path);
     }
-    sync(group());
+    DurableFiles.sync(group());
     Files.delete(refused());
-    sync(root);
+    DurableFiles.sync(root);
   }
 
   private Path refused() {
@@ -196,7 +186,7 @@ public record DataDirectory(Path root) {
 
   public void endJoining() throws IOException {
     Files.delete(joining());
-    sync(root);
+    DurableFiles.sync(root);
   }
 
   private Path joining() {
@@ -226,7 +216,7 @@ public record DataDirectory(Path root) {
             state(), raft(), identity(), joining(), pass(), sightings(), diverged(), refused())) {
       FileUtils.deleteFully(path);
     }
-    sync(root);
+    DurableFiles.sync(root);
   }
 
   public Path restored() {
@@ -282,8 +272,8 @@ public record DataDirectory(Path root) {
     Path draft = scratch("state");
     copyCheckpoint(snapshot(snapshot), draft);
     Path old = scratch("old-state");
-    move(state(), old);
-    move(draft, state());
+    DurableFiles.move(state(), old);
+    DurableFiles.move(draft, state());
     FileUtils.deleteFully(old);
   }
 
@@ -292,35 +282,22 @@ public record DataDirectory(Path root) {
     Files.createDirectories(to);
     for (Path file : list(from)) {
       // Ratis does not sync the snapshots that it receives.
-      sync(file);
+      DurableFiles.sync(file);
       Path copy = to.resolve(file.getFileName());
       if (file.toString().endsWith(".sst")) {
         Files.createLink(copy, file);
       } else {
-        sync(Files.copy(file, copy));
+        DurableFiles.sync(Files.copy(file, copy));
       }
     }
-    sync(from);
-    sync(to);
+    DurableFiles.sync(from);
+    DurableFiles.sync(to);
   }
 
   /** The files in a directory, less the digests that Ratis leaves beside those that it receives. */
   public static List<Path> list(Path directory) throws IOException {
     try (Stream<Path> files = Files.list(directory)) {
       return files.filter(file -> !file.toString().endsWith(".md5")).sorted().toList();
-    }
-  }
-
-  /** Renames, durably. */
-  public static void move(Path from, Path to) throws IOException {
-    Path parent = Files.createDirectories(Objects.requireNonNull(to.toAbsolutePath().getParent()));
-    Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
-    sync(parent);
-  }
-
-  public static void sync(Path path) throws IOException {
-    try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-      channel.force(true);
     }
   }
 }

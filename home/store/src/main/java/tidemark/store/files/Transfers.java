@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.ratis.util.FileUtils;
+import tidemark.core.DurableFiles;
 
 /**
  * Looks after the snapshots that a leader sends here. Ratis writes each attempt to {@code
@@ -33,7 +34,7 @@ public final class Transfers {
     // Ratis moves the old snapshot aside before it puts the new one in its place.
     for (Path aside : children(directory.group(), "sm.tmp*")) {
       if (directory.listSnapshots().isEmpty()) {
-        DataDirectory.move(aside, directory.group().resolve("sm"));
+        DurableFiles.move(aside, directory.group().resolve("sm"));
       } else {
         FileUtils.deleteFully(aside);
       }
@@ -76,12 +77,12 @@ public final class Transfers {
         try {
           for (Path file : whole) {
             if (!synced.contains(file)) {
-              DataDirectory.sync(file);
+              DurableFiles.sync(file);
               synced.add(file);
             }
           }
-          DataDirectory.sync(snapshot);
-          DataDirectory.sync(transfer);
+          DurableFiles.sync(snapshot);
+          DurableFiles.sync(transfer);
         } catch (NoSuchFileException _) {
           // It has just been installed or swept away.
           whole.removeIf(file -> file.startsWith(snapshot));

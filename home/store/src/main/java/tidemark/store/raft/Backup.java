@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.UUID;
 import org.apache.ratis.thirdparty.com.google.common.io.ByteStreams;
 import org.apache.ratis.util.FileUtils;
+import tidemark.core.DurableFiles;
 import tidemark.store.files.Backups;
 import tidemark.store.files.Contents;
 import tidemark.store.files.DataDirectory;
@@ -85,13 +86,13 @@ public final class Backup implements Closeable {
       for (int left = in.readInt(); left > 0; left--) {
         saveFile(in, state);
       }
-      DataDirectory.sync(state);
+      DurableFiles.sync(state);
       RocksLibrary.load(folder);
       RocksCheck.verify(state, source);
       Contents.write(folder);
       DataDirectory.writeFormat(folder, DataDirectory.checkFormat(source));
       OwnerOnly.file(folder.resolve("FORMAT"));
-      DataDirectory.sync(folder.resolve(".."));
+      DurableFiles.sync(folder.resolve(".."));
     } catch (IOException | RuntimeException | LinkageError e) {
       FileUtils.deleteFully(folder);
       throw e;
@@ -111,7 +112,7 @@ public final class Backup implements Closeable {
         throw new EOFException();
       }
     }
-    DataDirectory.sync(file);
+    DurableFiles.sync(file);
   }
 
   @Override

@@ -15,6 +15,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.DurableFiles;
 import tidemark.store.files.AppliedMark;
 import tidemark.store.files.DataDirectory;
 import tidemark.store.files.Transfers;
@@ -95,10 +96,10 @@ final class LogRepair {
     }
     // After a kill the last entries may be only in memory, and Ratis takes them to be on disk.
     for (Segment segment : segments()) {
-      DataDirectory.sync(segment.path);
+      DurableFiles.sync(segment.path);
     }
     if (!segments.isEmpty()) {
-      DataDirectory.sync(directory.log());
+      DurableFiles.sync(directory.log());
     }
   }
 
@@ -115,7 +116,7 @@ final class LogRepair {
   private void cut(Segment segment, SegmentFile file) throws IOException {
     // A pass would vouch that the replica still has all that it acknowledged.
     Files.deleteIfExists(directory.pass());
-    DataDirectory.sync(directory.root());
+    DurableFiles.sync(directory.root());
     LOG.warn(
         "Dropping {} bytes that a crash left half written, from entry {} in {}",
         file.brokenBytes(),
@@ -128,8 +129,7 @@ final class LogRepair {
 
   /** To drop entries that a new leader overrules, Ratis shortens a file and then renames it. */
   private static void finishTruncation(Segment segment) throws IOException {
-    DataDirectory.move(
-        segment.path, segment.path.resolveSibling("log_inprogress_" + segment.first));
+    DurableFiles.move(segment.path, segment.path.resolveSibling("log_inprogress_" + segment.first));
   }
 
   private List<Segment> segments() throws IOException {

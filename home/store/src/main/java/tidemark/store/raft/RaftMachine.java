@@ -29,6 +29,7 @@ import org.apache.ratis.util.LifeCycle;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.DurableFiles;
 import tidemark.core.SqlException;
 import tidemark.store.commit.Replica;
 import tidemark.store.files.AppliedMark;
@@ -104,7 +105,7 @@ final class RaftMachine extends BaseStateMachine {
     directory.clearScratch();
     // Only now, because Ratis empties its directories when it first uses them.
     if (Files.exists(directory.restored())) {
-      DataDirectory.move(directory.restored(), directory.snapshot(Backups.RESTORED));
+      DurableFiles.move(directory.restored(), directory.snapshot(Backups.RESTORED));
     }
     reinitialize();
   }
@@ -360,7 +361,7 @@ final class RaftMachine extends BaseStateMachine {
       if (state != LifeCycle.State.RUNNING || checkpoint.last.getIndex() <= latestIndex) {
         return latestIndex;
       }
-      DataDirectory.move(checkpoint.path, directory.snapshot(checkpoint.last));
+      DurableFiles.move(checkpoint.path, directory.snapshot(checkpoint.last));
       describe(checkpoint.last);
       return checkpoint.last.getIndex();
     } catch (IOException e) {

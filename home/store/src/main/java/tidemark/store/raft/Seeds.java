@@ -22,6 +22,7 @@ import org.apache.ratis.server.raftlog.segmented.LogSegmentPath;
 import org.apache.ratis.util.FileUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.DurableFiles;
 import tidemark.origin.History;
 import tidemark.store.files.AppliedMark;
 import tidemark.store.files.Backups;
@@ -178,7 +179,7 @@ public final class Seeds {
     }
     RocksCheck.verify(seed);
     directory.raiseFormat();
-    DataDirectory.move(seed, directory.restored());
+    DurableFiles.move(seed, directory.restored());
   }
 
   /**

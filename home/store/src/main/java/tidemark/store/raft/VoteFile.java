@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.DurableFiles;
 import tidemark.store.files.DataDirectory;
 
 /**
@@ -31,8 +32,8 @@ record VoteFile(DataDirectory directory) {
     long term = LogRepair.run(directory, hasOnlyCopy);
     // A pass would vouch that the replica remembers its votes.
     Files.deleteIfExists(directory.pass());
-    DataDirectory.sync(directory.root());
+    DurableFiles.sync(directory.root());
     LOG.warn("A full disk has cost this replica its record of elections. It goes by its log");
-    DataDirectory.replace(path(), "term=%d\nvotedFor=\n".formatted(term));
+    DurableFiles.replace(path(), "term=%d\nvotedFor=\n".formatted(term));
   }
 }

@@ -10,6 +10,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.DurableFiles;
 import tidemark.store.files.DataDirectory;
 
 /**
@@ -77,7 +78,7 @@ public record ClusterIdentity(String origin, @Nullable UUID cluster, List<String
     }
     StringWriter text = new StringWriter();
     fields.store(text, null);
-    DataDirectory.replace(directory.identity(), text.toString());
+    DurableFiles.replace(directory.identity(), text.toString());
   }
 
   void writeTo(ByteWriter out) {

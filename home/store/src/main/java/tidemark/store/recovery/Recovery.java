@@ -17,6 +17,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.DurableFiles;
 import tidemark.store.files.DataDirectory;
 import tidemark.store.intake.RemoteUpstream;
 import tidemark.store.recovery.Question.Answer;
@@ -253,7 +254,7 @@ public final class Recovery {
             new Question(self, name, run, Passes.of(text), Purpose.LEAVING, Milestone.NONE);
         // One that waits may have been started wrongly, and its word would then count for nothing.
         if (others.ask(leaving).standing().promised() != null) {
-          DataDirectory.replace(directory.pass(), text);
+          DurableFiles.replace(directory.pass(), text);
           return;
         }
       } catch (IOException e) {

@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.DurableFiles;
 import tidemark.store.files.DataDirectory;
 
 /**
@@ -53,7 +54,7 @@ final class Sightings {
     Map<String, Long> now = all();
     try {
       if (!now.equals(saved)) {
-        DataDirectory.replace(
+        DurableFiles.replace(
             file,
             now.entrySet().stream()
                 .map(each -> each.getKey() + " " + each.getValue() + "\n")

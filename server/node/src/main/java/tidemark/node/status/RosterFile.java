@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.DurableFiles;
 import tidemark.store.files.DataDirectory;
 import tools.jackson.core.JacksonException;
 
@@ -69,7 +70,7 @@ public final class RosterFile implements Roster.Store {
     Objects.requireNonNull(unsaved.getAndSet(null))
         .forEach(entry -> text.append(StatusJson.STRICT.writeValueAsString(entry)).append('\n'));
     try {
-      DataDirectory.replace(file, text.toString());
+      DurableFiles.replace(file, text.toString());
     } catch (IOException e) {
       LOG.warn("Cannot save {}, and will try again: {}", file, e.toString());
     }

@@ -28,13 +28,13 @@ import tidemark.frontend.routing.state.Audits;
 import tidemark.frontend.routing.state.ExportedSnapshots;
 import tidemark.frontend.routing.state.KeptAnswers;
 import tidemark.frontend.routing.state.Routing;
+import tidemark.gateway.GatewayService;
+import tidemark.gateway.lending.PoolSettings;
 import tidemark.home.HomeLimits;
 import tidemark.home.HomeServer;
 import tidemark.net.Peer;
 import tidemark.node.MirrorTimeline;
 import tidemark.origin.HandedOverBackend;
-import tidemark.pool.PoolService;
-import tidemark.pool.PoolSettings;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.HostWatch;
@@ -168,7 +168,7 @@ final class Deployment {
           FeedServer feed = new FeedServer(node, node, replica, metrics);
           var _ = new HomeServer(node, node, replica, metrics, HomeLimits.DEFAULT, feed::hurry);
           var _ =
-              new PoolService(
+              new GatewayService(
                   new SimulatedPoolThread(node, url.machine(), postgres),
                   node,
                   url,

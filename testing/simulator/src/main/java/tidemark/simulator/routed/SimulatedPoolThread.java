@@ -12,7 +12,7 @@ import java.net.UnknownHostException;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import tidemark.pool.PoolThread;
+import tidemark.gateway.connection.GatewayThread;
 import tidemark.postgres.connect.Machine;
 import tidemark.simulator.machine.NodeChannel;
 import tidemark.simulator.postgres.Backend;
@@ -20,7 +20,8 @@ import tidemark.simulator.postgres.Postgres;
 import tidemark.testkit.SimNode;
 
 /** The pool's thread on a simulated node, with sockets that lead to the model. */
-record SimulatedPoolThread(SimNode node, Machine machine, Postgres postgres) implements PoolThread {
+record SimulatedPoolThread(SimNode node, Machine machine, Postgres postgres)
+    implements GatewayThread {
   @Override
   public long nowNanos() {
     return node.nowNanos();

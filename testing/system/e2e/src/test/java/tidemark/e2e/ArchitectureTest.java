@@ -28,11 +28,11 @@ class ArchitectureTest {
 
   /** It runs these too, and hands them their sockets and their threads as well. */
   private static final String[] SIMULATED_WITH_IO =
-      packages("frontend.routing frontend.gateway pool postgres.mirror postgres.connect");
+      packages("frontend.routing frontend.gateway gateway postgres.mirror postgres.connect");
 
   /** The real machine, and what the simulator has a model of instead. */
   private static final String REAL_EDGES =
-      ".*[.](RealMachine|PacedSockets|PoolServer|Pulse|ServerSource|Foreworks|SeenKeys)([$].*)?";
+      ".*[.](RealMachine|PacedSockets|GatewayServer|Pulse|ServerSource|Foreworks|SeenKeys)([$].*)?";
 
   private static final Pattern AMBIENT =
       Pattern.compile(
@@ -53,7 +53,7 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sql", "transport", "store", "postgres", "cache", "frontend"})
+  @ValueSource(strings = {"sql", "transport", "store", "postgres", "gateway", "cache", "frontend"})
   void aModulesPackagesFormNoCycle(String module) {
     JavaClasses classes = PRODUCT.that(JavaClass.Predicates.resideInAnyPackage(packages(module)));
     slices().matching("tidemark.(**)").should().beFreeOfCycles().check(classes);
@@ -68,18 +68,21 @@ class ArchitectureTest {
     "origin, core sql log results",
     "net, core",
     "passthrough, core net",
-    "pool, core sql net transport passthrough postgres",
+    "gateway, core sql net transport passthrough postgres.connect postgres.catalog postgres.admin",
     "protocol, core sql log results origin net",
     "transport, core net",
     "feed, core sql log origin net protocol",
     "home, core sql log results origin net protocol",
     "store, core sql log results origin",
     "postgres, core sql log origin store transport.tls",
+    "postgres.connect, core sql transport.tls",
+    "postgres.catalog, core sql postgres.connect",
+    "postgres.admin, core sql postgres.connect postgres.catalog",
     "rows, core sql log origin",
     "disk, core sql log results origin rows",
     "cache, core sql log results origin net protocol rows disk",
     "frontend, core sql results origin net passthrough",
-    "node, core sql log results origin net protocol transport feed home store postgres rows disk cache frontend pool"
+    "node, core sql log results origin net protocol transport feed home store postgres rows disk cache frontend gateway"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
     noClasses()

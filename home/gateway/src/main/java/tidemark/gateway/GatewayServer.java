@@ -1,0 +1,67 @@
+package tidemark.gateway;
+
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+import tidemark.core.Metrics;
+import tidemark.core.Scheduler;
+import tidemark.gateway.connection.GatewayLoop;
+import tidemark.gateway.lending.PoolSettings;
+import tidemark.gateway.tokens.Timeline;
+import tidemark.net.Network;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.transport.loop.EventLoopScheduler;
+import tidemark.transport.tls.Credentials;
+
+/** A home node's pool, on a thread of its own, so that a long {@code COPY} holds up no log. */
+public final class GatewayServer implements AutoCloseable {
+  /** By when every site has heard that it is leaving, and what they sent before has come. */
+  private static final long NEWS_NANOS = Scheduler.SECONDS;
+
+  private static final long DRAIN_NANOS = 4 * Scheduler.SECONDS;
+  private static final long STEP_NANOS = 200 * Scheduler.MILLIS;
+
+  private final EventLoopScheduler own = new EventLoopScheduler("pool");
+  private final GatewayService service;
+
+  /**
+   * @param network gives the network for a thread
+   * @param credentials with certificates, roles that PostgreSQL lets in without a password are
+   *     refused
+   */
+  public GatewayServer(
+      Function<EventLoopScheduler, Network> network,
+      PostgresUrl url,
+      Timeline timeline,
+      PoolSettings settings,
+      Credentials credentials,
+      Metrics metrics) {
+    service =
+        own.call(
+            () ->
+                new GatewayService(
+                    new GatewayLoop(own),
+                    network.apply(own),
+                    url,
+                    timeline,
+                    settings,
+                    credentials,
+                    metrics));
+  }
+
+  /** Sends the sites elsewhere, and lets their transactions finish. Not on the node's thread. */
+  @Override
+  public void close() {
+    own.execute(service.tunnel::leave);
+    long startNanos = own.nowNanos();
+    LockSupport.parkNanos(NEWS_NANOS);
+    while (own.call(service.pool::isBusy) && own.nowNanos() - startNanos < DRAIN_NANOS) {
+      LockSupport.parkNanos(STEP_NANOS);
+    }
+    own.execute(service.pool::closeAll);
+    LockSupport.parkNanos(STEP_NANOS);
+    own.close();
+    service.pool.watches.close();
+    service.roles.close();
+    service.probe.close();
+  }
+}

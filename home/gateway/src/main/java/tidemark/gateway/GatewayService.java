@@ -1,0 +1,68 @@
+package tidemark.gateway;
+
+import java.util.function.BiFunction;
+import tidemark.core.Metrics;
+import tidemark.gateway.connection.Dialler;
+import tidemark.gateway.connection.GatewayThread;
+import tidemark.gateway.convoy.Convoys;
+import tidemark.gateway.lending.DelayProbe;
+import tidemark.gateway.lending.Pool;
+import tidemark.gateway.lending.PoolSettings;
+import tidemark.gateway.lending.ReadLimit;
+import tidemark.gateway.logins.LoginChecks;
+import tidemark.gateway.logins.Profiles;
+import tidemark.gateway.logins.RoleWatch;
+import tidemark.gateway.passwords.Tickets;
+import tidemark.gateway.protocol.Lease;
+import tidemark.gateway.tokens.Timeline;
+import tidemark.net.Network;
+import tidemark.net.Peer;
+import tidemark.passthrough.tunnel.HomeEnd;
+import tidemark.passthrough.tunnel.Stream;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.transport.tls.Credentials;
+
+/** The pool, and all that serves the sites' streams from it. Make it on the pool's thread. */
+public final class GatewayService {
+  final DelayProbe probe;
+  final Pool pool;
+  final RoleWatch roles;
+  final HomeEnd tunnel;
+
+  /**
+   * @param credentials with certificates, roles that PostgreSQL lets in without a password are
+   *     refused
+   */
+  public GatewayService(
+      GatewayThread thread,
+      Network network,
+      PostgresUrl url,
+      Timeline timeline,
+      PoolSettings settings,
+      Credentials credentials,
+      Metrics metrics) {
+    probe = new DelayProbe(thread, url);
+    ReadLimit readLimit = new ReadLimit(thread, probe::measure, timeline::lagNanos);
+    Dialler dialler = new Dialler(thread, url, credentials.isSecure());
+    pool =
+        new Pool(
+            thread,
+            dialler,
+            new Tickets(credentials),
+            timeline,
+            readLimit,
+            probe,
+            url,
+            settings,
+            metrics);
+    roles = new RoleWatch(thread, url, pool::hasConnections, pool::onRolesAltered);
+    Profiles profiles = new Profiles(pool);
+    LoginChecks checks = new LoginChecks(pool, profiles, roles);
+    Convoys convoys = new Convoys(pool, readLimit, metrics);
+    BiFunction<Peer, Stream, Stream.Listener> accept =
+        (peer, stream) -> new Lease(pool, profiles, convoys, checks, peer.site(), stream);
+    tunnel = new HomeEnd(thread, network, url.machine().random(), pool.queue::grant, accept);
+    tunnel.startingWhile(() -> !timeline.canMakeTokens());
+    tunnel.reportIssuedTokens(pool.tokens::onIssued);
+  }
+}

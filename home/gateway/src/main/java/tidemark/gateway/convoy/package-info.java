@@ -1,0 +1,2 @@
+/** Runs many sessions' reads on one connection. */
+package tidemark.gateway.convoy;

@@ -1,0 +1,180 @@
+package tidemark.gateway.effects;
+
+import java.sql.SQLException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.replication.LogSequenceNumber;
+import tidemark.core.Scheduler;
+import tidemark.postgres.catalog.NamePatterns;
+import tidemark.postgres.catalog.Tripwires;
+import tidemark.postgres.connect.Batch;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+
+/**
+ * Keeps a {@link CatalogGraph} current, on a connection of its own. One thread uses it.
+ *
+ * <p>Hashing the catalog for each look would cost more than the writes that it serves. So triggers,
+ * rules, policies and all else that belongs to a relation are watched by one of the {@link
+ * Tripwires}, and hashed only when that has tripped.
+ */
+public final class Lookout implements AutoCloseable {
+  /**
+   * Tells one run of a server from any other, whatever the session's settings, as the mirror does.
+   */
+  public static final String SERVER =
+      "extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text";
+
+  /**
+   * The literal gets a new value when a change to an operator or a schema has PostgreSQL parse it
+   * again.
+   */
+  private static final String LOOK =
+      """
+      SELECT %s, pg_current_wal_insert_lsn()::text, concat('now'::timestamptz, hash_array_extended(ARRAY(
+        SELECT xmin FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid = 0
+        UNION ALL SELECT xmin FROM pg_enum
+        UNION ALL SELECT xmin FROM pg_type WHERE typname = ANY (?::name[]) AND typtype <> 'c'
+        UNION ALL SELECT xmin FROM pg_event_trigger), 0)), %s,
+        pg_snapshot_xmin(pg_current_snapshot())::text::int8
+      """
+          .formatted(Tripwires.RELATION_WIRE, Tripwires.ROUTINE_WIRE);
+
+  /**
+   * What held at some moment during a look.
+   *
+   * @param position the end of the WAL, as PostgreSQL prints it
+   * @param graph the same object for as long as the catalog's code is the same
+   * @param settled the graph of a few seconds ago, whose catalog the sites should have by now
+   * @param blindSpots counts the times that code may have come and gone between two looks
+   */
+  public record Look(
+      String server, String position, CatalogGraph graph, CatalogGraph settled, long blindSpots) {}
+
+  private record Seen(
+      boolean hasTripped, String position, String sign, boolean routinesStirred, long xmin) {}
+
+  private record Hashes(String ofRelations, String ofGround, long position) {}
+
+  private static final long SETTLING_NANOS = 2 * Scheduler.SECONDS;
+
+  private final PostgresUrl url;
+  private final NamePatterns stateless;
+  private volatile @Nullable Link link;
+  private String server = "";
+  private String sign = "";
+  private String hash = "";
+  private final Traces traces = new Traces();
+  private long blindSpots;
+  private long xmin;
+  private long routineStirs;
+  private CatalogGraph graph = new CatalogGraph();
+  private CatalogGraph settled = graph;
+
+  /** The next to count as settled, and since when. */
+  private CatalogGraph settling = graph;
+
+  private long settlingNanos;
+
+  /**
+   * @param stateless the routines that are vouched to leave nothing in a session
+   */
+  public Lookout(PostgresUrl url, NamePatterns stateless) {
+    this.stateless = stateless;
+    this.url = url;
+  }
+
+  /** A connection that has gone stale since the last look is replaced. */
+  public Look look() throws SQLException {
+    if (link != null) {
+      try {
+        return lookOnce();
+      } catch (SQLException _) {
+        close();
+      }
+    }
+    try {
+      return lookOnce();
+    } catch (SQLException e) {
+      close();
+      throw e;
+    }
+  }
+
+  private Look lookOnce() throws SQLException {
+    Link open = link;
+    if (open == null) {
+      link = open = Link.open(url);
+      server = open.one("SELECT " + SERVER, row -> row.getString(1));
+    }
+    Seen seen =
+        open.one(
+            LOOK,
+            row ->
+                new Seen(
+                    row.getLong(1) != row.getLong(2) || !row.getBoolean(3),
+                    row.getString(4),
+                    row.getString(5),
+                    row.getLong(6) != row.getLong(8),
+                    row.getLong(9)),
+            (Object) graph.declaredTypes.toArray(String[]::new));
+    // One may have been made, run and dropped. A new graph says so, though it is like the last.
+    routineStirs += seen.routinesStirred ? 1 : 0;
+    blindSpots += seen.routinesStirred ? 1 : 0;
+    if (seen.hasTripped || seen.routinesStirred || !seen.sign.equals(sign)) {
+      catchUp(open);
+      sign = seen.sign;
+    }
+    xmin = seen.xmin;
+    maybeSettle(url.machine().nowNanos());
+    return new Look(server, seen.position, graph, settled, blindSpots);
+  }
+
+  private void maybeSettle(long nowNanos) {
+    if (nowNanos - settlingNanos > SETTLING_NANOS) {
+      settled = settling;
+    }
+    if (settling.equals(settled) && !graph.equals(settled)) {
+      settling = graph;
+      settlingNanos = nowNanos;
+    }
+  }
+
+  private void catchUp(Link open) throws SQLException {
+    Batch batch = new Batch();
+    batch.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    Supplier<Hashes> found =
+        batch.one(
+            GraphReader.HASH,
+            row ->
+                new Hashes(
+                    row.getString(1),
+                    row.getString(2),
+                    LogSequenceNumber.valueOf(row.getString(3)).asLong()));
+    Supplier<Boolean> hasTraces = traces.ask(batch, xmin);
+    batch.run(open);
+    blindSpots += hasTraces.get() ? 1 : 0;
+    Hashes hashes = found.get();
+    String ground = String.join(" ", server, hashes.ofGround, Long.toString(routineStirs));
+    String newHash = ground + " " + hashes.ofRelations;
+    if (newHash.equals(hash)) {
+      open.execute("COMMIT");
+    } else {
+      graph =
+          GraphReader.read(open, new CatalogGraph(new Stamps(ground), hashes.position), stateless);
+      hash = newHash;
+    }
+  }
+
+  /** Any thread may call it. The next look connects again. */
+  @Override
+  public void close() {
+    Link open = link;
+    link = null;
+    if (open != null) {
+      open.close();
+    }
+  }
+}

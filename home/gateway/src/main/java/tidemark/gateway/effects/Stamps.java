@@ -1,0 +1,63 @@
+package tidemark.gateway.effects;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import tidemark.sql.catalog.Table;
+
+/**
+ * Which transactions wrote the catalog's rows, as of one reading. Their ids do not come back, so
+ * what has one stamp in two readings had it all the time between them. A name stands for every
+ * relation that has it.
+ */
+final class Stamps {
+  private static final long[] NONE = {};
+
+  /** Of what can bear on any statement: routines, operators, casts and domains. */
+  private final String ground;
+
+  /** Of each name's relations, and of the code that they carry. */
+  private final Map<String, Long> relations = new HashMap<>();
+
+  private final Map<String, long[]> columns = new HashMap<>();
+
+  Stamps(String ground) {
+    this.ground = ground;
+  }
+
+  void addToRelation(String name, long hash) {
+    relations.merge(name, hash, Long::sum);
+  }
+
+  /** The hashes are in the order of the columns' numbers, with those of dropped ones. */
+  void addColumns(String name, Long[] hashes) {
+    long[] known = columns.getOrDefault(name, NONE);
+    long[] sums = Arrays.copyOf(known, Math.max(known.length, hashes.length));
+    for (int i = 0; i < hashes.length; i++) {
+      sums[i] += hashes[i];
+    }
+    columns.put(name, sums);
+  }
+
+  boolean hasSameGround(Stamps other) {
+    return ground.equals(other.ground);
+  }
+
+  boolean hasSameRelation(String name, Stamps other) {
+    return Objects.equals(relations.get(name), other.relations.get(name));
+  }
+
+  /** The numbers of those that were added, dropped or altered, as {@link Table#bit}s. */
+  long differingColumns(String name, Stamps other) {
+    long[] one = columns.getOrDefault(name, NONE);
+    long[] another = other.columns.getOrDefault(name, NONE);
+    long bits = 0;
+    for (int i = 0; i < Math.max(one.length, another.length); i++) {
+      if (i >= one.length || i >= another.length || one[i] != another[i]) {
+        bits |= Table.bit(i + 1);
+      }
+    }
+    return bits;
+  }
+}

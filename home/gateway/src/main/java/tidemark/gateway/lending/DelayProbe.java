@@ -1,0 +1,116 @@
+package tidemark.gateway.lending;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Scheduler;
+import tidemark.gateway.lending.LockWaits.Wait;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+
+/**
+ * Measures how long a statement waits for one of PostgreSQL's processors, by how late it wakes from
+ * the shortest sleep. The server's clock tells that, so neither the network nor a busy home counts.
+ * It also finds those that wait for locks.
+ */
+public final class DelayProbe implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(DelayProbe.class);
+
+  private static final String NAP_NANOS =
+      "SELECT (extract(epoch FROM clock_timestamp() - now()) * 1e9)::int8 FROM pg_sleep(0.0005)";
+
+  private static final String LOCK_WAITS =
+      """
+      SELECT pid, locktype = 'relation', (extract(epoch FROM now() - waitstart) * 1e9)::int8
+      FROM pg_locks WHERE NOT granted AND waitstart < now() - interval '40 ms'
+      """;
+
+  /** The server sleeps in whole milliseconds. Less means that its clock was set back. */
+  static final long LEAST_NAP_NANOS = Scheduler.MILLIS;
+
+  /** The best time is forgotten slowly, in case the server has moved to a slower machine. */
+  private static final double DRIFT = 1.001;
+
+  private final Scheduler scheduler;
+  private final PostgresUrl url;
+  private final ScheduledExecutorService thread;
+  private @Nullable Link link;
+  private double bestNanos;
+  private boolean wasUsed;
+
+  public DelayProbe(Scheduler scheduler, PostgresUrl url) {
+    this.scheduler = scheduler;
+    this.url = url;
+    thread = url.machine().newThreads("probe", 1);
+    var _ = thread.scheduleWithFixedDelay(this::disconnectIfUnused, 1, 1, TimeUnit.MINUTES);
+  }
+
+  /** Tells the delay on the scheduler's thread. A failure counts as a second's. */
+  public void measure(LongConsumer then) {
+    ask(this::time, Scheduler.SECONDS, then::accept);
+  }
+
+  void findLockWaits(Consumer<List<Wait>> then) {
+    ask(
+        open ->
+            open.list(
+                LOCK_WAITS, row -> new Wait(row.getInt(1), row.getBoolean(2), row.getLong(3))),
+        List.of(),
+        then);
+  }
+
+  private interface Question<T> {
+    T ask(Link link) throws SQLException;
+  }
+
+  private <T> void ask(Question<T> question, T onFailure, Consumer<T> then) {
+    thread.execute(
+        () -> {
+          try {
+            wasUsed = true;
+            if (link == null) {
+              link = Link.open(url);
+              bestNanos = Scheduler.SECONDS;
+            }
+            T answer = question.ask(link);
+            scheduler.execute(() -> then.accept(answer));
+          } catch (SQLException failure) {
+            LOG.debug("Cannot probe PostgreSQL: {}", Link.describe(failure));
+            disconnect();
+            scheduler.schedule(Scheduler.SECONDS, () -> then.accept(onFailure));
+          }
+        });
+  }
+
+  private long time(Link open) throws SQLException {
+    long tookNanos = Math.max(LEAST_NAP_NANOS, open.one(NAP_NANOS, row -> row.getLong(1)));
+    bestNanos = Math.min(bestNanos * DRIFT, (double) tookNanos);
+    return tookNanos - (long) bestNanos;
+  }
+
+  private void disconnectIfUnused() {
+    if (!wasUsed) {
+      disconnect();
+    }
+    wasUsed = false;
+  }
+
+  private void disconnect() {
+    if (link != null) {
+      link.close();
+      link = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.execute(this::disconnect);
+    thread.shutdown();
+  }
+}

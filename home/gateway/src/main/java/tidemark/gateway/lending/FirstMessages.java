@@ -1,0 +1,96 @@
+package tidemark.gateway.lending;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import tidemark.gateway.effects.CatalogGraph;
+import tidemark.gateway.effects.Code;
+import tidemark.gateway.effects.Consequences;
+import tidemark.gateway.effects.Effect;
+import tidemark.gateway.effects.Statements;
+import tidemark.passthrough.wire.Awaited;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Splitter;
+
+/**
+ * What a session has at hand when it asks for a connection.
+ *
+ * @param texts those of its Queries and prepared statements
+ * @param isWhole whether that is all of its input, and ends a group
+ */
+public record FirstMessages(List<FramedMessage> messages, List<String> texts, boolean isWhole) {
+  private static final int MAX_BYTES = 16 << 10;
+
+  private static final Pattern PLAIN =
+      Pattern.compile(
+          "(?is)\\s*+(?:/\\*[^*]*+\\*/\\s*+)?"
+              + "(?:(?:select|with|insert|update|delete|merge)\\b[^;]*+|begin|commit);?\\s*+");
+
+  /** It takes nothing from the input that follows its first message. */
+  public static FirstMessages of(FramedMessage first, Splitter input) {
+    boolean isShort = first.isLast() && first.bytes().length + input.queuedBytes() <= MAX_BYTES;
+    Splitter rest = new Splitter("", Integer.MAX_VALUE);
+    rest.add(isShort ? input.queued() : new byte[0]);
+    List<FramedMessage> messages = new ArrayList<>();
+    List<String> texts = new ArrayList<>();
+    for (FramedMessage next = first; next != null; next = rest.next()) {
+      messages.add(next);
+      if (next.type() == 'Q' && next.isLast()) {
+        texts.add(FramedMessage.string(next.body()));
+      } else if (next.type() == Note.TYPE && Note.read(next) instanceof Note.Prepare prepare) {
+        ByteBuffer body = ByteBuffer.wrap(prepare.parse()).position(FramedMessage.HEADER_BYTES);
+        FramedMessage.string(body);
+        texts.add(FramedMessage.string(body));
+      }
+    }
+    boolean endsGroup = Awaited.endsGroup(messages.getLast().type());
+    return new FirstMessages(messages, texts, isShort && endsGroup && rest.queuedBytes() == 0);
+  }
+
+  /** Takes a word in lower case. */
+  public boolean spells(String word) {
+    return texts.stream().anyMatch(sql -> Code.fold(sql).contains(word));
+  }
+
+  /** The same for all that use the same tables in the same ways, and so may wait for one lock. */
+  int topic(Statements statements, CatalogGraph graph) {
+    return texts.stream()
+        .mapToInt(sql -> graph.topicOf(statements.read(sql, true, true).code()))
+        .distinct()
+        .sum();
+  }
+
+  /** Whether nothing in it could notice or catch a {@code lock_timeout} of ours. */
+  public boolean mayBeHurried(Statements statements, CatalogGraph graph) {
+    return isWhole
+        && messages.stream().noneMatch(FirstMessages::mayResistHurry)
+        && texts.stream()
+            .allMatch(
+                sql -> {
+                  Consequences consequences =
+                      graph.consequencesOf(statements.read(sql, true, true).code());
+                  return PLAIN.matcher(sql).matches()
+                      && !namesTimeout(sql)
+                      && !consequences.has(Effect.NOTICES_TIMEOUT)
+                      && !consequences.has(Effect.READS_UNREAD_STATE)
+                      && !(consequences.has(Effect.RUNS_ROUTINES)
+                          && consequences.has(Effect.WRITES_ANYTHING))
+                      && !consequences.has(Effect.RUNS_UNREAD_CODE)
+                      && !consequences.has(Effect.CHANGES_SETTINGS)
+                      && !consequences.has(Effect.HOLDS);
+                });
+  }
+
+  private static boolean mayResistHurry(FramedMessage message) {
+    return message.type() == 'F'
+        || (message.type() == Note.TYPE
+            && Note.read(message) instanceof Note.Replay replay
+            && (replay.status() == 'E' || namesTimeout(replay.sql())));
+  }
+
+  private static boolean namesTimeout(String sql) {
+    return Code.fold(sql).contains("lock_timeout");
+  }
+}

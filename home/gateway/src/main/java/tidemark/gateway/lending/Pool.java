@@ -1,0 +1,988 @@
+package tidemark.gateway.lending;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Metrics;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.gateway.catalog.CatalogWatch;
+import tidemark.gateway.catalog.CatalogWatches;
+import tidemark.gateway.connection.Dialler;
+import tidemark.gateway.connection.GatewayThread;
+import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.effects.Statements;
+import tidemark.gateway.passwords.Authentication;
+import tidemark.gateway.passwords.ConnectionLimit;
+import tidemark.gateway.passwords.ExternalLogins;
+import tidemark.gateway.passwords.Tickets;
+import tidemark.gateway.session.FixedAtLogin;
+import tidemark.gateway.session.Residue;
+import tidemark.gateway.session.SessionState;
+import tidemark.gateway.tokens.Timeline;
+import tidemark.gateway.tokens.Tokens;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.passthrough.wire.Profile;
+import tidemark.postgres.admin.Restores;
+import tidemark.postgres.connect.PostgresUrl;
+
+/** Lends a bounded number of connections, in the order that its {@link WaitQueue} decides. */
+public final class Pool {
+
+  public static final String LOCKED_OUT = "too many others are waiting for a lock that it may need";
+
+  private static final Logger LOG = LoggerFactory.getLogger(Pool.class);
+  private static final long TICK_NANOS = 50 * Scheduler.MILLIS;
+  private static final long MAX_IDLE_NANOS = 60 * Scheduler.SECONDS;
+
+  /** A private connection may have something that its session would lose with it. */
+  private static final long MAX_PRIVATE_IDLE_NANOS = 3_600 * Scheduler.SECONDS;
+
+  private static final int MAX_WAITING = 50_000;
+  private static final long MAX_WAITING_BYTES = 128 << 20;
+  private static final int MAX_DIALLING = 8;
+
+  /** Until PostgreSQL has said what {@code max_connections} is. */
+  private static final int FIRST_SIZE = 4;
+
+  /** How long a session is likely to come back for what it left on its connection. */
+  private static final long RETURN_NANOS = Scheduler.SECONDS;
+
+  /** For so long, a server or a limit that had no room is taken to have none. */
+  private static final long FULL_NANOS = 2 * RETURN_NANOS;
+
+  /** A seal costs PostgreSQL a commit, so reads share one. */
+  private static final long READ_SEAL_NANOS = 10 * Scheduler.MILLIS;
+
+  /** A session that wants a connection. */
+  public interface Borrower extends WaitQueue.Waiter {
+    Note.Open opening();
+
+    SessionState state();
+
+    long waitingBytes();
+
+    /** Moves it to the line of the {@link WaitQueue#HURRIED}, if it can be. */
+    boolean tryToHurry();
+
+    /** Moves it to the line that {@link #topicOf} now gives, unless it is hurried. */
+    void changeLine();
+
+    void onLent(ServerConnection connection);
+
+    void refuse(SqlException reason);
+  }
+
+  public final GatewayThread scheduler;
+  public final RandomGenerator random;
+  public final Dialler dialler;
+  public final Timeline timeline;
+  public final Tokens tokens;
+  public final CatalogWatches watches;
+  public final ExternalLogins external = new ExternalLogins();
+  public final Tickets tickets;
+
+  public final LastValues lastValues = new LastValues(this);
+  public final Statements statements = new Statements();
+  public final WaitQueue<Borrower> queue;
+  private final LockWaits lockWaits;
+  private final ReadLimit readLimit;
+
+  private final String database;
+  private final int fixedSize;
+  private final Map<Borrower, WaitQueue.Line> dialling = new HashMap<>();
+  private final Map<ServerConnection, WaitQueue.Line> lent = new LinkedHashMap<>();
+
+  private final Pins pinned = new Pins();
+
+  /** Those that wait for a look at the catalog, on their way to a borrower. */
+  private final Set<ServerConnection> vetted = new HashSet<>();
+
+  /** The longest idle first. */
+  private final SequencedSet<ServerConnection> idle = new LinkedHashSet<>();
+
+  /** When each last refused a connection, if that was lately. */
+  private final Map<ConnectionLimit, Long> limitsMet = new HashMap<>();
+
+  /** By role, how many more connections may be kept for a session that could ask for its id. */
+  private final Map<String, Integer> reservationsLeft = new HashMap<>();
+
+  private final Set<String> sitesToHurry = new HashSet<>();
+  private final LongAdder loans;
+  private final LongAdder shed;
+  private final LongAdder endedPins;
+
+  /** Connections in any state, from dialling to closing. */
+  private int count;
+
+  private int size;
+
+  /** How many connections that are pinned, or wait for locks, do not count against the size. */
+  private int roomForPinned;
+
+  private long nextDialNanos;
+  private long nextComplaintNanos;
+  private boolean isPacingSeals;
+  private boolean willServe;
+
+  /** Whether some role may lack the right to call it, which hurrying a statement takes. */
+  public boolean guardsSetConfig;
+
+  public Pool(
+      GatewayThread scheduler,
+      Dialler dialler,
+      Tickets tickets,
+      Timeline timeline,
+      ReadLimit readLimit,
+      DelayProbe probe,
+      PostgresUrl url,
+      PoolSettings settings,
+      Metrics metrics) {
+    this.scheduler = scheduler;
+    this.dialler = dialler;
+    this.tickets = tickets;
+    this.timeline = timeline;
+    tokens = new Tokens(scheduler, timeline);
+    this.readLimit = readLimit;
+    database = url.database();
+    random = url.machine().random();
+    fixedSize = settings.size();
+    watches = new CatalogWatches(scheduler, url, settings.stateless(), this::complain);
+    size = fixedSize > 0 ? fixedSize : FIRST_SIZE;
+    lockWaits = new LockWaits(probe::findLockWaits, () -> size);
+    queue = new WaitQueue<>(scheduler, readLimit, () -> size, this::beyondSize);
+    metrics.gauge(
+        "tidemark_pool_read_limit",
+        "Reads that PostgreSQL has room to run at once",
+        readLimit::reads);
+    String name = "tidemark_pool_connections";
+    metrics.gauge(name, "Connections to PostgreSQL for clients", lent::size, "state", "lent");
+    metrics.gauge(name, "Connections to PostgreSQL for clients", idle::size, "state", "idle");
+    metrics.gauge(
+        "tidemark_pool_pinned", "Lent connections that hold a session's state", pinned::size);
+    metrics.gauge(
+        "tidemark_pool_lock_waits", "Lent connections that wait for a lock", lockWaits::count);
+    metrics.gauge("tidemark_pool_size", "The most connections that the pool opens", () -> size);
+    metrics.gauge("tidemark_pool_waiting", "Sessions that wait for a connection", queue::size);
+    loans = metrics.counter("tidemark_pool_loans_total", "Times that a session took a connection");
+    shed = metrics.counter("tidemark_pool_shed_total", "Sessions that waited for one in vain");
+    endedPins =
+        metrics.counter(
+            "tidemark_pool_pins_ended_total", "Pinned sessions that were ended to make room");
+    scheduler.repeat(TICK_NANOS, this::tick);
+  }
+
+  public CatalogWatch watchOf(ServerConnection connection) {
+    return watches.of(connection.login.database());
+  }
+
+  public boolean isMirrored(PostgresLogin login) {
+    return login.database().equals(database);
+  }
+
+  public void learn(Profile profile) {
+    String limit = profile.settings().get("max_connections");
+    if (fixedSize == 0 && limit != null) {
+      size = Math.max(1, Integer.parseInt(limit) / 2);
+      roomForPinned = Integer.parseInt(limit) * 3 / 10;
+    }
+  }
+
+  /**
+   * Its session has come back for what an earlier transaction left. Each such call earns its role
+   * two reservations, so a role that seldom asks keeps few connections from others.
+   */
+  public void onSequencesRead(ServerConnection connection) {
+    connection.reservedNanos = 0;
+    reservationsLeft.merge(
+        connection.login.user(), 2, (left, more) -> Math.min(left + more, 2 * size));
+  }
+
+  /** Spares the session's next read the wait for a seal. */
+  public void hurry(String site, boolean atOnce) {
+    if (atOnce) {
+      timeline.hurry(site);
+    } else if (sitesToHurry.add(site) && !isPacingSeals) {
+      hurryForReads();
+    }
+  }
+
+  /** No catalog has the timestamp of a position that cannot be placed. */
+  public long timestampOf(ServerConnection connection, long position) {
+    long ts = timeline.tokenOf(connection.residue().server, position);
+    return ts == 0 ? Long.MAX_VALUE : ts;
+  }
+
+  private void hurryForReads() {
+    isPacingSeals = !sitesToHurry.isEmpty();
+    if (isPacingSeals) {
+      sitesToHurry.forEach(timeline::hurry);
+      sitesToHurry.clear();
+      scheduler.schedule(READ_SEAL_NANOS, this::hurryForReads);
+    }
+  }
+
+  public void borrow(Borrower borrower) {
+    if (queue.size() >= MAX_WAITING) {
+      shed(borrower);
+    } else {
+      borrower.state().deadlineNanos = deadlineOf(borrower);
+      queue.add(borrower, scheduler.nowNanos());
+      heedLocks(borrower);
+      serveSoon();
+    }
+  }
+
+  /** A wait of under a tick is the pool's own doing, and fails nobody. */
+  private long deadlineOf(Borrower borrower) {
+    Note.Open opening = borrower.opening();
+    return opening.timeoutNanos() > 0 && opening.settings().equals(borrower.state().settings)
+        ? (scheduler.nowNanos() + Math.max(opening.timeoutNanos(), TICK_NANOS)) | 1
+        : 0;
+  }
+
+  /** Those who may be held back for their logins get lines of their own. */
+  public int topicOf(FirstMessages firstMessages, PostgresLogin login) {
+    return firstMessages.topic(statements, watches.mirrored.graph())
+        + (isMirrored(login) ? 0 : login.database().hashCode())
+        + (external.has(login) || limitsMet.containsKey(ConnectionLimit.ofRole(login))
+            ? login.user().hashCode()
+            : 0);
+  }
+
+  private void heedLocks(Borrower borrower) {
+    LockWaits.Verdict verdict =
+        lockWaits.judge(borrower.topic(), borrower.opening().readers() == Note.Readers.CROWDED);
+    if (verdict == LockWaits.Verdict.REFUSE
+        || (verdict == LockWaits.Verdict.HURRY
+            && (borrower.topic() == WaitQueue.HURRIED
+                || guardsSetConfig
+                || !borrower.tryToHurry()))) {
+      shed(borrower, LOCKED_OUT);
+    }
+  }
+
+  /** Gives the topic of that process's loan. It uses no core, so it leaves its place to a read. */
+  private @Nullable Integer onLockWait(int pid) {
+    for (Map.Entry<ServerConnection, WaitQueue.Line> loan : lent.entrySet()) {
+      if (loan.getKey().pid() == pid) {
+        keep(loan.getKey());
+        return loan.getValue().topic();
+      }
+    }
+    return null;
+  }
+
+  public void withdraw(Borrower borrower) {
+    queue.remove(borrower);
+    end(dialling.remove(borrower));
+  }
+
+  private WaitQueue.Line start(WaitQueue.Line line) {
+    queue.onStart(line);
+    return line;
+  }
+
+  private void end(WaitQueue.@Nullable Line line) {
+    if (line != null) {
+      queue.onEnd(line);
+    }
+  }
+
+  /**
+   * Ends a loan, and keeps the connection for the next.
+   *
+   * @param usedSequences whether the session may come back to ask for {@code lastval()}
+   */
+  public void giveBack(ServerConnection connection, boolean usedSequences) {
+    endLoan(connection);
+    long nowNanos = scheduler.nowNanos();
+    connection.releasedNanos = nowNanos;
+    if (usedSequences && reservationsLeft.containsKey(connection.login.user())) {
+      reservationsLeft.computeIfPresent(
+          connection.login.user(), (_, left) -> left > 1 ? left - 1 : null);
+      connection.reservedNanos = nowNanos + RETURN_NANOS;
+    }
+    if (connection.isRetired) {
+      lastValues.saveAndLeave(connection, this::onGone);
+      return;
+    }
+    if (connection.residue == null
+        || !"0".equals(connection.residue.valueOf("idle_session_timeout"))) {
+      // A message that has no answer stops that clock, which the site keeps for its sessions.
+      connection.sendNow(FramedMessage.FLUSH);
+    }
+    idle.add(connection);
+    connection.handOver(new Idle(connection));
+    connection.resume();
+    serveSoon();
+  }
+
+  /** The connection stays with its session between groups, and so is no longer a mere read's. */
+  public void keep(ServerConnection connection) {
+    WaitQueue.Line line = lent.get(connection);
+    if (line != null && line.need() != Note.Need.WRITE) {
+      end(
+          lent.put(
+              connection, start(new WaitQueue.Line(Note.Need.WRITE, line.site(), line.topic()))));
+      serveSoon();
+    }
+  }
+
+  /** It stays between transactions too. */
+  public void pin(ServerConnection connection, Pins.Holder holder) {
+    keep(connection);
+    pinned.add(connection, holder);
+  }
+
+  /** Ends a pinned session if a borrower has waited long for the room that such ones take. */
+  private void maybeMakeRoom(Borrower borrower) {
+    PostgresLogin login = borrower.opening().login();
+    ConnectionLimit limit = limitOn(login);
+    boolean lacksRoom = borrower.need() == Note.Need.WRITE || !canDialFor(login);
+    if (!lacksRoom
+        || lockWaits.holdsBack(borrower.topic())
+        || (limit == null && holdsBack(borrower))) {
+      return;
+    }
+    Predicate<ServerConnection> isRival = each -> limit == null || limit.counts(each.login);
+    long pins = pinned.count(isRival);
+    long shared =
+        Stream.concat(lent.keySet().stream(), idle.stream()).filter(isRival).count() - pins;
+    long beyondSize = limit == null && mayDial() ? roomForPinned : 0;
+    if (Pins.isDue(scheduler.nowNanos() - queue.sinceNanos(borrower), pins - beyondSize, shared)) {
+      pinned.longestIdle(isRival).ifPresent(this::endPin);
+    }
+  }
+
+  private void endPin(Pins.Holder holder) {
+    endedPins.increment();
+    complain(
+        "Ending idle sessions that are pinned by code which home cannot read, since others need"
+            + " their connections. `tidemark postgres check` lists the routines, for --stateless");
+    holder.giveWay();
+  }
+
+  /** Whether a borrower needs a connection that is lent, whatever room the pool has. */
+  public boolean holdsBack(Borrower borrower) {
+    PostgresLogin login = borrower.opening().login();
+    return lockWaits.holdsBack(borrower.topic())
+        || (!isMirrored(login) && haveOthersTheirShare())
+        || (external.newestFor(login) == null && mayYetGetOne(login) && freeFor(borrower) == null)
+        || (limitOn(login) != null && spareFor(login) == null && freeFor(borrower) == null);
+  }
+
+  /** The limit, if any, that has just refused such a login a connection. */
+  private @Nullable ConnectionLimit limitOn(PostgresLogin login) {
+    if (limitsMet.isEmpty()) {
+      return null;
+    }
+    long oldestNanos = scheduler.nowNanos() - FULL_NANOS;
+    return Stream.of(ConnectionLimit.ofRole(login), ConnectionLimit.ofDatabase(login))
+        .filter(limit -> limitsMet.getOrDefault(limit, oldestNanos) > oldestNanos)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** For a login whose tokens have all expired. Others may keep theirs for good. */
+  private boolean mayYetGetOne(PostgresLogin login) {
+    long nowNanos = scheduler.nowNanos();
+    Stream<PostgresLogin> soonFree =
+        Stream.concat(
+            dialling.keySet().stream().map(each -> each.opening().login()),
+            connections().stream()
+                .filter(
+                    each ->
+                        idle.contains(each)
+                            ? each.reservedNanos > nowNanos
+                            : !pinned.contains(each))
+                .map(each -> each.login));
+    return external.expectsToken(login, nowNanos)
+        || soonFree.anyMatch(each -> external.areAlike(each, login));
+  }
+
+  /** Other databases leave half of the pool to the mirrored one. */
+  private boolean haveOthersTheirShare() {
+    long pins = pinned.count(each -> !isMirrored(each.login));
+    return busyLogins().filter(login -> !isMirrored(login)).count()
+        >= Math.min(pins, roomForPinned) + Math.max(1, size / 2);
+  }
+
+  private Stream<PostgresLogin> busyLogins() {
+    return Stream.concat(
+        lent.keySet().stream().map(each -> each.login),
+        dialling.keySet().stream().map(each -> each.opening().login()));
+  }
+
+  private Stream<PostgresLogin> connectedLogins() {
+    return Stream.concat(busyLogins(), idle.stream().map(each -> each.login));
+  }
+
+  private long countAlike(PostgresLogin login) {
+    return connectedLogins().filter(each -> external.areAlike(each, login)).count();
+  }
+
+  private boolean hasRoom() {
+    return count < size + beyondSize();
+  }
+
+  private int beyondSize() {
+    return Math.min(pinned.size() + lockWaits.count(), roomForPinned);
+  }
+
+  /** Ends a connection that has something of a session's, and with it that session's locks. */
+  public void discard(ServerConnection connection, boolean mayBeRunning) {
+    endLoan(connection);
+    if (!mayBeRunning) {
+      connection.leave(this::onGone);
+      return;
+    }
+    // It gets no cancel request, for the reason that Residue gives.
+    connection.close(this::onGone);
+  }
+
+  /** Has a login's connections closed as soon as they are free. */
+  public void retire(PostgresLogin login) {
+    Predicate<ServerConnection> isAlike = it -> external.areAlike(it.login, login);
+    connections().stream().filter(isAlike).forEach(this::retire);
+  }
+
+  /**
+   * The same, but for those that its open sessions could not get again.
+   *
+   * @param newest that of its new connections; null if PostgreSQL makes none
+   */
+  public void renew(PostgresLogin login, @Nullable FixedAtLogin newest) {
+    for (ServerConnection each : connections()) {
+      if (external.areAlike(each.login, login)) {
+        each.isIrreplaceable =
+            each.fixedAtLogin != null && (newest == null || !newest.canReplace(each.fixedAtLogin));
+        if (!each.isIrreplaceable) {
+          retire(each);
+        }
+      }
+    }
+  }
+
+  /** For one whom no new connection suits. Gives false if none is idle that does. */
+  public boolean lendOlder(Borrower borrower) {
+    ServerConnection older = freeFor(borrower, /* mayDial= */ false);
+    if (older != null) {
+      older.isIrreplaceable = true;
+      lendIdle(older, borrower);
+    }
+    return older != null;
+  }
+
+  private void retire(ServerConnection connection) {
+    connection.isRetired = true;
+    if (idle.contains(connection)) {
+      closeIdle(connection);
+    }
+  }
+
+  /** Keeps from new sessions all that was planned or compiled under these roles' old rights. */
+  public void onRolesAltered(Set<String> roles) {
+    for (ServerConnection each : connections()) {
+      Residue residue = each.residue;
+      if (residue != null && (roles.contains(each.login.user()) || residue.mayBeOfSuperuser())) {
+        residue.outdate();
+        each.statements.doubtShared();
+        // Its session may yet ask for currval().
+        residue.isPrivate |= residue.hasSequences();
+        if (!residue.isPrivate) {
+          retire(each);
+        }
+      }
+    }
+  }
+
+  private List<ServerConnection> connections() {
+    return Stream.of(lent.keySet(), vetted, idle).flatMap(Set::stream).toList();
+  }
+
+  public boolean hasConnections() {
+    return count > 0;
+  }
+
+  /** Gives up an idle connection if it has one, for something that had no room. */
+  public boolean spareOne(@Nullable ConnectionLimit limit) {
+    Optional<ServerConnection> spare = idleUnder(limit).findFirst();
+    spare.ifPresent(this::closeIdle);
+    return spare.isPresent();
+  }
+
+  /** Those that count against a limit, or against the server's own if it is null. */
+  private Stream<ServerConnection> idleUnder(@Nullable ConnectionLimit limit) {
+    return idle.stream().filter(each -> limit == null || limit.counts(each.login));
+  }
+
+  /** Whether anything would be lost if it stopped now, other than what pins idle sessions. */
+  public boolean isBusy() {
+    return lent.size() > pinned.size() || queue.size() > 0 || !dialling.isEmpty();
+  }
+
+  /** Ends every connection, which tells the sessions that have one. */
+  public void closeAll() {
+    List.copyOf(lent.keySet())
+        .forEach(
+            connection -> {
+              var _ = connection.channel.close();
+            });
+    List.copyOf(idle).forEach(this::closeIdle);
+  }
+
+  public void complain(String problem) {
+    if (scheduler.nowNanos() >= nextComplaintNanos) {
+      nextComplaintNanos = scheduler.nowNanos() + 10 * Scheduler.SECONDS;
+      LOG.warn("{}", problem);
+    }
+  }
+
+  private void endLoan(ServerConnection connection) {
+    pinned.remove(connection);
+    end(lent.remove(connection));
+  }
+
+  private void closeIdle(ServerConnection connection) {
+    idle.remove(connection);
+    lastValues.saveAndLeave(connection, this::onGone);
+  }
+
+  private void onGone() {
+    count--;
+    serveSoon();
+  }
+
+  /** A pass may search the whole queue, so all that happens in one turn of the loop shares one. */
+  private void serveSoon() {
+    if (!willServe) {
+      willServe = true;
+      scheduler.execute(this::serve);
+    }
+  }
+
+  private void serve() {
+    willServe = false;
+    if (!timeline.canMakeTokens()) {
+      return; // A commit would get a token that does not cover it.
+    }
+    for (Borrower next; (next = queue.next()) != null; ) {
+      ServerConnection free = freeFor(next);
+      if (free != null) {
+        lendIdle(free, next);
+      } else if (external.newestFor(next.opening().login()) == null) {
+        next.refuse(new SqlException("28000", "the session's password has expired: connect again"));
+      } else if (canDialFor(next.opening().login())) {
+        count++;
+        dial(next, Runnable::run);
+      } else if (!serveOutOfTurn(true)
+          && !(queue.hasWaitedLong(next) && replaceOneFor(next))
+          && !serveOutOfTurn(false)
+          && !replaceOneFor(next)) {
+        return;
+      }
+    }
+  }
+
+  /**
+   * With more logins than connections, each loan that needs no new one saves PostgreSQL a start.
+   *
+   * @param onlyEarlier whether to serve only those who were waiting when a connection of theirs was
+   *     made. They go before it is replaced, and they are too few to starve anyone.
+   */
+  private boolean serveOutOfTurn(boolean onlyEarlier) {
+    if (idle.isEmpty()) {
+      return false;
+    }
+    Map<String, Long> madeNanos = new HashMap<>();
+    Set<@Nullable Long> owners = new HashSet<>();
+    for (ServerConnection each : idle) {
+      if (each.isPrivate()) {
+        owners.add(each.residue().session);
+      } else {
+        madeNanos.merge(each.login.user(), each.madeNanos, Math::max);
+      }
+    }
+    Borrower lucky =
+        queue.any(
+            (each, sinceNanos) -> {
+              Long made = madeNanos.get(each.opening().login().user());
+              boolean mayHaveOne =
+                  (made != null && (!onlyEarlier || sinceNanos < made))
+                      || (!onlyEarlier && owners.contains(each.state().session));
+              return mayHaveOne && freeFor(each) != null;
+            });
+    if (lucky != null) {
+      lendIdle(Objects.requireNonNull(freeFor(lucky)), lucky);
+    }
+    return lucky != null;
+  }
+
+  private void lendIdle(ServerConnection connection, Borrower borrower) {
+    idle.remove(connection);
+    Residue residue = connection.residue;
+    if (residue != null
+        && residue.hasFixedTypes()
+        && !connection.isLastOf(borrower.state().session)) {
+      dial(borrower, replace -> vet(connection, borrower, replace));
+    } else {
+      queue.remove(borrower);
+      lend(connection, borrower);
+    }
+  }
+
+  /** A migration may have altered a type that its routines have compiled. */
+  private void vet(ServerConnection connection, Borrower borrower, Runnable replace) {
+    vetted.add(connection);
+    watchOf(connection)
+        .look(
+            look -> {
+              vetted.remove(connection);
+              if (look == null
+                  || !connection.isOpen()
+                  || connection.isRetired
+                  || connection.residue().hasOwnRoutines(look.graph())) {
+                lastValues.saveAndLeave(connection, replace);
+              } else {
+                onReady(connection, borrower);
+              }
+            });
+  }
+
+  private boolean canDial() {
+    return hasRoom() && dialling.size() < MAX_DIALLING && mayDial();
+  }
+
+  private boolean canDialFor(PostgresLogin login) {
+    return canDial() && external.newestFor(login) != null && limitOn(login) == null;
+  }
+
+  private boolean mayDial() {
+    return scheduler.nowNanos() >= nextDialNanos;
+  }
+
+  /** The session's last connection, or else the one that is least likely to be missed. */
+  private @Nullable ServerConnection freeFor(Borrower borrower) {
+    return freeFor(borrower, /* mayDial= */ true);
+  }
+
+  private @Nullable ServerConnection freeFor(Borrower borrower, boolean mayDial) {
+    if (borrower.state().isArriving) {
+      return null; // The login triggers have to run after it has come.
+    }
+    Note.Open opening = borrower.opening();
+    long session = borrower.state().session;
+    ServerConnection best = null;
+    int bestFit = -1;
+    for (ServerConnection each : idle) {
+      if ((!each.isPrivate() || each.isLastOf(session))
+          && (each.residue == null || !borrower.state().needsNewConnection)
+          && external.areAlike(each.login, opening.login())
+          && (each.isLastOf(session) || each.suits(borrower.state()))) {
+        if (each.isLastOf(session) && !each.residue().isBetterLeftBy(borrower.state())) {
+          return each;
+        }
+        int fit = each.residue == null ? 0 : each.residue.fitFor(borrower.state());
+        // Its session would lose currval(), which nothing can restore.
+        boolean isMissed = each.residue != null && each.residue.hasSequences();
+        fit =
+            fit < 0 || (isMissed && mayDial && !each.isIrreplaceable && canDialFor(opening.login()))
+                ? -1
+                : isMissed ? 0 : fit + 1;
+        if (fit > bestFit && each.reservedNanos <= scheduler.nowNanos()) {
+          best = each;
+          bestFit = fit;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** Closes a connection that is of no use to a borrower, and says if it dials in its place. */
+  private boolean replaceOneFor(Borrower borrower) {
+    ServerConnection spare =
+        dialling.size() >= MAX_DIALLING ? null : spareFor(borrower.opening().login());
+    if (spare != null && mayDial()) {
+      idle.remove(spare);
+      dial(borrower, replace -> lastValues.saveAndLeave(spare, replace));
+      return true;
+    }
+    // PostgreSQL is full. One connection at a time is given up, for the next try.
+    if (spare != null && count == idle.size() + lent.size()) {
+      closeIdle(spare);
+    }
+    return false;
+  }
+
+  private @Nullable ServerConnection spareFor(PostgresLogin login) {
+    return idleUnder(limitOn(login))
+        .filter(each -> each.reservedNanos <= scheduler.nowNanos())
+        .min(
+            Comparator.comparing(
+                each -> each.isPrivate() || each.isIrreplaceable || external.has(each.login)))
+        .orElse(null);
+  }
+
+  /** Whether a borrower may have a connection of a login that is like its own. */
+  public boolean mayShare(Borrower borrower, PostgresLogin login) {
+    Note.Open opening = borrower.opening();
+    return login.equals(opening.login()) || tickets.wasTaken(opening.login(), opening.ticket());
+  }
+
+  private void lend(ServerConnection connection, Borrower borrower) {
+    if (!mayShare(borrower, connection.login)) {
+      giveBack(connection, false);
+      borrower.refuse(
+          new SqlException(
+              "28000", "home cannot tell that PostgreSQL took the password: connect again"));
+      return;
+    }
+    lent.put(connection, start(WaitQueue.Line.of(borrower)));
+    queue.onServed(borrower.need());
+    loans.increment();
+    if (connection.residue != null) {
+      connection.residue.expectRoutines(watchOf(connection).graph());
+    }
+    if (borrower.need() != Note.Need.WRITE && readLimit.pauseNanos() > 0) {
+      scheduler.schedule(readLimit.pauseNanos(), this::serveSoon);
+    }
+    borrower.onLent(connection);
+  }
+
+  /**
+   * @param whenThereIsRoom runs its task once the new connection will not be one too many
+   */
+  private void dial(Borrower borrower, Consumer<Runnable> whenThereIsRoom) {
+    queue.remove(borrower);
+    dialling.put(borrower, start(WaitQueue.Line.of(borrower)));
+    scheduler.schedule(
+        WaitQueue.MAX_WAIT_NANOS,
+        () -> {
+          if (dialling.containsKey(borrower)) {
+            borrower.refuse(notSent("PostgreSQL is slow to take a connection"));
+          }
+        });
+    whenThereIsRoom.accept(() -> connect(borrower));
+  }
+
+  private void connect(Borrower borrower) {
+    PostgresLogin own = borrower.opening().login();
+    PostgresLogin login = Objects.requireNonNullElse(external.newestFor(own), own);
+    List<Authentication> exchanges = new ArrayList<>(1);
+    dialler.dialWith(
+        login,
+        borrower.state().startsWith,
+        exchanges::add,
+        Reply.of(
+            connection -> onReady(connection, borrower),
+            error -> {
+              if (!exchanges.isEmpty() && exchanges.getLast().hasExpired(error)) {
+                external.onExpired(login, scheduler.nowNanos());
+              }
+              ConnectionLimit limit = exchanges.isEmpty() ? null : exchanges.getLast().limitMet;
+              // To the pool, the mirrored database is as good as the whole server.
+              if (limit != null && (limit.isOfRole() || !isMirrored(login))) {
+                onLimitMet(borrower, limit, error);
+              } else {
+                onDialFailed(borrower, login, error);
+              }
+            }));
+  }
+
+  private void onReady(ServerConnection connection, Borrower borrower) {
+    if (stopsDialling(borrower)) {
+      lend(connection, borrower);
+      serveSoon();
+    } else {
+      giveBack(connection, false);
+    }
+  }
+
+  private boolean stopsDialling(Borrower borrower) {
+    boolean isWaiting = dialling.containsKey(borrower);
+    withdraw(borrower);
+    return isWaiting;
+  }
+
+  private void onDialFailed(Borrower borrower, PostgresLogin login, SqlException error) {
+    boolean hasExpired = error.state().startsWith("28") && external.has(login);
+    if (hasExpired) {
+      external.onRefused(login);
+    }
+    boolean isFull = error.state().equals(ConnectionLimit.TOO_MANY_CONNECTIONS);
+    if (stopsDialling(borrower)) {
+      if (hasExpired || (isFull && !(lent.isEmpty() && idle.isEmpty()))) {
+        // The pool makes do with the tokens and connections that it has.
+        queue.add(borrower, scheduler.nowNanos() - WaitQueue.MAX_WAIT_NANOS / 2);
+      } else {
+        borrower.refuse(error.state().startsWith("57") ? notSent(error.getMessage()) : error);
+      }
+    }
+    if (isFull) {
+      complain("PostgreSQL has no connection to spare: " + error.getMessage());
+      nextDialNanos = scheduler.nowNanos() + FULL_NANOS;
+    }
+    onGone();
+  }
+
+  private void onLimitMet(Borrower borrower, ConnectionLimit limit, SqlException error) {
+    complain("PostgreSQL has no connection to spare: " + error.getMessage());
+    if (limitsMet.put(limit, scheduler.nowNanos()) == null) {
+      queue.all().stream()
+          .filter(each -> limit.counts(each.opening().login()))
+          .forEach(Borrower::changeLine);
+    }
+    if (stopsDialling(borrower)) {
+      if (connectedLogins().anyMatch(limit::counts)) {
+        queue.add(borrower, scheduler.nowNanos() - WaitQueue.MAX_WAIT_NANOS / 2);
+        borrower.changeLine();
+      } else {
+        borrower.refuse(error);
+      }
+    }
+    onGone();
+  }
+
+  private void tick() {
+    long nowNanos = scheduler.nowNanos();
+    limitsMet.values().removeIf(metNanos -> nowNanos - metNanos > MAX_IDLE_NANOS);
+    watches.tick(() -> connectedLogins().map(PostgresLogin::database).collect(Collectors.toSet()));
+    lockWaits.update(lent.size() - pinned.size(), this::onLockWait);
+    if (lockWaits.count() > 0) {
+      queue.all().forEach(this::heedLocks);
+    }
+    if (pinned.size() > 0 && timeline.canMakeTokens()) {
+      queue.oldest(MAX_DIALLING).forEach(this::maybeMakeRoom);
+    }
+    queue.review().forEach(this::shed);
+    long bytes = 0;
+    for (Borrower waiting : queue.all()) {
+      long deadlineNanos = waiting.state().deadlineNanos;
+      if (deadlineNanos != 0 && nowNanos - deadlineNanos > 0) {
+        waiting.refuse(cancelled("statement timeout"));
+      } else if (bytes + waiting.waitingBytes() > MAX_WAITING_BYTES) {
+        shed(waiting);
+      } else {
+        bytes += waiting.waitingBytes();
+      }
+    }
+    for (ServerConnection each : List.copyOf(idle)) {
+      boolean isSurplus =
+          idle.size() + lent.size() > size + beyondSize()
+              && !each.isPrivate()
+              && nowNanos - each.reservedNanos > 0;
+      if (isSurplus || nowNanos - each.releasedNanos > maxIdleNanos(each)) {
+        closeIdle(each);
+      }
+    }
+    timeline.setIdleRestores(idleRestores(nowNanos));
+    serve();
+  }
+
+  /** Closing them would end a restore that is only pausing, and has hidden state there. */
+  private Set<Integer> idleRestores(long nowNanos) {
+    return idle.stream()
+        .filter(each -> nowNanos - each.releasedNanos > Restores.MAX_IDLE_NANOS)
+        .filter(each -> Restores.APPLICATION_NAME.equals(each.reported.get("application_name")))
+        .map(ServerConnection::pid)
+        .collect(Collectors.toUnmodifiableSet());
+  }
+
+  private long maxIdleNanos(ServerConnection connection) {
+    if (!timeline.leads()) {
+      // The sites move on to a new leader, whose pool then needs the room.
+      return RETURN_NANOS;
+    }
+    if (!isMirrored(connection.login)) {
+      return CatalogWatches.OTHERS_IDLE_NANOS;
+    }
+    if (external.has(connection.login) && countAlike(connection.login) == 1) {
+      // Its sessions' tokens may have expired, and then no other can be made.
+      return Long.MAX_VALUE;
+    }
+    return connection.isPrivate() || connection.isIrreplaceable
+        ? MAX_PRIVATE_IDLE_NANOS
+        : MAX_IDLE_NANOS;
+  }
+
+  private void shed(Borrower borrower) {
+    shed(borrower, whyNotServed(borrower));
+  }
+
+  private void shed(Borrower borrower, String problem) {
+    shed.increment();
+    complain("Shedding statements: " + problem);
+    borrower.refuse(notSent(problem));
+  }
+
+  private String whyNotServed(Borrower borrower) {
+    if (!timeline.canMakeTokens()) {
+      return "the home node is still starting";
+    }
+    if (borrower.topic() == WaitQueue.HURRIED || lockWaits.holdsBack(borrower.topic())) {
+      return LOCKED_OUT;
+    }
+    if (holdsBack(borrower)) {
+      return "all connections that its database or its password allows are in use";
+    }
+    return borrower.need() == Note.Need.WRITE
+        ? "all connections to PostgreSQL are in use (the pool has " + size + ")"
+        : "PostgreSQL has no room for more reads";
+  }
+
+  public static SqlException cancelled(String cause) {
+    return new SqlException(SqlState.CANCELLED, "canceling statement due to " + cause);
+  }
+
+  public static SqlException notSent(String cause) {
+    return new SqlException(SqlState.OVERLOADED, "the statement was not run: " + cause);
+  }
+
+  private final class Idle implements ServerConnection.Listener {
+    private final ServerConnection connection;
+
+    Idle(ServerConnection connection) {
+      this.connection = connection;
+    }
+
+    @Override
+    public void onMessage(FramedMessage message) {
+      if (message.type() == 'E') {
+        onClosed();
+      }
+    }
+
+    @Override
+    public void onClosed() {
+      if (vetted.contains(connection)) {
+        connection.isRetired = true;
+      } else {
+        idle.remove(connection);
+        connection.close(Pool.this::onGone);
+      }
+    }
+  }
+}

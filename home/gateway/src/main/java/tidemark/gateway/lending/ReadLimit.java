@@ -1,0 +1,132 @@
+package tidemark.gateway.lending;
+
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import tidemark.core.Scheduler;
+
+/**
+ * How many reads PostgreSQL has room to run at once. That is not a matter of connections: reads
+ * that take the processor from its WAL sender leave the sites without proofs, so that they send it
+ * still more. The limit grows while a trivial statement is answered promptly, and shrinks when it
+ * has had to wait. A lagging mirror puts more reads under it, but does not shrink it, since the lag
+ * may have another cause. See journal/falling-back.md.
+ */
+public final class ReadLimit {
+  private static final long STEP_NANOS = 10 * Scheduler.MILLIS;
+  private static final long LAGGING_NANOS = 300 * Scheduler.MILLIS;
+
+  /** The kernel favours a process that has slept, so writes wait far longer than the probe. */
+  private static final long LATE_NANOS = Scheduler.MILLIS / 4;
+
+  /** A probe that takes this much longer than its round trip counts as late until it is back. */
+  private static final long OVERDUE_NANOS = 20 * Scheduler.MILLIS;
+
+  /** PostgreSQL is left in peace once no read has been subject to the limit for this long. */
+  private static final long UNUSED_NANOS = Scheduler.SECONDS;
+
+  private static final double AT_FIRST = 4;
+  private static final double ALONE_UP_TO = 8;
+  private static final int MOST_SEATS_FOR_THE_WAY = 16;
+
+  // These balance when one probe in ten is late, or more at a small limit.
+  private static final double GROWTH = 0.03;
+  private static final double KEPT = 0.75;
+
+  private final Scheduler scheduler;
+  private final Consumer<LongConsumer> probe;
+  private final LongSupplier mirrorLagNanos;
+  private double limit = AT_FIRST;
+  private long usedUntilNanos = Long.MIN_VALUE;
+  private long probedNanos;
+  private long quickestProbeNanos = STEP_NANOS;
+
+  /** The round trip to PostgreSQL lately. */
+  private long wayNanos;
+
+  private long nextStartNanos;
+  private boolean isProbing;
+  private boolean wasReached;
+
+  /**
+   * @param probe times a trivial statement, and tells by how much it was slower than at best
+   */
+  public ReadLimit(Scheduler scheduler, Consumer<LongConsumer> probe, LongSupplier mirrorLagNanos) {
+    this.scheduler = scheduler;
+    this.probe = probe;
+    this.mirrorLagNanos = mirrorLagNanos;
+    scheduler.repeat(STEP_NANOS, this::step);
+  }
+
+  int reads() {
+    return (int) limit;
+  }
+
+  /**
+   * How many reads may go in one {@code Convoy}, which counts as one read. It keeps a core for
+   * long, which writes would wait for unless there are cores to spare.
+   */
+  public int seats() {
+    // Most of a loan is spent on the way, so a long way is no reason to get fewer reads through.
+    long forTheWay = Math.clamp(wayNanos / Scheduler.MILLIS, 1, MOST_SEATS_FOR_THE_WAY);
+    return (int) Math.max((double) forTheWay, Math.pow(limit / ALONE_UP_TO, 4));
+  }
+
+  /** More reads would have run but for the limit. */
+  public void onReached() {
+    wasReached = true;
+  }
+
+  boolean isMirrorLagging() {
+    return mirrorLagNanos.getAsLong() > LAGGING_NANOS;
+  }
+
+  /** Whether one more may join so many. */
+  boolean allows(int running) {
+    usedUntilNanos = scheduler.nowNanos() + UNUSED_NANOS;
+    wasReached |= running >= reads();
+    return running < reads() && pauseNanos() <= 0;
+  }
+
+  /**
+   * Reads that share a look end together. If the next began together too, they would take every
+   * core for a moment, so their starts are spread over a loan's two round trips.
+   */
+  void onStart() {
+    nextStartNanos = scheduler.nowNanos() + (long) (2 * wayNanos / limit);
+  }
+
+  /** Until the next may start. */
+  long pauseNanos() {
+    return nextStartNanos - scheduler.nowNanos();
+  }
+
+  private void step() {
+    if (scheduler.nowNanos() >= usedUntilNanos) {
+      limit = AT_FIRST;
+    } else if (!isProbing) {
+      isProbing = true;
+      probedNanos = scheduler.nowNanos();
+      probe.accept(this::onDelay);
+    } else if (scheduler.nowNanos() - probedNanos > quickestProbeNanos + OVERDUE_NANOS) {
+      shrink();
+    }
+  }
+
+  private void onDelay(long delayNanos) {
+    isProbing = false;
+    long tookNanos = scheduler.nowNanos() - probedNanos;
+    wayNanos += (tookNanos - delayNanos - DelayProbe.LEAST_NAP_NANOS - wayNanos) / 8;
+    quickestProbeNanos = Math.min(tookNanos, quickestProbeNanos + STEP_NANOS / 100);
+    if (delayNanos > LATE_NANOS) {
+      shrink();
+    } else if (wasReached) {
+      limit += Math.max(1 / limit, GROWTH * limit);
+    }
+    wasReached = false;
+  }
+
+  private void shrink() {
+    limit = Math.max(1, limit * KEPT);
+  }
+}

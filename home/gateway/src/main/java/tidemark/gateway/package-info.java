@@ -1,0 +1,20 @@
+/**
+ * The gateway runs in PostgreSQL what the sites pass through. It needs no store and no mirror, only
+ * the {@code Timeline} that turns positions of the WAL into tokens. All of it belongs to one
+ * thread.
+ *
+ * <p>A statement's way leads through these packages, each of which uses only those after it:
+ *
+ * <ol>
+ *   <li>{@code protocol} takes a session's messages, and holds each reply until it has its token.
+ *   <li>{@code logins} checks a password, and reads how the session starts.
+ *   <li>{@code convoy} lets reads share a connection, and {@code verdict} says what a transaction
+ *       has done.
+ *   <li>{@code lending} decides who gets which connection, and when.
+ *   <li>{@code tokens} makes tokens, and {@code catalog} takes the looks that they need.
+ *   <li>{@code connection} dials PostgreSQL, with {@code passwords}.
+ *   <li>{@code session} has what sessions and connections keep between transactions.
+ *   <li>{@code effects} tells from the catalog what a text can set off.
+ * </ol>
+ */
+package tidemark.gateway;

@@ -1,0 +1,875 @@
+package tidemark.gateway.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.Reply;
+import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.effects.Code;
+import tidemark.gateway.effects.Effect;
+import tidemark.gateway.effects.Lookout;
+import tidemark.gateway.lending.Pool;
+import tidemark.gateway.session.Restoration;
+import tidemark.gateway.session.SessionSql;
+import tidemark.gateway.session.SessionState;
+import tidemark.gateway.verdict.CollisionFinder;
+import tidemark.gateway.verdict.InterimProof;
+import tidemark.gateway.verdict.PresumedReads;
+import tidemark.gateway.verdict.Review;
+import tidemark.gateway.verdict.Transcript;
+import tidemark.passthrough.wire.Awaited;
+import tidemark.passthrough.wire.Doings;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+import tidemark.postgres.connect.Link;
+
+/**
+ * A session's messages on one connection. PostgreSQL is given one group at a time, up to a Sync or
+ * a Query. Only its answer shows whether a transaction has ended, and so whether a query of ours
+ * may follow without the session noticing. That wait is a round trip inside the home site.
+ */
+final class Exchange implements ServerConnection.Listener, Preparations.Line {
+  /** That there is no row is as much of a finding as a row. */
+  private static final Set<String> FINDS_NONE = Set.of("SELECT 0", "FETCH 0", "COPY 0");
+
+  private static final Pattern COUNTS_ROWS =
+      Pattern.compile("INSERT|UPDATE|DELETE|MERGE|COPY|MOVE");
+
+  private static final String HURRIED_TIMEOUT = "5ms";
+
+  private static final Note LOST_STATE =
+      new Note.Ended(
+          "the statement may read state that was lost with this session's connection to"
+              + " PostgreSQL, where a migration had changed code as it ran: connect again");
+
+  /** The session's side. */
+  interface Owner {
+    void tell(FramedMessage message);
+
+    /** The next messages tell of rows, though they may show none. */
+    void expectRows();
+
+    /** Offers whatever is waiting, and sends what has been told. */
+    void proceed();
+
+    /** The session is outside a transaction, with nothing under way. */
+    void onSettled(boolean usedSequences);
+
+    void lose();
+  }
+
+  /**
+   * @param onAnswer null if the client sent it; otherwise it takes the answer in the client's place
+   * @param onDone run if a Parse or a Close succeeds
+   */
+  private record Sent(@Nullable Consumer<FramedMessage> onAnswer, Runnable onDone) {
+    static final Sent CLIENTS = new Sent(null, () -> {});
+  }
+
+  private final Pool pool;
+  private final ServerConnection connection;
+  private final SessionState state;
+  private final String site;
+  private final Owner owner;
+  private final Preparations preparations;
+  private final Clearances clearances;
+  private final Cancel cancel;
+  private final Awaited<Sent> awaited = new Awaited<>(_ -> {});
+
+  /** Whether nothing more is sent until all has been answered. */
+  private boolean drains;
+
+  /** Queries and cancel requests of our own that are under way. */
+  private int errands;
+
+  private boolean isRequestingCancel;
+  private @Nullable Runnable afterErrands;
+  private boolean isAskedSoFar;
+  private final PresumedReads presumed = new PresumedReads();
+  private boolean hasObjected;
+
+  /** As of the last ReadyForQuery. */
+  private char status = 'I';
+
+  /** Whether a BEGIN of ours keeps the Query at hand from committing before it has been proved. */
+  private boolean isInOurBlock;
+
+  /** Whether the last CommandComplete is to be held, since only a proof is ahead of the Sync. */
+  private boolean awaitsProof;
+
+  /** What the transaction's {@code lock_timeout} is to be from its next statement on. */
+  private @Nullable String nextLockTimeout;
+
+  private boolean isHurried;
+  private boolean nextCopies;
+  private boolean takesCopyData;
+  private boolean dropsPieces;
+
+  /** Whether the last error answered a message that the client does not know of. */
+  private boolean failedUnasked;
+
+  /** The last CommandComplete of a group and what follows, which its token is to precede. */
+  private final List<FramedMessage> held = new ArrayList<>();
+
+  private boolean groupHasEnded;
+
+  // Whose portals have run in this group. The site's own, and home's, have names of one form.
+  private boolean ranOurs;
+  private boolean ranClients;
+
+  /** Whether a message of ours is ending what a Query should have. */
+  private boolean endsQuery;
+
+  private long floorTs;
+  private long closedTsAtStart;
+  private long blindSpotsAtStart;
+  private boolean ran;
+  private boolean hasCleared;
+
+  /** Null while nothing has been sent since the last transaction. */
+  private @Nullable Transcript transcript;
+
+  /**
+   * @param isHurried whether its first group is to fail rather than wait for a lock
+   */
+  Exchange(
+      Pool pool,
+      ServerConnection connection,
+      SessionState state,
+      String site,
+      Owner owner,
+      boolean isHurried) {
+    this.isHurried = isHurried;
+    nextLockTimeout = isHurried ? HURRIED_TIMEOUT : null;
+    this.pool = pool;
+    this.connection = connection;
+    this.state = state;
+    this.site = site;
+    this.owner = owner;
+    preparations = new Preparations(pool, connection, state, this);
+    clearances = new Clearances(connection, this);
+
+    cancel = new Cancel(pool.scheduler, this::requestCancel);
+    connection.handOver(this);
+  }
+
+  static boolean isCopyData(FramedMessage message) {
+    return message.type() == 'd' || message.type() == 'c' || message.type() == 'f';
+  }
+
+  boolean isBusy() {
+    return !awaited.isEmpty() || errands > 0;
+  }
+
+  /** Whether it has been given nothing since its last transaction. */
+  boolean isIdle() {
+    return transcript == null && status == 'I' && !isBusy();
+  }
+
+  /** Whether PostgreSQL has answered a whole group, and home is finding out what came of it. */
+  boolean isConcluding() {
+    // An objection waits behind the rows, and the end of the transaction waits for that.
+    return groupHasEnded && awaited.isEmpty() && !hasObjected;
+  }
+
+  /**
+   * What was closed before PostgreSQL was given anything of the transaction, and so is in its
+   * snapshot.
+   */
+  long floorTs() {
+    return floorTs;
+  }
+
+  /** Whether the catalog fails to prove that it has changed no rows. */
+  boolean mayHaveWritten() {
+    return transcript != null
+        && !Set.of().equals(transcript.graphBefore.consequencesOf(transcript.code).written());
+  }
+
+  /** For the group at hand. Null unless the transaction has run something. */
+  @Nullable CollisionFinder collisionFinder() {
+    return ran
+        ? new CollisionFinder(pool, connection, state, transcript(), blindSpotsAtStart)
+        : null;
+  }
+
+  /** Whether it waits for a {@link Note.Heard}, which {@link #onHeard} takes out of turn. */
+  boolean hasObjected() {
+    return hasObjected;
+  }
+
+  void onHeard() {
+    hasObjected = false;
+    presumed.forgetRuns();
+    presumed.dropNext();
+    endErrand();
+  }
+
+  private void endErrand() {
+    Runnable next = afterErrands;
+    if (--errands == 0 && next != null) {
+      afterErrands = null;
+      next.run();
+    }
+  }
+
+  private void afterErrands(Runnable next) {
+    if (errands == 0) {
+      next.run();
+    } else {
+      afterErrands = next;
+    }
+  }
+
+  /** Gives false if the message has to wait. */
+  boolean offer(FramedMessage message) {
+    if (!connection.channel.isWritable()) {
+      return false;
+    }
+    if (!message.isFirst()) {
+      if (!dropsPieces) {
+        cancel.onSending();
+        transcript().add(message);
+        connection.send(message);
+        keepFromIdling(message);
+      }
+      return true;
+    }
+    dropsPieces = false;
+    if (takesCopyData) {
+      copy(message);
+      return true;
+    }
+    if (drains || errands > 0 || clearsFirst(message)) {
+      return false;
+    }
+    cancel.onSending();
+    if (cancel.stops(message)) {
+      stumbleBefore(message);
+    }
+    if (nextLockTimeout != null
+        && (message.type() != Note.TYPE || Note.read(message) instanceof Note.Prepare)) {
+      clearances.runUnseen(SessionSql.lockTimeout(nextLockTimeout));
+      nextLockTimeout = null;
+    }
+    switch (message.type()) {
+      case Note.TYPE -> {
+        return heed(Note.read(message));
+      }
+      case 'Q', 'F' -> {
+        return query(message);
+      }
+      case 'H' -> connection.send(message);
+      case 'd', 'c', 'f' -> {}
+      default -> {
+        return extended(message);
+      }
+    }
+    return true;
+  }
+
+  /** Whether a transaction of our own now goes before a message, which is then offered again. */
+  private boolean clearsFirst(FramedMessage message) {
+    String sql =
+        ran || hasCleared || !awaited.isEmpty() || awaited.skips()
+            ? null
+            : clearances.apartFrom(message);
+    if (sql != null) {
+      hasCleared = true;
+      errands++;
+      connection.query(sql, _ -> errands--);
+    }
+    return sql != null;
+  }
+
+  private void copy(FramedMessage message) {
+    if (message.type() == 'S') {
+      owner.tell(new Note.SyncIgnored().message());
+    } else if (message.type() == 'd') {
+      connection.send(message);
+    } else if (isCopyData(message)) {
+      takesCopyData = false;
+      connection.send(message);
+      if (!groupHasEnded) {
+        connection.send(FramedMessage.FLUSH);
+      }
+    } else if (message.type() != 'H' && !isProve(message)) {
+      throw ByteReader.malformed();
+    }
+  }
+
+  /** One comes before a Sync, even in the middle of a COPY. */
+  private static boolean isProve(FramedMessage message) {
+    return message.type() == Note.TYPE && Note.read(message) instanceof Note.Prove;
+  }
+
+  private boolean query(FramedMessage message) {
+    if (!awaited.isEmpty()) {
+      // After an error PostgreSQL would ignore it.
+      drain();
+      return false;
+    }
+    if (!awaited.skips()) {
+      if (preparesForPresumed()) {
+        return false;
+      }
+      presumed.onRun();
+      connection.statements.remove("");
+      noteRun();
+      transcript().add(message);
+      if (endsForLostState()) {
+        return false;
+      }
+      preparations.hideShared(transcript(), true);
+      endGroup(
+          clearances.inQuery(
+              pool.lastValues.answerInPlace(
+                  message, connection, state.session, transcript()::namedConsequences)));
+      keepFromIdling(message);
+    } else {
+      presumed.dropNext();
+      dropsPieces = true;
+      if (failedUnasked) {
+        endGroup(FramedMessage.SYNC);
+      }
+    }
+    return true;
+  }
+
+  /** Whether the message that was last added has to wait, or the session has ended for it. */
+  private boolean endsForLostState() {
+    if (awaited.skips() || !transcript().mayMissState(state)) {
+      return false;
+    }
+    if (awaited.isEmpty()) {
+      owner.tell(LOST_STATE.message());
+      owner.lose();
+    } else {
+      drain();
+    }
+    return true;
+  }
+
+  private boolean extended(FramedMessage message) {
+    if (message.type() == 'S') {
+      endGroup(message);
+      return true;
+    }
+    transcript().add(message);
+    if (message.type() == 'B') {
+      if (endsForLostState()) {
+        return false;
+      }
+      preparations.hideShared(transcript(), false);
+    }
+    awaitsProof = false;
+    if (message.type() == 'B') {
+      presumed.onRun();
+    }
+    clearances.before(message);
+    preparations.send(message);
+    clearances.after(message);
+    // Planning can call routines too.
+    if (message.type() == 'B' || message.type() == 'E') {
+      noteRun();
+    }
+    if (message.type() == 'E' && nextCopies) {
+      nextCopies = false;
+      // Whether PostgreSQL answers the Sync that follows depends on how far the COPY gets.
+      drain();
+    }
+    return true;
+  }
+
+  /** Whether a presumed Query has to wait, for a block of ours or for an objection to be heard. */
+  private boolean preparesForPresumed() {
+    String sql = presumed.nextThatEnds();
+    if (sql == null || isInOurBlock || (status != 'I' && !ranClients)) {
+      return false;
+    }
+    if (ranOurs || ranClients) {
+      // After an Execute, there is no telling whether a transaction is open.
+      object(new Note.Objection(sql, false));
+      return true;
+    }
+    if (transcript().wouldTimeItself(sql)) {
+      // In a block of ours, now() would be earlier than its statement_timestamp().
+      object(new Note.Objection(sql, true));
+      return true;
+    }
+    errands++;
+    connection.query(
+        "BEGIN",
+        outcome -> {
+          errands--;
+          isInOurBlock = true;
+          if (outcome.status() != 'T') {
+            owner.lose();
+          }
+        });
+    return true;
+  }
+
+  /**
+   * A message that has no answer stops PostgreSQL's clock for a client that is idle in a
+   * transaction.
+   */
+  private void keepFromIdling(FramedMessage query) {
+    if (isInOurBlock && query.isLast()) {
+      connection.send(FramedMessage.FLUSH);
+    }
+  }
+
+  private void endOurBlock(boolean hasSucceeded) {
+    isInOurBlock = false;
+    if (hasSucceeded) {
+      prove();
+    }
+    afterErrands(
+        () -> {
+          endsQuery = true;
+          sendUnseen(FramedMessage.query(hasSucceeded ? "COMMIT" : "ROLLBACK"), _ -> {});
+        });
+  }
+
+  private Transcript transcript() {
+    if (transcript == null) {
+      transcript = new Transcript(pool, connection);
+      floorTs = pool.timeline.closedTs();
+    }
+    return transcript;
+  }
+
+  private void noteRun() {
+    if (!ran) {
+      ran = true;
+      closedTsAtStart = pool.timeline.closedTs();
+      blindSpotsAtStart = pool.watchOf(connection).blindSpots();
+    }
+  }
+
+  private void endGroup(FramedMessage message) {
+    send(message, Sent.CLIENTS);
+    groupHasEnded = true;
+    nextCopies = false;
+    drains = true;
+  }
+
+  @Override
+  public void drain() {
+    if (!awaited.isEmpty()) {
+      connection.send(FramedMessage.FLUSH);
+      drains = true;
+    }
+  }
+
+  @Override
+  public boolean skips() {
+    return awaited.skips();
+  }
+
+  @Override
+  public void send(FramedMessage message, Runnable onDone) {
+    send(message, new Sent(null, onDone));
+  }
+
+  @Override
+  public void sendUnseen(FramedMessage message, Consumer<FramedMessage> onAnswer) {
+    send(message, new Sent(onAnswer, () -> {}));
+  }
+
+  private void send(FramedMessage message, Sent sent) {
+    if (message.type() == 'E') {
+      boolean isOurs = FramedMessage.string(message.body()).startsWith("tidemark ");
+      ranOurs |= isOurs;
+      ranClients |= !isOurs;
+    }
+    awaited.add(message.type(), sent);
+    connection.send(message);
+  }
+
+  private boolean heed(Note note) {
+    switch (note) {
+      case Note.Prepare prepare -> preparations.prepare(clearances.in(prepare), transcript());
+      case Note.Forget forget -> preparations.forget(forget.name());
+      case Note.Foresee hint -> {
+        nextCopies = hint.copies();
+        transcript().setsStaleness |= hint.setsStaleness();
+      }
+      case Note.AskSoFar _ -> isAskedSoFar = true;
+      case Note.Replay replay -> replay(replay);
+      case Note.Guard guard -> guard(guard);
+      case Note.Presume presume -> weigh(presume);
+      case Note.Prove _ when presumed.isEmpty() || awaited.skips() -> {}
+      case Note.Prove _ when awaited.isEmpty() -> prove();
+      case Note.Prove _ -> {
+        awaitsProof = true;
+        drain();
+        return false;
+      }
+      default -> throw ByteReader.malformed();
+    }
+    return true;
+  }
+
+  /** What it does outside the transaction could not be held back, so one that may write waits. */
+  private void weigh(Note.Presume presume) {
+    presumed.expect(presume);
+    String sql = presume.sql();
+    if (!transcript().wouldOnlyRead(sql, pool.watchOf(connection).graph())) {
+      look(
+          look -> {
+            if (look == null || !transcript().wouldOnlyRead(sql, look.graph())) {
+              object(new Note.Objection(sql, look != null));
+            }
+          });
+    }
+  }
+
+  private void guard(Note.Guard guard) {
+    if (guard.token() == 0) {
+      clearances.runUnseen(guard.sql());
+    } else if (pool.tokens.doubts(guard.token())) {
+      look(
+          look -> {
+            if (look == null) {
+              return;
+            }
+            long position = SessionSql.position(look.position());
+            if (pool.tokens.isAhead(guard.token(), look.server(), position)) {
+              clearances.runUnseen(guard.sql());
+            } else if (pool.tokens.isUnforeseen(guard.token(), look.server(), position)) {
+              owner.lose();
+            }
+          });
+    }
+  }
+
+  private void prove() {
+    look(look -> presumed.review(look, transcript(), blindSpotsAtStart).ifPresent(this::object));
+  }
+
+  /** Nothing is sent meanwhile. It gives null unless the look was of the connection's server. */
+  private void look(Consumer<Lookout.@Nullable Look> then) {
+    errands++;
+    pool.watchOf(connection)
+        .look(
+            look -> {
+              if (connection.isOpen()) {
+                then.accept(
+                    look != null && look.server().equals(connection.residue().server)
+                        ? look
+                        : null);
+                endErrand();
+                owner.proceed();
+              }
+            });
+  }
+
+  private void object(Note.Objection objection) {
+    errands++;
+    hasObjected = true;
+    owner.tell(objection.message());
+  }
+
+  private void replay(Note.Replay replay) {
+    if (awaited.skips()) {
+      // The site took a Query that is being skipped for the end of a group.
+      return;
+    }
+    noteRun();
+    transcript().addReplay(replay.sql());
+    errands++;
+    // It may set that timeout itself, or make a savepoint that would bring ours back.
+    String restore = "";
+    if (nextLockTimeout != null && !isHurried) {
+      restore = SessionSql.lockTimeout(nextLockTimeout) + ";";
+      nextLockTimeout = null;
+    }
+    connection.query(
+        restore + replay.sql(),
+        outcome -> {
+          errands--;
+          status = outcome.status();
+          if (replay.status() != Note.Replay.ANY && outcome.status() != replay.status()) {
+            owner.lose();
+          }
+        });
+  }
+
+  /**
+   * Cancels the group that is running, or the one that is about to.
+   *
+   * @param hasMore whether something of the session's has come and has yet to be taken
+   */
+  void cancel(boolean hasMore) {
+    if (!awaited.isEmpty() || (hasMore && !groupHasEnded && !awaited.skips())) {
+      cancel.begin();
+    }
+  }
+
+  /** It has taken all that has come. A cancel must not outlast that, to hit what comes later. */
+  void onCaughtUp() {
+    if (awaited.isEmpty()) {
+      cancel.end();
+    }
+  }
+
+  private void requestCancel() {
+    if (awaited.isEmpty() || endsQuery || isRequestingCancel || !connection.isOpen()) {
+      return;
+    }
+    // Nothing else is sent meanwhile, so that a slow request cannot hit the next statement.
+    errands++;
+    isRequestingCancel = true;
+    pool.dialler.cancel(
+        connection,
+        () -> {
+          isRequestingCancel = false;
+          endErrand();
+          owner.proceed();
+        });
+  }
+
+  private void stumbleBefore(FramedMessage message) {
+    cancel.end();
+    if (message.type() == 'E') {
+      send(Cancel.STUMBLE, Sent.CLIENTS);
+    } else {
+      sendUnseen(Cancel.STUMBLE, _ -> {});
+    }
+  }
+
+  @Override
+  public void onMessage(FramedMessage message) {
+    if (!message.isFirst()) {
+      owner.tell(message);
+      return;
+    }
+    char type = message.type();
+    Awaited.Request<Sent> request = awaited.onReply(type);
+    Sent sent = request == null ? Sent.CLIENTS : request.remark();
+    if (type == '1' || type == '3') {
+      sent.onDone.run();
+    }
+    if (type == 'Z' && isInOurBlock) {
+      endOurBlock(message.status() == 'T');
+      return;
+    }
+    if (type == 'Z' && request != null && request.type() != 'S' && mayBeLeftOpen(message)) {
+      endQuery();
+      return;
+    }
+    if (type == 'E' && endsQuery) {
+      held.removeIf(reply -> reply.type() == 'C');
+    }
+    if (type == 'Z') {
+      onReady(message);
+      return;
+    }
+    if (sent.onAnswer != null && "123tTnC".indexOf(type) >= 0) {
+      sent.onAnswer.accept(message);
+    } else if (!clearances.isOurs(message)) {
+      pass(clearances.restore(message), sent);
+    }
+    drains &= !awaited.isEmpty();
+  }
+
+  /**
+   * After an Execute, PostgreSQL 18 takes a Query for part of a pipeline, and does not commit it.
+   */
+  private boolean mayBeLeftOpen(FramedMessage ready) {
+    return ranOurs && !ranClients && ready.status() == 'T';
+  }
+
+  /** A Sync alone would leave the backend confused. After a {@code BEGIN}, none of this acts. */
+  private void endQuery() {
+    endsQuery = true;
+    String name = "tidemark end";
+    sendUnseen(FramedMessage.parse(name, "", List.of()), _ -> {});
+    sendUnseen(FramedMessage.about('C', 'S', name), _ -> {});
+    send(FramedMessage.SYNC, Sent.CLIENTS);
+  }
+
+  private void pass(FramedMessage message, Sent sent) {
+    if (message.type() == 'N' && Restoration.mayTellOfDroppedSetting(message)) {
+      transcript().code.add(Code.of(Effect.CHANGES_SETTINGS));
+    }
+    if (message.type() == 'S') {
+      transcript().code.add(Code.of(Effect.CHANGES_SETTINGS));
+      if (!held.isEmpty()) {
+        held.add(message);
+        return;
+      }
+    }
+    releaseCompletion();
+    switch (message.type()) {
+      case 'C' -> {
+        String tag = FramedMessage.string(message.body());
+        preparations.onCompleted(tag);
+        if (tag.equals("ROLLBACK")) {
+          transcript().wasUndone = true;
+        }
+        transcript().onCompleted(tag);
+        if (FINDS_NONE.contains(tag) || (COUNTS_ROWS.matcher(tag).lookingAt() && mayCollide())) {
+          owner.expectRows();
+        }
+        if (groupHasEnded || awaitsProof) {
+          held.add(message);
+          return;
+        }
+      }
+      case 'V' -> {
+        if (mayCollide()) {
+          owner.expectRows();
+        }
+      }
+      case 'G' -> takesCopyData = true;
+      case 'E' -> {
+        takesCopyData = false;
+        transcript().wasUndone = true;
+        failedUnasked = sent.onAnswer != null;
+        cancel.end();
+        if (Cancel.isStumble(message)) {
+          owner.tell(FramedMessage.error("ERROR", Pool.cancelled("user request")));
+          return;
+        }
+        boolean metLock =
+            isHurried
+                && message.field('C').equals(Link.LOCKED)
+                && message.field('R').equals("ProcessInterrupts");
+        owner.tell(
+            metLock
+                ? FramedMessage.error("ERROR", Pool.notSent(Pool.LOCKED_OUT))
+                : preparations.translate(message));
+        return;
+      }
+      default -> {}
+    }
+    owner.tell(message);
+  }
+
+  private boolean mayCollide() {
+    CollisionFinder collisionFinder = collisionFinder();
+    return collisionFinder != null && collisionFinder.expectsCollisions();
+  }
+
+  private void releaseCompletion() {
+    held.forEach(owner::tell);
+    held.clear();
+  }
+
+  private void onReady(FramedMessage ready) {
+    status = ready.status();
+    if (ready.status() != 'T') {
+      nextLockTimeout = null;
+    } else if (isHurried) {
+      nextLockTimeout = connection.residue().valueOf("lock_timeout");
+    }
+    isHurried = false;
+    if (ready.status() != 'I') {
+      pool.keep(connection);
+      if (isAskedSoFar && ready.status() == 'T' && errands == 0) {
+        errands++;
+        InterimProof.judge(pool, connection, transcript(), soFar -> onSoFar(soFar, ready));
+      } else {
+        finishGroup(ready);
+      }
+    } else {
+      afterErrands(this::settle);
+    }
+  }
+
+  private void onSoFar(Note.@Nullable SoFar soFar, FramedMessage ready) {
+    if (connection.isOpen()) {
+      errands--;
+
+      releaseCompletion();
+      if (soFar != null && pool.watchOf(connection).blindSpots() == blindSpotsAtStart) {
+        owner.tell(soFar.message());
+        pool.hurry(site, false);
+      }
+      finishGroup(ready);
+      owner.proceed();
+    }
+  }
+
+  private void settle() {
+    if (!ran) {
+      onSettled(state.settled(0, Doings.NOTHING, null), false);
+      return;
+    }
+    errands++;
+    Reply<Review.Finding> reply =
+        Reply.of(
+            finding -> {
+              errands--;
+              if (state.isReadBack && finding.note().doings().mayHaveWritten()) {
+                pool.timeline.hurryTo(site, finding.note().token());
+              } else {
+                pool.hurry(site, false);
+              }
+              pool.lastValues.onSettled(state.session, finding.consequences());
+              boolean usedSequences = finding.consequences().has(Effect.ADVANCES_SEQUENCES);
+              if (finding.consequences().has(Effect.RECALLS_SEQUENCES) && !usedSequences) {
+                pool.onSequencesRead(connection);
+              }
+              onSettled(finding.note(), usedSequences);
+            },
+            error -> {
+              pool.complain("Cannot read a session's state: " + error.getMessage());
+              owner.lose();
+            });
+    new Review(pool, connection, state, transcript(), closedTsAtStart + 1, blindSpotsAtStart, reply)
+        .start();
+  }
+
+  private void onSettled(Note.Settled settled, boolean usedSequences) {
+    owner.tell(settled.message());
+    finishGroup(FramedMessage.of('Z', out -> out.int8('I')));
+    ran = false;
+    hasCleared = false;
+    presumed.forgetRuns();
+    transcript = null;
+    owner.onSettled(usedSequences);
+    owner.proceed();
+  }
+
+  private void finishGroup(FramedMessage ready) {
+    releaseCompletion();
+    owner.tell(ready);
+    preparations.endGroup();
+    clearances.endGroup();
+    if (transcript != null) {
+      transcript.endGroup();
+    }
+    cancel.end();
+
+    isAskedSoFar = false;
+    ranOurs = false;
+    ranClients = false;
+    endsQuery = false;
+    awaitsProof = false;
+    groupHasEnded = false;
+    drains = false;
+  }
+
+  @Override
+  public void onLull() {
+    owner.proceed();
+  }
+
+  @Override
+  public void onWritable() {
+    owner.proceed();
+  }
+
+  @Override
+  public void onClosed() {
+    owner.lose();
+  }
+}

@@ -1,0 +1,579 @@
+package tidemark.gateway.protocol;
+
+import java.nio.BufferUnderflowException;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.convoy.Convoy;
+import tidemark.gateway.convoy.Convoys;
+import tidemark.gateway.convoy.LoneRead;
+import tidemark.gateway.lending.FirstMessages;
+import tidemark.gateway.lending.Pins;
+import tidemark.gateway.lending.Pool;
+import tidemark.gateway.lending.WaitQueue;
+import tidemark.gateway.logins.LoginChecks;
+import tidemark.gateway.logins.Profiles;
+import tidemark.gateway.session.Restoration;
+import tidemark.gateway.session.SessionSql;
+import tidemark.gateway.session.SessionState;
+import tidemark.passthrough.tunnel.Stream;
+import tidemark.passthrough.wire.Collisions;
+import tidemark.passthrough.wire.Doings;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.Splitter;
+
+/**
+ * Home's end of a session's stream. It borrows a connection whenever there is something to run, and
+ * gives it back as soon as the session has neither a transaction nor anything else that pins it.
+ */
+public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owner, Pins.Holder {
+  private static final int MAX_WHOLE_BYTES = 80 << 20;
+
+  /** The notices that one statement is overdue come within this, and the next one's after it. */
+  private static final long NOTICES_NANOS = 2 * Scheduler.SECONDS;
+
+  /** For a quick statement that started just before the first notice. */
+  private static final long LAST_START_NANOS = 250 * Scheduler.MILLIS;
+
+  private static final Note GAVE_WAY =
+      new Note.Ended(
+          "this session has run code that Tidemark cannot read, and so kept its connection to"
+              + " PostgreSQL, which others now need: connect again, and see home's --stateless");
+
+  private final Pool pool;
+  private final Profiles profiles;
+  private final Convoys convoys;
+  private final LoginChecks checks;
+  private final String site;
+  private final Stream stream;
+  private final Splitter input = new Splitter("BQF", MAX_WHOLE_BYTES);
+  private final Replies replies;
+  private Note.@Nullable Open open;
+  private @Nullable SessionState state;
+
+  /** Taken from the input, and waiting for its turn. */
+  private final ArrayDeque<FramedMessage> taken = new ArrayDeque<>(1);
+
+  private @Nullable ServerConnection connection;
+
+  /** Null while the connection is being made ready. */
+  private @Nullable Exchange exchange;
+
+  /** What it waits with, for as long as that may go in a {@link Convoy}. */
+  private @Nullable LoneRead loneRead;
+
+  /** What it last asked for a connection with. */
+  private @Nullable FirstMessages firstMessages;
+
+  private int topic;
+  private long waitingSinceNanos;
+
+  private long consumedBytes;
+  private long groupsRun;
+  private long noticeNanos;
+  private boolean wasAnsweredInTime;
+  private boolean isWaiting;
+  private boolean hasRun;
+  private boolean isOver;
+
+  public Lease(
+      Pool pool,
+      Profiles profiles,
+      Convoys convoys,
+      LoginChecks checks,
+      String site,
+      Stream stream) {
+    this.pool = pool;
+    this.profiles = profiles;
+    this.convoys = convoys;
+    this.checks = checks;
+    this.site = site;
+    this.stream = stream;
+    replies = new Replies(pool, site, stream, () -> exchange, this::lose);
+  }
+
+  @Override
+  public void onBytes(byte[] bytes) {
+    if (!isOver) {
+
+      input.add(bytes);
+      proceed();
+    }
+  }
+
+  @Override
+  public void proceed() {
+    try {
+      while (!isOver && step()) {}
+    } catch (SqlException | BufferUnderflowException malformed) {
+      lose();
+    }
+    if (connection != null) {
+      connection.flush();
+    }
+    stream.consumed(input.consumedBytes());
+    replies.flush();
+  }
+
+  private boolean step() {
+    if (exchange != null && exchange.hasObjected()) {
+      return seekHeard(exchange);
+    }
+    FramedMessage message = peek();
+    if (message == null) {
+      if (exchange != null && !hasMore()) {
+        exchange.onCaughtUp();
+      }
+      return false;
+    }
+    if (open == null) {
+      taken.remove();
+      begin(Note.read(message));
+    } else if (firstMessages == null
+        && message.type() == Note.TYPE
+        && Note.read(message) instanceof Note.Arrive) {
+      taken.remove();
+      state().isArriving = true;
+    } else if (exchange != null) {
+      if (!exchange.offer(message)) {
+        return false;
+      }
+      taken.remove();
+    } else if (connection != null || isWaiting) {
+      return false;
+    } else if (Exchange.isCopyData(message) || message.type() == 'H') {
+      taken.remove();
+    } else {
+      isWaiting = true;
+      waitingSinceNanos = pool.scheduler.nowNanos();
+      firstMessages = FirstMessages.of(message, input);
+      state().namesPlpgsqlSetting = firstMessages.spells("plpgsql.");
+      topic = pool.topicOf(firstMessages, opening().login());
+      loneRead =
+          need() == Note.Need.WRITE || state().isArriving ? null : LoneRead.of(firstMessages);
+      pool.borrow(this);
+      return false;
+    }
+    return true;
+  }
+
+  private boolean hasMore() {
+    return !taken.isEmpty() || !input.isBetweenMessages();
+  }
+
+  private @Nullable FramedMessage peek() {
+    FramedMessage more = taken.isEmpty() ? input.next() : null;
+    if (more != null) {
+      taken.add(more);
+    }
+    return taken.peek();
+  }
+
+  /** It sets aside only what the site has sent within one round trip. */
+  private boolean seekHeard(Exchange objector) {
+    FramedMessage message = input.next();
+    if (message == null) {
+      return false;
+    }
+    if (message.type() == Note.TYPE && Note.read(message) instanceof Note.Heard) {
+      // The site has taken them all back, so a pipeline pays for one objection only.
+      taken.removeIf(it -> it.type() == Note.TYPE && Note.read(it) instanceof Note.Presume);
+      objector.onHeard();
+    } else {
+      taken.add(message);
+    }
+    return true;
+  }
+
+  private void begin(Note first) {
+    switch (first) {
+      case Note.Open opened -> {
+        open = opened;
+        state = new SessionState(opened);
+      }
+      default -> {
+        isOver = true;
+        checks.answer(first, this::endWith);
+      }
+    }
+  }
+
+  @Override
+  public void onOverdue() {
+    // In a long pipeline, the site's wait began with an earlier group.
+    boolean isLate = !hasRun || pool.scheduler.nowNanos() - waitingSinceNanos > Scheduler.SECONDS;
+    if (isLate && exchange == null && (isWaiting || connection != null)) {
+      refuse(Pool.notSent("it has waited too long, first for home and then for a connection"));
+    }
+    long nowNanos = pool.scheduler.nowNanos();
+    if (nowNanos - noticeNanos > NOTICES_NANOS) {
+      noticeNanos = nowNanos;
+      wasAnsweredInTime = false;
+    }
+    wasAnsweredInTime |= nowNanos - noticeNanos < LAST_START_NANOS && isHoldingAnswer();
+  }
+
+  /** A statement that was still running at the first notice is waited for, and so is its token. */
+  @Override
+  public boolean isStalled() {
+    return (wasAnsweredInTime && isHoldingAnswer())
+        || (connection != null && pool.scheduler.isFallingSilent(connection.channel));
+  }
+
+  /** Whether PostgreSQL has done its part, and home waits for a look, a token or the standbys. */
+  private boolean isHoldingAnswer() {
+    return exchange == null
+        ? replies.isHolding()
+        : exchange.isConcluding() && (exchange.isBusy() || replies.isHolding());
+  }
+
+  @Override
+  public Note.Open opening() {
+    return Objects.requireNonNull(open);
+  }
+
+  @Override
+  public SessionState state() {
+    return Objects.requireNonNull(state);
+  }
+
+  @Override
+  public String site() {
+    return site;
+  }
+
+  @Override
+  public Note.Need need() {
+    return hasRun ? Note.Need.WRITE : opening().need();
+  }
+
+  @Override
+  public int topic() {
+    return topic;
+  }
+
+  @Override
+  public boolean isHeldBack() {
+    return pool.holdsBack(this);
+  }
+
+  @Override
+  public boolean tryToHurry() {
+    if (!pool.isMirrored(opening().login())
+        || !Objects.requireNonNull(firstMessages)
+            .mayBeHurried(pool.statements, pool.watches.mirrored.graph())) {
+      return false;
+    }
+    // Only an application whose own pool is filling up gains by an early refusal.
+    long sinceNanos =
+        opening().readers() == Note.Readers.CROWDED
+            ? pool.scheduler.nowNanos()
+            : pool.queue.patientSinceNanos(this);
+    pool.queue.remove(this);
+    topic = WaitQueue.HURRIED;
+    pool.queue.add(this, sinceNanos);
+    return true;
+  }
+
+  @Override
+  public void changeLine() {
+    if (topic != WaitQueue.HURRIED) {
+      long sinceNanos = pool.queue.sinceNanos(this);
+      pool.queue.remove(this);
+      topic = pool.topicOf(Objects.requireNonNull(firstMessages), opening().login());
+      pool.queue.add(this, sinceNanos);
+    }
+  }
+
+  @Override
+  public long waitingBytes() {
+    return input.queuedBytes();
+  }
+
+  @Override
+  public void onLent(ServerConnection lent) {
+    isWaiting = false;
+    connection = lent;
+    lent.handOver(new Preparing());
+    if (lent.residue == null) {
+      profiles.read(lent, Reply.of(_ -> onStarted(lent), this::refuseToRestore));
+    } else if (lent.isLastOf(state().session)) {
+      restore(lent);
+    } else {
+      pool.lastValues.save(lent, () -> restore(lent));
+    }
+  }
+
+  /**
+   * A session keeps its role's old defaults, to which only a connection that starts with them
+   * resets.
+   */
+  private void onStarted(ServerConnection lent) {
+    if (state().isArriving) {
+      state().settings = lent.residue().profile.preset();
+    }
+    if (!lent.suits(state())) {
+      takeOlderThan(lent);
+      return;
+    }
+    Map<String, String> needed = new HashMap<>(state().startsWith);
+    needed.putAll(lent.residue().lacking(state().defaults));
+    if (needed.equals(state().startsWith)) {
+      if (lent.residue().resetsToRoleOf(state())) {
+        restore(lent);
+      } else {
+        refuseToRestore(Restoration.roleIsRenamed());
+      }
+      return;
+    }
+    state().startsWith = needed;
+    connection = null;
+    pool.giveBack(lent, false);
+    proceed();
+  }
+
+  private void takeOlderThan(ServerConnection unsuitable) {
+    connection = null;
+    pool.giveBack(unsuitable, false);
+    isWaiting = true;
+    if (!pool.lendOlder(this)) {
+      endWith(
+          new Note.Ended(
+              "PostgreSQL now starts this role's sessions with settings that cannot be undone for"
+                  + " an older session: connect again"));
+    }
+  }
+
+  private void restore(ServerConnection lent) {
+    lent.statements.sweep(!lent.isLastOf(state().session), lent::closeUnseen);
+    long oldName = state().session;
+    Restoration restoration = lent.residue().passTo(state(), pool.random.nextLong());
+    pool.lastValues.onRenamed(oldName, state().session);
+    boolean doubtsToken = pool.tokens.doubts(opening().token());
+    if (restoration.isEmpty() && !doubtsToken) {
+      plantAndStart(lent);
+    } else {
+      restoration.run(
+          lent,
+          doubtsToken ? SessionSql.POSITION : "",
+          Reply.of(
+              rows -> onRestored(lent, rows, doubtsToken), error -> onNotRestored(lent, error)));
+    }
+  }
+
+  /** On a new connection, PostgreSQL deals with a library's setting as it would have directly. */
+  private void onNotRestored(ServerConnection lent, SqlException error) {
+    if (state().needsNewConnection
+        || !Restoration.isLibrarysRefusal(error.state())
+        || state().settings.keySet().stream().noneMatch(name -> name.contains("."))) {
+      refuseToRestore(error);
+      return;
+    }
+    state().needsNewConnection = true;
+    connection = null;
+    lent.isRetired = true;
+    pool.giveBack(lent, false);
+    proceed();
+  }
+
+  private void onRestored(
+      ServerConnection lent, List<List<@Nullable String>> rows, boolean doubtsToken) {
+    SqlException refusal =
+        doubtsToken
+            ? refusalOfToken(lent.residue().server, SessionSql.position(rows.getLast().getFirst()))
+            : null;
+    if (refusal != null) {
+      connection = null;
+      pool.giveBack(lent, false);
+      refuse(refusal);
+    } else {
+      plantAndStart(lent);
+    }
+  }
+
+  private @Nullable SqlException refusalOfToken(String server, long position) {
+    long token = opening().token();
+    if (pool.tokens.isAhead(token, server, position)) {
+      return new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the token %d is ahead of PostgreSQL's log".formatted(token));
+    }
+    return pool.tokens.isUnforeseen(token, server, position)
+        ? Pool.notSent("this home node is too far behind the others for the session's token")
+        : null;
+  }
+
+  private void plantAndStart(ServerConnection lent) {
+    pool.lastValues.plant(
+        lent, state().session, Objects.requireNonNull(firstMessages), () -> start(lent));
+  }
+
+  private void refuseToRestore(SqlException error) {
+    refuse(
+        error.state().equals("57P03")
+            ? Pool.notSent(error.getMessage())
+            : new SqlException(
+                error.state(), "cannot restore the session's settings: " + error.getMessage()));
+  }
+
+  private void start(ServerConnection lent) {
+    state().needsNewConnection = false;
+    if (pool.tokens.knows(lent.residue().server) && convoys.tryToStart(this, lent)) {
+      connection = null;
+      isWaiting = true;
+    } else {
+      replies.comeFrom(lent);
+      exchange = new Exchange(pool, lent, state(), site, this, topic == WaitQueue.HURRIED);
+      hasRun = true;
+      proceed();
+    }
+  }
+
+  @Override
+  public @Nullable LoneRead loneRead() {
+    return loneRead;
+  }
+
+  @Override
+  public void onAnswered(List<FramedMessage> answer, long token) {
+    if (isOver) {
+      return;
+    }
+    LoneRead read = Objects.requireNonNull(loneRead);
+    isWaiting = false;
+    hasRun = true;
+    taken.remove();
+    for (int i = 1; i < read.length(); i++) {
+      input.next();
+    }
+    tell(new Note.Seen(token, 0, Collisions.NONE).message());
+    answer.subList(0, answer.size() - 1).forEach(this::tell);
+    tell(state().settled(token, Doings.NOTHING, null).message());
+    tell(answer.getLast());
+    tell(FramedMessage.of('Z', out -> out.int8('I')));
+    pool.hurry(site, false);
+    proceed();
+  }
+
+  @Override
+  public void onSetDown(boolean mayRideAgain) {
+    if (!isOver) {
+      loneRead = mayRideAgain ? loneRead : null;
+      pool.queue.add(this, waitingSinceNanos);
+    }
+  }
+
+  @Override
+  public void onSettled(boolean usedSequences) {
+    ServerConnection held = Objects.requireNonNull(connection);
+    if (state().isPinned()) {
+      pool.pin(held, this);
+    } else {
+      // With more at hand, it keeps its turn: the rest of a pipeline must not be shed.
+      if (peek() == null) {
+        connection = null;
+        exchange = null;
+        replies.flush();
+        pool.giveBack(held, usedSequences);
+      }
+    }
+  }
+
+  @Override
+  public boolean mayGiveWay() {
+    return state().isPinnedByDoubt()
+        && exchange != null
+        && exchange.isIdle()
+        && !hasMore()
+        && !replies.isHolding();
+  }
+
+  @Override
+  public void giveWay() {
+    tell(GAVE_WAY.message());
+    lose();
+  }
+
+  @Override
+  public void tell(FramedMessage message) {
+    replies.add(message);
+    groupsRun += message.type() == 'Z' ? 1 : 0;
+    if (replies.writtenBytes() - consumedBytes > Stream.WINDOW_BYTES && connection != null) {
+      connection.pause();
+    }
+  }
+
+  @Override
+  public void expectRows() {
+    replies.expectRows();
+  }
+
+  @Override
+  public void onConsumed(long totalBytes) {
+    consumedBytes = totalBytes;
+    if (replies.writtenBytes() - consumedBytes <= Stream.WINDOW_BYTES && connection != null) {
+      connection.resume();
+    }
+  }
+
+  @Override
+  public void onInterrupt() {
+    if (exchange != null) {
+      exchange.cancel(hasMore());
+    } else if (isWaiting || connection != null || (!isOver && hasMore())) {
+      refuse(Pool.cancelled("user request"));
+    }
+  }
+
+  @Override
+  public void refuse(SqlException reason) {
+    endWith(exchange == null ? Note.Refused.after(groupsRun, reason) : new Note.Lost());
+  }
+
+  @Override
+  public void lose() {
+    endWith(new Note.Lost());
+  }
+
+  private void endWith(Note lastWord) {
+    onEnd();
+    tell(lastWord.message());
+    replies.flushLast(lastWord);
+  }
+
+  @Override
+  public void onEnd() {
+    isOver = true;
+    if (isWaiting) {
+      isWaiting = false;
+      pool.withdraw(this);
+    }
+    if (connection != null) {
+      pool.discard(connection, exchange == null || exchange.isBusy());
+    }
+    connection = null;
+    exchange = null;
+  }
+
+  /** Nothing of the session's has been sent yet, so another connection will do as well. */
+  private final class Preparing implements ServerConnection.Listener {
+    @Override
+    public void onMessage(FramedMessage message) {}
+
+    @Override
+    public void onClosed() {
+      pool.discard(Objects.requireNonNull(connection), false);
+      connection = null;
+      proceed();
+    }
+  }
+}

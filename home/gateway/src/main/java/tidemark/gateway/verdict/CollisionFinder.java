@@ -1,0 +1,108 @@
+package tidemark.gateway.verdict;
+
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.gateway.catalog.CatalogWatch;
+import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.effects.CatalogGraph;
+import tidemark.gateway.effects.Code;
+import tidemark.gateway.effects.Consequences;
+import tidemark.gateway.effects.Effect;
+import tidemark.gateway.effects.Lookout;
+import tidemark.gateway.effects.Meanings;
+import tidemark.gateway.lending.Pool;
+import tidemark.gateway.session.SessionState;
+import tidemark.passthrough.wire.Collisions;
+import tidemark.passthrough.wire.Doings;
+
+/**
+ * Says which rows the replies to one group may tell of, because a write has run into them. The
+ * role's other connections have to see those, whatever becomes of the transaction.
+ */
+public final class CollisionFinder {
+  private final Pool pool;
+  private final ServerConnection connection;
+  private final Transcript transcript;
+  private final CatalogGraph graph;
+  private final Code ofGroup;
+  private final Code retained;
+  private final boolean hadTemporaries;
+  private final long blindSpotsBefore;
+
+  public CollisionFinder(
+      Pool pool,
+      ServerConnection connection,
+      SessionState state,
+      Transcript transcript,
+      long blindSpotsBefore) {
+    this.pool = pool;
+    this.connection = connection;
+    this.transcript = transcript;
+    this.blindSpotsBefore = blindSpotsBefore;
+    graph = transcript.graphBefore;
+    ofGroup = transcript.ofGroup();
+    retained = state.retained;
+    hadTemporaries = state.hasTemporaries;
+  }
+
+  private Code code() {
+    if (!hadTemporaries && !ofGroup.has(Effect.RUNS_PREPARED)) {
+      return ofGroup;
+    }
+    Code both = new Code();
+    both.add(ofGroup);
+    both.add(retained);
+    return both;
+  }
+
+  /** By the catalog as it was last seen. */
+  public boolean expectsCollisions() {
+    return graph.encounters.mayPassQuietly(code());
+  }
+
+  /** Those that gave no error. Ask once a look has ended that began after the replies. */
+  public Collisions collisions() {
+    Code code = code();
+    Lookout.Look look = lookThatAgrees(code);
+    if (look == null) {
+      CatalogWatch watch = pool.watchOf(connection);
+      boolean onlyReads =
+          watch.blindSpots() == blindSpotsBefore
+              && Set.of().equals(graph.consequencesOf(code).written())
+              && Set.of().equals(watch.graph().consequencesOf(code).written());
+      return onlyReads ? Collisions.NONE : Collisions.in(null);
+    }
+    if (!expectsCollisions()) {
+      return Collisions.NONE;
+    }
+    Consequences consequences = graph.consequencesOf(code);
+    Set<String> written = consequences.written();
+    if (written == null || consequences.has(Effect.NOTICES_TIMEOUT)) {
+      // It may have caught any error, such as a foreign key's.
+      return Collisions.in(graph.encounters.tablesOf(code));
+    }
+    // The site reads the words of all the transaction's writes.
+    Consequences whole = graph.consequencesOf(transcript.code);
+    Set<String> all = whole.written();
+    if (all == null
+        || whole.has(Effect.WRITES_INDIRECTLY)
+        || !look.graph().agreesOn(transcript.code, graph)) {
+      return Collisions.in(written);
+    }
+    List<Doings.Basis> bases =
+        Meanings.of(all, graph, look, position -> pool.timestampOf(connection, position));
+    return new Collisions(new Doings(written, bases, false), transcript.insertedRows);
+  }
+
+  /** Null unless the code has surely set off what the graph says. */
+  private Lookout.@Nullable Look lookThatAgrees(Code code) {
+    Lookout.Look look = pool.watchOf(connection).lastLook();
+    return look != null
+            && look.server().equals(connection.residue().server)
+            && look.blindSpots() == blindSpotsBefore
+            && look.graph().agreesOn(code, graph)
+        ? look
+        : null;
+  }
+}

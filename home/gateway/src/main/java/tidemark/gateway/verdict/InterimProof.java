@@ -1,0 +1,64 @@
+package tidemark.gateway.verdict;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.effects.Consequences;
+import tidemark.gateway.effects.Effect;
+import tidemark.gateway.lending.Pool;
+import tidemark.gateway.session.SessionSql;
+import tidemark.passthrough.wire.Note;
+
+/**
+ * Proves from the catalog that an open transaction has changed nothing so far but the rows of known
+ * tables, so that its site may go on answering for the others. It asks its connection nothing.
+ */
+public final class InterimProof {
+  private static final List<Effect> UNFOLLOWED =
+      List.of(
+          Effect.CHANGES_SETTINGS,
+          Effect.SETS_LOCALLY,
+          Effect.SETS_STALENESS,
+          Effect.CHANGES_MEANINGS,
+          Effect.HOLDS,
+          Effect.RUNS_UNREAD_CODE,
+          Effect.RUNS_PREPARED);
+
+  private InterimProof() {}
+
+  /** Gives null, perhaps at once, if there is no proof. */
+  public static void judge(
+      Pool pool,
+      ServerConnection connection,
+      Transcript transcript,
+      Consumer<Note.@Nullable SoFar> then) {
+    Consequences consequences = transcript.graphBefore.consequencesOf(transcript.unknownToSite());
+    Set<String> written = consequences.written();
+    if (written == null
+        || transcript.code.has(Effect.CHANGES_SETTINGS)
+        || UNFOLLOWED.stream().anyMatch(consequences::has)
+        || !consequences.settings().isEmpty()) {
+      then.accept(null);
+      return;
+    }
+    pool.watchOf(connection)
+        .look(
+            look -> {
+              long token =
+                  look == null
+                      ? 0
+                      : pool.tokens.of(look.server(), SessionSql.position(look.position()));
+              if (look == null
+                  || token == 0
+                  || !look.server().equals(connection.residue().server)
+                  || !look.graph().agreesOn(transcript.code, transcript.graphBefore)) {
+                then.accept(null);
+              } else {
+
+                then.accept(new Note.SoFar(token, written));
+              }
+            });
+  }
+}

@@ -1,0 +1,272 @@
+package tidemark.gateway.verdict;
+
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.effects.CatalogGraph;
+import tidemark.gateway.effects.Code;
+import tidemark.gateway.effects.Consequences;
+import tidemark.gateway.effects.Effect;
+import tidemark.gateway.effects.Statement;
+import tidemark.gateway.effects.Statements;
+import tidemark.gateway.lending.Pool;
+import tidemark.gateway.session.SessionState;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Hidden;
+
+/** All that a connection has been given to run since it was last outside a transaction. */
+public final class Transcript {
+  public final Code code = new Code();
+
+  /** The catalog as it was last seen before any of it ran. */
+  public final CatalogGraph graphBefore;
+
+  /** Whether the client has set the one setting of Tidemark's own that it may. */
+  public boolean setsStaleness;
+
+  /** Whether any of it has failed or been rolled back. */
+  public boolean wasUndone;
+
+  /** Whether it has used a statement that the connection shares among sessions. */
+  public boolean hasShared;
+
+  /** The sum of the counts that its inserts have given. */
+  long insertedRows;
+
+  private final Statements statements;
+
+  private final ServerConnection connection;
+  private final Map<String, Statement> prepared = new HashMap<>(2);
+
+  /** Null unless the site began the transaction with settings of its own. */
+  private @Nullable Code sinceHandOver;
+
+  /** Null while it is all of {@link #code}. */
+  private @Nullable Code ofGroup;
+
+  private boolean isBetweenGroups;
+
+  /** Whether a portal may outlast the next statement, and run its own in a later group. */
+  private boolean hasPortals;
+
+  /** A Query that comes in pieces. */
+  private @Nullable StringBuilder longQuery;
+
+  /** Null if more has been run since it was worked out. */
+  private @Nullable Consequences foreseen;
+
+  public Transcript(Pool pool, ServerConnection connection) {
+    this.connection = connection;
+    statements = pool.statements;
+
+    graphBefore = pool.watchOf(connection).graph();
+  }
+
+  /** Takes each piece of each message that the client sends. */
+  public void add(FramedMessage message) {
+    if (message.type() == 'Q') {
+      addQueryPiece(message);
+    } else if (message.type() == 'P') {
+      define(message);
+    } else if (message.isFirst() && message.type() == 'B') {
+      addBind(message);
+    } else if (message.isFirst() && message.type() == 'F') {
+      addCode(Code.calling(Integer.toUnsignedLong(message.body().getInt())));
+    }
+  }
+
+  private void addQueryPiece(FramedMessage piece) {
+    int start = piece.isFirst() ? FramedMessage.HEADER_BYTES : 0;
+    int end = piece.bytes().length - (piece.isLast() ? 1 : 0);
+    String text =
+        new String(piece.bytes(), start, Math.max(0, end - start), StandardCharsets.ISO_8859_1);
+    if (piece.isFirst()) {
+      longQuery = piece.isLast() ? null : new StringBuilder();
+    }
+    if (longQuery == null) {
+      addQuery(text);
+      return;
+    }
+    if (longQuery.length() <= Statement.MAX_CHARS) {
+      longQuery.append(text);
+    }
+    if (piece.isLast()) {
+      addQuery(longQuery.toString());
+      longQuery = null;
+    }
+  }
+
+  /** Takes what the site has answered already. */
+  public void addReplay(String sql) {
+    boolean holdsNothing = !code.has(Effect.HOLDS);
+    addQuery(sql);
+    if (holdsNothing
+        && sql.startsWith("BEGIN")
+        && (sql.contains("SET LOCAL") || sql.contains("set_config"))) {
+      sinceHandOver = new Code();
+    }
+  }
+
+  /** What may have done something that the site does not know of. */
+  Code unknownToSite() {
+    return sinceHandOver == null ? code : sinceHandOver;
+  }
+
+  private void addCode(Code more) {
+    code.add(more);
+    if (sinceHandOver != null) {
+      sinceHandOver.add(more);
+    }
+    if (ofGroup != null) {
+      ofGroup.add(more);
+    }
+  }
+
+  /** What the last group may have run. It grows with that group. */
+  Code ofGroup() {
+    return ofGroup == null ? code : ofGroup;
+  }
+
+  public void endGroup() {
+    isBetweenGroups = true;
+  }
+
+  private void maybeBeginGroup() {
+    if (isBetweenGroups) {
+      isBetweenGroups = false;
+      // No graph has what the transaction itself has defined.
+      ofGroup = hasPortals || code.has(Effect.HOLDS) ? null : new Code();
+    }
+  }
+
+  public void onCompleted(String tag) {
+    hasPortals |= tag.equals("DECLARE CURSOR");
+    if (tag.startsWith("INSERT ")) {
+      insertedRows += Long.parseLong(tag.substring(tag.lastIndexOf(' ') + 1));
+    }
+  }
+
+  private void addQuery(String sql) {
+    maybeBeginGroup();
+    Statement statement = read(sql);
+    addRun(statement, null);
+    if (statement.needsValues()) {
+      addCode(statement.unbound());
+    }
+  }
+
+  private void addBind(FramedMessage bind) {
+    maybeBeginGroup();
+    ByteBuffer body = bind.body();
+    String portal = FramedMessage.string(body);
+    hasPortals |= !portal.isEmpty() && !portal.startsWith("tidemark ");
+    Statement statement = prepared.get(FramedMessage.string(body));
+    if (statement == null) {
+      // No Parse has given the name, so it can only be one of SQL's PREPARE.
+      foreseen = null;
+      addCode(Code.of(Effect.RUNS_PREPARED));
+      return;
+    }
+    addRun(statement, bind);
+    if (statement.needsValues()) {
+      addCode(statement.boundTo(bind));
+    }
+  }
+
+  private void addRun(Statement statement, @Nullable FramedMessage bind) {
+    foreseen = null;
+    addCode(statement.withGivenCommands(graphBefore, bind));
+    if (statement.code().has(Effect.RUNS_PREPARED)) {
+      for (Statement named : prepared.values()) {
+        addCode(named.code());
+        addCode(named.unbound());
+      }
+    }
+  }
+
+  /** The site says what a name stands for in each group that uses it. */
+  private void define(FramedMessage parse) {
+    ByteBuffer body = parse.body();
+    String name = FramedMessage.string(body);
+    prepared.put(name, read(FramedMessage.string(body)));
+  }
+
+  /**
+   * Whether a Parse that it has taken gives what the same would have given at any other time, to
+   * any session that starts a transaction with these settings.
+   *
+   * @param isDescribed whether it is known which columns the client expects
+   */
+  public boolean isSameForAll(FramedMessage parse, boolean isDescribed) {
+    Statement statement = prepared.get(FramedMessage.string(parse.body()));
+    if (statement == null || statement.mayFixTime() || !(isDescribed || statement.onlyWrites())) {
+      return false;
+    }
+    Consequences own = graphBefore.consequencesOf(statement.code());
+    return !own.has(Effect.FOLDS_STATE)
+        && !own.has(Effect.CHANGES_MEANINGS)
+        && !foresees(Effect.CHANGES_MEANINGS);
+  }
+
+  /** By the catalog as it was last seen. */
+  public boolean foresees(Effect effect) {
+    if (foreseen == null) {
+      foreseen = graphBefore.consequencesOf(code);
+    }
+    return foreseen.has(effect);
+  }
+
+  /** By the catalog as it was last seen, without what any statement may run. */
+  public Consequences namedConsequences() {
+    return graphBefore.namedConsequencesOf(code);
+  }
+
+  /** Whether it may read what a migration's passing code has left on a connection that is gone. */
+  public boolean mayMissState(SessionState state) {
+    return state.hidden == Hidden.LOST
+        && (foresees(Effect.READS_UNREAD_STATE)
+            || foresees(Effect.KEEPS_UNREAD_STATE)
+            || !code.readSettings().stream().allMatch(name -> isCarried(name, state)));
+  }
+
+  /** Whether it was read back after that code, or has been set since. */
+  private boolean isCarried(String setting, SessionState state) {
+    return setting.startsWith("tidemark.")
+        || state.settings.containsKey(setting)
+        || connection.residue().profile.settings().containsKey(setting)
+        || graphBefore.customSettings().contains(setting)
+        || code.sets(setting);
+  }
+
+  /** By the catalog as it was last seen. */
+  boolean namesWrite() {
+    Set<String> written = graphBefore.consequencesOf(code).written();
+    return written != null && !written.isEmpty();
+  }
+
+  /** Whether a text, which has not been added, could tell when its transaction began. */
+  public boolean wouldTimeItself(String sql) {
+    return graphBefore.consequencesOf(read(sql).code()).has(Effect.TIMES_STATEMENT);
+  }
+
+  /** Whether a text, which has not been added, is proved to leave the database as it is. */
+  public boolean wouldOnlyRead(String sql, CatalogGraph graph) {
+    Consequences consequences = graph.consequencesOf(read(sql).code());
+    return Set.of().equals(consequences.written())
+        && !consequences.has(Effect.ADVANCES_SEQUENCES)
+        && !consequences.has(Effect.ACTS);
+  }
+
+  private Statement read(String sql) {
+    // PostgreSQL reports a change only as the group ends.
+    boolean isAsReported = Statement.readsAlikeAlways(sql) || !foresees(Effect.CHANGES_SYNTAX);
+    return statements.read(
+        sql,
+        isAsReported && "UTF8".equals(connection.reported.get("client_encoding")),
+        isAsReported && "on".equals(connection.reported.get("standard_conforming_strings")));
+  }
+}

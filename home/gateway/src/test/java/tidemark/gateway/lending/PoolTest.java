@@ -1,0 +1,273 @@
+package tidemark.gateway.lending;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
+import java.net.InetAddress;
+import java.net.SocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
+import tidemark.core.Metrics;
+import tidemark.core.SqlException;
+import tidemark.gateway.connection.Dialler;
+import tidemark.gateway.connection.GatewayThread;
+import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.passwords.Tickets;
+import tidemark.gateway.session.Residue;
+import tidemark.gateway.session.SessionState;
+import tidemark.gateway.tokens.Timeline;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Hidden;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.passthrough.wire.Profile;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.transport.tls.CertificateAuthority;
+import tidemark.transport.tls.Credentials;
+import tidemark.transport.tls.NodeRole;
+
+/** Who gets the idle connections, while new ones are slow to come. */
+class PoolTest {
+  private static final int IDLE = 40;
+  private static final int WAITING = 2_000;
+  private static final PostgresLogin LOGIN = new PostgresLogin("app", "shop", "", Map.of());
+  private static final PostgresUrl URL = PostgresUrl.parse("postgresql://app@127.0.0.1:1/shop");
+
+  private static final CertificateAuthority AUTHORITY = CertificateAuthority.create("shop");
+
+  private final List<String> refusals = new ArrayList<>();
+  private final Turns thread = new Turns();
+  private final List<Long> served = new ArrayList<>();
+  private final Pool pool = newPool();
+
+  /** How often the pool has asked anyone who they are. */
+  private long questions;
+
+  @Test
+  void aTurnsArrivalsShareOneSearchWhichFindsAPrivateConnectionsOwner() {
+    for (long owner = 0; owner < IDLE; owner++) {
+      pool.giveBack(privateTo(owner), false);
+    }
+    for (int i = 0; i < WAITING; i++) {
+      pool.borrow(new Writer(IDLE + i));
+    }
+    pool.borrow(new Writer(7));
+    thread.finishTurn();
+
+    assertEquals(List.of(7L), served);
+    assertEquals(List.of(), refusals);
+    // A search for each arrival would ask six million times.
+    assertTrue(questions < 12 * WAITING, questions + " questions");
+  }
+
+  @Test
+  void onlyATicketOfAHomeNodesGetsAConnectionThatAnotherTokenOpened() {
+    PostgresLogin expired = new PostgresLogin("app", "shop", "expired", Map.of());
+    PostgresLogin madeUp = new PostgresLogin("app", "shop", "made up", Map.of());
+    byte[] good = ticketsOf("db-2", NodeRole.REPLICA).issue(expired);
+    pool.external.onAccepted(LOGIN, true);
+    pool.giveBack(new ServerConnection(thread, new EmbeddedChannel(), LOGIN, new Silent()), false);
+
+    pool.borrow(new Writer(1, madeUp, new byte[0]));
+    pool.borrow(new Writer(2, madeUp, good));
+    pool.borrow(new Writer(3, madeUp, ticketsOf("eu-1", NodeRole.CACHE).issue(madeUp)));
+    pool.borrow(new Writer(4, expired, good));
+    thread.finishTurn();
+
+    assertEquals(List.of(4L), served);
+    assertEquals(List.of("28000", "28000", "28000"), refusals);
+  }
+
+  private static Tickets ticketsOf(String node, NodeRole role) {
+    try {
+      return new Tickets(
+          Credentials.of(
+              node,
+              Set.of("db-1", "db-2"),
+              AUTHORITY.own().certificate(),
+              AUTHORITY.issueNode(node, role)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private Pool newPool() {
+    Timeline timeline =
+        (Timeline)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Timeline.class},
+                (_, method, _) -> method.getReturnType() == long.class ? (Object) 0L : true);
+    ReadLimit limit = new ReadLimit(thread, _ -> {}, () -> 0);
+    Dialler dialler = new Dialler(thread, URL, false);
+    DelayProbe probe = new DelayProbe(thread, URL);
+    return new Pool(
+        thread,
+        dialler,
+        ticketsOf("db-1", NodeRole.REPLICA),
+        timeline,
+        limit,
+        probe,
+        URL,
+        PoolSettings.ofSize(50),
+        Metrics.NONE);
+  }
+
+  private ServerConnection privateTo(long owner) {
+    ServerConnection connection =
+        new ServerConnection(thread, new EmbeddedChannel(), LOGIN, new Silent());
+    Profile profile = new Profile(true, Map.of(), Map.of(), Map.of(), Map.of());
+    connection.residue = new Residue("", profile, Map.of(), Map.of(), false);
+    connection.residue.session = owner;
+    connection.residue.isPrivate = true;
+    return connection;
+  }
+
+  private static final class Silent implements ServerConnection.Listener {
+    @Override
+    public void onMessage(FramedMessage message) {}
+
+    @Override
+    public void onClosed() {}
+  }
+
+  private final class Writer implements Pool.Borrower {
+    private final Note.Open open;
+    private final SessionState state;
+
+    Writer(long session) {
+      this(session, LOGIN, new byte[0]);
+    }
+
+    Writer(long session, PostgresLogin login, byte[] ticket) {
+      open =
+          new Note.Open(
+              login,
+              ticket,
+              session,
+              Hidden.NOTHING,
+              Map.of(),
+              Map.of(),
+              "",
+              Note.Need.WRITE,
+              Note.Readers.NONE,
+              0,
+              0);
+      state = new SessionState(open);
+    }
+
+    @Override
+    public Note.Open opening() {
+      questions++;
+      return open;
+    }
+
+    @Override
+    public SessionState state() {
+      return state;
+    }
+
+    @Override
+    public String site() {
+      return "eu";
+    }
+
+    @Override
+    public Note.Need need() {
+      return Note.Need.WRITE;
+    }
+
+    @Override
+    public int topic() {
+      return 0;
+    }
+
+    @Override
+    public boolean isHeldBack() {
+      return pool.holdsBack(this);
+    }
+
+    @Override
+    public long waitingBytes() {
+      return 0;
+    }
+
+    @Override
+    public boolean tryToHurry() {
+      return false;
+    }
+
+    @Override
+    public void onLent(ServerConnection connection) {
+      served.add(open.session());
+    }
+
+    @Override
+    public void changeLine() {}
+
+    @Override
+    public void refuse(SqlException reason) {
+      pool.withdraw(this);
+      refusals.add(reason.state());
+    }
+  }
+
+  /** Its clock stands still, and no connection is ever made. */
+  private static final class Turns implements GatewayThread {
+    private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+    void finishTurn() {
+      for (Runnable task; (task = tasks.poll()) != null; ) {
+        task.run();
+      }
+    }
+
+    @Override
+    public long nowNanos() {
+      return 1;
+    }
+
+    @Override
+    public long wallMicros() {
+      return 1;
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      tasks.add(task);
+    }
+
+    @Override
+    public void schedule(long delayNanos, Runnable task) {}
+
+    @Override
+    public void guarded(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public Executor newWorker(String name) {
+      return _ -> {};
+    }
+
+    @Override
+    public InetAddress resolve(String hostName) {
+      return InetAddress.getLoopbackAddress();
+    }
+
+    @Override
+    public ChannelFuture connect(SocketAddress address) {
+      return new EmbeddedChannel().newPromise();
+    }
+  }
+}

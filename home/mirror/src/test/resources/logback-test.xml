@@ -1,0 +1,11 @@
+<configuration>
+  <appender name="console" class="ch.qos.logback.core.ConsoleAppender">
+    <encoder>
+      <pattern>%d{HH:mm:ss.SSS} %level %logger{0} %msg%n%ex{8}</pattern>
+    </encoder>
+  </appender>
+  <logger name="org.apache.ratis" level="${ratis.level:-OFF}"/>
+  <root level="WARN">
+    <appender-ref ref="console"/>
+  </root>
+</configuration>

@@ -1,0 +1,31 @@
+# The gateway's layout
+
+## The problem
+
+A review counted 85 of the journal's 279 bugs between `Router` and PostgreSQL. Home's half of that way was one package, `tidemark.pool`, with 56 files for lending, logins, the protocol and tokens.
+Nearly every class held the `Pool` and took from it whatever it liked. Its module depended on the mirror and so on the store, so nothing showed that a write needs neither.
+
+## The modules
+
+| Module | Has | Sees |
+|---|---|---|
+| `home/postgres` | Connecting, reading the catalog, and setting up | Neither of the others |
+| `home/mirror` | The stream, the seals and the copies | `postgres` and the store |
+| `home/gateway` | All that was the pool | `postgres` |
+
+The gateway's imports showed where to cut. It used eleven classes of `connect`, `catalog` and `admin`, and those three packages needed one function of the store, to write a file durably. That is now `DurableFiles` in `core`.
+The other cut was a new module under both, with only what the gateway uses. It would have torn the tripwires from the catalog's reader, and the clearances from the publisher.
+
+The mirror's packages kept their names, `tidemark.postgres.mirror` and so on, because its write path was being rebuilt at the time. `origin`, which has only contracts, moved from `home/` to `engine/`, and so `cluster/` imports nothing from `home/`.
+
+## The packages
+
+They form a line, which `tidemark.gateway`'s `package-info.java` gives in the order that a statement takes. `ArchitectureTest` allows no cycle. Six references pointed the wrong way: three constants, an error's constructor,
+the pool's ownership of `Profiles`, and `Restoration`'s use of a whole connection where it needs one method.
+
+## What it cost
+
+Some 300 classes and members became public, mutable fields among them, since Java has no visibility between a package and the world. Hiding them again would take the module system, which the launcher's class path does not use.
+The move changed no behaviour, and was made by a script, so that work in flight could be carried over.
+
+The gateway still gets its tokens' offset from the mirror, through the interface `Timeline`. That is now the only tie to cut.
