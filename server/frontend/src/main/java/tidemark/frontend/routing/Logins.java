@@ -44,7 +44,6 @@ public final class Logins {
   private final boolean isForQuery;
   private final boolean isRepeat;
   private final Demand demand;
-  private final long cameNanos;
   private long asOfNanos;
   private final Runnable wake;
   private final Reply<Router> reply;
@@ -55,7 +54,12 @@ public final class Logins {
    * @param asOfNanos its defaults must have every change that was confirmed before then
    * @param hasToken if so, a login trigger must have read all that the token covers
    */
-  private record Demand(long asOfNanos, boolean hasToken) {}
+  private record Demand(long cameNanos, long asOfNanos, boolean hasToken) {
+    static Demand asOfNow(Routing routing, boolean hasToken) {
+      long nowNanos = routing.nowNanos();
+      return new Demand(nowNanos, nowNanos, hasToken);
+    }
+  }
 
   private Logins(
       Routing routing,
@@ -66,7 +70,6 @@ public final class Logins {
       Runnable wake,
       Reply<Router> reply) {
     this.demand = demand;
-    cameNanos = routing.nowNanos();
     asOfNanos = demand.asOfNanos;
     this.routing = routing;
     this.asked = asked;
@@ -91,7 +94,7 @@ public final class Logins {
             asked,
             /* isForQuery= */ false,
             /* isRepeat= */ false,
-            new Demand(routing.nowNanos(), false),
+            Demand.asOfNow(routing, /* hasToken= */ false),
             wake,
             reply)
         .logIn(/* showsName= */ false);
@@ -117,14 +120,15 @@ public final class Logins {
 
   private static Demand demandOf(Routing routing, Map<String, String> parameters, InText inText) {
     if (inText.setsOurs) {
-      return new Demand(routing.nowNanos(), true);
+      return Demand.asOfNow(routing, /* hasToken= */ true);
     }
     String bound = parameters.get(State.STALENESS);
     String token = parameters.get(State.TOKEN);
     try {
       State.Staleness staleness =
           bound == null ? State.Staleness.DEFAULT : State.Staleness.of(bound);
-      long oldestNanos = routing.nowNanos() - staleness.limitNanos();
+      long nowNanos = routing.nowNanos();
+      long oldestNanos = nowNanos - staleness.limitNanos();
       long given = token == null ? 0 : GivenToken.parse(token);
       if (token != null) {
         oldestNanos = Math.max(oldestNanos, routing.catalogSinceNanos(given, token));
@@ -132,10 +136,10 @@ public final class Logins {
       if (inText.token != 0) {
         oldestNanos = Math.max(oldestNanos, routing.catalogSinceNanos(inText.token, inText.sql));
       }
-      return new Demand(oldestNanos, given != 0 || inText.token != 0);
+      return new Demand(nowNanos, oldestNanos, given != 0 || inText.token != 0);
     } catch (SqlException malformed) {
       // It is refused once its password has been checked.
-      return new Demand(routing.nowNanos(), false);
+      return Demand.asOfNow(routing, /* hasToken= */ false);
     }
   }
 
@@ -209,6 +213,7 @@ public final class Logins {
     if (settings == null) {
       return;
     }
+    long cameNanos = demand.cameNanos;
     boolean needsOwnRun =
         start.profile().hasLoginTriggers()
             && (demand.hasToken || admission.hasRoleJustWritten(cameNanos));
