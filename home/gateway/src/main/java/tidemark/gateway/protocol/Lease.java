@@ -202,9 +202,17 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
       }
       default -> {
         isOver = true;
-        checks.answer(first, this::endWith);
+        checks.answer(first, this::onChecked);
       }
     }
+  }
+
+  private void onChecked(Note answer) {
+    if (answer instanceof Note.Admitted admitted && admitted.run().token() != 0) {
+      // The session's first read waits for that token.
+      pool.hurry(site, false);
+    }
+    endWith(answer);
   }
 
   @Override
