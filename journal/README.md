@@ -42,6 +42,8 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [One deadline for a statement, and what a lost one is told](one-deadline.md)
 - [Convoys: many sessions' reads on one connection](convoys.md)
 - [Watching logins](watching-logins.md)
+- [Defaults that the pool cannot restore](defaults-that-cannot-be-restored.md)
+- [Pinning a session as it logs in](pinning-at-login.md)
 - [Managed services, passwords that expire, and other databases](managed-services.md)
 - [A token for applications that know of none](shared-token.md)
 - [Who waits for a write](imprints.md)

@@ -12,7 +12,6 @@
 
 A tester's fifth session on a pool of 4 so got `53000` for every write. A `SET` of a computed name does that too.
 
-**Still open.** Such a setting is as of the session's first statement that is passed through, since only then does it get its connection. To keep the connection of its login's try instead would take a way to hand that to the pool, which I did not attempt.
-`whatItSetsUnseenIsAsOfTheLogin` is expected to fail.
+That left such a setting as of the session's first statement that is passed through, since only then did it get its connection. It now [takes one as it logs in](pinning-at-login.md).
 
 **Tests.** `LoginStateTest.whatItSetsUnseenPassesToNoOtherSession` and `aSeedThatItSetsPinsTheSession`.

@@ -29,6 +29,7 @@ among [the known issues](../README.md#known-issues).
 - [A burst of notifications stalled other sessions' results](bug-burst-of-notifications.md)
 - [A cache that had been stopped was no witness of set-back folders](bug-stopped-cache-no-witness.md)
 - [A cache that started while the mirror could not follow passed nothing through](bug-cache-that-cannot-join.md)
+- [Such a cache failed every statement that also asked for the token, and its write committed](bug-token-at-an-unjoined-cache.md)
 - [A cache was ready while it could pass nothing through](bug-ready-behind-waiting-homes.md)
 - [A cache's first bulk update got reads refused](bug-first-bulk-update-refused-reads.md)
 - [A cache's key opens more than the manual said](bug-what-a-key-opens.md)
@@ -83,6 +84,8 @@ among [the known issues](../README.md#known-issues).
 - [A new lone home node refused caches that list three, and status did not say so](bug-lone-home-refuses-caches-in-silence.md)
 - [A new serial column took over the counter of one that was rolled back](bug-counter-of-a-rolled-back-sequence.md)
 - [A new session had its role's defaults of a moment ago](bug-defaults-of-a-moment-ago.md)
+- [A role's default for the bound on staleness was dropped in silence](bug-own-settings-as-defaults.md)
+- [A login trigger's run was not treated as a transaction of its session](bug-the-run-of-a-login-trigger.md)
 - [A node read some settings as something else, with no word](bug-settings-read-as-something-else.md)
 - [A parallel `pg_dump` with a token got `40001`](bug-parallel-dump-with-a-token.md)
 - [A Parse was confirmed, and then failed](bug-parse-confirmed-and-failed.md)
