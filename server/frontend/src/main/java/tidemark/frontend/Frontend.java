@@ -51,6 +51,7 @@ import tidemark.frontend.routing.builtin.Sessions;
 import tidemark.frontend.routing.state.Audits;
 import tidemark.frontend.routing.state.ExportedSnapshots;
 import tidemark.frontend.routing.state.KeptAnswers;
+import tidemark.frontend.routing.state.LoadShapes;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.net.Network;
@@ -163,6 +164,7 @@ public final class Frontend {
   /** Lets its ports serve in front of PostgreSQL. Call it before they listen. */
   public void routeThrough(Gateway gateway, Metrics metrics, Audits audits, KeptAnswers kept) {
     ExportedSnapshots exported = new ExportedSnapshots();
+    LoadShapes loadShapes = new LoadShapes(metrics);
     backends.forEach(
         (each, reached) ->
             routings.put(
@@ -176,6 +178,7 @@ public final class Frontend {
                     audits,
                     kept,
                     exported,
+                    loadShapes,
                     new SplittableRandom(new SecureRandom().nextLong()))));
     Drill.maybeStart();
     sqlPorts.forEach((each, port) -> port.routeWith(Objects.requireNonNull(routings.get(each))));

@@ -103,7 +103,10 @@ public final class Router extends RoutedSession {
 
   @Override
   public boolean isBusy() {
-    return passage.isBusy() || isReplying() || waitingSinceNanos != 0;
+    return passage.isBusy()
+        || isReplying()
+        || waitingSinceNanos != 0
+        || passage.overwrites.waitedNanos() != 0;
   }
 
   @Override
@@ -148,6 +151,7 @@ public final class Router extends RoutedSession {
   public long heldBytes() {
     return super.heldBytes()
         + passage.heldBytes()
+        + passage.overwrites.heldBytes()
         + unsentBytes
         + fetchedBytes()
         + (long) state.cursors.size() * LocalCursor.MAX_BYTES;
@@ -173,6 +177,7 @@ public final class Router extends RoutedSession {
   @Override
   protected void onEnd() {
     passage.close();
+    passage.overwrites.close();
     timeouts.stop();
     admission.leave();
   }
@@ -233,6 +238,9 @@ public final class Router extends RoutedSession {
     List<WaitingMessage> group = requests.subList(0, length);
     if (passage.awaitsLog(group)) {
       wakeSoon();
+      return false;
+    }
+    if (!state.skipsToSync && passage.overwrites.holdsBack(group)) {
       return false;
     }
     if (!passage.isBusy()) {
@@ -335,6 +343,7 @@ public final class Router extends RoutedSession {
     run.commit(startNanos);
     admission.onAnswered(startNanos);
     state = run.state;
+    passage.overwrites.onAnswered(run.given, state);
     if (mayBeRepeated && !run.hasFailed && RowFormat.isSmall(run.reads.bytes())) {
       repeats.learn(inbox);
     }
@@ -482,7 +491,8 @@ public final class Router extends RoutedSession {
       boolean isFallback) {
     Departure why =
         new Departure(cause, culprit, state.settings.readsAsWeDo, turnNanos(), routing.nowNanos());
-    long leftNanos = PATIENCE_NANOS - earlierNanos - waitedNanos();
+    long leftNanos =
+        PATIENCE_NANOS - earlierNanos - waitedNanos() - passage.overwrites.waitedNanos();
     passage.send(group, why, isFallback, overdue > 0 ? Pipe.NO_WAIT_NANOS : leftNanos);
     boolean isStillDue = isCancelled && !passage.cancel();
     if (isFallback && waitedNanos() > SITE_WAIT_NANOS) {
@@ -506,6 +516,7 @@ public final class Router extends RoutedSession {
 
   private void finish(List<WaitingMessage> group) {
     overdue = Math.max(0, overdue - group.size());
+    passage.overwrites.onGroupGone();
     inbox.remove(group.size());
     waitingSinceNanos = 0;
     heldNanos = 0;

@@ -110,10 +110,10 @@ public final class RowFormat {
     return true;
   }
 
-  /** Each of a result's rows as a DataRow. */
-  public List<ByteBuffer> dataRows(ResultRows result) {
+  /** The description, and then each of a result's rows as a DataRow. */
+  public List<ByteBuffer> messages(ResultRows result) {
     Output out = new Output(256);
-    List<ByteBuffer> messages = new ArrayList<>();
+    List<ByteBuffer> messages = new ArrayList<>(List.of(ByteBuffer.wrap(description)));
     for (ByteReader rows = new ByteReader(result.bytes()); rows.remaining() > 0; out.clear()) {
       writeRow(rows, out);
       messages.add(ByteBuffer.wrap(out.since(0)));

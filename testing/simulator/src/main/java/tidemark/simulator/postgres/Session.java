@@ -201,7 +201,9 @@ final class Session {
   private Outcome runOther(String sql) {
     Matcher set = SET.matcher(sql);
     Matcher setConfig = SET_CONFIG.matcher(sql);
-    if (set.matches()) {
+    if (set.matches() && set.group(2).startsWith("tidemark_")) {
+      throw new SqlException("42704", "unrecognized configuration parameter " + set.group(2));
+    } else if (set.matches()) {
       set(set.group(2), set.group(3), set.group(1) != null);
       return new Outcome("SET", null);
     } else if (setConfig.matches()) {

@@ -27,6 +27,7 @@ import tidemark.frontend.routing.builtin.Sessions;
 import tidemark.frontend.routing.state.Audits;
 import tidemark.frontend.routing.state.ExportedSnapshots;
 import tidemark.frontend.routing.state.KeptAnswers;
+import tidemark.frontend.routing.state.LoadShapes;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.gateway.GatewayService;
 import tidemark.gateway.lending.PoolSettings;
@@ -243,6 +244,7 @@ final class Deployment {
             new Audits(0, metrics),
             new KeptAnswers(1 << 20, metrics),
             new ExportedSnapshots(),
+            new LoadShapes(metrics),
             random));
     return new Door(node, port, () -> cache.catalogAt(0) != null);
   }

@@ -31,7 +31,7 @@ final class Ledger {
   private static final String UNSET = "unset";
 
   /** The earliest moments that a request may see, and what its cache had confirmed and learnt. */
-  record Floors(int token, int fresh, int confirmed, boolean hadCatalog) {}
+  record Floors(int token, int fresh, int strong, int confirmed, boolean hadCatalog) {}
 
   private final History history;
   private final Deployment.Door door;
@@ -52,6 +52,7 @@ final class Ledger {
   // Of the open transaction.
   private final List<Integer> writes = new ArrayList<>();
   private final List<SetTenant> sets = new ArrayList<>();
+  private final Loaded loaded;
 
   /** Whether it has more than plain queries and its own beginning and end. */
   private boolean mayAct;
@@ -65,12 +66,14 @@ final class Ledger {
     this.context = context;
     history = context.history();
     this.door = door;
+    loaded = new Loaded(history);
   }
 
   Floors floorsAt(long nowNanos) {
     return new Floors(
         tokenMoment,
         history.confirmedBy(nowNanos - stalenessNanos),
+        history.confirmedBy(nowNanos),
         door.confirmed.size(),
         door.hasCatalog.getAsBoolean());
   }
@@ -177,7 +180,8 @@ final class Ledger {
     }
     String state = error == null ? "08007" : error.state();
     Promise.ERROR_HAS_CAUSE.require(
-        context.explains(state), () -> unanswered + " fails with " + state + ": " + error);
+        context.explains(state) || (state.equals("40001") && explainsRefusal()),
+        () -> unanswered + " fails with " + state + ": " + error);
     snapshot = null;
     if (!state.equals("08007")) {
       rollBack();
@@ -195,14 +199,23 @@ final class Ledger {
                 List.of(
                     set.isLocal() ? "" : set.tenant(),
                     tenants.contains(UNSET) ? "" : set.tenant())));
+    loaded.clear();
     sets.clear();
     // The session's next read must show whether it has happened.
     writes.forEach(write -> tokenMoment = Math.max(tokenMoment, history.momentOf(write)));
     writes.clear();
   }
 
+  /** A second look fails only in trouble, and then the site cannot prove that nothing is lost. */
+  private boolean explainsRefusal() {
+    return loaded.explainsRefusal(writes.size())
+        || (!writes.isEmpty() && (context.explains("53000") || history.hasMigrated()));
+  }
+
   private void commit() {
     snapshot = null;
+    loaded.requireNothingLost(writes);
+    loaded.clear();
     for (int write : writes) {
       int moment = history.onConfirmed(write);
       committedMoment = moment;
@@ -223,6 +236,7 @@ final class Ledger {
 
   private void rollBack() {
     snapshot = null;
+    loaded.clear();
     writes.forEach(history::onRefused);
     writes.clear();
     if (!sets.isEmpty() && tenants.contains(UNSET)) {
@@ -253,6 +267,14 @@ final class Ledger {
     } else if (IntStream.rangeClosed(first, history.last())
         .anyMatch(
             moment -> fits.test(moment) && fitsWith.test(moment, withShared(moment, floors)))) {
+      List<Integer> own = List.copyOf(writes);
+      loaded.add(
+          query,
+          answer,
+          first,
+          floors.strong,
+          own.size(),
+          moment -> expected(query, moment, own, possible.iterator().next()));
       tokenMoment = first;
       return;
     } else {

@@ -1,7 +1,9 @@
 package tidemark.simulator.routed;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
 import tidemark.core.Scheduler;
 import tidemark.simulator.postgres.Command;
@@ -18,6 +20,7 @@ final class Users {
     WRITE,
     PIPELINE,
     TRANSACTION,
+    LOAD_AND_SAVE,
     SNAPSHOT,
     STRONG_READS,
     SET_TENANT,
@@ -35,6 +38,10 @@ final class Users {
   private final List<Habit> habits = new ArrayList<>(List.of(Habit.READ, Habit.READ, Habit.READ));
   private final List<Query> queries = new ArrayList<>(List.of(Query.ALL));
   private final List<Client> clients = new ArrayList<>();
+
+  /** What each client that has loaded a row has yet to send. */
+  private final Map<Client, List<Step>> saves = new HashMap<>();
+
   private int sessions;
   private int busy;
   private boolean isStopped;
@@ -100,6 +107,7 @@ final class Users {
         || (habit == Habit.RECONNECT && random.nextInt(3) == 0)) {
       client.line.close();
       clients.remove(client);
+      saves.remove(client);
       if (isStopped) {
         busy--;
       } else {
@@ -107,21 +115,41 @@ final class Users {
       }
       return;
     }
+    List<Step> save = saves.remove(client);
+    if (client.status == 'I' && habit == Habit.LOAD_AND_SAVE) {
+      load(client);
+      return;
+    }
     List<Step> steps =
         switch (client.status) {
           case 'E' -> List.of(Step.of(Plain.ROLLBACK, "ROLLBACK"));
           case 'T' ->
-              client.ledger.isInSnapshot()
-                  ? List.of(random.nextInt(4) == 0 ? commit() : read())
-                  : continueTransaction();
+              save != null
+                  ? save
+                  : client.ledger.isInSnapshot()
+                      ? List.of(random.nextInt(4) == 0 ? commit() : read())
+                      : continueTransaction();
           default -> begin(habit);
         };
     client.send(steps, any(List.of(Line.Form.values())), _ -> rest(client));
   }
 
+  /** Reads a row that is often written, and leaves the writing of it for the client's next turn. */
+  private void load(Client client) {
+    String table = Contents.NAMES.getFirst();
+    int key = random.nextInt(2);
+    Step write = write(table, key);
+    saves.put(client, random.nextBoolean() ? List.of(write) : List.of(write, commit()));
+    Step read = Step.read(any(List.of(Query.ONE, Query.ONE, Query.ALL)), table, key);
+    client.send(
+        List.of(Step.of(Plain.OTHER, "BEGIN"), read),
+        any(List.of(Line.Form.values())),
+        _ -> rest(client));
+  }
+
   private List<Step> begin(Habit habit) {
     return switch (habit) {
-      case READ, RECONNECT -> List.of(read());
+      case READ, RECONNECT, LOAD_AND_SAVE -> List.of(read());
       case WRITE -> List.of(write());
       case PIPELINE -> List.of(readOrWrite(), readOrWrite(), readOrWrite());
       case TRANSACTION ->
@@ -179,6 +207,10 @@ final class Users {
   }
 
   private Step write() {
+    return write(any(Contents.NAMES), random.nextInt(Contents.KEYS));
+  }
+
+  private Step write(String table, int key) {
     Command command =
         any(
             List.of(
@@ -188,11 +220,7 @@ final class Users {
                 Command.DELETE,
                 Command.WRITE_IN_FUNCTION));
     int write = context.history().newWrite();
-    return Step.of(
-        new Step.Write(write),
-        command.template,
-        any(Contents.NAMES),
-        command.arrange(random.nextInt(Contents.KEYS), write));
+    return Step.of(new Step.Write(write), command.template, table, command.arrange(key, write));
   }
 
   private Step setTenant(boolean isLocal) {

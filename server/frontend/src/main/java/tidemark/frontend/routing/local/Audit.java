@@ -1,30 +1,23 @@
 package tidemark.frontend.routing.local;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteWriter;
 import tidemark.core.Reply;
 import tidemark.frontend.gateway.LoginShare;
-import tidemark.frontend.gateway.Pipe;
+import tidemark.frontend.routing.overwrite.Aside;
 import tidemark.frontend.routing.state.Audits.Outcome;
 import tidemark.frontend.routing.state.PostgresSettings;
-import tidemark.frontend.routing.state.RoutedStatement;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.Verdict;
-import tidemark.frontend.routing.state.WaitingMessage;
-import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.LogSight;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
-import tidemark.passthrough.wire.Splitter;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
 import tidemark.sql.plan.Latitude;
@@ -37,8 +30,8 @@ import tidemark.sql.plan.Latitude;
  * if the log then shows that nothing touched the query's tables from the first answer until beyond
  * that token. Otherwise the comparison is made again, from the new result.
  */
-final class Audit implements Pipe.Listener {
-  private static final int MAX_BYTES = 1 << 20;
+final class Audit {
+
   private static final int MAX_ROUNDS = 3;
   private static final long PATIENCE_SECONDS = 10;
 
@@ -53,14 +46,13 @@ final class Audit implements Pipe.Listener {
 
   private final Routing routing;
   private final Question question;
-  private final List<ByteBuffer> theirs = new ArrayList<>();
-  private Splitter replies = new Splitter("D", MAX_BYTES);
+
   private ResultRows ours;
   private long label;
   private long token;
   private int rounds;
-  private boolean hasFailed;
-  private @Nullable Pipe pipe;
+
+  private @Nullable Aside aside;
   private @Nullable Future<?> deadline;
 
   private Audit(Routing routing, Question question, ResultRows rows, long label) {
@@ -71,22 +63,9 @@ final class Audit implements Pipe.Listener {
     token = label;
   }
 
-  /** What runs a portal on a connection that has nothing of the session's. */
-  static List<FramedMessage> messagesOf(
-      RoutedStatement statement, WaitingMessage bind, WaitingMessage execute) {
-    Note prepare =
-        new Note.Prepare(statement.id, statement.parse().bytes(), Note.Prepare.Use.NAMED, 0);
-    return List.of(
-        prepare.message(),
-        bind.message,
-        FramedMessage.about('D', 'P', bind.portal),
-        execute.message,
-        FramedMessage.SYNC);
-  }
-
   /** Does nothing if the result is large or depends on the time, or enough audits are running. */
   static void start(Routing routing, Question question, ResultRows rows, long label) {
-    if (rows.bytes().length <= MAX_BYTES / 8
+    if (rows.bytes().length <= Aside.MAX_BYTES / 8
         && !question.verdict.query.isVolatile()
         && routing.audits.begin()) {
       Audit audit = new Audit(routing, question, rows, label);
@@ -100,77 +79,29 @@ final class Audit implements Pipe.Listener {
   /** As a fallback it is the first to give way when connections are scarce. */
   private void askPostgres() {
     rounds++;
-    theirs.clear();
-    hasFailed = false;
-    replies = new Splitter("D", MAX_BYTES);
-    long session = routing.random.nextLong();
-    Note open =
-        new Note.Open(
-            question.admission.login(),
-            question.admission.ticket(),
-            session,
-            Hidden.NOTHING,
-            question.settings.profile.defaults(),
-            question.settings.changed,
-            "",
-            Note.Need.FALLBACK,
-            Note.Readers.NONE,
-            token,
-            0);
-    ByteWriter out = new ByteWriter().raw(open.message().bytes());
-    question.messages.forEach(message -> out.raw(message.bytes()));
-    pipe = routing.gateway.open(routing.loop, Pipe.NO_WAIT_NANOS, this);
-    pipe.write(out.toBytes());
+    aside = new Aside(this::compare);
+    aside.ask(
+        routing,
+        question.admission,
+        question.settings,
+        Note.Need.FALLBACK,
+        token,
+        question.messages);
   }
 
-  @Override
-  public void onBytes(byte[] bytes) {
-    replies.add(bytes);
-    for (FramedMessage reply; pipe != null && (reply = replies.next()) != null; ) {
-      take(reply);
-    }
-    if (replies.consumedBytes() > MAX_BYTES) {
-      end(Outcome.UNDECIDED);
-    } else if (pipe != null) {
-      pipe.consumed(replies.consumedBytes());
-    }
-  }
-
-  @Override
-  public void onEnd(boolean wasOpen) {
-    end(Outcome.UNDECIDED);
-  }
-
-  private void take(FramedMessage reply) {
-    if (!reply.isFirst() || !reply.isLast()) {
+  private void compare(Aside.@Nullable Outcome theirs) {
+    if (theirs == null) {
       end(Outcome.UNDECIDED);
       return;
     }
-    switch (reply.type()) {
-      case 'T', 'D' -> theirs.add(ByteBuffer.wrap(reply.bytes()));
-      // Only an error in the statement or its data is an answer.
-      case 'E' -> {
-        hasFailed = true;
-        if (!reply.field('C').matches("(21|22|42)...")) {
-          end(Outcome.UNDECIDED);
-        }
-      }
-      case Note.TYPE -> {
-        switch (Note.read(reply)) {
-          case Note.Seen seen -> token = Math.max(token, seen.token());
-          case Note.Settled settled -> token = Math.max(token, settled.token());
-          default -> end(Outcome.UNDECIDED);
-        }
-      }
-      case 'Z' -> compare();
-      default -> {}
-    }
-  }
-
-  private void compare() {
-    closePipe();
+    token = Math.max(token, theirs.token());
     Outcome outcome =
-        hasFailed ? Outcome.DIFFERENT : judge(render(), theirs, question.verdict.served.latitude());
+        theirs.hasFailed()
+            ? Outcome.DIFFERENT
+            : judge(
+                question.format.messages(ours),
+                theirs.messages(),
+                question.verdict.served.latitude());
     if (outcome != Outcome.DIFFERENT) {
       end(outcome);
       return;
@@ -214,26 +145,13 @@ final class Audit implements Pipe.Listener {
     return isAllowed ? Outcome.UNORDERED : Outcome.DIFFERENT;
   }
 
-  private List<ByteBuffer> render() {
-    Output out = new Output(256);
-    question.format.describe(out);
-    List<ByteBuffer> messages = new ArrayList<>(List.of(ByteBuffer.wrap(out.since(0))));
-    messages.addAll(question.format.dataRows(ours));
-    return messages;
-  }
-
-  private void closePipe() {
-    if (pipe != null) {
-      pipe.close();
-      pipe = null;
-    }
-  }
-
   private void end(Outcome outcome) {
     if (deadline != null) {
       deadline.cancel(false);
       deadline = null;
-      closePipe();
+      if (aside != null) {
+        aside.close();
+      }
       routing.audits.end(question.verdict.shape, outcome);
     }
   }

@@ -21,6 +21,7 @@ import tidemark.origin.LogSight;
 import tidemark.origin.PendingWrites;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
+import tidemark.passthrough.wire.Awaited;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
 import tidemark.sql.catalog.Catalog;
@@ -156,6 +157,17 @@ public final class LocalReads {
         .forTables(tables, requireCatalog(), routing.isInLog, client.triedNanos);
   }
 
+  /** Whether a read's transaction may go on after this group, and so may write what it has read. */
+  boolean mayFeedWrite() {
+    return state.status == 'T' || (lastOfGroup != null && !Awaited.endsGroup(lastOfGroup.type));
+  }
+
+  /** Whether too many transactions have failed for overwriting a stale answer to such a query. */
+  boolean mustBeFresh(String shape) {
+    return mayFeedWrite()
+        && routing.loadShapes.mustBeFresh(client.admission, shape, client.triedNanos);
+  }
+
   /** The rows, or null if they have not come. */
   @Nullable ResultRows read(Verdict verdict, byte[] arguments, WaitingMessage request, int index) {
     Fetch<?> fetch = request.fetch(index);
@@ -190,7 +202,9 @@ public final class LocalReads {
       if (nowMicros < 0) {
         return null;
       }
-      Fetch<ReadResult> asked = new Fetch<>(verdict, token, state.stalenessNanos());
+      Fetch<ReadResult> asked =
+          new Fetch<>(
+              verdict, token, mustBeFresh(verdict.shape.sql()) ? 0 : state.stalenessNanos());
       request.keep(index, asked);
       asked.isEarly = isAhead;
 

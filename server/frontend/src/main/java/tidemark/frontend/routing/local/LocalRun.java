@@ -7,10 +7,15 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.frontend.routing.overwrite.Aside;
+import tidemark.frontend.routing.overwrite.Asked;
+import tidemark.frontend.routing.overwrite.Given;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.state.BindValues;
+import tidemark.frontend.routing.state.Fetch;
 import tidemark.frontend.routing.state.Portal;
 import tidemark.frontend.routing.state.Portals;
 import tidemark.frontend.routing.state.PostgresSettings;
@@ -27,6 +32,7 @@ import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.RowFormat;
+import tidemark.origin.ReadResult;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
@@ -63,6 +69,9 @@ public final class LocalRun extends Run<WaitingMessage> {
 
   /** Whether it has answered with an error. */
   public boolean hasFailed;
+
+  /** The reads that may be stale, of the transaction that it has left open. */
+  public final List<Given> given = new ArrayList<>(0);
 
   private final Routing routing;
 
@@ -199,6 +208,7 @@ public final class LocalRun extends Run<WaitingMessage> {
     if (state.status == 'I') {
       state.endTransaction(true);
       queries.mustBeAlone = false;
+      given.clear();
       commands.onTransactionEnd();
     }
     super.ready();
@@ -226,6 +236,13 @@ public final class LocalRun extends Run<WaitingMessage> {
     }
     requireNoPortalSaved(planned);
     ResultRows rows = commands.execute(planned, arguments, Formats.TEXT, query, index);
+    if (rows != null && reads.mayFeedWrite()) {
+      noteGiven(
+          new Asked(state.settings, query.text(), index, null, null),
+          planned,
+          Formats.TEXT,
+          query.fetch(index));
+    }
     if (rows != null && isAlone && routing.audits.draws(routing.random)) {
       queries.audit(List.of(query.message), planned, arguments, Formats.TEXT, rows);
     }
@@ -351,11 +368,46 @@ public final class LocalRun extends Run<WaitingMessage> {
       throw because("a setting changed after it was bound");
     }
     ResultRows rows = commands.execute(planned, bound.arguments, bound.formats, request, 0);
+    if (rows != null && reads.mayFeedWrite()) {
+      noteGiven(
+          new Asked(state.settings, statement.text, 0, statement, bound.bind),
+          planned,
+          bound.formats,
+          request.fetch(0));
+    }
     if (rows != null && routing.audits.draws(routing.random)) {
-      List<FramedMessage> messages = Audit.messagesOf(statement, bound.bind, request);
+      List<FramedMessage> messages = Aside.messagesOf(statement, bound.bind);
       queries.audit(messages, planned, bound.arguments, bound.formats, rows);
     }
     return true;
+  }
+
+  private void noteGiven(Asked asked, Planned planned, Formats formats, @Nullable Fetch<?> fetch) {
+    if (fetch != null
+        && fetch.maxStalenessNanos > 0
+        && fetch.basis instanceof Verdict verdict
+        && fetch.call != null
+        && fetch.peek() instanceof ReadResult result) {
+      noteGiven(
+          asked,
+          verdict.shape.sql(),
+          verdict.served.tables(),
+          result.history(),
+          new Given.Run(verdict, fetch.call, result.rows(), format(planned, formats)));
+    }
+  }
+
+  /** Notes the read that has just been answered. */
+  void noteGiven(Asked asked, String shape, List<Integer> tables, UUID history, Given.Rows rows) {
+    given.add(
+        new Given(
+            asked,
+            shape,
+            tables,
+            routing.targetsOf(reads.requireCatalog()),
+            history,
+            state.snapshot,
+            rows));
   }
 
   /** Null unless it gives rows. */

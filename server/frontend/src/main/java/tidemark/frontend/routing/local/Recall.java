@@ -1,7 +1,6 @@
 package tidemark.frontend.routing.local;
 
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -9,6 +8,8 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.frontend.routing.overwrite.Asked;
+import tidemark.frontend.routing.overwrite.Given;
 import tidemark.frontend.routing.passage.Descriptions;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.state.KeptAnswers;
@@ -25,7 +26,6 @@ import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.origin.LogSight;
-import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.plan.Footprint;
 
 /**
@@ -86,7 +86,7 @@ public final class Recall {
     }
     if (request.type == 'Q') {
       run.closeUnnamed();
-      sendRows(find(Part.QUERY, footprint, null, null, request), text, request);
+      sendRows(Part.QUERY, footprint, new Asked(state.settings, text, 0, null, null), request);
       run.ready();
     } else if (statement == null) {
       send(find(Part.PARSE, footprint, run.prepare(request), null, request));
@@ -116,8 +116,9 @@ public final class Recall {
       portals.remove(request.portal);
       run.spend(request.portal, new Portal.Spent(null, "SELECT", null));
       sendRows(
-          find(Part.EXECUTE, portal.footprint, statement, portal.bind, request),
-          statement.text,
+          Part.EXECUTE,
+          portal.footprint,
+          new Asked(state.settings, statement.text, 0, statement, portal.bind),
           request);
       return;
     }
@@ -161,16 +162,6 @@ public final class Recall {
     return answer;
   }
 
-  private static List<FramedMessage> messagesOf(Answer answer) {
-    List<FramedMessage> messages = new ArrayList<>();
-    for (ByteBuffer rest = ByteBuffer.wrap(answer.messages()); rest.hasRemaining(); ) {
-      byte[] bytes = new byte[lengthOfNext(rest)];
-      rest.get(bytes);
-      messages.add(new FramedMessage((char) bytes[0], bytes, true, true));
-    }
-    return messages;
-  }
-
   private LogSight sight() {
     LogSight sight = routing.backend.sight(state.token, state.stalenessNanos());
     if (sight == null) {
@@ -186,10 +177,19 @@ public final class Recall {
 
   private void remember(Answer answer, RoutedStatement statement) {
     described.add(statement);
-    run.onCommit.add(() -> messagesOf(answer).forEach(statement::remember));
+    run.onCommit.add(() -> answer.split().forEach(statement::remember));
   }
 
-  private void sendRows(Answer answer, Text text, WaitingMessage request) {
+  private void sendRows(Part part, Footprint footprint, Asked asked, WaitingMessage request) {
+    Text text = asked.text();
+    if (run.reads.mustBeFresh(text.shown())) {
+      throw missing();
+    }
+    Answer answer = find(part, footprint, asked.statement(), asked.bind(), request);
+    if (run.reads.mayFeedWrite() && state.stalenessNanos() > 0) {
+      run.noteGiven(
+          asked, text.shown(), footprint.tables(), answer.history(), new Given.Kept(answer));
+    }
     if (request.type == 'E' && answer.rows() >= request.maxRows) {
       throw missing();
     }

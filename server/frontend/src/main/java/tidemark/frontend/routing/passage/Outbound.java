@@ -7,9 +7,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.frontend.queries.Kind;
+import tidemark.frontend.routing.overwrite.OverwriteGuard;
 import tidemark.frontend.routing.state.LocalCursor;
 import tidemark.frontend.routing.state.ParameterReporter;
 import tidemark.frontend.routing.state.Portals;
@@ -33,6 +35,9 @@ final class Outbound {
   private static final int MAX_PORTALS = 1_000;
   private static final String NO_ROWS = "SELECT WHERE false";
 
+  /** Takes the place of a refused COMMIT, which ends its transaction. Its first tag is ours. */
+  static final String FAILED_COMMIT = "ROLLBACK; " + Veto.STALE_OVERWRITE.sql();
+
   /**
    * What is known of a message that awaits its answer.
    *
@@ -42,7 +47,7 @@ final class Outbound {
    * @param subject the SQL or the portal that a RowDescription for it would be of
    * @param leavesOpen whether a transaction is open after it, if all goes well
    * @param changes what it does to prepared statements
-   * @param onAnswer counts the statement that it runs
+   * @param onReply takes each reply to the statement that it runs
    * @param isOurs whether the client knows nothing of it
    */
   record Sent(
@@ -51,7 +56,7 @@ final class Outbound {
       String subject,
       boolean leavesOpen,
       List<RoutedNamespace.Change> changes,
-      @Nullable Runnable onAnswer,
+      @Nullable Consumer<FramedMessage> onReply,
       boolean isOurs) {
     boolean mayCommit() {
       return commits() || !(leavesOpen || onlyRollsBack());
@@ -76,6 +81,7 @@ final class Outbound {
   private final ParameterReporter reporter;
   final OwnSettings ownSettings;
   final HeldSnapshot snapshot;
+  private final OverwriteGuard overwrites;
   private final OwnChanges ownChanges;
   private final Map<String, RoutedStatement> portals = new HashMap<>();
 
@@ -124,7 +130,9 @@ final class Outbound {
       ParameterReporter reporter,
       Awaited<Sent> awaited,
       OwnChanges ownChanges,
-      OwnSettings ownSettings) {
+      OwnSettings ownSettings,
+      OverwriteGuard overwrites) {
+    this.overwrites = overwrites;
     this.ownChanges = ownChanges;
     this.reporter = reporter;
     this.routing = routing;
@@ -257,8 +265,14 @@ final class Outbound {
       case 'D' -> describe(request);
       case 'E' -> execute(request, why, state);
       case 'C' -> close(request);
-      case 'F' -> pass(request, new Text("call", null), List.of());
-      case 'S' -> pass(request, null, List.of());
+      case 'F' -> {
+        refuseBefore(request);
+        pass(request, new Text("call", null), List.of());
+      }
+      case 'S' -> {
+        refuseBefore(request);
+        pass(request, null, List.of());
+      }
       case 'd' -> bytes.raw(copyData(request.message).bytes());
       default -> bytes.raw(request.message.bytes());
     }
@@ -283,7 +297,11 @@ final class Outbound {
 
   private void query(WaitingMessage request, Departure why, State state) {
     Veto veto = vetoOf(request.text(), state);
-    Text text = veto == null ? request.text() : new Text(veto.sql(), null);
+    OverwriteGuard.Refusal refusal = overwrites.refusalOf(request);
+    Text text =
+        refusal != null
+            ? new Text(refusal.endsTransaction() ? FAILED_COMMIT : Veto.STALE_OVERWRITE.sql(), null)
+            : veto == null ? request.text() : new Text(veto.sql(), null);
     List<RoutedNamespace.Change> changes = new ArrayList<>(List.of(namespace.propose("", null)));
     changes.addAll(prepareFor(text));
     foresee(text);
@@ -293,7 +311,7 @@ final class Outbound {
     }
     bytes.raw(
         (sql.equals(request.text().sql) ? request.message : FramedMessage.query(sql)).bytes());
-    awaited.add('Q', running(text, changes, why));
+    awaited.add('Q', running(request, text, changes, why));
   }
 
   /** Gives what has to fail in its place, and has home make the checks that the site cannot. */
@@ -378,6 +396,7 @@ final class Outbound {
     if (veto != null) {
       runUnseen(veto.sql());
     }
+    refuseBefore(request);
     if (statement == null) {
       // The portal may be a forgotten one of a COMMIT.
       mayRunAlone = true;
@@ -392,7 +411,7 @@ final class Outbound {
     List<RoutedNamespace.Change> changes = prepareFor(statement.text);
     foresee(text);
     bytes.raw(request.message.bytes());
-    awaited.add('E', running(statement.text, changes, why));
+    awaited.add('E', running(request, statement.text, changes, why));
   }
 
   /** Has PostgreSQL refuse a Bind to the name of a portal that the site has run. */
@@ -450,18 +469,36 @@ final class Outbound {
     }
   }
 
-  private Sent running(Text text, List<RoutedNamespace.Change> changes, Departure why) {
+  /** Has PostgreSQL skip a message that would commit the overwriting of a stale read. */
+  private void refuseBefore(WaitingMessage request) {
+    OverwriteGuard.Refusal refusal = overwrites.refusalOf(request);
+    if (refusal != null) {
+      if (refusal.endsTransaction()) {
+        runUnseen("ROLLBACK");
+      }
+      runUnseen(Veto.STALE_OVERWRITE.sql());
+    }
+  }
+
+  @Nullable RoutedStatement statementOf(String portal) {
+    return portals.get(portal);
+  }
+
+  private Sent running(
+      WaitingMessage request, Text text, List<RoutedNamespace.Change> changes, Departure why) {
     // A token that is handed in beside a write reads nothing in PostgreSQL.
     boolean isRead = text.kind() == Kind.READ && text.traits().tokenCalls.isEmpty();
     (isRead ? routing.passedReads : routing.passedOthers).increment();
-    return new Sent(
-        text,
-        null,
-        text.sql,
-        expectsTransaction,
-        changes,
-        () -> why.count(text, routing.tallies, routing.nowNanos()),
-        false);
+    Consumer<FramedMessage> guard = overwrites.onRun(request);
+    String lastReplies = request.type == 'Q' ? "Z" : "CIsE";
+    Consumer<FramedMessage> onReply =
+        reply -> {
+          guard.accept(reply);
+          if (lastReplies.indexOf(reply.type()) >= 0) {
+            why.count(text, routing.tallies, routing.nowNanos());
+          }
+        };
+    return new Sent(text, null, text.sql, expectsTransaction, changes, onReply, false);
   }
 
   private void close(WaitingMessage request) {

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.frontend.routing.state.BindValues;
 import tidemark.frontend.routing.state.RoutedSession;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.state.WaitingMessage;
@@ -124,7 +125,7 @@ final class OwnChanges {
   private static @Nullable String valueOf(WaitingMessage request, Text text, int number) {
     List<@Nullable Object> values;
     try {
-      values = request.type == 'B' ? SentWrites.valuesOf(request) : List.of();
+      values = request.type == 'B' ? BindValues.given(request) : List.of();
     } catch (SqlException leftToPostgres) {
       return null;
     }

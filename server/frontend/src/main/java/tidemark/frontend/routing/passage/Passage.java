@@ -10,7 +10,9 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.gateway.Pipe;
 import tidemark.frontend.queries.Kind;
+import tidemark.frontend.routing.overwrite.OverwriteGuard;
 import tidemark.frontend.routing.state.RoutedSession;
+import tidemark.frontend.routing.state.RoutedStatement;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.state.WaitingMessage;
@@ -32,7 +34,7 @@ import tidemark.passthrough.wire.TriggerRun;
  * PostgreSQL holds something of the session's, so an idle session costs home nothing and outlives
  * any home node.
  */
-public final class Passage implements Pipe.Listener {
+public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   private static final int MAX_WHOLE_BYTES = 256 << 20;
   private static final int REPORT_BYTES = 128 << 10;
 
@@ -47,6 +49,7 @@ public final class Passage implements Pipe.Listener {
   private final Reckoning reckoning;
   private final Outcomes outcomes;
   public final Descriptions descriptions;
+  public final OverwriteGuard overwrites;
   public final RemoteTransaction transaction = new RemoteTransaction();
   private Splitter replies = newSplitter();
   private @Nullable Pipe pipe;
@@ -94,6 +97,7 @@ public final class Passage implements Pipe.Listener {
 
     recorder = new Recorder(client.routing, client.namespace);
     reckoning = new Reckoning(client);
+    overwrites = new OverwriteGuard(client, this);
     outbound =
         new Outbound(
             client.routing,
@@ -101,7 +105,8 @@ public final class Passage implements Pipe.Listener {
             client.reporter,
             awaited,
             reckoning.ownChanges,
-            new OwnSettings(client.routing::origin, client.admission::walOffset));
+            new OwnSettings(client.routing::origin, client.admission::walOffset),
+            overwrites);
     outcomes = new Outcomes(awaited, outbound, reckoning);
     descriptions = new Descriptions(client.routing);
     session = client.routing.random.nextLong();
@@ -137,11 +142,13 @@ public final class Passage implements Pipe.Listener {
   }
 
   /** Whether PostgreSQL has yet to answer, or to be sent the end of a group. */
+  @Override
   public boolean isBusy() {
     return isInGroup || !awaited.isEmpty();
   }
 
   /** Whether a whole group has yet to be answered. */
+  @Override
   public boolean owesReady() {
     return awaited.anyMatch(Awaited.Request::endsGroup);
   }
@@ -159,8 +166,14 @@ public final class Passage implements Pipe.Listener {
     return hold.isInTransaction();
   }
 
+  @Override
   public boolean expectsTransaction() {
     return outbound.expectsTransaction;
+  }
+
+  @Override
+  public @Nullable RoutedStatement statementOf(String portal) {
+    return outbound.statementOf(portal);
   }
 
   public boolean hasTemporaries() {
@@ -237,6 +250,7 @@ public final class Passage implements Pipe.Listener {
       descriptions.onSend(requests, state, this);
       reckoning.ownChanges.clear();
     }
+    overwrites.onSend(requests);
     takeOwnChanges(requests, state);
     transaction.onNews(null);
     long token = onlyReads(requests) ? reckoning.ownChanges.expectedToken() : 0;
@@ -295,7 +309,7 @@ public final class Passage implements Pipe.Listener {
           outbound.note(presume);
         }
       }
-      if (Awaited.endsGroup(request.type) && transaction.wantsNews()) {
+      if (Awaited.endsGroup(request.type) && (transaction.wantsNews() || overwrites.wantsNews())) {
         outbound.note(new Note.AskSoFar());
       }
       recorder.send(request, () -> outbound.send(request, why, state));
@@ -471,10 +485,8 @@ public final class Passage implements Pipe.Listener {
         reckoning.ownChanges.onRun(sent.text());
       }
     }
-    if (request != null
-        && request.remark().onAnswer() != null
-        && (request.type() == 'Q' ? "Z" : "CIsE").indexOf(reply.type()) >= 0) {
-      request.remark().onAnswer().run();
+    if (sent != null && sent.onReply() != null) {
+      sent.onReply().accept(reply);
     }
     if (request != null && !request.remark().changes().isEmpty()) {
       String tag = reply.type() == 'C' ? FramedMessage.string(reply.body()) : "";
@@ -506,6 +518,9 @@ public final class Passage implements Pipe.Listener {
       }
       case 'E' -> {
         reckoning.onError();
+        if (Veto.STALE_OVERWRITE.isCauseOf(reply)) {
+          overwrites.onRefused();
+        }
         groupHasFailed = true;
         client.reporter.reportLabels(client.state, out);
         forward(Veto.translate(reply), out);
@@ -547,7 +562,9 @@ public final class Passage implements Pipe.Listener {
       isInUpdate = true;
       return true;
     }
-    boolean isUnseen = (sent.isOurs() || isInUpdate) && "123C".indexOf(reply.type()) >= 0;
+    boolean isOurs =
+        sent.isOurs() || (sent.text() != null && sent.text().sql.equals(Outbound.FAILED_COMMIT));
+    boolean isUnseen = (isOurs || isInUpdate) && "123C".indexOf(reply.type()) >= 0;
     isInUpdate &= "CE".indexOf(reply.type()) < 0;
     return isUnseen;
   }
@@ -630,6 +647,9 @@ public final class Passage implements Pipe.Listener {
       reckoning.endTransaction();
     }
     transaction.onNews(status == 'T' && !isBusy() ? news : null);
+    if (!isBusy()) {
+      overwrites.onReady(status == 'T' ? news : null);
+    }
     news = null;
     if (hasToken && !isBusy()) {
       outbound.ownSettings.onCovered(state);

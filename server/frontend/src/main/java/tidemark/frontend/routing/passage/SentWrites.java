@@ -1,8 +1,6 @@
 package tidemark.frontend.routing.passage;
 
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -12,13 +10,12 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.frontend.gateway.Committed;
+import tidemark.frontend.routing.state.BindValues;
 import tidemark.frontend.routing.state.RoutedNamespace;
 import tidemark.frontend.routing.state.RoutedStatement;
 import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Text;
-import tidemark.frontend.wire.Fields;
-import tidemark.frontend.wire.Formats;
 import tidemark.passthrough.wire.Collisions;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
@@ -156,7 +153,7 @@ final class SentWrites {
             if (tables.isEmpty()) {
               return false;
             }
-            List<?> values = write.bind == null ? parsed.literals() : valuesOf(write.bind);
+            List<?> values = write.bind == null ? parsed.literals() : BindValues.given(write.bind);
             long altered = basis.alteredColumns().getOrDefault(name, 0L);
             for (Targets.Target table : tables) {
               List<Imprint> found = reader.read(mutation.shape(), values, table, altered);
@@ -195,24 +192,5 @@ final class SentWrites {
 
   private static SqlType typeOf(int oid) {
     return Objects.requireNonNullElse(SqlType.ofOid(oid), SqlType.OPAQUE);
-  }
-
-  static List<@Nullable Object> valuesOf(WaitingMessage bind) {
-    byte[] message = bind.message.bytes();
-    Fields fields = new Fields(message, bind.valuesStart, message.length);
-    Formats formats = Formats.read(fields);
-    @Nullable Object[] values = new Object[fields.count()];
-    formats.require(values.length, "parameters");
-    for (int i = 0; i < values.length; i++) {
-      int length = fields.int32();
-      if (length != -1) {
-        int start = fields.skip(length);
-        values[i] =
-            formats.isBinary(i)
-                ? Arrays.copyOfRange(message, start, start + length)
-                : new String(message, start, length, StandardCharsets.ISO_8859_1);
-      }
-    }
-    return Arrays.asList(values);
   }
 }

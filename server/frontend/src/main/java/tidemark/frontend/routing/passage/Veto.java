@@ -13,6 +13,10 @@ enum Veto {
       "tidemark_token_is_newer_than_snapshot",
       SqlState.SERIALIZATION_FAILURE,
       "could not serialize access: the token is later than the transaction's snapshot"),
+  STALE_OVERWRITE(
+      "tidemark_overwrites_a_stale_read",
+      SqlState.SERIALIZATION_FAILURE,
+      "could not serialize access: the transaction overwrites a row that had changed when the site read it"),
   MALFORMED_TOKEN(
       "tidemark_token_is_malformed",
       SqlState.INVALID_PARAMETER_VALUE,
@@ -47,10 +51,14 @@ OPERATOR(pg_catalog.~~) 'read %%' THEN 'transaction_isolation' ELSE '%s' END) IS
         .formatted(setting);
   }
 
+  boolean isCauseOf(FramedMessage error) {
+    return error.field('C').equals(UNKNOWN_SETTING) && error.field('M').contains(setting);
+  }
+
   /** The error that the client gets for one of PostgreSQL's. */
   static FramedMessage translate(FramedMessage error) {
     for (Veto veto : values()) {
-      if (error.field('C').equals(UNKNOWN_SETTING) && error.field('M').contains(veto.setting)) {
+      if (veto.isCauseOf(error)) {
         return FramedMessage.error("ERROR", new SqlException(veto.state, veto.message));
       }
     }

@@ -2,7 +2,9 @@ package tidemark.frontend.routing.state;
 
 import static tidemark.frontend.routing.text.Reasons.because;
 
+import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
@@ -38,6 +40,26 @@ public final class BindValues {
           new WaitingMessage.Decoded(verdict, read(fields, verdict, zone), fields.position());
     }
     return bind.decoded.arguments();
+  }
+
+  /** Each of a Bind's values as it came: its text, a byte to a character, or its binary form. */
+  public static List<@Nullable Object> given(WaitingMessage bind) {
+    byte[] message = bind.message.bytes();
+    Fields fields = new Fields(message, bind.valuesStart, message.length);
+    Formats formats = Formats.read(fields);
+    @Nullable Object[] values = new Object[fields.count()];
+    formats.require(values.length, "parameters");
+    for (int i = 0; i < values.length; i++) {
+      int length = fields.int32();
+      if (length != -1) {
+        int start = fields.skip(length);
+        values[i] =
+            formats.isBinary(i)
+                ? Arrays.copyOfRange(message, start, start + length)
+                : new String(message, start, length, StandardCharsets.ISO_8859_1);
+      }
+    }
+    return Arrays.asList(values);
   }
 
   /** Reads what follows the values. */

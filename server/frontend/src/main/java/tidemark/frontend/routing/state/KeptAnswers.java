@@ -3,12 +3,14 @@ package tidemark.frontend.routing.state;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.origin.LogSight;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.plan.Footprint;
 
 /**
@@ -89,6 +91,17 @@ public final class KeptAnswers {
    */
   public record Answer(
       byte[] messages, int rows, List<Integer> tables, UUID history, long sinceTs, long tokenTs) {
+    /** Each of its messages. */
+    public List<FramedMessage> split() {
+      List<FramedMessage> all = new ArrayList<>();
+      for (ByteBuffer rest = ByteBuffer.wrap(messages); rest.hasRemaining(); ) {
+        byte[] bytes = new byte[1 + rest.getInt(rest.position() + 1)];
+        rest.get(bytes);
+        all.add(new FramedMessage((char) bytes[0], bytes, true, true));
+      }
+      return all;
+    }
+
     /** As far as the log has come, which may be short of its token. */
     boolean holdsIn(LogSight sight) {
       return history.equals(sight.history()) && sight.isUntouchedSince(tables, sinceTs);

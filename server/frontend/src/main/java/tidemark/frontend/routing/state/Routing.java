@@ -29,6 +29,7 @@ public final class Routing extends LoopShare {
   public final Audits audits;
   public final KeptAnswers kept;
   public final ExportedSnapshots exported;
+  public final LoadShapes loadShapes;
   public final Verdicts verdicts = new Verdicts(formats);
   public final Footprints footprints = new Footprints(verdicts);
   public final RandomGenerator random;
@@ -49,6 +50,7 @@ public final class Routing extends LoopShare {
       Audits audits,
       KeptAnswers kept,
       ExportedSnapshots exported,
+      LoadShapes loadShapes,
       RandomGenerator random) {
     super(backend, tallies);
     this.random = random;
@@ -64,6 +66,7 @@ public final class Routing extends LoopShare {
     this.audits = audits;
     this.kept = kept;
     this.exported = exported;
+    this.loadShapes = loadShapes;
   }
 
   /** For a rehearsal, which counts nothing and keeps nothing. */
@@ -77,6 +80,7 @@ public final class Routing extends LoopShare {
         new Audits(0, Metrics.NONE),
         new KeptAnswers(0, Metrics.NONE),
         new ExportedSnapshots(),
+        new LoadShapes(Metrics.NONE),
         new SplittableRandom(0));
   }
 
@@ -158,9 +162,13 @@ public final class Routing extends LoopShare {
   /** Of the newest catalog; null if the log has not reached this timestamp. */
   public @Nullable Targets targetsAt(long ts) {
     Catalog catalog = backend.catalogAt(ts);
-    if (catalog != null && (targets == null || targets.catalog().version() != catalog.version())) {
+    return catalog == null ? null : targetsOf(catalog);
+  }
+
+  public Targets targetsOf(Catalog catalog) {
+    if (targets == null || targets.catalog().version() != catalog.version()) {
       targets = new Targets(catalog);
     }
-    return catalog == null ? null : targets;
+    return targets;
   }
 }

@@ -113,6 +113,10 @@ public final class State {
   public int statementsRun;
   public int readsRun;
   public boolean hasMetQuery;
+
+  /** It tells one transaction from the next. */
+  public long transactionsEnded;
+
   public @Nullable Portals portals;
 
   /** By name. It is replaced, never changed. */
@@ -151,6 +155,7 @@ public final class State {
     copy.statementsRun = statementsRun;
     copy.readsRun = readsRun;
     copy.hasMetQuery = hasMetQuery;
+    copy.transactionsEnded = transactionsEnded;
     copy.portals = portals;
     copy.cursors = cursors;
     copy.skipsToSync = skipsToSync;
@@ -288,6 +293,7 @@ public final class State {
   }
 
   public void endTransaction(boolean committed) {
+    transactionsEnded++;
     status = 'I';
     statementsRun = 0;
     readsRun = 0;

@@ -31,6 +31,12 @@ public final class Harm {
         : new Harm(origin.definitions()).seemsToRead(text.traits());
   }
 
+  /** Whether users have made a routine of this name that may write. */
+  public static boolean isLikelyOfOwn(String routine, Definitions definitions) {
+    return definitions.routines().containsKey(routine)
+        && !new Harm(definitions).seemsToRead(routine);
+  }
+
   private boolean seemsToRead(Traits traits) {
     return traits.hasNoWrite && traits.routines.stream().allMatch(this::seemsToRead);
   }

@@ -1,0 +1,131 @@
+package tidemark.frontend.routing.overwrite;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.frontend.routing.text.Harm;
+import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.routing.text.Traits;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.sql.catalog.Definitions;
+import tidemark.sql.imprint.Targets;
+import tidemark.sql.syntax.Lexeme;
+import tidemark.sql.syntax.Lexemes;
+
+/** Reads the {@link Act}s of one transaction's texts. */
+final class Acts {
+  /** It bounds what one text asks of the event loop. */
+  private static final int MAX_CHARS = 1 << 20;
+
+  /** These write no row but by the mutations and the calls among their words. */
+  private static final Set<String> PLAIN =
+      wordsIn("select with values table ( insert update delete merge copy declare");
+
+  private static final Set<String> WRITING_NOTHING =
+      wordsIn(
+          "set reset show discard deallocate prepare fetch move close lock listen unlisten notify analyze comment grant revoke");
+
+  /** Without any of these, code that is written out in a statement can only insert. */
+  private static final Set<String> OVERWRITING =
+      wordsIn("update delete merge truncate execute call view rule trigger cascade");
+
+  private final Set<String> setColumns = new HashSet<>(0);
+
+  private static Set<String> wordsIn(String list) {
+    return Set.of(list.split(" "));
+  }
+
+  void onTransactionEnd() {
+    setColumns.clear();
+  }
+
+  /** Whether it commits, or may, though no Sync ends its transaction. */
+  static boolean mayCommit(Text text) {
+    return text.traits().commits || text.traits().mayHideStatements;
+  }
+
+  /**
+   * One for each statement.
+   *
+   * @param targets null if the site has no catalog
+   */
+  List<Act> of(Text text, Operands operands, @Nullable Targets targets) {
+    Traits traits = text.traits();
+    if (traits.mayHideStatements) {
+      return List.of(Act.Plain.ANYTHING);
+    }
+    List<Act> acts = new ArrayList<>(1);
+    for (int i = 0; i < traits.statementEnds.size(); i++) {
+      acts.add(
+          traits.onlyReads && traits.routines.isEmpty()
+              ? Act.Plain.NOTHING
+              : of(traits.statement(text.sql, i), operands, targets));
+    }
+    return acts;
+  }
+
+  private Act of(String sql, Operands operands, @Nullable Targets targets) {
+    if (sql.length() > MAX_CHARS) {
+      return Act.Write.UNREADABLE;
+    }
+    List<SqlException> malformed = new ArrayList<>(0);
+    Lexemes words = Lexemes.of(FramedMessage.toText(sql), malformed::add);
+    Act course = courseOf(words);
+    String verb = words.at(0).keyword();
+    if (course != null) {
+      return course;
+    } else if (WRITING_NOTHING.contains(verb)) {
+      return Act.Plain.NOTHING;
+    } else if (targets == null || !malformed.isEmpty()) {
+      return Act.Write.UNREADABLE;
+    } else if (!PLAIN.contains(verb)) {
+      return verb.matches("create|drop|do") && !mayOverwrite(words, targets)
+          ? Act.Plain.NOTHING
+          : Act.Write.UNREADABLE;
+    }
+    List<Overwrite> overwrites = Mutations.in(words, targets, operands, setColumns);
+    boolean isMutation = Mutations.isVerb(words.at(0));
+    if (!isMutation && callsWriter(words, targets)) {
+      return Act.Write.UNREADABLE;
+    }
+    return overwrites.isEmpty() ? Act.Plain.NOTHING : new Act.Write(overwrites, isMutation);
+  }
+
+  /** Null unless it begins or ends a transaction, or a part of one. */
+  private static @Nullable Act courseOf(Lexemes words) {
+    String name = words.at(words.size() - 1).text();
+    return switch (words.at(0).keyword()) {
+      case "begin", "start" -> Act.Plain.BEGIN;
+      case "commit", "end" -> Act.Plain.COMMIT;
+      case "prepare" -> words.at(1).is("transaction") ? Act.Plain.COMMIT : null;
+      case "savepoint" -> new Act.Savepoint(name);
+      case "release" -> new Act.Release(name);
+      case "rollback", "abort" -> words.has("to") ? new Act.RollBackTo(name) : Act.Plain.ROLLBACK;
+      default -> null;
+    };
+  }
+
+  /** For a definition or a block, whose code is in its strings. */
+  private static boolean mayOverwrite(Lexemes statement, Targets targets) {
+    Stream<Lexemes> bodies =
+        statement.all().stream()
+            .filter(Lexeme::isString)
+            .map(body -> Lexemes.of(body.text(), _ -> {}));
+    return Stream.concat(Stream.of(statement), bodies)
+        .anyMatch(code -> OVERWRITING.stream().anyMatch(code::has) || callsWriter(code, targets));
+  }
+
+  /** None of PostgreSQL's own functions writes to a user's table. */
+  private static boolean callsWriter(Lexemes code, Targets targets) {
+    Definitions definitions = Layout.definitionsOf(targets);
+    return IntStream.range(0, code.size())
+        .filter(i -> code.at(i).isName() && code.at(i + 1).is("("))
+        .mapToObj(i -> code.at(i).text())
+        .anyMatch(name -> Harm.isLikelyOfOwn(name, definitions));
+  }
+}

@@ -1,0 +1,51 @@
+package tidemark.frontend.routing.overwrite;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.state.RoutedStatement;
+import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.text.Text;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.sql.syntax.Lexemes;
+
+/**
+ * A query as its client has put it.
+ *
+ * @param index that of the statement in the text
+ * @param statement null for a Query, as is {@code bind}
+ */
+public record Asked(
+    PostgresSettings settings,
+    Text text,
+    int index,
+    @Nullable RoutedStatement statement,
+    @Nullable WaitingMessage bind) {
+  List<FramedMessage> messages() {
+    return statement == null || bind == null
+        ? List.of(FramedMessage.query(sql()))
+        : Aside.messagesOf(statement, bind);
+  }
+
+  Lexemes words() {
+    return Lexemes.of(FramedMessage.toText(sql()), _ -> {});
+  }
+
+  Operands operands(Routing routing) {
+    return new Operands(
+        statement == null ? List.of() : statement.types(),
+        bind,
+        settings.view(routing.verdicts).zone);
+  }
+
+  long heldBytes() {
+    return (long) text.sql.length() + (bind == null ? 0 : bind.heldBytes());
+  }
+
+  private String sql() {
+    return text.traits().statementEnds.size() > 1
+        ? text.traits().statement(text.sql, index).trim()
+        : text.sql;
+  }
+}

@@ -1,0 +1,108 @@
+package tidemark.frontend.routing.overwrite;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlType;
+import tidemark.sql.ColumnSource;
+import tidemark.sql.catalog.Column;
+import tidemark.sql.catalog.Definitions;
+import tidemark.sql.catalog.Origin;
+import tidemark.sql.catalog.Table;
+import tidemark.sql.imprint.Targets;
+import tidemark.sql.syntax.Lexemes;
+
+/**
+ * A mirrored table, as statements name it and results describe it.
+ *
+ * @param id that of its primary index
+ * @param name without its schema
+ * @param key the columns that tell its rows apart; a hidden one has an empty name
+ */
+record Layout(int id, String name, Map<String, Field> columns, List<String> key) {
+  /**
+   * @param isComparable whether PostgreSQL takes two of its values for equal only if Java does
+   */
+  record Field(String name, SqlType type, ColumnSource source, boolean isComparable) {}
+
+  /** Null unless a result's field is one of its columns. */
+  @Nullable Field columnOf(Answer.Field field) {
+    return columns.values().stream()
+        .filter(
+            column ->
+                column.source().table() == field.table()
+                    && column.source().number() == field.number())
+        .findAny()
+        .orElse(null);
+  }
+
+  /** Null if the catalog has lost it. */
+  static @Nullable Layout of(int id, Targets targets) {
+    Table table = targets.catalog().tableOfIndex(id);
+    if (table == null) {
+      return null;
+    }
+    String full = table.name();
+    String name =
+        full.startsWith("\"")
+            ? Lexemes.of(full).all().getLast().text()
+            : full.substring(full.indexOf('.') + 1);
+    return named(name, targets).stream().filter(each -> each.id == id).findAny().orElse(null);
+  }
+
+  /** Those of this name in any schema. */
+  static List<Layout> named(String name, Targets targets) {
+    return entriesNamed(name, targets)
+        .flatMap(entry -> entry instanceof Definitions.Mirrored it ? Stream.of(it) : Stream.empty())
+        .map(mirrored -> of(name, mirrored, targets))
+        .toList();
+  }
+
+  /** Whether the name may be of a view or a partition, whose rows are another table's. */
+  static boolean mayStandForAnother(String name, Targets targets) {
+    return entriesNamed(name, targets)
+        .anyMatch(
+            entry ->
+                entry instanceof Definitions.View || entry.equals(Definitions.PassedThrough.OTHER));
+  }
+
+  /** Whether the name may be of a table that the site had a moment ago. */
+  static boolean mayHaveLeft(String name, Targets targets) {
+    return entriesNamed(name, targets)
+        .anyMatch(entry -> entry instanceof Definitions.PassedThrough);
+  }
+
+  static Definitions definitionsOf(Targets targets) {
+    Origin origin = targets.catalog().origin();
+    return origin == null ? Definitions.NONE : origin.definitions();
+  }
+
+  private static Stream<Definitions.Entry> entriesNamed(String name, Targets targets) {
+    return definitionsOf(targets).schemas().values().stream()
+        .map(schema -> schema.relations().get(name))
+        .filter(Objects::nonNull);
+  }
+
+  private static Layout of(String name, Definitions.Mirrored mirrored, Targets targets) {
+    Table table = targets.catalog().requireTable(mirrored.name());
+    boolean hasPlainEquality = !targets.named(name).isEmpty();
+    Set<Long> deterministic = definitionsOf(targets).collations().keySet();
+    Map<String, Field> columns = new HashMap<>();
+    for (int position : table.visiblePositions().toArray()) {
+      Column column = table.columns().get(position);
+      ColumnSource source = mirrored.columns().get(position);
+      boolean isComparable =
+          hasPlainEquality
+              && Operands.canRead(column.type())
+              && (source.collation() == 0 || deterministic.contains(source.collation()));
+      columns.put(column.name(), new Field(column.name(), column.type(), source, isComparable));
+    }
+    List<String> key =
+        table.primaryKey().columns().stream().map(at -> table.columns().get(at).name()).toList();
+    return new Layout(table.primaryKey().id(), name, columns, key);
+  }
+}

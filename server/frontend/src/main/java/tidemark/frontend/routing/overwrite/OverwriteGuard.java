@@ -1,0 +1,357 @@
+package tidemark.frontend.routing.overwrite;
+
+import java.time.ZoneId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.frontend.gateway.Committed;
+import tidemark.frontend.routing.state.RoutedSession;
+import tidemark.frontend.routing.state.RoutedStatement;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.text.Text;
+import tidemark.passthrough.wire.Awaited;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+import tidemark.sql.imprint.Targets;
+
+/**
+ * Keeps one session's transaction from committing if it overwrites a value that it has read in the
+ * site, where a read sent to home would have seen a newer one.
+ *
+ * <p>Each such read is a {@link Load}. A write leaves at once, and beside it goes a second look at
+ * the loads that it may overwrite, so both answers are back when the client commits. Only the
+ * message that commits waits, if it comes sooner. If a write has met a row and a column that a load
+ * has missed, PostgreSQL is given an error in that message's place. So it is if no second look can
+ * be had in time. See journal/lost-updates.md.
+ */
+public final class OverwriteGuard {
+  private static final long MAX_WAIT_NANOS = 2 * Scheduler.SECONDS;
+
+  /** What it has to know of the session's way to PostgreSQL. */
+  public interface Way {
+    /** Whether replies are due, which will come though nothing more is sent. */
+    boolean owesReady();
+
+    boolean isBusy();
+
+    /** Whether a transaction is open once all that was sent has run. */
+    boolean expectsTransaction();
+
+    /** The statement of a portal that an earlier group has bound, if that is known. */
+    @Nullable RoutedStatement statementOf(String portal);
+  }
+
+  /**
+   * A commit that must not happen.
+   *
+   * @param request the message that has to fail
+   * @param endsTransaction whether that is the {@code COMMIT} itself, which ends even if it fails
+   */
+  public record Refusal(WaitingMessage request, boolean endsTransaction) {}
+
+  /** A Query or an Execute that has been sent. */
+  private final class Sent implements Consumer<FramedMessage> {
+    final ArrayDeque<Act> acts;
+    final long loadsBefore = loads.count();
+
+    Sent(List<Act> acts) {
+      this.acts = new ArrayDeque<>(acts);
+    }
+
+    @Override
+    public void accept(FramedMessage reply) {
+      // A write whose rows are fetched in parts has run before it has a tag.
+      if ((reply.type() == 'C' || reply.type() == 's') && !acts.isEmpty()) {
+        onRun(acts.remove(), reply.type() == 'C' ? FramedMessage.string(reply.body()) : "");
+      }
+    }
+
+    private void onRun(Act act, String tag) {
+      if (act == Act.Plain.COMMIT || act == Act.Plain.ROLLBACK) {
+        forgetTransaction();
+      } else if (!(act instanceof Act.Write write && write.isCounted() && tag.endsWith(" 0"))) {
+        ledger.take(act, loadsBefore);
+      }
+    }
+  }
+
+  private final RoutedSession client;
+  private final Way way;
+  private final Loads loads;
+  private final Acts reader = new Acts();
+  private final Ledger ledger = new Ledger();
+  private final List<Sent> underWay = new ArrayList<>(0);
+
+  // Of the group that is about to be sent.
+  private final Map<WaitingMessage, List<Act>> foreseen = new LinkedHashMap<>(0);
+  private @Nullable Refusal refusal;
+  private long waitingSinceNanos;
+
+  /** The tables that home has proved to be all that the transaction has written; null if any. */
+  private @Nullable Set<String> written;
+
+  /** The tables that a retry has to read afresh, while a refusal is on its way. */
+  private Set<String> staleTables = Set.of();
+
+  /** The {@link State#transactionsEnded} before the transaction that it follows. */
+  private long transaction;
+
+  public OverwriteGuard(RoutedSession client, Way way) {
+    this.client = client;
+    this.way = way;
+    loads = new Loads(client);
+  }
+
+  public long heldBytes() {
+    return loads.heldBytes();
+  }
+
+  /** The site has answered a group, and left the session in this state. */
+  public void onAnswered(List<Given> reads, State state) {
+    follow(state);
+    reads.forEach(loads::add);
+  }
+
+  private void follow(State state) {
+    if (transaction != state.transactionsEnded) {
+      transaction = state.transactionsEnded;
+      forgetTransaction();
+    }
+  }
+
+  private void forgetTransaction() {
+    loads.clear();
+    ledger.clear();
+    reader.onTransactionEnd();
+    written = null;
+  }
+
+  public void close() {
+    forgetTransaction();
+  }
+
+  /** Whether a group has to wait before it commits. The session is woken to ask again. */
+  public boolean holdsBack(List<WaitingMessage> group) {
+    follow(client.state);
+    if (loads.isEmpty() || !mayCommit(group)) {
+      return false;
+    }
+    foresee(group);
+    loads.look();
+    Suspicion suspicion = suspect();
+    if (suspicion.loads.isEmpty()) {
+      return false;
+    }
+    // A write may yet prove to have matched no row, however long it waits for a lock.
+    if (way.owesReady() && group.stream().noneMatch(WaitingMessage::isOfCopy)) {
+      return true;
+    }
+    if (waitingSinceNanos == 0) {
+      waitingSinceNanos = client.routing.nowNanos() | 1;
+    }
+    if (suspicion.loads.stream().anyMatch(Load::isSettled) || waitedNanos() > MAX_WAIT_NANOS) {
+      return false;
+    }
+    client.wakeSoon();
+    return true;
+  }
+
+  /** For how long the group at the front has been held back for a second look; 0 if it has not. */
+  public long waitedNanos() {
+    return waitingSinceNanos == 0 ? 0 : Math.max(1, client.routing.nowNanos() - waitingSinceNanos);
+  }
+
+  /** The group at the front has been answered or sent. */
+  public void onGroupGone() {
+    foreseen.clear();
+    refusal = null;
+    waitingSinceNanos = 0;
+  }
+
+  private boolean mayCommit(List<WaitingMessage> group) {
+    if (!isInBlock()) {
+      return true;
+    }
+    return Runs.in(group, client.namespace, way::statementOf).stream()
+        .anyMatch(run -> run.text() == null || Acts.mayCommit(run.text()));
+  }
+
+  /** False in the transaction that a Flush has left open, and that the next Sync commits. */
+  private boolean isInBlock() {
+    return client.state.status != 'I' || way.expectsTransaction();
+  }
+
+  private void foresee(List<WaitingMessage> group) {
+    if (foreseen.size() == group.size() && foreseen.containsKey(group.getFirst())) {
+      return;
+    }
+    foreseen.clear();
+    group.forEach(request -> foreseen.put(request, List.of()));
+    Targets targets = client.routing.targetsAt(0);
+    ZoneId zone = client.state.settings.view(client.routing.verdicts).zone;
+    for (Runs.Run run : Runs.in(group, client.namespace, way::statementOf)) {
+      Text text = run.text();
+      List<Act> acts =
+          text == null
+              ? List.of(Act.Plain.ANYTHING)
+              : reader.of(text, new Operands(run.types(), run.bind(), zone), targets);
+      foreseen.put(run.request(), acts.stream().map(this::narrow).toList());
+    }
+    written = foreseesUnreadable() ? null : written;
+  }
+
+  /** Leaves out what can undo nothing, and marks the loads that the rest depends on. */
+  private Act narrow(Act act) {
+    List<Overwrite> all =
+        act instanceof Act.Write write
+            ? write.overwrites()
+            : act == Act.Plain.ANYTHING ? List.of(Overwrite.ANYTHING) : List.of();
+    List<Overwrite> kept = all.stream().filter(loads::want).toList();
+    return act instanceof Act.Write write ? new Act.Write(kept, write.isCounted()) : act;
+  }
+
+  /**
+   * The loads whose missed changes the foreseen group would undo for good, or may.
+   *
+   * @param refusal null if there are none
+   */
+  private record Suspicion(List<Load> loads, @Nullable Refusal refusal) {
+    static final Suspicion NONE = new Suspicion(List.of(), null);
+  }
+
+  /** What has no answer yet is taken to have written, and to have rolled nothing back. */
+  private Suspicion suspect() {
+    Ledger draft = ledger.copy();
+    for (Sent sent : underWay) {
+      sent.acts.stream()
+          .filter(act -> !(act instanceof Act.RollBackTo))
+          .forEach(act -> draft.take(act, sent.loadsBefore));
+    }
+    boolean isInBlock = isInBlock();
+    boolean hasFailed = client.state.status == 'E' && !way.isBusy();
+    for (Map.Entry<WaitingMessage, List<Act>> message : foreseen.entrySet()) {
+      WaitingMessage request = message.getKey();
+      List<Act> acts = message.getValue();
+      for (int i = 0; i < acts.size(); i++) {
+        Act act = acts.get(i);
+        if (act == Act.Plain.ROLLBACK || (act == Act.Plain.COMMIT && hasFailed)) {
+          return Suspicion.NONE;
+        }
+        draft.take(act, loads.count());
+        isInBlock |= act == Act.Plain.BEGIN;
+        hasFailed &= !(act instanceof Act.RollBackTo);
+        // Outside a block, a procedure may commit by itself.
+        if (act == Act.Plain.COMMIT
+            || act == Act.Plain.ANYTHING
+            || (!isInBlock && act.mayWriteAnything())) {
+          return suspect(draft, new Refusal(request, i == 0 && act == Act.Plain.COMMIT));
+        }
+      }
+      if (!isInBlock && Awaited.endsGroup(request.type)) {
+        return suspect(draft, new Refusal(request, false));
+      }
+    }
+    return Suspicion.NONE;
+  }
+
+  private Suspicion suspect(Ledger draft, Refusal at) {
+    List<Load> undone =
+        loads.all().stream()
+            .filter(load -> draft.entries().anyMatch(entry -> undoes(draft, entry, load)))
+            .toList();
+    return undone.isEmpty() ? Suspicion.NONE : new Suspicion(undone, at);
+  }
+
+  private boolean undoes(Ledger draft, Ledger.Entry write, Load load) {
+    Set<String> tables =
+        write.overwrite().isOfAnyTable() && !draft.hasOverflowed() ? written : null;
+    return load.number < write.loadsBefore()
+        && load.missed().stream()
+            .filter(missed -> tables == null || tables.contains(missed.table().name()))
+            .anyMatch(write.overwrite()::undoes);
+  }
+
+  /** A group is about to be sent, and will wait no longer. */
+  public void onSend(List<WaitingMessage> group) {
+    follow(client.state);
+    if (!way.isBusy()) {
+      underWay.clear();
+    }
+    if (loads.isEmpty()) {
+      foreseen.clear();
+      return;
+    }
+    foresee(group);
+    loads.look();
+    Suspicion suspicion = mayCommit(group) ? suspect() : Suspicion.NONE;
+    refusal = suspicion.refusal;
+    if (refusal != null) {
+      client.routing.loadShapes.onRefused(
+          client.admission,
+          suspicion.loads.stream().map(load -> load.shape).collect(Collectors.toSet()),
+          client.routing.nowNanos());
+      staleTables =
+          loads.all().stream().flatMap(Load::layouts).map(Layout::name).collect(Collectors.toSet());
+      share(suspicion.loads.stream().mapToLong(load -> load.token).max().orElse(0));
+    }
+  }
+
+  /** Null unless this message of the group that is being sent has to fail. */
+  public @Nullable Refusal refusalOf(WaitingMessage request) {
+    return refusal != null && refusal.request.equals(request) ? refusal : null;
+  }
+
+  /** What takes the replies to a Query or an Execute of the group that is being sent. */
+  public Consumer<FramedMessage> onRun(WaitingMessage request) {
+    List<Act> acts = foreseen.get(request);
+    if (acts == null) {
+      return _ -> {};
+    }
+    underWay.add(new Sent(acts));
+    return underWay.getLast();
+  }
+
+  /** Whether it would help to hear from home which tables the transaction has written. */
+  public boolean wantsNews() {
+    return foreseesUnreadable();
+  }
+
+  private boolean foreseesUnreadable() {
+    return foreseen.values().stream().flatMap(List::stream).anyMatch(Act::mayWriteAnything);
+  }
+
+  /** PostgreSQL has answered all that was sent. */
+  public void onReady(Note.@Nullable SoFar news) {
+    underWay.clear();
+    follow(client.state);
+    if (news != null && !foreseesUnreadable()) {
+      written = news.written();
+    }
+  }
+
+  /** The client is about to hear of a refusal, whose token is later than any second look's. */
+  public void onRefused() {
+    share(client.state.token);
+  }
+
+  /** The retry may come on another of its role's connections, or at another node of the site. */
+  private void share(long token) {
+    if (token != 0) {
+      client
+          .admission
+          .sharedToken()
+          .share(
+              new Committed(token, staleTables, List.of(), false),
+              client.routing.nowNanos(),
+              () -> {});
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package tidemark.frontend.routing.overwrite;
+
+import java.util.Set;
+import tidemark.sql.Limits;
+import tidemark.sql.syntax.Lexeme;
+import tidemark.sql.syntax.Lexemes;
+
+/** Finds the parts of a statement without parsing it, so that any SQL of PostgreSQL's will do. */
+final class Words {
+  private Words() {}
+
+  static Lexemes from(Lexemes words, int start) {
+    return new Lexemes(words.all().subList(Math.min(start, words.size()), words.size()));
+  }
+
+  /** Without the parentheses around it. */
+  static Lexemes bare(Lexemes expression) {
+    Lexemes inner = expression;
+    for (int depth = 0;
+        depth < Limits.NESTING
+            && inner.at(0).is("(")
+            && inner.until(1, Set.of()).size() == inner.size() - 2;
+        depth++) {
+      inner = inner.until(1, Set.of());
+    }
+    return inner;
+  }
+
+  /** The index of the first of some keywords outside any parentheses, or else that of the end. */
+  static int find(Lexemes words, int start, Set<String> keywords) {
+    int at = start + words.until(start, keywords).size();
+    // Neither t.order nor IS DISTINCT FROM begins a clause.
+    while (keywords.contains(words.at(at).keyword())
+        && (words.at(at - 1).is(".")
+            || (words.at(at - 1).is("distinct") && words.at(at).is("from")))) {
+      at += 1 + words.until(at + 1, keywords).size();
+    }
+    return at;
+  }
+
+  /** What follows a keyword, up to one of some others. It is empty if the keyword is missing. */
+  static Lexemes clause(Lexemes words, String keyword, Set<String> ends) {
+    int start = Math.min(find(words, 0, Set.of(keyword)) + 1, words.size());
+    return new Lexemes(words.all().subList(start, find(words, start, ends)));
+  }
+
+  static boolean hasOutsideParentheses(Lexemes words, String keyword) {
+    return find(words, 0, Set.of(keyword)) < words.size();
+  }
+
+  /** Whether it is one name, with or without qualifiers. */
+  static boolean isName(Lexemes expression) {
+    Lexeme first = expression.at(0);
+    return first.isName()
+        && !Lexeme.reservedWords().contains(first.keyword())
+        && expression.endOfName(0) == expression.size() - 1;
+  }
+
+  /** The column that an expression is, of the relation that goes by an alias; otherwise empty. */
+  static String columnOf(Lexemes written, String alias) {
+    Lexemes expression = bare(written);
+    int last = expression.size() - 1;
+    return isName(expression) && (last == 0 || expression.at(last - 2).text().equals(alias))
+        ? expression.at(last).text()
+        : "";
+  }
+
+  /** What a relation goes by in the rest of its statement, given the index of its name. */
+  static String aliasOf(Lexemes words, int name) {
+    Lexeme next = words.at(name + 1);
+    if (next.is("as")) {
+      return words.at(name + 2).text();
+    }
+    boolean isAlias =
+        next.isName()
+            && !Lexeme.reservedWords().contains(next.keyword())
+            && !next.keyword().matches("set|values|overriding");
+    return (isAlias ? next : words.at(name)).text();
+  }
+}

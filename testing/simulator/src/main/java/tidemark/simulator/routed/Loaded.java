@@ -1,0 +1,102 @@
+package tidemark.simulator.routed;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import tidemark.simulator.Promise;
+import tidemark.simulator.postgres.Answer;
+import tidemark.simulator.postgres.Edit;
+import tidemark.simulator.postgres.History;
+import tidemark.simulator.postgres.Query;
+
+/** What one transaction has read, held against what it goes on to write. */
+final class Loaded {
+  /**
+   * @param confirmed the last moment that had been confirmed when it was sent
+   * @param writesBefore how many writes its transaction had made by then
+   * @param answerAt what it would have given at a moment
+   */
+  private record Load(
+      Query.Asked query,
+      Answer answer,
+      int seen,
+      int confirmed,
+      int writesBefore,
+      IntFunction<Answer> answerAt) {}
+
+  private final History history;
+  private final List<Load> loads = new ArrayList<>();
+
+  Loaded(History history) {
+    this.history = history;
+  }
+
+  /**
+   * @param seen the first moment that fits its answer
+   */
+  void add(
+      Query.Asked query,
+      Answer answer,
+      int seen,
+      int confirmed,
+      int writesBefore,
+      IntFunction<Answer> answerAt) {
+    loads.add(new Load(query, answer, seen, confirmed, writesBefore, answerAt));
+  }
+
+  void clear() {
+    loads.clear();
+  }
+
+  /** Whether a read that some of these writes follow has ever had a newer answer. */
+  boolean explainsRefusal(int writes) {
+    return loads.stream()
+        .anyMatch(
+            load ->
+                load.writesBefore < writes
+                    && since(load, load.seen).anyMatch(later -> !later.equals(load.answer)));
+  }
+
+  /** The transaction has committed these. */
+  void requireNothingLost(List<Integer> writes) {
+    for (Load load : loads) {
+      for (int write : writes.subList(load.writesBefore, writes.size())) {
+        // Any further edit is a trigger's, which takes no value from the client's read.
+        for (Edit edit : history.editsOf(write).stream().limit(1).toList()) {
+          Promise.NO_LOST_UPDATE.require(
+              !hasMissed(load, edit),
+              () ->
+                  "%s gave %s after moment %d, and write %d has committed %s"
+                      .formatted(load.query, load.answer, load.confirmed, write, edit));
+        }
+      }
+    }
+  }
+
+  /** Whether PostgreSQL could not have given the value that the edit replaces. */
+  private boolean hasMissed(Load load, Edit edit) {
+    Query query = load.query.query();
+    boolean showsRow =
+        query == Query.ALL || (query == Query.ONE && load.query.number() == edit.key());
+
+    return showsRow
+        && load.query.table().equals(edit.table())
+        && since(load, load.confirmed)
+            .noneMatch(
+                later -> valueIn(later, edit.key()).equals(valueIn(load.answer, edit.key())));
+  }
+
+  private Stream<Answer> since(Load load, int moment) {
+    return IntStream.rangeClosed(moment, history.last()).mapToObj(load.answerAt);
+  }
+
+  /** Empty if there is no such row. */
+  private static List<String> valueIn(Answer answer, int key) {
+    return answer.rows().stream()
+        .filter(row -> Integer.toString(key).equals(row.getFirst()))
+        .map(row -> String.valueOf(row.get(1)))
+        .toList();
+  }
+}

@@ -1,0 +1,488 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.passthrough.wire.FramedMessage;
+
+/**
+ * A transaction reads in the site just after a commit at home, and goes on to write. Each story has
+ * tables of its own, for which {@code @} stands, so that they can run side by side.
+ */
+class LostUpdatesTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE @ (id int PRIMARY KEY, owner text, total int, version int, note text, updated_at timestamptz);
+      CREATE TABLE @_line (id int PRIMARY KEY, cart int, total int);
+      CREATE VIEW @_view AS SELECT id, total FROM @;
+      CREATE FUNCTION @_set(key int, n int) RETURNS void LANGUAGE plpgsql
+        AS $$ BEGIN UPDATE @ SET total = n WHERE id = key; END $$;
+      CREATE FUNCTION @_log(n int) RETURNS void LANGUAGE plpgsql
+        AS $$ BEGIN INSERT INTO @_line VALUES (n, 0, 0); END $$;
+      """;
+  private static final String RESET =
+      """
+      DELETE FROM @; DELETE FROM @_line;
+      INSERT INTO @ SELECT g, 'o' || g, 0, 1, '', '2020-01-01' FROM generate_series(1, 3) g;
+      INSERT INTO @_line VALUES (1, 1, 5), (2, 1, 5)""";
+
+  private static final String TOTAL = "SELECT total FROM @ WHERE id = 1";
+  private static final String ROW = "SELECT * FROM @ WHERE id = 1";
+  private static final String ROWS = "SELECT id, total FROM @ WHERE id IN (1, 2) ORDER BY id";
+  private static final String LINES = "SELECT * FROM @_line WHERE cart = 1 ORDER BY id";
+  private static final String JOINED =
+      "SELECT c.id, c.total, l.id, l.total FROM @ c JOIN @_line l ON l.cart = c.id WHERE c.owner = 'o1' ORDER BY 3";
+  private static final String SUMMED =
+      "SELECT c.id, c.total, sum(l.total) FROM @ c JOIN @_line l ON l.cart = c.id GROUP BY c.id, c.total";
+  private static final String MISSING = "SELECT id FROM @ WHERE id = 9";
+
+  /** Sites cannot run it, so they keep PostgreSQL's answer. */
+  private static final String KEPT =
+      "SELECT id, total, to_tsvector('simple', owner) AS words FROM @ ORDER BY id";
+
+  private static final String ADD =
+      "UPDATE @ SET total = total + 10, version = 2, updated_at = now() WHERE id = 1";
+  private static final String ADD_TO_BOTH = "UPDATE @ SET total = total + 10 WHERE id IN (1, 3)";
+  private static final String ADD_LINE = "INSERT INTO @_line VALUES (3, 1, 5)";
+  private static final String ADD_ROW = "INSERT INTO @ (id, total) VALUES (9, 10)";
+  private static final String REMOVE = "DELETE FROM @ WHERE id = 1";
+  private static final String SAVE = "UPDATE @ SET total = 1 WHERE id = 1";
+  private static final String UPSERT =
+      "INSERT INTO @ AS c (id, total) VALUES (%d, 1) ON CONFLICT (id) DO UPDATE SET total = %s";
+
+  private static final List<Story> LOSING =
+      List.of(
+          story(TOTAL, ADD, SAVE),
+          story(
+              ROW,
+              ADD,
+              "UPDATE \"public\".\"@\" SET \"note\" = 'x', \"total\" = 1 WHERE (\"public\".\"@\".\"id\" = 1 AND 1=1)"),
+          story(
+              ROW,
+              ADD,
+              "UPDATE @ SET total = CASE WHEN id = 1 THEN 1 ELSE total END WHERE id IN (1, 2)"),
+          story(ROW, ADD, "UPDATE @ SET total = coalesce(1, total) WHERE id = 2 OR id = 1"),
+          story(
+              ROW,
+              ADD,
+              "UPDATE @ c SET total = v.total + 1 FROM (VALUES (1, 0)) v (id, total) WHERE c.id = v.id"),
+          story(ROW, ADD, "UPDATE @ SET (total, note) = (1, '') WHERE id BETWEEN 0 AND 1"),
+          story(ROW, ADD, "UPDATE @ SET updated_at = '2020-01-01 00:00:00+00' WHERE id = 1"),
+          story(
+              ROW,
+              ADD,
+              "UPDATE @ SET version = version + 5 WHERE id = 1",
+              "UPDATE @ SET total = 1 WHERE version = 7"),
+          story(TOTAL, ADD, "WITH saved AS (" + SAVE + " RETURNING id) SELECT count(*) FROM saved"),
+          story(
+              TOTAL,
+              ADD,
+              "MERGE INTO @ c USING (SELECT 1 AS id) s ON c.id = s.id WHEN MATCHED THEN UPDATE SET total = 1"),
+          story(TOTAL, ADD, UPSERT.formatted(1, "excluded.total")),
+          story(TOTAL, ADD, REMOVE, "INSERT INTO @ (id, total) VALUES (1, 1)"),
+          story(TOTAL, ADD, "UPDATE @_view SET total = 1 WHERE id = 1"),
+          story(TOTAL, ADD, "SELECT @_set(1, 1)"),
+          story(TOTAL, ADD, "DO $$ BEGIN " + SAVE + "; END $$"),
+          story(TOTAL, ADD, "SAVEPOINT a", SAVE, "RELEASE a", "SAVEPOINT a", "ROLLBACK TO a"),
+          story(TOTAL, ADD, "SELECT 1 FROM @ WHERE id = 1 FOR UPDATE", SAVE),
+          story("SELECT total FROM @_view WHERE id = 1", ADD, SAVE),
+          story("SELECT total + 1 FROM @ WHERE owner = 'o1'", ADD, SAVE),
+          story(
+              "SELECT a.id, b.total FROM @ a JOIN @ b ON b.id = a.id - 1 WHERE a.id = 2",
+              ADD,
+              SAVE),
+          story("SELECT id FROM @ WHERE total = 0 ORDER BY id LIMIT 1", ADD, SAVE),
+          story(ROWS, ADD, SAVE),
+          story(JOINED, ADD, SAVE),
+          story(KEPT, ADD, SAVE),
+          story(MISSING, ADD_ROW, UPSERT.formatted(9, "1")),
+          story(
+              LINES,
+              ADD_LINE,
+              "DELETE FROM @_line WHERE cart = 1",
+              "INSERT INTO @_line VALUES (1, 1, 6), (2, 1, 5)"),
+          story(ROW, REMOVE, SAVE, "INSERT INTO @ (id, total) VALUES (1, 1)"));
+
+  private static final List<Story> HARMLESS =
+      List.of(
+          story(TOTAL, ADD, "UPDATE @ SET total = total + 1 WHERE id = 1"),
+          story(
+              ROW,
+              ADD,
+              "UPDATE @ SET total = COALESCE(@.total, 0) - 1, updated_at = '2100-01-01 00:00:00' WHERE @.id = 1"),
+          story(ROW, ADD, UPSERT.formatted(1, "c.total + excluded.total")),
+          story(TOTAL, ADD, SAVE + " AND total = 0"),
+          story(ROW, ADD, "UPDATE @ SET total = 1, version = 2 WHERE id = 1 AND version = 1"),
+          story(ROW, ADD, "UPDATE @ SET note = 'x' WHERE id = 1"),
+          story(TOTAL, ADD, "UPDATE @ SET version = 9 WHERE id = 1"),
+          story(TOTAL, ADD_TO_BOTH, "UPDATE @ SET total = 1 WHERE id = 3"),
+          story(TOTAL, ADD, "UPDATE @ SET total = 1 WHERE id = 1 + 500"),
+          story(TOTAL, ADD, "UPDATE @_line SET total = 1 WHERE id = 1"),
+          story(TOTAL, ADD, "INSERT INTO @ (id, total) VALUES (7, 1)"),
+          story(TOTAL, ADD, "SAVEPOINT a", SAVE, "ROLLBACK TO a"),
+          story(ROWS, ADD, "UPDATE @ SET total = 1 WHERE id = 2"),
+          story(KEPT, ADD, "UPDATE @ SET total = 1 WHERE id = 2"),
+          story(JOINED, ADD, "UPDATE @_line SET total = 1 WHERE id = 1"),
+          story(JOINED, ADD_LINE, SAVE),
+          story(SUMMED, ADD_LINE, SAVE),
+          story(
+              LINES,
+              ADD_LINE,
+              "UPDATE @_line SET total = 1 WHERE id = 2",
+              "DELETE FROM @_line WHERE id = 1"),
+          story(MISSING, ADD_ROW, "INSERT INTO @ (id, total) VALUES (9, 1) ON CONFLICT DO NOTHING"),
+          story(
+              MISSING,
+              ADD_ROW,
+              "CREATE FUNCTION pg_temp.attempt() RETURNS void LANGUAGE plpgsql AS $$ BEGIN "
+                  + ADD_ROW
+                  + "; EXCEPTION WHEN unique_violation THEN END $$",
+              "SELECT pg_temp.attempt()",
+              "DROP FUNCTION pg_temp.attempt()"));
+
+  /** Only PostgreSQL's reply shows that these lose nothing, so it has to come before the COMMIT. */
+  private static final List<Story> HARMLESS_IN_TURN =
+      List.of(
+          story(TOTAL, ADD, SAVE + " AND version = 1"),
+          story(ROW, REMOVE, SAVE),
+          story(TOTAL, ADD, "SELECT @_log(8)"));
+
+  private static final int OTHER_TABLES = 8;
+  private static final int TABLES =
+      LOSING.size() + HARMLESS.size() + HARMLESS_IN_TURN.size() + OTHER_TABLES;
+  private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
+  private static final AtomicInteger tablesTaken = new AtomicInteger();
+
+  private static Fronted fronted;
+
+  private record Story(String read, String change, List<String> writes) {}
+
+  /** How a client sends what follows its read. */
+  private enum Form {
+    QUERIES,
+    PREPARED,
+    /** It sends each Query without waiting for the last. */
+    QUERIES_AHEAD,
+    ONE_QUERY,
+    ONE_PIPELINE;
+
+    boolean isExtended() {
+      return this == PREPARED || this == ONE_PIPELINE;
+    }
+  }
+
+  private static Story story(String read, String change, String... writes) {
+    return new Story(read, change, List.of(writes));
+  }
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    String schema =
+        IntStream.range(0, TABLES)
+            .mapToObj(i -> SCHEMA.replace("@", "cart" + i))
+            .collect(Collectors.joining());
+    fronted = Fronted.start(dir, 200, 40, schema);
+    fronted.trustEveryone();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  @Test
+  void aTransactionFailsIfItWouldUndoACommitAndOnlyThen() throws Exception {
+
+    List<Future<String>> checks = new ArrayList<>();
+    try (ExecutorService threads = Executors.newFixedThreadPool(25)) {
+      List<Form> all = List.of(Form.values());
+      LOSING.forEach(story -> checks.add(threads.submit(() -> play(story, all, "40001"))));
+      HARMLESS.forEach(story -> checks.add(threads.submit(() -> play(story, all, ""))));
+      HARMLESS_IN_TURN.forEach(
+          story -> checks.add(threads.submit(() -> play(story, all.subList(0, 2), ""))));
+    }
+    StringBuilder wrong = new StringBuilder();
+    for (Future<String> check : checks) {
+      wrong.append(check.get());
+    }
+    assertEquals("", wrong.toString());
+  }
+
+  /** Gives what has gone wrong, if anything. */
+  private static String play(Story story, List<Form> forms, String error) throws Exception {
+    Map<Form, String> errors = new TreeMap<>();
+    try (Shop shop = new Shop()) {
+      for (Form form : forms) {
+        shop.readStale(story.read, story.change, form);
+        String before = shop.rows();
+        errors.put(form, errorsIn(shop.finish(story.writes, form)));
+        if (!errors.get(form).isEmpty()) {
+          assertEquals(before, shop.rows(), story + " as " + form);
+          // A COMMIT ends its transaction even if it fails.
+          assertEquals(form == Form.ONE_QUERY ? 'E' : 'I', shop.far.status);
+          shop.far.run("ROLLBACK");
+        }
+      }
+    }
+    return errors.values().stream().allMatch(error::equals)
+        ? ""
+        : "\n" + story + " gives " + errors;
+  }
+
+  @Test
+  void theRetrySeesTheCommitOnAnyConnectionOfItsRole() throws Exception {
+    try (Shop shop = new Shop();
+        RawClient other = far()) {
+      shop.readStale(TOTAL, ADD, Form.QUERIES);
+      shop.far.send(RawClient.query(shop.sql(SAVE + "; COMMIT")));
+      assertEquals("40001", errorsIn(shop.far.until("E")));
+      assertEquals("10", RawClient.valuesIn(other.run(shop.sql("BEGIN; " + TOTAL))));
+      assertEquals("", errorsIn(other.run(shop.sql(SAVE + "; COMMIT"))));
+    }
+  }
+
+  @Test
+  void itHoldsForAReadAfterAWriteAndInATransactionThatOnlyAFlushKeepsOpen() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStale(
+          TOTAL, ADD, List.of("BEGIN", "UPDATE @_line SET total = 1"), read -> shop.far.run(read));
+      assertEquals("40001", errorsIn(shop.finish(List.of(SAVE), Form.QUERIES)));
+
+      shop.readStale(
+          TOTAL,
+          ADD,
+          List.of(),
+          read -> {
+            shop.far.send(extended(List.of(read), FramedMessage.FLUSH));
+            return shop.far.until("CE");
+          });
+      assertEquals(
+          "40001",
+          errorsIn(shop.far.exchange(extended(List.of(shop.sql(SAVE)), FramedMessage.SYNC))));
+      assertEquals('I', shop.far.status);
+      assertEquals("10", fronted.direct(shop.sql(TOTAL)));
+    }
+  }
+
+  @Test
+  void aRaceThatADirectConnectionWouldHaveHadTooIsLeftAlone() throws Exception {
+    try (Shop shop = new Shop()) {
+      // On a busy machine the second look can come so late as to see the other commit.
+      Eventually.expect(
+          "the race to be let through",
+          () -> {
+            String read = shop.prepare(TOTAL, Form.QUERIES);
+            shop.far.run("BEGIN; " + read);
+            boolean isLocal = shop.isLocal();
+            Thread.sleep(600);
+            shop.home.run(shop.sql(ADD));
+            return errorsIn(shop.finish(List.of(SAVE), Form.QUERIES)).isEmpty() && isLocal;
+          });
+    }
+  }
+
+  @Test
+  void aShapeThatKeepsFailingWaitsToBeFresh() throws Exception {
+    for (String read : List.of(TOTAL, KEPT)) {
+      try (Shop shop = new Shop()) {
+        String sql = shop.prepare(read, Form.QUERIES);
+        int failures = 0;
+        for (int turn = 0; turn < 6; turn++) {
+          shop.awaitLocal(sql, Form.QUERIES);
+          shop.home.run(shop.sql(ADD));
+          shop.far.run("BEGIN; " + sql);
+          failures += errorsIn(shop.finish(List.of(SAVE), Form.QUERIES)).isEmpty() ? 0 : 1;
+        }
+        assertTrue(failures <= 3, failures + " failures after " + read);
+      }
+    }
+  }
+
+  @Test
+  void itIsDecidedThoughTheMirrorStandsStill() throws Exception {
+    try (Shop losing = new Shop();
+        Shop harmless = new Shop()) {
+      String sender = fronted.direct("SELECT active_pid FROM pg_replication_slots WHERE active");
+      Eventually.expect(
+          "both reads to be the site's",
+          () -> {
+            String stale = losing.prepare(TOTAL, Form.QUERIES);
+            String fresh = harmless.prepare(TOTAL, Form.QUERIES);
+            signal("STOP", sender);
+            try {
+              losing.home.run(losing.sql(ADD));
+              losing.far.run("BEGIN; " + stale);
+              harmless.far.run("BEGIN; " + fresh);
+              boolean areLocal = losing.isLocal() && harmless.isLocal();
+              assertEquals("", errorsIn(harmless.finish(List.of(SAVE), Form.ONE_QUERY)));
+              String error = errorsIn(losing.finish(List.of(SAVE), Form.ONE_PIPELINE));
+              assertTrue(!areLocal || error.equals("40001"));
+              return areLocal;
+            } finally {
+              signal("CONT", sender);
+            }
+          });
+      assertEquals("10", fronted.direct(losing.sql(TOTAL)));
+    }
+  }
+
+  private static void signal(String name, String pid) throws Exception {
+    assertEquals(0, new ProcessBuilder("kill", "-" + name, pid).start().waitFor());
+  }
+
+  private static RawClient far() throws IOException {
+    return new RawClient(fronted.port(Fronted.FAR), "app");
+  }
+
+  private static String errorsIn(List<String> replies) {
+    return RawClient.valuesIn(replies.stream().filter(line -> line.startsWith("E ")).toList());
+  }
+
+  /** The numbers after an equals sign become parameters. */
+  private static FramedMessage[] extended(List<String> statements, FramedMessage end) {
+    List<FramedMessage> messages = new ArrayList<>();
+    for (String sql : statements) {
+      List<String> values = new ArrayList<>();
+      String text =
+          sql.contains("$$")
+              ? sql
+              : NUMBER
+                  .matcher(sql)
+                  .replaceAll(
+                      number -> {
+                        values.add(number.group());
+                        return "\\$" + values.size();
+                      });
+      messages.add(RawClient.parse("", text));
+      messages.add(RawClient.bind("", "", values.toArray(String[]::new)));
+      messages.add(FramedMessage.EXECUTE);
+    }
+    messages.add(end);
+    return messages.toArray(FramedMessage[]::new);
+  }
+
+  private interface Sender {
+    List<String> send(String sql) throws IOException;
+  }
+
+  /** One story's tables, with a client at home and one in the site. */
+  private static final class Shop implements AutoCloseable {
+    final RawClient home = new RawClient(fronted.server().port(), "app");
+    final RawClient far = far();
+    private final String table = "cart" + tablesTaken.getAndIncrement();
+    private int reads;
+
+    Shop() throws IOException {}
+
+    String sql(String template) {
+      return template.replace("@", table);
+    }
+
+    boolean isLocal() {
+      return !"postgres".equals(far.parameters.get("tidemark.source"));
+    }
+
+    String rows() throws IOException {
+      return RawClient.valuesIn(
+          home.run(sql("SELECT * FROM @ ORDER BY id; SELECT * FROM @_line ORDER BY id")));
+    }
+
+    /** Puts the rows back, and gives the read in a shape that has never failed. */
+    String prepare(String read, Form form) throws Exception {
+      String sql =
+          sql(read)
+              .replaceFirst("FROM", "FROM" + " ".repeat(++reads))
+              .replace("words", "words" + reads);
+      assertEquals("", errorsIn(home.run(sql(RESET))));
+      awaitLocal(sql, form);
+      return sql;
+    }
+
+    void awaitLocal(String sql, Form form) throws Exception {
+      Eventually.expect(
+          "the site to answer " + sql,
+          () ->
+              RawClient.valuesIn(send(List.of(sql), form)).equals(RawClient.valuesIn(home.run(sql)))
+                  && isLocal());
+    }
+
+    /** Leaves a transaction open whose read has missed a change. */
+    void readStale(String read, String change, Form form) throws Exception {
+      // No answer is kept to a Query that has a BEGIN too.
+      Form ofRead = read.equals(KEPT) && form == Form.ONE_QUERY ? Form.QUERIES : form;
+      readStale(read, change, form, List.of(), sql -> send(List.of("BEGIN", sql), ofRead));
+    }
+
+    void readStale(String read, String change, List<String> first, Sender reader) throws Exception {
+      readStale(read, change, Form.PREPARED, first, reader);
+    }
+
+    private void readStale(String read, String change, Form form, List<String> first, Sender reader)
+        throws Exception {
+      Eventually.expect(
+          "a stale answer to " + read,
+          () -> {
+            String sql = prepare(read, form);
+            String old = RawClient.valuesIn(home.run(sql));
+            for (String statement : first) {
+              far.run(sql(statement));
+            }
+            assertEquals("", errorsIn(home.run(sql(change))));
+            if (RawClient.valuesIn(reader.send(sql)).equals(old)) {
+              return true;
+            }
+            far.exchange(FramedMessage.SYNC, RawClient.query("ROLLBACK"));
+            return false;
+          });
+    }
+
+    List<String> finish(List<String> writes, Form form) throws IOException {
+      return send(
+          Stream.concat(writes.stream().map(this::sql), Stream.of("COMMIT")).toList(), form);
+    }
+
+    private List<String> send(List<String> statements, Form form) throws IOException {
+      if (form == Form.ONE_QUERY) {
+        return far.run(String.join("; ", statements));
+      } else if (form == Form.ONE_PIPELINE) {
+        return far.exchange(extended(statements, FramedMessage.SYNC));
+      } else if (form == Form.QUERIES_AHEAD) {
+        return far.exchange(
+            statements.stream().map(RawClient::query).toArray(FramedMessage[]::new));
+      }
+      List<String> replies = new ArrayList<>();
+      for (String sql : statements) {
+        replies.addAll(
+            form.isExtended()
+                ? far.exchange(extended(List.of(sql), FramedMessage.SYNC))
+                : far.run(sql));
+      }
+      return replies;
+    }
+
+    @Override
+    public void close() throws IOException {
+      home.close();
+      far.close();
+    }
+  }
+}
