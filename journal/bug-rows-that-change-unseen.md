@@ -31,11 +31,13 @@ Comparing after every new file would be simplest, but a `VACUUM FULL` or a `TRUN
 
 - **A row from behind the horizon, in a file that is newer than the horizon.** Only PostgreSQL's own moving of rows keeps their ids. The old row alone, which sufficed before
   for an altered column, is too little: a table that was filled yesterday and lends its file today is full of old rows. Files are numbered in order, so the horizon now notes the highest.
-- **A truncation in the stream, by the transaction that last wrote the table's row of `pg_class`.** The truncation alone is too little, since a file may have been exchanged after it and before the seal.
+- **A truncation in the stream, with proof that no other file followed it.** My first version (f59b4514) asked only that its transaction be the last to have written the table's row of `pg_class`, and I took
+  an exchange within that transaction for too odd to matter. The simulator served a wrong row from just that within twenty minutes. Now that row must be from the transaction's first command, which leaves no room for
+  both. Failing that, the file must never have had a row, or be small and have exactly as many as the stream gave, each from a later command than that row.
 
 **Cost.** A table is now compared, and passed through meanwhile, after a `VACUUM FULL` that finds it or one of its partitions empty or that runs while home is away, after pg_repack, and after a
-`TRUNCATE` in a subtransaction or with another change of the table hard on its heels. Once the server's ids have wrapped around, any `VACUUM FULL` may cost that.
+`TRUNCATE` that is not its transaction's first write and is at once followed by a large load or by other writers. Once the server's ids have wrapped around, any `VACUUM FULL` may cost that.
 
-**What is still taken on trust.** An extension that leaves no tie and writes to a table's present file without WAL, or exchanges the file in the very transaction that truncates it, is found only by the comparison that runs all the time.
+**What is still taken on trust.** An extension that leaves no tie and writes to a table's present file without WAL is found only by the comparison that runs all the time.
 
 **Tests.** `PlainTablesTest`, in which a superuser does by hand what the extensions do. All but the one for ordinary ties failed before. The simulator has the migration `EXCHANGE_FILE`. The first four rows above were also run on the extensions themselves, with PostgreSQL 18.

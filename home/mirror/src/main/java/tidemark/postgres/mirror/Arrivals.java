@@ -180,6 +180,13 @@ final class Arrivals {
     return entries.size() + afterDraft.size();
   }
 
+  /** How many changes of it there are. It errs high. */
+  long countFor(long heap) {
+    return drafted != null
+        ? Long.MAX_VALUE
+        : entries.stream().filter(entry -> entry.change.layout().table() == heap).count();
+  }
+
   boolean hasTruncation() {
     return !truncated.isEmpty();
   }

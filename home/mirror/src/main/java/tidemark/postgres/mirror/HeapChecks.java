@@ -57,6 +57,28 @@ final class HeapChecks {
                 horizon.isNewer()));
   }
 
+  /**
+   * Whether it has just so many rows, all written by this transaction after it gave it its file.
+   */
+  static boolean hasOnlyLaterRows(Link link, Relation heap, int xid, long rows) {
+    return isTrue(
+        link,
+        """
+        SELECT count(*) = %d AND min(r.ctid) = '(0,1)' AND bool_and(r.xmin = c.xmin AND r.xmax = '0'
+          AND r.cmin::text::int8 > c.cmin::text::int8)
+        FROM pg_class c JOIN ONLY %s r ON r.tableoid = c.oid
+        WHERE c.oid = %d AND c.relfilenode = %d AND c.xmin = '%s' AND c.xmax = '0'
+          AND (SELECT pg_relation_size(%3$d::oid) <= %6$d * current_setting('block_size')::int)
+        """
+            .formatted(
+                rows,
+                heap.name().quoted(),
+                heap.oid(),
+                heap.file(),
+                Integer.toUnsignedString(xid),
+                SEARCHED_PAGES));
+  }
+
   private static boolean isTrue(Link link, String query) {
     try {
       link.execute("SET lock_timeout = 100");

@@ -188,7 +188,8 @@ final class MirroredTable {
       boolean isInSeal,
       Consumer<Doubt> onDoubt) {
     Map<Long, Integer> truncations = arrivals.takeTruncated();
-    String loss = form.loss(new NewFiles(link, stored().source(), horizon, truncations));
+    String loss =
+        form.loss(new NewFiles(link, stored().source(), horizon, truncations, arrivals::countFor));
     Set<Long> truncated = truncations.keySet();
     Succession succession = form.settle(truncated, /* mayDropIndexes= */ isCopied());
     arrivals.noteLabels(succession, heartbeatXid);

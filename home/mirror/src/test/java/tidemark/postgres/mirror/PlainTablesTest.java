@@ -101,7 +101,25 @@ class PlainTablesTest extends MirrorTest {
     superuser.run(OTHER_ROWS + SWAP);
     home.start("db-1");
     assertMirrored(ALL);
+
+    superuser.run("TRUNCATE t;" + OTHER_ROWS + SWAP);
+    assertMirrored(ALL);
+    superuser.run("TRUNCATE t; INSERT INTO t VALUES (5);" + OTHER_ROWS + "TRUNCATE other;" + SWAP);
+    assertMirrored(ALL);
+    superuser.run("TRUNCATE t; INSERT INTO t VALUES (6), (7);" + OTHER_ROWS + SWAP);
+    assertMirrored(ALL);
     assertEquals(0, home.count("postgres_wrong_rows"));
+  }
+
+  @Test
+  void anOrdinaryTruncationKeepsItsTablesServed() throws Exception {
+    app.run(OTHER_ROWS);
+    serveSmallTable();
+    assertMirrored("SELECT count(*) FROM other");
+    app.run("TRUNCATE t; INSERT INTO t VALUES (5)");
+    assertEquals("5,null", home.select(ALL));
+    app.run("BEGIN; SAVEPOINT inside; TRUNCATE other, t; COMMIT");
+    assertEquals("", home.select(ALL));
   }
 
   @Test

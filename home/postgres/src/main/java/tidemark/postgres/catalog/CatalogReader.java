@@ -355,7 +355,8 @@ public final class CatalogReader {
             JOIN pg_class i ON i.oid = indexrelid JOIN pg_am a ON a.oid = i.relam
             JOIN pg_depend ON classid = 'pg_class'::regclass AND objid = indexrelid
             WHERE indrelid = c.oid AND (indexprs IS NOT NULL OR amname <> 'btree')),
-          relnatts, relhassubclass, c.xmin::text::int8, %s
+          relnatts, relhassubclass,
+          CASE WHEN c.cmin = '0' AND c.xmax = '0' THEN c.xmin::text::int8 END, %s
         %s AND relkind IN ('r', 'p') AND c.oid = ANY (%s)
         """
             .formatted(

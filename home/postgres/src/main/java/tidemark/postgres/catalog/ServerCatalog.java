@@ -94,7 +94,8 @@ public record ServerCatalog(
    * @param inherits whether it is a parent or a child, other than by partitioning
    * @param identity {@code pg_class.relreplident}
    * @param file changes when it is rewritten or truncated
-   * @param writer the transaction that last wrote its row of {@code pg_class}
+   * @param writtenFirstBy the transaction that last wrote its row of {@code pg_class}, if that was
+   *     the first thing that it wrote; else 0
    * @param whyNotPlain words that follow "it"; null if it is one of the {@link PlainTables}
    * @param readers the grantees of {@code SELECT} on the whole table
    * @param partitions its own, of whatever kind
@@ -117,7 +118,7 @@ public record ServerCatalog(
       List<Policy> policies,
       char identity,
       long file,
-      int writer,
+      int writtenFirstBy,
       @Nullable String whyNotPlain,
       long owner,
       Set<Long> readers,

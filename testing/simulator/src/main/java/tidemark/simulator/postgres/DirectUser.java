@@ -179,7 +179,8 @@ public final class DirectUser {
       case VACUUM_FULL -> rewrite(commit, table, false);
       case TRUNCATE -> {
         table.rows.keySet().removeIf(key -> table.heapOf(key) == part);
-        table.heaps.set(part, heap.truncated(commit.contents.newOid(), xid));
+        table.heaps.set(
+            part, heap.truncated(commit.contents.newOid(), random.nextBoolean() ? xid : 0));
         commit.stream(new Commit.Change(table, heap, null, null, false));
       }
       case REPLACE_PARTITION -> {
@@ -238,7 +239,7 @@ public final class DirectUser {
   private void rewrite(Commit commit, Table table, boolean changesRows) {
     long file = commit.contents.newOid();
     for (int i = 0; i < table.heaps.size(); i++) {
-      table.heaps.set(i, table.heaps.get(i).rewritten(file + i, commit.xid));
+      table.heaps.set(i, table.heaps.get(i).rewritten(file + i));
     }
     table.columns.replaceAll(
         old ->

@@ -57,6 +57,9 @@ final class OwnStatements {
     } else if (sql.contains("'tidemark padding'")) {
       // No server of the model goes back without a restart.
       return NONE;
+    } else if (sql.contains("r.cmin")) {
+      // The model's rows do not show which command wrote them.
+      return one(false);
     } else if (sql.contains("pg_sleep")) {
       return one(waitedNanos);
     }
