@@ -227,6 +227,7 @@ among [the known issues](../README.md#known-issues).
 - [Ordinary names sent every call of a query to PostgreSQL](bug-ordinary-names-passed-through.md)
 - [Our statement inside a migration ran operators from the search path](bug-search-path-in-a-migration.md)
 - [pg_upgrade refuses the slot](bug-pg-upgrade-refuses-the-slot.md)
+- [Ordinary settings stopped the mirror, and nothing said why](bug-stopped-by-a-setting.md)
 - [Prepared statements lived longer or shorter than in PostgreSQL](bug-statement-lifetimes.md)
 - [Reading the titles of wide rows halted the neighbouring cache](bug-unbounded-neighbour-replies.md)
 - [Reads that fall back, and a comparison, slow the writes](bug-comparison-starves-writes.md)

@@ -1,13 +1,16 @@
 package tidemark.cli;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tidemark.postgres.admin.Holdups;
 import tidemark.postgres.admin.Installation;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Requirements.Lack;
@@ -59,8 +62,9 @@ public final class PostgresCommand {
     PostgresUrl url = target.url();
     try (Link link = connect(url)) {
       System.out.printf("%s is PostgreSQL %s%n", url, link.setting("server_version"));
-      List<Lack> lacks = Requirements.all(link, url, tables.filter());
+      List<Lack> lacks = new ArrayList<>(Requirements.all(link, url, tables.filter()));
       if (Requirements.isReadable(link, url)) {
+        Optional.ofNullable(new Holdups(link).lack()).ifPresent(lacks::add);
         ServerCatalog server = CatalogReader.read(link, tables.filter());
         List<TableVerdict> verdicts = TableVerdict.afterSetUp(server);
         verdicts.stream().map(PostgresCommand::describe).sorted().forEach(System.out::println);

@@ -50,6 +50,9 @@ public interface Feed {
   /** What home lacks the right to do to the publication, or null. Any thread may call it. */
   @Nullable String denied();
 
+  /** The standby for which the mirror lately waited, in words; or null. Any thread may call it. */
+  @Nullable String holdup();
+
   /** Any thread may call it. */
   void close();
 }

@@ -3,6 +3,7 @@ package tidemark.postgres.mirror;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ScheduledExecutorService;
 import org.jspecify.annotations.Nullable;
@@ -159,19 +160,26 @@ final class Following implements Upstream.Follower {
 
   @Nullable MirrorStatus status() {
     Tables current = tables;
-    String why =
-        trouble == null && demands.isStalled()
-            ? "PostgreSQL hangs, or its stream is behind"
-            : trouble;
     return isStopped
         ? null
         : new MirrorStatus(
-            why,
+            whyNotSealing(),
             demands.lagNanos() / Scheduler.MILLIS,
             wasWrong(),
             feed.denied(),
             feed.usage(),
             current == null ? List.of() : current.status());
+  }
+
+  private @Nullable String whyNotSealing() {
+    String own = trouble;
+    String holdup = feed.holdup();
+    if (own != null) {
+      return holdup == null ? own : own + "; " + holdup;
+    }
+    return demands.isStalled()
+        ? Objects.requireNonNullElse(holdup, "PostgreSQL hangs, or its stream is behind")
+        : null;
   }
 
   private synchronized boolean wasWrong() {

@@ -51,6 +51,7 @@ final class Pulse {
       SELECT (pg_logical_emit_message(true, '%s', int8send(?)) - '0/0')::int8,
         pg_current_xact_id()::text::int8, pg_current_snapshot()::text
       WHERE NOT %s;
+      SET LOCAL client_min_messages = warning;
       COMMIT; %s
       """
           .formatted(StreamedCommit.HEARTBEAT, Requirements.WRITES_WOULD_WAIT, Tripwires.QUERY);
@@ -202,7 +203,10 @@ final class Pulse {
       }
     }
 
-    /** A commit whose wait for a standby is cancelled succeeds, with only a warning. */
+    /**
+     * A commit whose wait for a standby is cancelled succeeds, with only a warning. Warnings are
+     * let through for the commit alone, since others, as of wraparound, say nothing of it.
+     */
     private void beat(Sent sent) throws SQLException {
       statement.setLong(1, sent.mark);
       wires.bind(statement, 2);
@@ -216,6 +220,7 @@ final class Pulse {
       long position = row.getLong(1);
       int xid = (int) row.getLong(2);
       stream.onServer(position, Snapshot.parse(row.getString(3)));
+      statement.getMoreResults();
       statement.getMoreResults();
       statement.getMoreResults();
       Beat beat = new Beat(new Heartbeat(xid, sent.mark), position, sent.taken, sent.nanos);

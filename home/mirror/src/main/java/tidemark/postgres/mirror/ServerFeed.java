@@ -68,6 +68,11 @@ final class ServerFeed implements Feed {
   }
 
   @Override
+  public @Nullable String holdup() {
+    return keeper.holdup();
+  }
+
+  @Override
   public void close() {
     keeper.close();
   }

@@ -49,6 +49,8 @@ public final class Keeper implements AutoCloseable {
   private volatile Set<Long> resting = Set.of();
   private volatile Slot.Usage usage = Slot.Usage.NONE;
 
+  private volatile @Nullable String holdup;
+
   private record Denial(Step step, String reason) {}
 
   public Keeper(PostgresUrl url, TableFilter filter, Restores restores) {
@@ -72,6 +74,11 @@ public final class Keeper implements AutoCloseable {
     return last == null ? null : "%s (%s)".formatted(last.step.purpose(), last.reason);
   }
 
+  /** The standby for which the mirror was then waiting, in words; or null. */
+  public @Nullable String holdup() {
+    return holdup;
+  }
+
   /** The catalog has changed. */
   public void nudge() {
     nudges.release();
@@ -91,6 +98,7 @@ public final class Keeper implements AutoCloseable {
         } catch (SQLException | RuntimeException e) {
           // The stream's own connection meets the same trouble, and reports it.
           LOG.debug("Cannot keep the publication", e);
+          holdup = null;
           TimeUnit.NANOSECONDS.sleep(PERIOD_NANOS);
         }
       }
@@ -104,7 +112,7 @@ public final class Keeper implements AutoCloseable {
     CatalogReader catalog = CatalogReader.withoutZones(link, filter);
     Tripwires tripwires = new Tripwires(catalog, () -> {});
     while (true) {
-      watch(slot);
+      watch(link, slot);
       nudges.drainPermits();
       ServerCatalog server = catalog.read();
       List<Step> steps = Publisher.steps(link, server, judgements.on(server), resting);
@@ -118,12 +126,13 @@ public final class Keeper implements AutoCloseable {
           && steps.isEmpty()
           && server.publication() != null
           && tripwires.look(known).hash().equals(known.hash())) {
-        watch(slot);
+        watch(link, slot);
       }
     }
   }
 
-  private void watch(Slot slot) throws SQLException {
+  private void watch(Link link, Slot slot) throws SQLException {
+    holdup = new Holdups(link).current();
     Slot.Usage found = slot.usage();
     usage = found;
     try {

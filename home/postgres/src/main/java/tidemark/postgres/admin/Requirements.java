@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Followable;
@@ -21,7 +22,7 @@ import tidemark.postgres.connect.PostgresUrl;
 /** What the server and the role must provide. Checking changes nothing. */
 public final class Requirements {
   /** Starts the {@code application_name} of every connection of ours. */
-  private static final String OUR_NAME = "tidemark";
+  static final String OUR_NAME = "tidemark";
 
   /** An SQL condition: PostgreSQL could take the stream for a synchronous standby. */
   public static final String WRITES_WOULD_WAIT =
@@ -148,6 +149,14 @@ public final class Requirements {
                   Slot.LIMIT_IN_WAL_SIZES,
                   Service.of(link).toSet("max_slot_wal_keep_size", "10GB")));
     }
+    if (!server.database().isTried()) {
+      restrictions.add(
+          ("Tidemark has not been tried on PostgreSQL %d. There, sites keep no answers from"
+                  + " PostgreSQL, tables with policies or partitions are passed through, and every"
+                  + " seal hashes the whole catalog.")
+              .formatted(server.database().serverVersion() / 10_000));
+    }
+    Optional.ofNullable(new Holdups(link).risk()).ifPresent(restrictions::add);
     return restrictions;
   }
 

@@ -58,6 +58,9 @@ final class Judge {
       require(
           !(table.hasRowSecurity() || table.hasHadChildren()) || server.database().tracksCounts(),
           "home cannot watch its policies or partitions while track_counts is off");
+      require(
+          !(table.hasRowSecurity() || table.hasHadChildren()) || server.database().isTried(),
+          "home cannot watch its policies or partitions on this release of PostgreSQL");
       require(!table.inherits(), "it has a parent or a child by inheritance");
       requirePlain(table);
 

@@ -69,7 +69,14 @@ public record ServerCatalog(
       int serverVersion,
       long self,
       String serverStart,
-      boolean tracksCounts) {}
+      boolean tracksCounts) {
+    /**
+     * Whether the {@link Tripwires} and the {@link TableTraces} are known to hold on its release.
+     */
+    public boolean isTried() {
+      return serverVersion < Tripwires.FIRST_UNTRIED_VERSION;
+    }
+  }
 
   public record Name(String schema, String name) {
     public String quoted() {

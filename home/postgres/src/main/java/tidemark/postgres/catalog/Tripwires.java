@@ -39,7 +39,7 @@ import tidemark.postgres.connect.Link;
  */
 public final class Tripwires {
   /** No document promises any of this, so it is trusted only as far as the tests have run. */
-  private static final int FIRST_UNTRIED_VERSION = 19_0000;
+  static final int FIRST_UNTRIED_VERSION = 19_0000;
 
   /** In the place of the id of a transaction that holds the locks of a migration. */
   private static final long ALTERS_PUBLICATION = 0;

@@ -38,16 +38,23 @@ public final class Link implements AutoCloseable {
 
   /**
    * These override the role's own settings. The timeouts free our locks if this process stalls, and
-   * with {@code row_security} off a policy fails a copy instead of shortening it.
+   * with {@code row_security} off a policy fails a copy instead of shortening it. A default {@code
+   * role} may lack the right to replicate, and the tripwires count on index scans.
    */
   private static final List<String> SETTINGS =
       List.of(
+          "role=none",
           "search_path=pg_catalog",
+          "standard_conforming_strings=on",
+          "array_nulls=on",
+          "transform_null_equals=off",
+          "quote_all_identifiers=off",
+          "exit_on_error=off",
           "row_security=off",
           "synchronous_commit=on",
           "default_transaction_isolation=read\\ committed",
           "default_transaction_read_only=off",
-          "client_min_messages=warning",
+          "client_min_messages=error",
           "statement_timeout=0",
           "lock_timeout=1500",
           "idle_session_timeout=0",
@@ -55,7 +62,13 @@ public final class Link implements AutoCloseable {
           "tcp_user_timeout=8000",
           "plan_cache_mode=force_generic_plan",
           "max_parallel_workers_per_gather=0",
+          "work_mem=16MB",
+          "enable_seqscan=on",
+          "enable_indexscan=on",
+          "enable_indexonlyscan=on",
           "enable_tidscan=on",
+          "enable_nestloop=on",
+          "enable_hashjoin=on",
           "jit=off");
 
   /** Makes one value of a row. */
@@ -215,7 +228,21 @@ public final class Link implements AutoCloseable {
     String address =
         "jdbc:postgresql://%s/%s"
             .formatted(host, URLEncoder.encode(url.database(), StandardCharsets.UTF_8));
-    return new Link(url.machine().connect(address, properties), url);
+    Link link = new Link(url.machine().connect(address, properties), url);
+    link.liftTransactionTimeout();
+    return link;
+  }
+
+  /** Earlier releases would refuse a login that named this setting. */
+  private void liftTransactionTimeout() throws SQLException {
+    try {
+      if (connection.getMetaData().getDatabaseMajorVersion() >= 17) {
+        execute("SET transaction_timeout = 0");
+      }
+    } catch (SQLException e) {
+      close();
+      throw e;
+    }
   }
 
   private static void translate(String parameter, String value, Properties properties) {

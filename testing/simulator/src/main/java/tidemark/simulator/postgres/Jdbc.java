@@ -3,6 +3,7 @@ package tidemark.simulator.postgres;
 import java.lang.reflect.Method;
 import java.sql.Array;
 import java.sql.Connection;
+import java.sql.DatabaseMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -24,6 +25,7 @@ import tidemark.testkit.SimNode;
 
 /** As much of JDBC as the shipped code uses, over one {@link OwnConnection}. */
 public final class Jdbc {
+  private static final int MAJOR_VERSION = 18;
   private static final Pattern PORT = Pattern.compile(":(\\d+)/");
 
   private Jdbc() {}
@@ -43,6 +45,7 @@ public final class Jdbc {
               case "prepareStatement" -> statement(own, (String) arguments[0]);
               case "createStatement" -> statement(own, "");
               case "unwrap" -> arguments[0] == OwnConnection.class ? own : copying(own);
+              case "getMetaData" -> Proxies.of(DatabaseMetaData.class, (_, _) -> MAJOR_VERSION);
               case "setNetworkTimeout" -> null;
               case "abort", "close" -> {
                 own.close();

@@ -87,6 +87,11 @@ public final class ModelFeed implements Feed {
   }
 
   @Override
+  public @Nullable String holdup() {
+    return null;
+  }
+
+  @Override
   public void close() {
     isClosed = true;
   }
