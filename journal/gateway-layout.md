@@ -13,15 +13,15 @@ Nearly every class held the `Pool` and took from it whatever it liked. Its modul
 | `home/mirror` | The stream, the seals and the copies | `postgres` and the store |
 | `home/gateway` | All that was the pool | `postgres` |
 
-The gateway's imports showed where to cut. It used eleven classes of `connect`, `catalog` and `admin`, and those three packages needed one function of the store, to write a file durably. That is now `DurableFiles` in `core`.
+The gateway's imports showed where to cut. It used nine classes of `connect`, `catalog` and `admin`, and those three packages needed one function of the store, to write a file durably. That is now `DurableFiles` in `core`.
 The other cut was a new module under both, with only what the gateway uses. It would have torn the tripwires from the catalog's reader, and the clearances from the publisher.
 
 The mirror's packages kept their names, `tidemark.postgres.mirror` and so on, because its write path was being rebuilt at the time. `origin`, which has only contracts, moved from `home/` to `engine/`, and so `cluster/` imports nothing from `home/`.
 
 ## The packages
 
-They form a line, which `tidemark.gateway`'s `package-info.java` gives in the order that a statement takes. `ArchitectureTest` allows no cycle. Six references pointed the wrong way: three constants, an error's constructor,
-the pool's ownership of `Profiles`, and `Restoration`'s use of a whole connection where it needs one method.
+They form a line, which `tidemark.gateway`'s `package-info.java` gives in the order that a statement takes. `ArchitectureTest` allows no cycle. Seven references pointed the wrong way: three constants, an error's constructor,
+the pool's ownership of `Profiles`, a `Transcript` in `LastValues`, and `Restoration`'s use of a whole connection where it needs one method.
 
 ## What it cost
 
