@@ -25,12 +25,14 @@ import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
-import tidemark.postgres.connect.Link;
 
 /**
  * A session's messages on one connection. PostgreSQL is given one group at a time, up to a Sync or
  * a Query. Only its answer shows whether a transaction has ended, and so whether a query of ours
  * may follow without the session noticing. That wait is a round trip inside the home site.
+ *
+ * <p>Its state is that of the {@link Group} at hand, of its {@link Errands}, of a {@link Hurry}, of
+ * the transaction's {@link Progress} and of a {@link Copy}. Each of those gives its moves.
  */
 final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** That there is no row is as much of a finding as a row. */
@@ -39,12 +41,26 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private static final Pattern COUNTS_ROWS =
       Pattern.compile("INSERT|UPDATE|DELETE|MERGE|COPY|MOVE");
 
-  private static final String HURRIED_TIMEOUT = "5ms";
-
   private static final Note LOST_STATE =
       new Note.Ended(
           "the statement may read state that was lost with this session's connection to"
               + " PostgreSQL, where a migration had changed code as it ran: connect again");
+
+  /** It moves down this list, and starts again once the transaction has been settled. */
+  private enum Progress {
+    NOTHING_RUN,
+    /** A transaction of our own has cleared the way for it. */
+    CLEARED,
+    RUNNING
+  }
+
+  /** It moves down this list. The end of a group or of the data, or an error, starts it again. */
+  private enum Copy {
+    NONE,
+    /** The next Execute is of one. */
+    FORESEEN,
+    TAKING_DATA
+  }
 
   /** The session's side. */
   interface Owner {
@@ -83,30 +99,17 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether nothing more is sent until all has been answered. */
   private boolean drains;
 
-  /** Queries and cancel requests of our own that are under way. */
-  private int errands;
-
-  private boolean isRequestingCancel;
-  private @Nullable Runnable afterErrands;
-  private boolean isAskedSoFar;
+  private final Errands errands = new Errands();
+  private final Hurry hurry;
   private final PresumedReads presumed = new PresumedReads();
-  private boolean hasObjected;
+  private Group group = new Group();
+  private Progress progress = Progress.NOTHING_RUN;
+  private Copy copy = Copy.NONE;
 
   /** As of the last ReadyForQuery. */
   private char status = 'I';
 
-  /** Whether a BEGIN of ours keeps the Query at hand from committing before it has been proved. */
-  private boolean isInOurBlock;
-
-  /** Whether the last CommandComplete is to be held, since only a proof is ahead of the Sync. */
-  private boolean awaitsProof;
-
-  /** What the transaction's {@code lock_timeout} is to be from its next statement on. */
-  private @Nullable String nextLockTimeout;
-
-  private boolean isHurried;
-  private boolean nextCopies;
-  private boolean takesCopyData;
+  /** Whether the rest of a long message is skipped, as its start was. */
   private boolean dropsPieces;
 
   /** Whether the last error answered a message that the client does not know of. */
@@ -115,20 +118,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** The last CommandComplete of a group and what follows, which its token is to precede. */
   private final List<FramedMessage> held = new ArrayList<>();
 
-  private boolean groupHasEnded;
-
-  // Whose portals have run in this group. The site's own, and home's, have names of one form.
-  private boolean ranOurs;
-  private boolean ranClients;
-
-  /** Whether a message of ours is ending what a Query should have. */
-  private boolean endsQuery;
-
   private long floorTs;
   private long closedTsAtStart;
   private long blindSpotsAtStart;
-  private boolean ran;
-  private boolean hasCleared;
 
   /** Null while nothing has been sent since the last transaction. */
   private @Nullable Transcript transcript;
@@ -143,8 +135,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       String site,
       Owner owner,
       boolean isHurried) {
-    this.isHurried = isHurried;
-    nextLockTimeout = isHurried ? HURRIED_TIMEOUT : null;
+    hurry = new Hurry(isHurried);
     this.pool = pool;
     this.connection = connection;
     this.state = state;
@@ -162,7 +153,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   boolean isBusy() {
-    return !awaited.isEmpty() || errands > 0;
+    return !awaited.isEmpty() || !errands.isEmpty();
   }
 
   /** Whether it has been given nothing since its last transaction. */
@@ -173,7 +164,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether PostgreSQL has answered a whole group, and home is finding out what came of it. */
   boolean isConcluding() {
     // An objection waits behind the rows, and the end of the transaction waits for that.
-    return groupHasEnded && awaited.isEmpty() && !hasObjected;
+    return group.hasEnded() && awaited.isEmpty() && !hasObjected();
   }
 
   /**
@@ -192,37 +183,20 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** For the group at hand. Null unless the transaction has run something. */
   @Nullable CollisionFinder collisionFinder() {
-    return ran
+    return progress == Progress.RUNNING
         ? new CollisionFinder(pool, connection, state, transcript(), blindSpotsAtStart)
         : null;
   }
 
   /** Whether it waits for a {@link Note.Heard}, which {@link #onHeard} takes out of turn. */
   boolean hasObjected() {
-    return hasObjected;
+    return errands.has(Errands.Kind.OBJECTION);
   }
 
   void onHeard() {
-    hasObjected = false;
     presumed.forgetRuns();
     presumed.dropNext();
-    endErrand();
-  }
-
-  private void endErrand() {
-    Runnable next = afterErrands;
-    if (--errands == 0 && next != null) {
-      afterErrands = null;
-      next.run();
-    }
-  }
-
-  private void afterErrands(Runnable next) {
-    if (errands == 0) {
-      next.run();
-    } else {
-      afterErrands = next;
-    }
+    errands.end(Errands.Kind.OBJECTION);
   }
 
   /** Gives false if the message has to wait. */
@@ -240,33 +214,34 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       return true;
     }
     dropsPieces = false;
-    if (takesCopyData) {
-      copy(message);
+    if (copy == Copy.TAKING_DATA) {
+      takeCopyData(message);
       return true;
     }
-    if (drains || errands > 0 || clearsFirst(message)) {
+    if (drains || group.hasEnded() || !errands.isEmpty() || clearsFirst(message)) {
       return false;
     }
     cancel.onSending();
     if (cancel.stops(message)) {
       stumbleBefore(message);
     }
-    if (nextLockTimeout != null
-        && (message.type() != Note.TYPE || Note.read(message) instanceof Note.Prepare)) {
-      clearances.runUnseen(SessionSql.lockTimeout(nextLockTimeout));
-      nextLockTimeout = null;
+    if (message.type() != Note.TYPE || Note.read(message) instanceof Note.Prepare) {
+      String change = hurry.takeChange();
+      if (change != null) {
+        clearances.runUnseen(change);
+      }
     }
     switch (message.type()) {
       case Note.TYPE -> {
         return heed(Note.read(message));
       }
       case 'Q', 'F' -> {
-        return query(message);
+        return offerQuery(message);
       }
       case 'H' -> connection.send(message);
       case 'd', 'c', 'f' -> {}
       default -> {
-        return extended(message);
+        return offerExtended(message);
       }
     }
     return true;
@@ -275,26 +250,25 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether a transaction of our own now goes before a message, which is then offered again. */
   private boolean clearsFirst(FramedMessage message) {
     String sql =
-        ran || hasCleared || !awaited.isEmpty() || awaited.skips()
+        progress != Progress.NOTHING_RUN || !awaited.isEmpty() || awaited.skips()
             ? null
             : clearances.apartFrom(message);
     if (sql != null) {
-      hasCleared = true;
-      errands++;
-      connection.query(sql, _ -> errands--);
+      progress = Progress.CLEARED;
+      query(sql, _ -> {});
     }
     return sql != null;
   }
 
-  private void copy(FramedMessage message) {
+  private void takeCopyData(FramedMessage message) {
     if (message.type() == 'S') {
       owner.tell(new Note.SyncIgnored().message());
     } else if (message.type() == 'd') {
       connection.send(message);
     } else if (isCopyData(message)) {
-      takesCopyData = false;
+      copy = Copy.NONE;
       connection.send(message);
-      if (!groupHasEnded) {
+      if (!group.hasEnded()) {
         connection.send(FramedMessage.FLUSH);
       }
     } else if (message.type() != 'H' && !isProve(message)) {
@@ -307,7 +281,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     return message.type() == Note.TYPE && Note.read(message) instanceof Note.Prove;
   }
 
-  private boolean query(FramedMessage message) {
+  private boolean offerQuery(FramedMessage message) {
     if (!awaited.isEmpty()) {
       // After an error PostgreSQL would ignore it.
       drain();
@@ -354,7 +328,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     return true;
   }
 
-  private boolean extended(FramedMessage message) {
+  private boolean offerExtended(FramedMessage message) {
     if (message.type() == 'S') {
       endGroup(message);
       return true;
@@ -366,7 +340,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       }
       preparations.hideShared(transcript(), false);
     }
-    awaitsProof = false;
+    group.onExtended();
     if (message.type() == 'B') {
       presumed.onRun();
     }
@@ -377,8 +351,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     if (message.type() == 'B' || message.type() == 'E') {
       noteRun();
     }
-    if (message.type() == 'E' && nextCopies) {
-      nextCopies = false;
+    if (message.type() == 'E' && copy == Copy.FORESEEN) {
+      copy = Copy.NONE;
       // Whether PostgreSQL answers the Sync that follows depends on how far the COPY gets.
       drain();
     }
@@ -388,10 +362,12 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether a presumed Query has to wait, for a block of ours or for an objection to be heard. */
   private boolean preparesForPresumed() {
     String sql = presumed.nextThatEnds();
-    if (sql == null || isInOurBlock || (status != 'I' && !ranClients)) {
+    if (sql == null
+        || group.isInOurBlock()
+        || (status != 'I' && group.portals() != Group.Portals.CLIENTS)) {
       return false;
     }
-    if (ranOurs || ranClients) {
+    if (group.portals() != Group.Portals.NONE) {
       // After an Execute, there is no telling whether a transaction is open.
       object(new Note.Objection(sql, false));
       return true;
@@ -401,12 +377,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       object(new Note.Objection(sql, true));
       return true;
     }
-    errands++;
-    connection.query(
+    query(
         "BEGIN",
         outcome -> {
-          errands--;
-          isInOurBlock = true;
+          group.onGuarded();
           if (outcome.status() != 'T') {
             owner.lose();
           }
@@ -419,19 +393,19 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
    * transaction.
    */
   private void keepFromIdling(FramedMessage query) {
-    if (isInOurBlock && query.isLast()) {
+    if (group.isInOurBlock() && query.isLast()) {
       connection.send(FramedMessage.FLUSH);
     }
   }
 
   private void endOurBlock(boolean hasSucceeded) {
-    isInOurBlock = false;
+    group.leaveBlock();
     if (hasSucceeded) {
       prove();
     }
-    afterErrands(
+    errands.afterAll(
         () -> {
-          endsQuery = true;
+          group.close();
           sendUnseen(FramedMessage.query(hasSucceeded ? "COMMIT" : "ROLLBACK"), _ -> {});
         });
   }
@@ -445,8 +419,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void noteRun() {
-    if (!ran) {
-      ran = true;
+    if (progress != Progress.RUNNING) {
+      progress = Progress.RUNNING;
       closedTsAtStart = pool.timeline.closedTs();
       blindSpotsAtStart = pool.watchOf(connection).blindSpots();
     }
@@ -454,8 +428,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   private void endGroup(FramedMessage message) {
     send(message, Sent.CLIENTS);
-    groupHasEnded = true;
-    nextCopies = false;
+    group.end();
+    copy = Copy.NONE;
     drains = true;
   }
 
@@ -484,9 +458,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   private void send(FramedMessage message, Sent sent) {
     if (message.type() == 'E') {
-      boolean isOurs = FramedMessage.string(message.body()).startsWith("tidemark ");
-      ranOurs |= isOurs;
-      ranClients |= !isOurs;
+      group.onExecute(FramedMessage.string(message.body()));
     }
     awaited.add(message.type(), sent);
     connection.send(message);
@@ -497,17 +469,17 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       case Note.Prepare prepare -> preparations.prepare(clearances.in(prepare), transcript());
       case Note.Forget forget -> preparations.forget(forget.name());
       case Note.Foresee hint -> {
-        nextCopies = hint.copies();
+        copy = hint.copies() ? Copy.FORESEEN : Copy.NONE;
         transcript().setsStaleness |= hint.setsStaleness();
       }
-      case Note.AskSoFar _ -> isAskedSoFar = true;
+      case Note.AskSoFar _ -> group.isAskedSoFar = true;
       case Note.Replay replay -> replay(replay);
       case Note.Guard guard -> guard(guard);
       case Note.Presume presume -> weigh(presume);
       case Note.Prove _ when presumed.isEmpty() || awaited.skips() -> {}
       case Note.Prove _ when awaited.isEmpty() -> prove();
       case Note.Prove _ -> {
-        awaitsProof = true;
+        group.awaitProof();
         drain();
         return false;
       }
@@ -555,7 +527,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** Nothing is sent meanwhile. It gives null unless the look was of the connection's server. */
   private void look(Consumer<Lookout.@Nullable Look> then) {
-    errands++;
+    errands.begin(Errands.Kind.LOOK);
     pool.watchOf(connection)
         .look(
             look -> {
@@ -564,15 +536,25 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
                     look != null && look.server().equals(connection.residue().server)
                         ? look
                         : null);
-                endErrand();
+                errands.end(Errands.Kind.LOOK);
                 owner.proceed();
               }
             });
   }
 
+  /** Nothing else is sent meanwhile. */
+  private void query(String sql, Consumer<ServerConnection.Outcome> then) {
+    errands.begin(Errands.Kind.QUERY);
+    connection.query(
+        sql,
+        outcome -> {
+          errands.end(Errands.Kind.QUERY);
+          then.accept(outcome);
+        });
+  }
+
   private void object(Note.Objection objection) {
-    errands++;
-    hasObjected = true;
+    errands.begin(Errands.Kind.OBJECTION);
     owner.tell(objection.message());
   }
 
@@ -583,17 +565,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     noteRun();
     transcript().addReplay(replay.sql());
-    errands++;
     // It may set that timeout itself, or make a savepoint that would bring ours back.
-    String restore = "";
-    if (nextLockTimeout != null && !isHurried) {
-      restore = SessionSql.lockTimeout(nextLockTimeout) + ";";
-      nextLockTimeout = null;
-    }
-    connection.query(
-        restore + replay.sql(),
+    String restore = hurry.takeRestoration();
+    query(
+        restore == null ? replay.sql() : restore + ";" + replay.sql(),
         outcome -> {
-          errands--;
           status = outcome.status();
           if (replay.status() != Note.Replay.ANY && outcome.status() != replay.status()) {
             owner.lose();
@@ -607,7 +583,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
    * @param hasMore whether something of the session's has come and has yet to be taken
    */
   void cancel(boolean hasMore) {
-    if (!awaited.isEmpty() || (hasMore && !groupHasEnded && !awaited.skips())) {
+    if (!awaited.isEmpty() || (hasMore && !group.hasEnded() && !awaited.skips())) {
       cancel.begin();
     }
   }
@@ -620,17 +596,18 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void requestCancel() {
-    if (awaited.isEmpty() || endsQuery || isRequestingCancel || !connection.isOpen()) {
+    if (awaited.isEmpty()
+        || group.isClosing()
+        || errands.has(Errands.Kind.CANCEL_REQUEST)
+        || !connection.isOpen()) {
       return;
     }
     // Nothing else is sent meanwhile, so that a slow request cannot hit the next statement.
-    errands++;
-    isRequestingCancel = true;
+    errands.begin(Errands.Kind.CANCEL_REQUEST);
     pool.dialler.cancel(
         connection,
         () -> {
-          isRequestingCancel = false;
-          endErrand();
+          errands.end(Errands.Kind.CANCEL_REQUEST);
           owner.proceed();
         });
   }
@@ -656,7 +633,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     if (type == '1' || type == '3') {
       sent.onDone.run();
     }
-    if (type == 'Z' && isInOurBlock) {
+    if (type == 'Z' && group.isInOurBlock()) {
       endOurBlock(message.status() == 'T');
       return;
     }
@@ -664,7 +641,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       endQuery();
       return;
     }
-    if (type == 'E' && endsQuery) {
+    if (type == 'E' && group.isClosing()) {
       held.removeIf(reply -> reply.type() == 'C');
     }
     if (type == 'Z') {
@@ -683,12 +660,12 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
    * After an Execute, PostgreSQL 18 takes a Query for part of a pipeline, and does not commit it.
    */
   private boolean mayBeLeftOpen(FramedMessage ready) {
-    return ranOurs && !ranClients && ready.status() == 'T';
+    return group.portals() == Group.Portals.ONLY_OURS && ready.status() == 'T';
   }
 
   /** A Sync alone would leave the backend confused. After a {@code BEGIN}, none of this acts. */
   private void endQuery() {
-    endsQuery = true;
+    group.close();
     String name = "tidemark end";
     sendUnseen(FramedMessage.parse(name, "", List.of()), _ -> {});
     sendUnseen(FramedMessage.about('C', 'S', name), _ -> {});
@@ -718,7 +695,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         if (FINDS_NONE.contains(tag) || (COUNTS_ROWS.matcher(tag).lookingAt() && mayCollide())) {
           owner.expectRows();
         }
-        if (groupHasEnded || awaitsProof) {
+        if (group.holdsCompletion()) {
           held.add(message);
           return;
         }
@@ -728,9 +705,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
           owner.expectRows();
         }
       }
-      case 'G' -> takesCopyData = true;
+      case 'G' -> copy = Copy.TAKING_DATA;
       case 'E' -> {
-        takesCopyData = false;
+        copy = copy == Copy.TAKING_DATA ? Copy.NONE : copy;
         transcript().wasUndone = true;
         failedUnasked = sent.onAnswer != null;
         cancel.end();
@@ -738,12 +715,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
           owner.tell(FramedMessage.error("ERROR", Pool.cancelled("user request")));
           return;
         }
-        boolean metLock =
-            isHurried
-                && message.field('C').equals(Link.LOCKED)
-                && message.field('R').equals("ProcessInterrupts");
         owner.tell(
-            metLock
+            hurry.hasCaused(message)
                 ? FramedMessage.error("ERROR", Pool.notSent(Pool.LOCKED_OUT))
                 : preparations.translate(message));
         return;
@@ -765,28 +738,23 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   private void onReady(FramedMessage ready) {
     status = ready.status();
-    if (ready.status() != 'T') {
-      nextLockTimeout = null;
-    } else if (isHurried) {
-      nextLockTimeout = connection.residue().valueOf("lock_timeout");
-    }
-    isHurried = false;
+    hurry.onReady(status, connection.residue().valueOf("lock_timeout"));
     if (ready.status() != 'I') {
       pool.keep(connection);
-      if (isAskedSoFar && ready.status() == 'T' && errands == 0) {
-        errands++;
+      if (group.isAskedSoFar && ready.status() == 'T' && errands.isEmpty()) {
+        errands.begin(Errands.Kind.VERDICT);
         InterimProof.judge(pool, connection, transcript(), soFar -> onSoFar(soFar, ready));
       } else {
         finishGroup(ready);
       }
     } else {
-      afterErrands(this::settle);
+      errands.afterAll(this::settle);
     }
   }
 
   private void onSoFar(Note.@Nullable SoFar soFar, FramedMessage ready) {
     if (connection.isOpen()) {
-      errands--;
+      errands.end(Errands.Kind.VERDICT);
 
       releaseCompletion();
       if (soFar != null && pool.watchOf(connection).blindSpots() == blindSpotsAtStart) {
@@ -799,15 +767,15 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void settle() {
-    if (!ran) {
+    if (progress != Progress.RUNNING) {
       onSettled(state.settled(0, Doings.NOTHING, null), false);
       return;
     }
-    errands++;
+    errands.begin(Errands.Kind.VERDICT);
     Reply<Review.Finding> reply =
         Reply.of(
             finding -> {
-              errands--;
+              errands.end(Errands.Kind.VERDICT);
               if (state.isReadBack && finding.note().doings().mayHaveWritten()) {
                 pool.timeline.hurryTo(site, finding.note().token());
               } else {
@@ -831,8 +799,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private void onSettled(Note.Settled settled, boolean usedSequences) {
     owner.tell(settled.message());
     finishGroup(FramedMessage.of('Z', out -> out.int8('I')));
-    ran = false;
-    hasCleared = false;
+    progress = Progress.NOTHING_RUN;
     presumed.forgetRuns();
     transcript = null;
     owner.onSettled(usedSequences);
@@ -849,12 +816,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     cancel.end();
 
-    isAskedSoFar = false;
-    ranOurs = false;
-    ranClients = false;
-    endsQuery = false;
-    awaitsProof = false;
-    groupHasEnded = false;
+    group = new Group();
     drains = false;
   }
 

@@ -45,6 +45,23 @@ public final class Residue {
   /** Among the settings: the ids of its role and of any owners, if they may not run a DO. */
   public static final String LACK_PLPGSQL = "tidemark.lack_plpgsql";
 
+  /** What routines have planned here. It moves down this list, until the plans are discarded. */
+  private enum Plans {
+    NONE,
+    /** They have passed the checks of its session's role. */
+    CHECKED,
+    /** They may give what new plans would not. */
+    OWN
+  }
+
+  /** What PL/pgSQL keeps here. It only moves down this list. */
+  private enum Routines {
+    NONE,
+    /** {@code LastValues} has loaded the library, or is going to. */
+    LOADED,
+    COMPILED
+  }
+
   public final String server;
   public final Profile profile;
 
@@ -71,15 +88,9 @@ public final class Residue {
 
   private Map<String, String> parsingSettings = Map.of();
   private boolean hasSequences;
-  private boolean hasPlans;
+  private Plans plans = Plans.NONE;
   private boolean mayAlwaysPlan;
-  private boolean hasCompiled;
-
-  /** Whether a routine has loaded that library, or {@code LastValues} has or is going to. */
-  private boolean hasPlpgsql;
-
-  /** Whether a routine's plan may give what a new plan would not. */
-  private boolean hasOwnPlans;
+  private Routines routines = Routines.NONE;
 
   /** The catalog by which a routine has compiled the user's types. Null if none has. */
   private @Nullable CatalogGraph typesFixedBy;
@@ -156,7 +167,7 @@ public final class Residue {
   }
 
   public boolean hasOwnPlans() {
-    return hasOwnPlans;
+    return plans == Plans.OWN;
   }
 
   /** The higher, the fewer other sessions could use it instead. Negative if this one cannot. */
@@ -172,7 +183,7 @@ public final class Residue {
     boolean resetsAlike = lacking(state.defaults).isEmpty() && resetsToRoleOf(state);
     // Until the library is loaded, anyone may set its settings.
     boolean mayRefuseSetting =
-        hasPlpgsql
+        routines != Routines.NONE
             && (state.namesPlpgsqlSetting
                 || state.settings.keySet().stream().anyMatch(name -> name.startsWith("plpgsql.")));
     return isPrivate
@@ -186,12 +197,12 @@ public final class Residue {
 
   /** Whether its own session, which has nothing to lose here, needs one without that library. */
   public boolean isBetterLeftBy(SessionState state) {
-    return hasPlpgsql && state.namesPlpgsqlSetting && !isPrivate && !hasSequences;
+    return routines != Routines.NONE && state.namesPlpgsqlSetting && !isPrivate && !hasSequences;
   }
 
   /** Whether its routines have been compiled under other settings than a session now has. */
   public boolean hasCompiledOtherwise(SessionState state) {
-    return hasCompiled && !isPrivate && compilesOtherwise(state.settings);
+    return routines == Routines.COMPILED && !isPrivate && compilesOtherwise(state.settings);
   }
 
   private boolean compilesOtherwise(Map<String, String> changed) {
@@ -254,7 +265,7 @@ public final class Residue {
   /** No verdict names the routines that an operator, a cast or a domain runs. */
   public void expectRoutines(CatalogGraph graph) {
     mayAlwaysPlan = graph.hasRoutinesAnywhere();
-    hasPlans |= mayAlwaysPlan;
+    notePlans(mayAlwaysPlan, false);
   }
 
   /**
@@ -269,7 +280,7 @@ public final class Residue {
     // The next session could change its path or its role in the middle of a transaction.
     hasOwnRoutines |= consequences.has(Effect.FIXES_TYPES_BY_PATH);
     if (consequences.has(Effect.RUNS_ROUTINES)) {
-      hasCompiled = true;
+      routines = Routines.COMPILED;
       hasOwnRoutines |=
           compilesOtherwise(settings)
               || consequences.has(Effect.CHANGES_SYNTAX)
@@ -280,11 +291,14 @@ public final class Residue {
     hasUnreadNames |= mayAddUnreadNames(consequences);
     isPrivate |= hasOwnRoutines || hasUnreadNames;
     hasSequences |= consequences.has(Effect.ADVANCES_SEQUENCES);
-    hasPlpgsql |= hasCompiled || hasSequences;
-    hasPlans |= consequences.has(Effect.RUNS_ROUTINES);
-    hasOwnPlans |=
-        consequences.has(Effect.FOLDS_STATE)
-            || (hasPlans && consequences.has(Effect.CHANGES_MEANINGS));
+    routines = hasSequences && routines == Routines.NONE ? Routines.LOADED : routines;
+    notePlans(consequences.has(Effect.RUNS_ROUTINES), consequences.has(Effect.CHANGES_MEANINGS));
+    plans = consequences.has(Effect.FOLDS_STATE) ? Plans.OWN : plans;
+  }
+
+  private void notePlans(boolean mayHavePlanned, boolean haveMeaningsChanged) {
+    plans = mayHavePlanned && plans == Plans.NONE ? Plans.CHECKED : plans;
+    plans = haveMeaningsChanged && plans == Plans.CHECKED ? Plans.OWN : plans;
   }
 
   /**
@@ -339,13 +353,12 @@ public final class Residue {
     String discards = hasSequences ? "DISCARD SEQUENCES;" : "";
     hasSequences = false;
     // A plan has passed one role's checks, and this session may take any role at any moment.
-    return change.and(discards + (hasPlans || hasOwnPlans ? discardPlans() : ""));
+    return change.and(discards + (plans != Plans.NONE ? discardPlans() : ""));
   }
 
   /** Gives the SQL that does so. */
   public String discardPlans() {
-    hasPlans = mayAlwaysPlan;
-    hasOwnPlans = false;
+    plans = mayAlwaysPlan ? Plans.CHECKED : Plans.NONE;
     return "DISCARD PLANS;";
   }
 
@@ -359,7 +372,7 @@ public final class Residue {
     Restoration change = Restoration.between(settings, wanted, startsInRole());
     Map<String, String> before = parsingSettings;
     setSettings(wanted);
-    hasOwnPlans |= hasPlans && !before.equals(parsingSettings);
+    notePlans(false, !before.equals(parsingSettings));
     return change;
   }
 
