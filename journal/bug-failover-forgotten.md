@@ -10,7 +10,7 @@
 
 We weighed keeping them in the replicated log. That would reach a node that was down during the failover, but only with a seal, and a new primary often cannot seal until it has a standby again.
 
-**What is left.** A home node that saw nothing of the failover, and [has heard nothing from the others](bug-copy-took-over.md), cannot tell an old primary while the successor is out of its reach. That is the [exception](../docs/guarantees.md#exceptions) that remains.
+**What is left.** A home node that saw nothing of the failover, and [has heard nothing from the others](bug-copy-took-over.md), cannot tell an old primary while the successor is out of its reach. That is the [exception](../docs/guarantees.md#assumptions) that remains.
 
 **Cost.** While the successor is down, statements fail, where they went to the old primary.
 

@@ -56,7 +56,7 @@ heartbeat it had received *before* sending that probe.
 Such an answer is a **proof of freshness**: every write that was confirmed before the cache sent that
 heartbeat is at or below this timestamp. A read's floor is at least the answer to the oldest heartbeat sent within its `max_staleness`, less
 1/64 for clock drift. A jump of the cache's wall clock, or of the time that home gives with each
-answer, can make an answer older but never younger: see [clocks](../../docs/guarantees.md#exceptions).
+answer, can make an answer older but never younger: see [clocks](../../docs/guarantees.md#assumptions).
 With no such answer the read goes home or is refused. So a read whose `max_staleness` is below the round
 trip plus about 160 ms often goes home.
 

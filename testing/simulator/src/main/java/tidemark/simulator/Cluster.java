@@ -66,6 +66,7 @@ final class Cluster {
   private Consensus consensus;
   private long workerDelayNanos = MILLIS;
   private @Nullable Backup backup;
+  private boolean hasSnapshotOfMemory;
 
   Cluster(World world, Scenario scenario, Ledger ledger, Diary diary, Consumer<UUID> onRunning) {
     this.onRunning = onRunning;
@@ -197,6 +198,7 @@ final class Cluster {
    */
   Runnable snapshotMemory(Peer replica) {
     endpoint(replica).node().kill();
+    hasSnapshotOfMemory = true;
     MemoryStorage disk = consensus.backup();
     long ts = ledger.closedTs();
     long nanos = world.nowNanos();
@@ -259,6 +261,13 @@ final class Cluster {
     Replica replica = new Replica(node.self().name(), environment, scenario.store(), metrics);
     machine.member = consensus.join(node, replica, machine.disk.copy());
     machine.feed = new FeedServer(node, node, replica, metrics, scenario.feed());
+    if (!hasSnapshotOfMemory) {
+      // A false alarm would stop a real database for good.
+      machine.feed.watchForSetBack(
+          cache -> {
+            throw Promise.SERVICE_RETURNS.broken(cache + " makes home think that it has gone back");
+          });
+    }
     feedFaults.forEach(machine.feed::setFault);
     Database watched = new WatchedDatabase(replica, node, onRunning);
     HomeServer server =
