@@ -20,7 +20,7 @@ I looked for every kind, and each has a test.
 | A custom name that the session lacks | It can be emptied, but not removed. |
 | Any of these from a login trigger that came later | The same |
 
-Together they are a connection's `Endowment`. The first three travel as one text among the session's defaults, so any home node can tell whether a connection suits a session that it has never seen.
+Together they are a connection's `FixedAtLogin`. The first three travel as one text among the session's defaults, so any home node can tell whether a connection suits a session that it has never seen.
 
 ## The options
 

@@ -10,6 +10,9 @@ All else came from the second: a setting whose name the trigger computes, a temp
 A trigger is plain if the catalog proves that it leaves only named settings, or the operator has vouched for it, and its connection is found to hold nothing. Otherwise a connection belongs to the one session that it was made for.
 That session has it before its client is told that the login has succeeded. Any other session that is offered it, such as one from before the trigger, takes an older connection or ends.
 
+I first went by the graph alone, which knows nothing of a database that home's role may not connect to. Now, if the look has failed and the graph has no login trigger, the new connection is asked whether there is one, and any counts as unread.
+A role that may not read `pg_event_trigger` is still taken to have none there, or one slow look would end its sessions.
+
 ## The options
 
 I built only the last.
@@ -30,8 +33,8 @@ Every session of such a database holds a connection, even one that only reads, a
 
 ## What is left
 
-The trigger also runs for home's tries, as it always did. Tidemark's own settings still come from the try's run. If home's look at the catalog fails just as such a trigger is added, a session that logs in then is judged by the catalog from before.
+The trigger also runs for home's tries, as it always did. Tidemark's own settings still come from the try's run. If home's look at the catalog fails just as a plain trigger is made otherwise, a session that logs in then is judged by the catalog from before.
 
 ## Tests
 
-In `LoginStateTest`: `whatItSetsUnseenIsAsOfTheLogin`, which was a known bug, `allThatItLeavesIsFromOneRunAndGoesWithTheSession` and `aSessionFromBeforeSuchATriggerEndsRatherThanRunIt`. All failed before.
+In `LoginStateTest`: `whatItSetsUnseenIsAsOfTheLogin`, which was a known bug, `soItIsInADatabaseThatHomeMayNotLookInto`, `allThatItLeavesIsFromOneRunAndGoesWithTheSession` and `aSessionFromBeforeSuchATriggerEndsRatherThanRunIt`. All failed before.

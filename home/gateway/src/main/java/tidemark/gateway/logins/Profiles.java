@@ -131,6 +131,12 @@ public final class Profiles {
   private static final String OWNERS =
       "SELECT refobjid FROM pg_catalog.pg_shdepend WHERE deptype OPERATOR(pg_catalog.=) 'o' UNION";
 
+  private static final String LOGIN_TRIGGERS =
+      """
+      SELECT 1 FROM pg_catalog.pg_event_trigger
+      WHERE evtevent OPERATOR(pg_catalog.=) 'login' AND evtenabled OPERATOR(pg_catalog.<>) 'D'
+      """;
+
   /** The server's files or a login trigger may give these, and then no catalog names them. */
   private static final Set<String> OWN_NAMES =
       Set.of(Profile.STALENESS, "tidemark.token", "tidemark.snapshot", "tidemark.source");
@@ -186,6 +192,9 @@ public final class Profiles {
     private final boolean isGraphCurrent;
     private final Reply<Profile> reply;
 
+    /** All that the login triggers can do. Null if there are none. */
+    private @Nullable Consequences triggers;
+
     Reading(
         ServerConnection connection,
         Map<String, String> reported,
@@ -196,6 +205,7 @@ public final class Profiles {
       this.isGraphCurrent = isGraphCurrent;
       this.reply = reply;
       graph = pool.watchOf(connection).graph();
+      triggers = graph.hasLoginTriggers() ? consequencesOfLogin(graph) : null;
     }
 
     void start(String owners) {
@@ -204,11 +214,24 @@ public final class Profiles {
           query,
           owners.isEmpty() ? reply : ifDenied(() -> start("")),
           rows -> {
-            if (isGraphCurrent && !graph.hasLoginTriggers()) {
-              reply.succeed(profileOf(connection, reported, rows, rows, Holdings.NONE));
-            } else {
+            if (triggers != null) {
               readWhatTriggersLeft(query, rows);
+            } else if (isGraphCurrent) {
+              reply.succeed(profileOf(connection, reported, rows, rows, null, Holdings.NONE));
+            } else {
+              findUnreadTriggers(() -> readWhatTriggersLeft(query, rows));
             }
+          });
+    }
+
+    /** Home's own role may have no right to look into the database at all. */
+    private void findUnreadTriggers(Runnable then) {
+      connection.ask(
+          LOGIN_TRIGGERS,
+          ifDenied(then),
+          rows -> {
+            triggers = rows.isEmpty() ? null : consequencesOfLogin(graph);
+            then.run();
           });
     }
 
@@ -222,11 +245,13 @@ public final class Profiles {
           reply,
           reset ->
               readHoldings(
-                  held -> reply.succeed(profileOf(connection, reported, asStarted, reset, held))));
+                  held ->
+                      reply.succeed(
+                          profileOf(connection, reported, asStarted, reset, triggers, held))));
     }
 
     private void readHoldings(Consumer<Holdings> then) {
-      boolean mayHold = !isGraphCurrent || consequencesOfLogin(graph).has(Effect.HOLDS);
+      boolean mayHold = !isGraphCurrent || (triggers != null && triggers.has(Effect.HOLDS));
       connection.ask(
           SessionSql.HOLDINGS,
           ifDenied(() -> then.accept(mayHold ? Holdings.ALL : Holdings.NONE)),
@@ -246,19 +271,25 @@ public final class Profiles {
     }
   }
 
+  /** For a database that has login triggers. Those that the graph lacks may do anything. */
   static Consequences consequencesOfLogin(CatalogGraph graph) {
-    return graph.hasLoginTriggers()
-        ? graph.consequencesOf(CatalogGraph.onLogin())
-        : new Consequences();
+    Code code = CatalogGraph.onLogin();
+    if (!graph.hasLoginTriggers()) {
+      code.add(Code.of(Effect.RUNS_UNREAD_CODE));
+      code.add(Code.of(Effect.KEEPS_UNREAD_STATE));
+    }
+    return graph.consequencesOf(code);
   }
 
   private static Set<String> customNames(ServerConnection connection, CatalogGraph graph) {
     PostgresLogin login = connection.login;
     Set<String> names = new HashSet<>(graph.customSettings());
     names.addAll(OWN_NAMES);
-    consequencesOfLogin(graph).settings().stream()
-        .filter(name -> name.startsWith("tidemark."))
-        .forEach(names::add);
+    if (graph.hasLoginTriggers()) {
+      consequencesOfLogin(graph).settings().stream()
+          .filter(name -> name.startsWith("tidemark."))
+          .forEach(names::add);
+    }
     names.addAll(connection.startedWith.keySet());
     CUSTOM_NAME
         .matcher(login.parameters().keySet() + " " + login.parameters().get("options"))
@@ -273,10 +304,11 @@ public final class Profiles {
       Map<String, String> reported,
       List<List<@Nullable String>> asStarted,
       List<List<@Nullable String>> afterReset,
+      @Nullable Consequences triggers,
       Holdings fromLogin) {
     StartingSettings first = new StartingSettings(asStarted);
     StartingSettings reset = new StartingSettings(afterReset);
-    boolean hasLoginTriggers = pool.watchOf(connection).graph().hasLoginTriggers();
+    boolean hasLoginTriggers = triggers != null;
     Map<String, String> settings = new HashMap<>(reset.values);
     String server = Objects.requireNonNull(settings.remove(SERVER));
     boolean canCheckClient = settings.remove(CAN_CHECK_CLIENT) != null;
@@ -285,7 +317,7 @@ public final class Profiles {
     if (hasLoginTriggers) {
       settings.put(Profile.HAS_LOGIN_TRIGGERS, "on");
     }
-    Consequences consequences = consequencesOfLogin(pool.watchOf(connection).graph());
+    Consequences consequences = Objects.requireNonNullElseGet(triggers, Consequences::new);
     boolean holds = fromLogin.hasTemporaries() || fromLogin.hasPrepared() || fromLogin.hasMore();
     boolean pins = hasLoginTriggers && (holds || consequences.mayHideState());
     if (pins) {

@@ -255,6 +255,8 @@ final class Session {
               Answer.row(hex(name), isListed(name) || value == null ? null : hex(value), null));
         }
       }
+    } else if (sql.contains("pg_event_trigger")) {
+      return List.of();
     } else if (!sql.contains("statement_timeout") && !sql.equals("SELECT")) {
       throw new AssertionError("the model of PostgreSQL does not know this statement: " + sql);
     }

@@ -364,6 +364,28 @@ class LoginStateTest {
   }
 
   @Test
+  void soItIsInADatabaseThatHomeMayNotLookInto() throws Exception {
+    greet("stranger", "NULL");
+    fronted.direct("CREATE DATABASE annex");
+    int port = fronted.server().port();
+    try (RawClient admin = new RawClient(port, "tidemark", "database", "annex")) {
+      String setUp =
+          """
+          REVOKE CONNECT ON DATABASE annex FROM PUBLIC; GRANT CONNECT ON DATABASE annex TO stranger;
+          CREATE TABLE mood AS SELECT 'early' AS value; GRANT SELECT ON mood TO PUBLIC;
+          CREATE FUNCTION greet() RETURNS event_trigger LANGUAGE plpgsql
+            AS $$ BEGIN PERFORM set_config('app.mood', value, false) FROM public.mood; END $$;
+          CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()
+          """;
+      assertEquals("", ask(admin, setUp));
+      try (RawClient client = connect("stranger", "database", "annex")) {
+        ask(admin, "UPDATE mood SET value = 'late'");
+        assertEquals("early", ask(client, "SHOW app.mood"));
+      }
+    }
+  }
+
+  @Test
   void allThatItLeavesIsFromOneRunAndGoesWithTheSession() throws Exception {
     greet(
         "guest",
