@@ -185,7 +185,7 @@ public final class PostgresCommand {
     if (url.hosts().size() > 1) {
       // One look at each host, or else a former primary might be taken.
       new HostWatch(url).close();
-      List<PostgresUrl.Host> primaries = url.succession().primaries();
+      List<PostgresUrl.Host> primaries = url.primaryChoice().primaries();
       if (primaries.size() > 1) {
         throw new UserError("%s are all primaries: give a URL with the right one", primaries);
       }

@@ -27,12 +27,12 @@ record LocatedMirror(Mirror mirror, PostgresUrl url, TimelineFile timelines)
 
   @Override
   public String server() {
-    return url.succession().reachedServer();
+    return url.primaryChoice().reachedServer();
   }
 
   @Override
   public boolean isCutOff() {
-    return server().isEmpty() && !url.succession().isInDoubt();
+    return server().isEmpty() && !url.primaryChoice().isInDoubt();
   }
 
   @Override
@@ -47,7 +47,7 @@ record LocatedMirror(Mirror mirror, PostgresUrl url, TimelineFile timelines)
 
   @Override
   public void learnMore(String failovers) {
-    url.succession().trustOwnLooks();
+    url.primaryChoice().trustOwnLooks();
     timelines.learn(failovers);
   }
 }

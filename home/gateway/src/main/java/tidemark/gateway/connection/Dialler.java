@@ -97,14 +97,14 @@ public final class Dialler {
   public void confirmPrimary(ServerConnection connection, Consumer<Boolean> then) {
 
     var _ =
-        url.succession()
+        url.primaryChoice()
             .confirm(connection.channel.attr(HOST).get())
             .thenAccept(isPrimary -> scheduler.execute(() -> then.accept(isPrimary)));
   }
 
   /** Says whether a new connection may be used, now that its server is known. */
   public boolean identify(ServerConnection connection, String server) {
-    return url.succession().identify(connection.channel, server, scheduler.nowNanos());
+    return url.primaryChoice().identify(connection.channel, server, scheduler.nowNanos());
   }
 
   /** Asks PostgreSQL to cancel what a connection is running, and says when it has or cannot. */
@@ -212,7 +212,7 @@ public final class Dialler {
     }
 
     void start() {
-      if (!url.succession().allows(host)) {
+      if (!url.primaryChoice().allows(host)) {
         tryNextHost(unreachable("it is not the primary of the latest timeline"));
         return;
       }
@@ -250,14 +250,14 @@ public final class Dialler {
       connection = opened;
       opened.startedWith = more;
       channel.attr(HOST).set(host);
-      url.succession()
+      url.primaryChoice()
           .enter(
               channel,
               host,
               () -> {
                 var _ = channel.close();
               });
-      channel.closeFuture().addListener(_ -> url.succession().leave(channel));
+      channel.closeFuture().addListener(_ -> url.primaryChoice().leave(channel));
       if (tls.isTriedFirst() == (firstRefusal == null)) {
         opened.awaitByte(answer -> onTlsAnswer(opened, answer));
         opened.sendNow(sslRequest());
@@ -404,7 +404,7 @@ public final class Dialler {
 
     private void tryNextHost(SqlException cause) {
       if (hostsLeft == 0) {
-        String objection = url.succession().objection();
+        String objection = url.primaryChoice().objection();
         fail(
             objection == null
                 ? cause

@@ -81,12 +81,12 @@ class FormerPrimaryTest extends MirrorTest {
     Files.writeString(standby.data().resolve("pg_hba.conf"), "host all all 127.0.0.1/32 reject\n");
     superuser.run("SELECT pg_reload_conf()");
     Wait.until("the new rules", () -> isTurnedAway(url));
-    url.succession().confirm(url.hosts().getFirst()).get();
+    url.primaryChoice().confirm(url.hosts().getFirst()).get();
 
     long cutNanos = System.nanoTime();
     superuser.run(
         "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE usename = 'app'");
-    boolean isConfirmed = url.succession().confirm(url.hosts().getFirst()).get();
+    boolean isConfirmed = url.primaryChoice().confirm(url.hosts().getFirst()).get();
     // A standby that takes a second to answer counts as out of reach.
     assertTrue(!isConfirmed || System.nanoTime() - cutNanos > 900_000_000, "it was not asked");
   }
@@ -112,7 +112,7 @@ class FormerPrimaryTest extends MirrorTest {
     standby.resume();
     Wait.until("the primary to be left", () -> link.jdbc().isClosed());
     standby.stop();
-    Wait.until("the end of the doubt", () -> url.succession().objection() == null);
+    Wait.until("the end of the doubt", () -> url.primaryChoice().objection() == null);
     Link.open(url).close();
   }
 
@@ -136,7 +136,7 @@ class FormerPrimaryTest extends MirrorTest {
             plain.user(),
             plain.password(),
             Map.of("sslmode", "verify-full", "sslrootcert", roots.toString()),
-            plain.succession(),
+            plain.primaryChoice(),
             plain.machine());
     closing(new HostWatch(url));
     String why = assertThrows(SQLException.class, () -> Link.open(url)).getMessage();
@@ -166,7 +166,7 @@ class FormerPrimaryTest extends MirrorTest {
     server.stop();
     Wait.until(
         "the copy to be seen alone",
-        () -> url.succession().primaries().equals(List.of(url.hosts().getLast())));
+        () -> url.primaryChoice().primaries().equals(List.of(url.hosts().getLast())));
     String why = assertThrows(SQLException.class, () -> Link.open(url)).getMessage();
     assertTrue(why.contains("nothing shows that it has taken over"), why);
     server.resume();
@@ -186,7 +186,7 @@ class FormerPrimaryTest extends MirrorTest {
     closing(new HostWatch(url));
 
     address.moveTo(copy.port());
-    Wait.until("the copy to be seen", () -> url.succession().primaries().contains(moving));
+    Wait.until("the copy to be seen", () -> url.primaryChoice().primaries().contains(moving));
     assertEquals(String.valueOf(server.port()), closing(Link.open(url)).setting("port"));
   }
 
@@ -224,7 +224,7 @@ class FormerPrimaryTest extends MirrorTest {
     address.moveTo(standby.port());
     Wait.until("the old server to be left", () -> link.jdbc().isClosed());
     standby.promote();
-    Wait.until("the new one", () -> !url.succession().reachedServer().isEmpty());
+    Wait.until("the new one", () -> !url.primaryChoice().reachedServer().isEmpty());
     assertEquals(String.valueOf(standby.port()), closing(Link.open(url)).setting("port"));
   }
 
@@ -238,9 +238,9 @@ class FormerPrimaryTest extends MirrorTest {
     PostgresUrl url = url().at(List.of(new PostgresUrl.Host("127.0.0.1", address.port())));
     closing(new HostWatch(url));
     Link link = closing(Link.open(url));
-    Wait.until("a dial", () -> !url.succession().reachedServer().isEmpty());
+    Wait.until("a dial", () -> !url.primaryChoice().reachedServer().isEmpty());
     administer("ALTER ROLE app " + bar);
-    Wait.until("a refusal", () -> url.succession().reachedServer().isEmpty());
+    Wait.until("a refusal", () -> url.primaryChoice().reachedServer().isEmpty());
     link.execute("SELECT pg_sleep(3)");
 
     standby.promote();
@@ -260,10 +260,10 @@ class FormerPrimaryTest extends MirrorTest {
     assertTrue(why.contains("pg_walfile_name"), why);
 
     owner.run("GRANT EXECUTE ON FUNCTION pg_walfile_name TO app");
-    Wait.until("the primary", () -> url.succession().objection() == null);
+    Wait.until("the primary", () -> url.primaryChoice().objection() == null);
     Link.open(url).close();
     standby.promote();
-    Wait.until("the promotion", () -> !url.succession().allows(url.hosts().getFirst()));
+    Wait.until("the promotion", () -> !url.primaryChoice().allows(url.hosts().getFirst()));
   }
 
   @Test
@@ -291,7 +291,7 @@ class FormerPrimaryTest extends MirrorTest {
       closing(new HostWatch(url));
       Link link = closing(Link.open(url));
       address.moveTo(standby.port());
-      url.succession().confirm(url.hosts().getFirst()).get();
+      url.primaryChoice().confirm(url.hosts().getFirst()).get();
       assertTrue(link.jdbc().isClosed(), "the old primary is still used");
     }
   }

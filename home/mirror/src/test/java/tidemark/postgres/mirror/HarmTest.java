@@ -375,7 +375,7 @@ class HarmTest extends MirrorTest {
         "tidemark",
         PASSWORD,
         own.parameters(),
-        own.succession(),
+        own.primaryChoice(),
         own.machine());
   }
 

@@ -85,7 +85,7 @@ class InstallationTest extends MirrorTest {
                 plain.user(),
                 plain.password(),
                 Map.of("sslmode", "verify-full", "sslrootcert", certificate.toString()),
-                plain.succession(),
+                plain.primaryChoice(),
                 plain.machine());
     assertThrows(SQLException.class, () -> Link.open(at.apply("localhost")));
     configure("ssl", "on");

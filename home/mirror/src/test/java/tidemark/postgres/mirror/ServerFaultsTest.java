@@ -215,9 +215,9 @@ class ServerFaultsTest extends MirrorTest {
     closing(new HostWatch(url));
     startHome(1, new MirrorSettings(url, TableFilter.ALL, LIMITS));
     assertMirrored(ALL);
-    assertTrue(url.succession().confirm(url.hosts().getFirst()).get());
+    assertTrue(url.primaryChoice().confirm(url.hosts().getFirst()).get());
     standby.promote();
-    assertFalse(url.succession().confirm(url.hosts().getFirst()).get(), "not a moment later");
+    assertFalse(url.primaryChoice().confirm(url.hosts().getFirst()).get(), "not a moment later");
     app = closing(new Client(standby.port(), database, "app"));
     app.run("UPDATE t SET n = 1");
     Wait.until("the new primary's rows", () -> "1,1;2,1;3,1".equals(home.select(ALL)));

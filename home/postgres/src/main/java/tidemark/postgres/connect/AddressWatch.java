@@ -41,10 +41,10 @@ final class AddressWatch implements AutoCloseable {
       shareOffset(link);
       close();
       last = link;
-      url.succession().onReached(link.primary());
+      url.primaryChoice().onReached(link.primary());
     } catch (SQLException e) {
       LOG.debug("Cannot reach {}", url, e);
-      url.succession().onReached("");
+      url.primaryChoice().onReached("");
       boolean isFull = String.valueOf(e.getSQLState()).startsWith("53");
       int patience = isFull ? PATIENCE_IF_FULL : 1;
       if (HostWatch.isRefusal(e)
@@ -55,9 +55,9 @@ final class AddressWatch implements AutoCloseable {
         LOG.warn("{} now leads to another server, which says: {}", url, Link.describe(e));
         // The verdict on a busy server may be wrong, so a new connection may lead there again.
         if (!isFull) {
-          url.succession().bar(last.primary(), url.machine().nowNanos());
+          url.primaryChoice().bar(last.primary(), url.machine().nowNanos());
         }
-        url.succession().onLeft(last.primary());
+        url.primaryChoice().onLeft(last.primary());
         close();
       }
     }
@@ -66,7 +66,7 @@ final class AddressWatch implements AutoCloseable {
   /** Once for each run and host, so that nodes which spell a host differently do not take turns. */
   void recordSeat() {
     Link link = last;
-    Host host = link == null ? null : url.succession().hostOf(link.primary()).orElse(null);
+    Host host = link == null ? null : url.primaryChoice().hostOf(link.primary()).orElse(null);
     if (link == null || host == null) {
       return;
     }
@@ -74,7 +74,7 @@ final class AddressWatch implements AutoCloseable {
       boolean isCurrent =
           seated.equals(link.primary() + host) && Seat.read(link).server().equals(link.primary());
       if (!isCurrent && Seat.hasPlace(link)) {
-        Seat.record(link, host, url.succession().adoptionAt(host));
+        Seat.record(link, host, url.primaryChoice().adoptionAt(host));
         seated = link.primary() + host;
       }
     } catch (SQLException e) {

@@ -90,14 +90,14 @@ public final class HostWatch implements AutoCloseable {
     // One is left for timeouts.
     threads = url.machine().newThreads("postgres-watch", 2 * hosts.size() + 2);
     if (purpose == Purpose.SERVE && !hosts.isEmpty()) {
-      url.succession().demandLooks();
+      url.primaryChoice().demandLooks();
     }
-    url.succession().beginFirstLooks();
+    url.primaryChoice().beginFirstLooks();
     hosts.forEach(host -> threads.execute(() -> watch(host, chores.get())));
     hosts.forEach(host -> threads.execute(() -> trace(host)));
     try {
       url.machine().await(allSeen, hosts.isEmpty() ? Duration.ZERO : FIRST_LOOK);
-      url.succession().endFirstLooks();
+      url.primaryChoice().endFirstLooks();
       threads.execute(() -> redial(purpose));
       url.machine().await(hasDialled, REDIAL_PERIOD);
     } catch (InterruptedException e) {
@@ -150,7 +150,7 @@ public final class HostWatch implements AutoCloseable {
     boolean isFirst = true;
     boolean isLost = false;
     Standby standby = new Standby(url.machine(), threads);
-    url.succession().watchWith(standby);
+    url.primaryChoice().watchWith(standby);
     try {
       while (true) {
         boolean isLetIn = false;
@@ -175,11 +175,11 @@ public final class HostWatch implements AutoCloseable {
             }
             long timeline = look.timeline;
             if (timeline != 0) {
-              url.succession().onPrimary(host, primary(look, server, system));
+              url.primaryChoice().onPrimary(host, primary(look, server, system));
             } else {
-              url.succession().onLook(host, PrimaryChoice.Role.STANDBY);
+              url.primaryChoice().onLook(host, PrimaryChoice.Role.STANDBY);
               if (isNew) {
-                url.succession().onStandbyDialled(host);
+                url.primaryChoice().onStandbyDialled(host);
               }
             }
             isNew = false;
@@ -192,10 +192,11 @@ public final class HostWatch implements AutoCloseable {
             }
             standby.rest(timeline == 0 ? STANDBY_PERIOD : PERIOD);
             isWorthKeeping =
-                server.equals(newest.get(host)) && (timeline == 0 || url.succession().allows(host));
+                server.equals(newest.get(host))
+                    && (timeline == 0 || url.primaryChoice().allows(host));
             if (!isWorthKeeping && timeline == 0) {
               // Or else a primary at its address would pass for this standby, promoted.
-              url.succession().onLook(host, null);
+              url.primaryChoice().onLook(host, null);
             }
           }
           standby.endLook(false);
@@ -205,9 +206,9 @@ public final class HostWatch implements AutoCloseable {
             LOG.warn("Cannot watch {} for a failover: {}", host, Link.describe(e));
           }
           if (isLetIn ? DENIED.equals(e.getSQLState()) : isRefusal(e)) {
-            url.succession().onRefused(host, Link.describe(e));
+            url.primaryChoice().onRefused(host, Link.describe(e));
           } else {
-            url.succession().onLook(host, null);
+            url.primaryChoice().onLook(host, null);
             if (wasStandby) {
               // A lost connection does not show that it is down, so replies wait for a new one.
               continue;

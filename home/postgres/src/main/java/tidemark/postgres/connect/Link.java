@@ -150,9 +150,9 @@ public final class Link implements AutoCloseable {
     SQLException failure = new SQLException("no host is the primary of the latest timeline");
     for (Host host : url.hosts()) {
       try {
-        if (url.succession().allows(host)) {
+        if (url.primaryChoice().allows(host)) {
           Link link = connect(url, host, name, settings, properties);
-          url.succession().enter(link, host, link::close);
+          url.primaryChoice().enter(link, host, link::close);
           link.identify(host);
           return link;
         }
@@ -161,7 +161,7 @@ public final class Link implements AutoCloseable {
         failure = failure.getSQLState() == null || isUnreachable(failure) ? e : failure;
       }
     }
-    String objection = url.succession().objection();
+    String objection = url.primaryChoice().objection();
     if (objection != null && (failure.getSQLState() == null || isUnreachable(failure))) {
       throw new SQLException(objection, "08001", failure);
     }
@@ -187,12 +187,12 @@ public final class Link implements AutoCloseable {
         primary = found.getKey();
         PrimaryChoice.Reign reign =
             new PrimaryChoice.Reign(HostWatch.system(this), found.getValue());
-        url.succession().onDialled(host, primary, reign, url.machine().nowNanos());
+        url.primaryChoice().onDialled(host, primary, reign, url.machine().nowNanos());
       } else {
-        url.succession().onStandbyDialled(host);
+        url.primaryChoice().onStandbyDialled(host);
       }
       if (!primary.isEmpty()
-          && !url.succession().identify(this, primary, url.machine().nowNanos())) {
+          && !url.primaryChoice().identify(this, primary, url.machine().nowNanos())) {
         throw displaced();
       }
     } catch (SQLException e) {
@@ -348,7 +348,7 @@ public final class Link implements AutoCloseable {
   /** Does not wait for the thread that is using it, whose call then fails. */
   @Override
   public void close() {
-    url.succession().leave(this);
+    url.primaryChoice().leave(this);
     siblings.forEach(Link::close);
     if (isWaiting) {
       isWaiting = false;

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param hosts tried in turn until one is a primary
  * @param password null to look in the password file
  * @param parameters those after the question mark that the other fields do not hold
- * @param succession shared by all who connect through this URL
+ * @param primaryChoice shared by all who connect through this URL
  * @param machine where they run
  */
 public record PostgresUrl(
@@ -31,7 +31,7 @@ public record PostgresUrl(
     String user,
     @Nullable String password,
     Map<String, String> parameters,
-    PrimaryChoice succession,
+    PrimaryChoice primaryChoice,
     Machine machine) {
   /** An IPv6 address keeps its brackets. */
   public record Host(String name, int port) {
@@ -106,12 +106,12 @@ public record PostgresUrl(
 
   /** Another database on the same server. */
   public PostgresUrl ofDatabase(String name) {
-    return new PostgresUrl(hosts, name, user, password, parameters, succession, machine);
+    return new PostgresUrl(hosts, name, user, password, parameters, primaryChoice, machine);
   }
 
   /** The same database, at only these hosts. */
   public PostgresUrl at(List<Host> others) {
-    return new PostgresUrl(others, database, user, password, parameters, succession, machine);
+    return new PostgresUrl(others, database, user, password, parameters, primaryChoice, machine);
   }
 
   Optional<Host> listed(@Nullable String name) {

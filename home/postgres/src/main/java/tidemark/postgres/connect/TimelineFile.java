@@ -45,7 +45,7 @@ public final class TimelineFile {
         throw new IOException(
             file + " is damaged. Make sure that no former primary is running, and delete it");
       }
-      url.succession().learn(pasts);
+      url.primaryChoice().learn(pasts);
     }
   }
 
@@ -53,7 +53,7 @@ public final class TimelineFile {
   public void learn(String text) {
     Map<Host, Past> pasts = parse(text);
     if (url.hosts().size() > 1 && pasts != null) {
-      url.succession().learn(pasts);
+      url.primaryChoice().learn(pasts);
     }
   }
 
@@ -83,12 +83,12 @@ public final class TimelineFile {
 
   /** Writes it now and at each change. The folder must be this process's by then. */
   public void keep() {
-    url.succession().onChange(this::write);
+    url.primaryChoice().onChange(this::write);
     write();
   }
 
   public String text() {
-    return url.succession().pasts().entrySet().stream()
+    return url.primaryChoice().pasts().entrySet().stream()
         .map(each -> line(each.getKey(), each.getValue()))
         .sorted()
         .collect(Collectors.joining());

@@ -33,7 +33,7 @@ class PrimaryChoiceTest {
     PostgresUrl url = PostgresUrl.parse("postgresql://app@a.invalid,b.invalid/shop", _ -> null);
     file = new TimelineFile(folder, url);
     file.keep();
-    choice = url.succession();
+    choice = url.primaryChoice();
   }
 
   private void see(Host host, String server, long system, long timeline) {
