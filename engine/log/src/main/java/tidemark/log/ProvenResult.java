@@ -13,8 +13,8 @@ import tidemark.sql.ResultRows;
 import tidemark.sql.RowSource;
 import tidemark.sql.Scanned;
 import tidemark.sql.patch.Ranking;
-import tidemark.sql.plan.Plans;
 import tidemark.sql.plan.Query;
+import tidemark.sql.planner.Plans;
 
 /**
  * A query's result with its proof: the ranges that it read, and the interval on which it is known

@@ -1,7 +1,7 @@
 package tidemark.log;
 
 import java.util.function.Predicate;
-import tidemark.sql.plan.Footprint;
+import tidemark.sql.footprint.Footprint;
 
 /**
  * Says that PostgreSQL went through states of which the mirror's other records show nothing: a

@@ -21,7 +21,7 @@ import tidemark.core.SqlException;
 import tidemark.log.RowEdits.Difference;
 import tidemark.sql.RowRewrite;
 import tidemark.sql.catalog.Table;
-import tidemark.sql.plan.MemoryTables;
+import tidemark.sql.planner.MemoryTables;
 
 class RowEditsTest {
   private static final Object[] VALUES = {

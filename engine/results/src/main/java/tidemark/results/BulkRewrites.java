@@ -10,7 +10,7 @@ import tidemark.sql.Call;
 import tidemark.sql.RowRewrite;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.plan.Mutation;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 
 /** Finds how to repeat a bulk change on a copy of its table. */
 public final class BulkRewrites {

@@ -16,7 +16,7 @@ import tidemark.log.RowEdits;
 import tidemark.log.SchemaChange;
 import tidemark.log.Touch;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 
 /** Takes in the log on one thread, and publishes a {@link Frontier} to all after each frame. */
 public final class LogView {

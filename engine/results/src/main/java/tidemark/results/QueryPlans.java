@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Plans;
 import tidemark.sql.plan.Query;
+import tidemark.sql.planner.Plans;
 
 /** One catalog's plans, with the queries in use at hand. Any thread may ask. */
 final class QueryPlans {

@@ -18,8 +18,8 @@ import tidemark.log.SchemaChange;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
 import tidemark.sql.Scanned;
-import tidemark.sql.plan.MemoryTables;
 import tidemark.sql.plan.Query;
+import tidemark.sql.planner.MemoryTables;
 
 /** A proof counts only if it fits the plan and the catalog under which it is checked. */
 class ProofsOfOtherPlansTest {

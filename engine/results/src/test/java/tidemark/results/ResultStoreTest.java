@@ -13,8 +13,8 @@ import org.junit.jupiter.api.Test;
 import tidemark.log.ProvenResult;
 import tidemark.sql.ResultRows;
 import tidemark.sql.Shape;
-import tidemark.sql.plan.MemoryTables;
 import tidemark.sql.plan.Query;
+import tidemark.sql.planner.MemoryTables;
 
 class ResultStoreTest {
   private static final String SQL = "SELECT $1::bigint";

@@ -3,7 +3,7 @@ package tidemark.sql;
 import java.util.Iterator;
 import java.util.NavigableMap;
 import tidemark.core.KeyRange;
-import tidemark.sql.plan.MemoryTables;
+import tidemark.sql.planner.MemoryTables;
 
 /** Counts the ranges that are opened and the rows that are read. */
 final class Counting implements RowSource {

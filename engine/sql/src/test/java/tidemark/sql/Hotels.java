@@ -7,9 +7,9 @@ import java.util.stream.Collectors;
 import tidemark.core.SqlException;
 import tidemark.core.TextFormat;
 import tidemark.core.TimeZones;
-import tidemark.sql.plan.MemoryTables;
 import tidemark.sql.plan.Parsed;
-import tidemark.sql.plan.Statements;
+import tidemark.sql.planner.MemoryTables;
+import tidemark.sql.planner.Statements;
 import tidemark.sql.syntax.Statement;
 
 /** A small booking schema, and ways to run statements on it as a simple query would. */

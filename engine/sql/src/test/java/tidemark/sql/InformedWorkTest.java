@@ -9,8 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidemark.sql.plan.Informed;
 import tidemark.sql.plan.Query;
+import tidemark.sql.planner.Informed;
 
 /** With statistics, ordinary queries read about as many rows as they must. */
 class InformedWorkTest {

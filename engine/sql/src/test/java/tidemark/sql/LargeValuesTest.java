@@ -13,8 +13,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.KeyRange;
 import tidemark.core.SqlException;
 import tidemark.sql.plan.Plan;
-import tidemark.sql.plan.Plans;
 import tidemark.sql.plan.Query;
+import tidemark.sql.planner.Plans;
 
 /** A few rows may hold much and cost much. Their source hears of it in time to stop them. */
 class LargeValuesTest {

@@ -6,9 +6,9 @@ import tidemark.core.KeyRange;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.exec.Workspace;
-import tidemark.sql.plan.MemoryTables;
 import tidemark.sql.plan.Mutation;
 import tidemark.sql.plan.Query;
+import tidemark.sql.planner.MemoryTables;
 
 /** A query's result with what it read, against which writes are judged as a cache judges them. */
 record Observed(Call call, ResultRows rows, List<Scanned> scanned, ScanFilters filters) {

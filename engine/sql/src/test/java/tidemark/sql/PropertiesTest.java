@@ -21,9 +21,9 @@ import tidemark.sql.catalog.Table;
 import tidemark.sql.catalog.TableStatistics;
 import tidemark.sql.patch.Ranker;
 import tidemark.sql.patch.Ranking;
-import tidemark.sql.plan.Informed;
 import tidemark.sql.plan.Mutation;
 import tidemark.sql.plan.Query;
+import tidemark.sql.planner.Informed;
 
 /** What must hold for every statement. {@code -Dsql.seeds=N} runs more seeds. */
 class PropertiesTest {

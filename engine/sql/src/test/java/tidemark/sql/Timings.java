@@ -13,9 +13,9 @@ import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import tidemark.core.KeyRange;
-import tidemark.sql.plan.MemoryTables;
 import tidemark.sql.plan.Query;
-import tidemark.sql.plan.Statements;
+import tidemark.sql.planner.MemoryTables;
+import tidemark.sql.planner.Statements;
 
 /**
  * Prints the time and allocation of the SQL layer's hot paths, on one thread. It is a program, not

@@ -24,7 +24,7 @@ import tidemark.sql.RowRewrite;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.plan.Mutation;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 import tidemark.store.rows.StorageKeys;
 
 /** Rebuilds the tables from frames alone, as a cache would, and holds the log to its contract. */

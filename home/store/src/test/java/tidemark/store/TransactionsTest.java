@@ -33,8 +33,8 @@ import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
-import tidemark.sql.plan.Plans;
 import tidemark.sql.plan.Signature;
+import tidemark.sql.planner.Plans;
 import tidemark.store.rows.StoreLimits;
 import tidemark.testkit.KnownBug;
 

@@ -26,7 +26,7 @@ import tidemark.frontend.postgres.SqlPort;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 
 /**
  * Sends real reads through real sockets, loops and rows, so that the compiler meets what clients

@@ -24,11 +24,11 @@ import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
-import tidemark.sql.plan.MemoryTables;
 import tidemark.sql.plan.Mutation;
 import tidemark.sql.plan.Plan;
 import tidemark.sql.plan.Query;
 import tidemark.sql.plan.Signature;
+import tidemark.sql.planner.MemoryTables;
 
 /** A database in the test's own thread, which records what it is asked and can be made to wait. */
 public final class FakeBackend implements Backend {

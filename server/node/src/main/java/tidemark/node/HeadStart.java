@@ -6,7 +6,7 @@ import io.netty.handler.codec.quic.Quic;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.slf4j.LoggerFactory;
-import tidemark.sql.plan.Statements;
+import tidemark.sql.planner.Statements;
 
 /**
  * Loads a node's libraries side by side while its command line is being read. One after another,

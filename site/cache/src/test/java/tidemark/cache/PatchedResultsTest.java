@@ -19,7 +19,7 @@ import tidemark.core.SqlException;
 import tidemark.feed.FeedFault;
 import tidemark.origin.ReadResult;
 import tidemark.results.Source;
-import tidemark.sql.plan.MemoryTables;
+import tidemark.sql.planner.MemoryTables;
 
 /**
  * A cache that patches its results, against whole runs over a plain copy of the tables. {@code

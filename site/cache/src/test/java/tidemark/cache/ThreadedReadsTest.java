@@ -22,7 +22,7 @@ import tidemark.origin.Backend;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.origin.WriteOutcome;
-import tidemark.sql.plan.MemoryTables;
+import tidemark.sql.planner.MemoryTables;
 
 /**
  * Real threads read from one cache while the simulated node applies the log under them. Each

@@ -28,7 +28,7 @@ import tidemark.rows.SliceReplay;
 import tidemark.sql.Errors;
 import tidemark.sql.RowRewrite;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 
 /**
  * Keeps an open store's rows current from the log. Between two runs of jobs, which is when it may

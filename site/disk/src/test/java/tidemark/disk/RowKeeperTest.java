@@ -23,7 +23,7 @@ import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.origin.Epochs;
 import tidemark.sql.Call;
-import tidemark.sql.plan.MemoryTables;
+import tidemark.sql.planner.MemoryTables;
 
 class RowKeeperTest {
   private static final UUID HISTORY = new UUID(1, 1);

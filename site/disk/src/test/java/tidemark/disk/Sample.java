@@ -15,7 +15,7 @@ import tidemark.sql.Call;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Definition;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 
 /** A table {@code t} of ids and values. */
 final class Sample {

@@ -19,8 +19,8 @@ import tidemark.log.RecentChanges;
 import tidemark.origin.Slice;
 import tidemark.sql.Call;
 import tidemark.sql.Scanned;
-import tidemark.sql.plan.MemoryTables;
 import tidemark.sql.plan.Query;
+import tidemark.sql.planner.MemoryTables;
 
 /** What one read makes a node keep or send has a bound in bytes, not only in number. */
 class LongKeysAndRowsTest {

@@ -20,8 +20,8 @@ import tidemark.origin.Slice;
 import tidemark.sql.Call;
 import tidemark.sql.RowSource;
 import tidemark.sql.Scanned;
-import tidemark.sql.plan.MemoryTables;
 import tidemark.sql.plan.Query;
+import tidemark.sql.planner.MemoryTables;
 
 /** Joins over indexes large enough to be prefetched, against tables that never are. */
 class PrefetchedJoinTest {

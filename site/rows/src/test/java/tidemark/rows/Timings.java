@@ -29,8 +29,8 @@ import tidemark.results.ResultStore;
 import tidemark.sql.Call;
 import tidemark.sql.Scanned;
 import tidemark.sql.patch.Ranking;
-import tidemark.sql.plan.MemoryTables;
 import tidemark.sql.plan.Query;
+import tidemark.sql.planner.MemoryTables;
 
 /**
  * Prints the thread CPU time of queries and of log following over held rows that far exceed the

@@ -21,7 +21,7 @@ public enum Latitude {
    *
    * @param picksRows whether it keeps only some of its rows, by their order
    */
-  Latitude around(boolean hasOneOrder, boolean picksRows) {
+  public Latitude around(boolean hasOneOrder, boolean picksRows) {
     if (this == ROWS || (picksRows && !hasOneOrder)) {
       return ROWS;
     }
@@ -29,7 +29,8 @@ public enum Latitude {
   }
 
   /** Whether sorting by some values leaves no ties among the rows of a join. */
-  static boolean tellsRowsApart(List<Expr> sorted, List<Relation> relations, List<Expr> where) {
+  public static boolean tellsRowsApart(
+      List<Expr> sorted, List<Relation> relations, List<Expr> where) {
     Set<Expr> settled = new HashSet<>(sorted);
     for (Expr condition : where) {
       if (condition instanceof Condition.Compare(Comparison comparison, Expr left, Expr right)

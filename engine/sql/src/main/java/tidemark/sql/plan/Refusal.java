@@ -6,10 +6,10 @@ import tidemark.core.SqlState;
 /**
  * Says in plain words why a site leaves a query to PostgreSQL. Clients never see it as an error.
  */
-final class Refusal {
+public final class Refusal {
   private Refusal() {}
 
-  static SqlException because(String reason) {
+  public static SqlException because(String reason) {
     return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, reason);
   }
 }

@@ -23,7 +23,7 @@ import tidemark.sql.exec.ServerText;
  * here or while the plan runs, the query is for PostgreSQL to answer.
  */
 public final class Served {
-  static final Pattern ISO_DATE_FIRST = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*");
+  public static final Pattern ISO_DATE_FIRST = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*");
 
   private final Shape shape;
   private final Query plan;
@@ -52,7 +52,7 @@ public final class Served {
         DifferingZones.NONE);
   }
 
-  Served(
+  public Served(
       Shape shape,
       Query plan,
       Latitude latitude,

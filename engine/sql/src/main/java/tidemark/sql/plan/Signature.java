@@ -8,7 +8,7 @@ import tidemark.sql.catalog.Catalog;
 
 /**
  * A digest of all that a session takes from a plan: the types as which it reads the client's
- * values, and the columns as which it shows the rows. A {@code Shape} carries it, and {@link Plans}
+ * values, and the columns as which it shows the rows. A {@code Shape} carries it, and {@code Plans}
  * refuses the shape under any catalog that gives it another. So a session may bind a statement on
  * whatever catalog it has, and the statement still means what it means where it runs.
  */

@@ -17,7 +17,7 @@ import tidemark.sql.Names;
 public record Viewer(String role, Map<String, String> settings) {
   private static final Pattern PATH_ITEM = Pattern.compile("\"((?:[^\"]|\"\")*+)\"|([^\\s,]+)");
 
-  String setting(String name, String builtIn) {
+  public String setting(String name, String builtIn) {
     return settings.getOrDefault(name, builtIn);
   }
 

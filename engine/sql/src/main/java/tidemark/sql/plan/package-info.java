@@ -1,6 +1,5 @@
 /**
- * Binds a syntax tree to a catalog, chooses indexes and the order of joins, and builds the
- * operators. A finished plan is immutable and shared by all threads. It reads rows only through a
- * RowSource.
+ * What a finished plan offers. It is immutable and shared by all threads, and reads rows only
+ * through a RowSource. {@code planner} makes one.
  */
 package tidemark.sql.plan;

@@ -18,10 +18,10 @@ import tidemark.sql.Call;
 import tidemark.sql.Scanned;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Table;
-import tidemark.sql.plan.MemoryTables;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Query;
-import tidemark.sql.plan.Statements;
+import tidemark.sql.planner.MemoryTables;
+import tidemark.sql.planner.Statements;
 import tidemark.sql.syntax.Statement;
 
 class ReachTest {

@@ -13,7 +13,7 @@ import tidemark.postgres.catalog.ServerCatalog.Role;
 import tidemark.postgres.catalog.TableTraces;
 import tidemark.postgres.catalog.Translation;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Footprint;
+import tidemark.sql.footprint.Footprint;
 
 /**
  * Works out which of the answers that sites keep from PostgreSQL a seal has to end. A table that is

@@ -17,7 +17,7 @@ import tidemark.sql.catalog.CatalogChange;
 import tidemark.sql.catalog.CatalogPatch;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.plan.Plan;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 
 /** What a change of PostgreSQL's catalog costs the sites. */
 class CatalogChangeTest extends MirrorTest {

@@ -14,7 +14,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32;
-import tidemark.sql.plan.SteadyFunctions;
+import tidemark.sql.footprint.SteadyFunctions;
 
 /**
  * Tells whether PostgreSQL's own objects still mean what sites take them to. The catalog does not

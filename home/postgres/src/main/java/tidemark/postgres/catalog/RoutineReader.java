@@ -12,7 +12,7 @@ import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.postgres.connect.Batch;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Routine;
-import tidemark.sql.plan.SteadyFunctions;
+import tidemark.sql.footprint.SteadyFunctions;
 
 /**
  * Reads what sites need to tell what the users' functions, operators and casts depend on.

@@ -12,7 +12,7 @@ import tidemark.core.SqlException;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.origin.WriteOutcome.StepResult;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.StoreErrors;

@@ -1,6 +1,6 @@
 package tidemark.store.commit;
 
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 
 /** A transaction that the leader holds between its parts. */
 abstract sealed class OpenTransaction permits SmallTransaction, Job {

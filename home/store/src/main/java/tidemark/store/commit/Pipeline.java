@@ -17,7 +17,7 @@ import tidemark.log.SchemaChange;
 import tidemark.origin.Epochs;
 import tidemark.origin.WriteOutcome;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Environment;
 import tidemark.store.rows.Layer;

@@ -6,7 +6,7 @@ import java.util.TreeMap;
 import tidemark.core.SqlException;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 
 /** The last catalogs, to tell whether the tables of a read at a cache have been redefined since. */
 final class RecentCatalogs {

@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 import tidemark.core.Scheduler;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 import tidemark.store.rows.StoreLimits;
 import tidemark.store.txn.PartRun;
 import tidemark.store.txn.Reading;

@@ -10,7 +10,7 @@ import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.origin.LogMark;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 import tidemark.store.rows.Progress;
 import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.Storage;

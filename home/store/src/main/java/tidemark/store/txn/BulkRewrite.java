@@ -19,7 +19,7 @@ import tidemark.sql.WholeRowCursor;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.exec.Workspace;
 import tidemark.sql.plan.Mutation;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.LayeredRows;
 import tidemark.store.rows.StorageKeys;

@@ -12,7 +12,7 @@ import tidemark.log.SchemaChange;
 import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Table;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.Packer;
 import tidemark.store.rows.SortedChunks;

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.log.LogRecord;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 import tidemark.store.rows.Packer;
 import tidemark.store.rows.SortedChunks;
 

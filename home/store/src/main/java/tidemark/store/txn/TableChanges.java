@@ -20,7 +20,7 @@ import tidemark.sql.Call;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.plan.Mutation;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 import tidemark.store.rows.CoveringRanges;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.StorageKeys;

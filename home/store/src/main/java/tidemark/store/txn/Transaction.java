@@ -13,7 +13,7 @@ import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.plan.Definition;
 import tidemark.sql.plan.Plan;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 import tidemark.store.rows.StoreLimits;
 
 /** What a transaction has written so far, and the schema as it sees it. */

@@ -23,7 +23,7 @@ import tidemark.core.SqlException;
 import tidemark.origin.Database;
 import tidemark.sql.RowCursor;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.planner.Plans;
 import tidemark.store.rocks.RocksStorage;
 import tidemark.store.rows.Storage.Space;
 import tidemark.store.state.Layouts;

@@ -20,8 +20,8 @@ import tidemark.sql.RowCursor;
 import tidemark.sql.RowSource;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Table;
-import tidemark.sql.plan.MemoryTables;
 import tidemark.sql.plan.Query;
+import tidemark.sql.planner.MemoryTables;
 import tidemark.sql.syntax.Lexer;
 
 /**

@@ -22,7 +22,7 @@ import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.CatalogPatch;
 import tidemark.sql.catalog.Table;
-import tidemark.sql.plan.MemoryTables;
+import tidemark.sql.planner.MemoryTables;
 
 /** Two held tables, and a log that changes them in each way that a real one can. */
 final class MadeUpRows {

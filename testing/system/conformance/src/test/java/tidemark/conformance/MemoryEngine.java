@@ -17,11 +17,11 @@ import tidemark.sql.RowCursor;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.exec.Workspace;
-import tidemark.sql.plan.MemoryTables;
 import tidemark.sql.plan.Mutation;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Plan;
-import tidemark.sql.plan.Statements;
+import tidemark.sql.planner.MemoryTables;
+import tidemark.sql.planner.Statements;
 import tidemark.sql.syntax.Statement;
 
 /** The planner and executor alone, over tables in memory. */

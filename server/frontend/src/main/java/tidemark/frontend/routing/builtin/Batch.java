@@ -10,7 +10,7 @@ import tidemark.frontend.clients.Turn;
 import tidemark.frontend.routing.text.SentCommand;
 import tidemark.origin.Write.Ending;
 import tidemark.origin.WriteOutcome;
-import tidemark.sql.plan.SystemQuery;
+import tidemark.sql.planner.SystemQuery;
 import tidemark.sql.syntax.Statement;
 
 /**

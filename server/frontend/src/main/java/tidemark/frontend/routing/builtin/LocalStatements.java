@@ -18,7 +18,7 @@ import tidemark.sql.ResultColumn;
 import tidemark.sql.ResultRows;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Query;
-import tidemark.sql.plan.SystemQuery;
+import tidemark.sql.planner.SystemQuery;
 import tidemark.sql.syntax.Statement;
 
 /** Runs the statements that touch no table and end no transaction. They change only the scope. */

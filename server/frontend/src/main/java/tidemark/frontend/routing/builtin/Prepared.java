@@ -12,7 +12,7 @@ import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plan;
 import tidemark.sql.plan.Query;
-import tidemark.sql.plan.SystemQuery;
+import tidemark.sql.planner.SystemQuery;
 import tidemark.sql.syntax.Statement;
 
 /**

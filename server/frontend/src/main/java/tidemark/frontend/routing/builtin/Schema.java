@@ -12,9 +12,9 @@ import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Plan;
-import tidemark.sql.plan.Plans;
 import tidemark.sql.plan.Query;
 import tidemark.sql.plan.Signature;
+import tidemark.sql.planner.Plans;
 import tidemark.sql.syntax.Statement;
 
 /** The plans of one catalog. */

@@ -17,7 +17,7 @@ import tidemark.sql.Errors;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.plan.Signature;
-import tidemark.sql.plan.SystemQuery;
+import tidemark.sql.planner.SystemQuery;
 import tidemark.sql.syntax.Statement;
 
 /**

@@ -26,7 +26,7 @@ import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.origin.LogSight;
-import tidemark.sql.plan.Footprint;
+import tidemark.sql.footprint.Footprint;
 
 /**
  * Answers the queries of a {@link LocalRun} from {@link KeptAnswers}, and leaves it the other

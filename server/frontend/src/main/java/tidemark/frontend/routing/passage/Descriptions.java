@@ -18,7 +18,7 @@ import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.sql.plan.Footprint;
+import tidemark.sql.footprint.Footprint;
 
 /**
  * Spares a session the trip in which it has a statement described before it sends the values. Many

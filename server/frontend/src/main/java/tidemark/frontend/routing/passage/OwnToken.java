@@ -9,7 +9,7 @@ import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Text;
 import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.sql.plan.Footprint;
+import tidemark.sql.footprint.Footprint;
 
 /**
  * The token of the first rows of a transaction that has one snapshot. It covers all that the

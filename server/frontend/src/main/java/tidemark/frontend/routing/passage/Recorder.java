@@ -23,7 +23,7 @@ import tidemark.frontend.routing.text.Text;
 import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.sql.plan.Footprint;
+import tidemark.sql.footprint.Footprint;
 import tidemark.sql.syntax.Statement;
 
 /**

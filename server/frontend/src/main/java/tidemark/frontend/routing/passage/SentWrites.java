@@ -25,7 +25,7 @@ import tidemark.sql.imprint.Imprint;
 import tidemark.sql.imprint.Imprints;
 import tidemark.sql.imprint.Targets;
 import tidemark.sql.plan.Parsed;
-import tidemark.sql.plan.Statements;
+import tidemark.sql.planner.Statements;
 import tidemark.sql.syntax.Statement;
 
 /**

@@ -11,7 +11,7 @@ import tidemark.frontend.routing.text.Traits;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Footprint;
+import tidemark.sql.footprint.Footprint;
 import tidemark.sql.syntax.Mentions;
 
 /** Remembers, for one loop, of which queries PostgreSQL's answers may be kept. */

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.sql.plan.Footprint;
+import tidemark.sql.footprint.Footprint;
 
 /**
  * PostgreSQL's own replies to queries that the site cannot run, within a budget. A {@code Recorder}

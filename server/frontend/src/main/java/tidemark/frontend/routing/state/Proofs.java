@@ -12,10 +12,10 @@ import tidemark.frontend.wire.RowFormat;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.CatalogChange;
-import tidemark.sql.plan.Footprint;
-import tidemark.sql.plan.Plans;
+import tidemark.sql.footprint.Footprint;
 import tidemark.sql.plan.Served;
 import tidemark.sql.plan.Viewer;
+import tidemark.sql.planner.Plans;
 
 /**
  * Which queries the site may answer for whom, under one catalog. All of a node's loops share it, so

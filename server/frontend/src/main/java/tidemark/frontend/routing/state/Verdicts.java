@@ -16,10 +16,10 @@ import tidemark.frontend.routing.state.Proofs.Question;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
-import tidemark.sql.plan.Plans;
 import tidemark.sql.plan.Query;
 import tidemark.sql.plan.Served;
 import tidemark.sql.plan.Viewer;
+import tidemark.sql.planner.Plans;
 
 /** One loop's copies of the verdicts that {@link Proofs} gives. */
 public final class Verdicts {

@@ -6,8 +6,8 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
 import tidemark.frontend.queries.QueriesView;
 import tidemark.sql.plan.Parsed;
-import tidemark.sql.plan.Statements;
-import tidemark.sql.plan.SystemQuery;
+import tidemark.sql.planner.Statements;
+import tidemark.sql.planner.SystemQuery;
 import tidemark.sql.syntax.Statement;
 import tidemark.sql.syntax.Statement.Kind;
 

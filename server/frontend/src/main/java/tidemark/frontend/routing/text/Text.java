@@ -16,7 +16,7 @@ import tidemark.frontend.wire.Formats;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Shape;
 import tidemark.sql.plan.Parsed;
-import tidemark.sql.plan.Statements;
+import tidemark.sql.planner.Statements;
 import tidemark.sql.syntax.Redaction;
 
 /** The SQL of a Query or a Parse, and what has been made of it. A loop's sessions share it. */

@@ -11,7 +11,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Limits;
-import tidemark.sql.plan.SteadyFunctions;
+import tidemark.sql.footprint.SteadyFunctions;
 import tidemark.sql.syntax.Lexer;
 
 /**

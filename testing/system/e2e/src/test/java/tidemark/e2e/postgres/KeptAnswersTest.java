@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.sql.plan.SteadyFunctions;
+import tidemark.sql.footprint.SteadyFunctions;
 
 /** The races and protocols of kept answers. {@link ProofTest} has which queries may have them. */
 class KeptAnswersTest {

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.sql.plan.SteadyFunctions;
+import tidemark.sql.footprint.SteadyFunctions;
 
 /** No answer is kept in which a name may stand for more than a site has followed. */
 class LooseNamesTest {
