@@ -16,7 +16,7 @@ Unread code pins its session for good. The exceptions are a short list.
 | Not pinned | Why that is safe |
 |---|---|
 | An `EXECUTE` whose computed parts are all quoted names and values | Home reads the rest as it would any statement. |
-| A routine whose whole source is `BEGIN EXECUTE argument; END`, and `query_to_xml`, `ts_stat` and `crosstab`, given literals or parameters | Home reads every argument as SQL. |
+| A routine whose whole source is `BEGIN EXECUTE argument; END`, with at most the `RETURN` of a word, and `query_to_xml`, `ts_stat` and `crosstab`, given literals or parameters | Home reads every argument as SQL. |
 | `set_config` of a computed name, for the transaction only | The value ends with the transaction. The connection goes to no other session, since the name stays known there. |
 | C functions that are stable or immutable, or belong to a listed extension | Their mark is believed. |
 | What `--stateless` names, with all that it runs | The operator's word |

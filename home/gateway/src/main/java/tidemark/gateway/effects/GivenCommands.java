@@ -17,7 +17,7 @@ final class GivenCommands {
   private static final Pattern RUNNER =
       Pattern.compile(
           "(?i)\\s*+begin\\s++(?:return\\s++query\\s++)?+execute\\s++(\\$\\d++|\\w++)"
-              + "(?:\\s++into\\s++(?:strict\\s++)?+\\w++)?+\\s*+;\\s*+(?:return\\s*+;\\s*+)?+end\\s*+;?+\\s*+");
+              + "(?:\\s++into\\s++(?:strict\\s++)?+\\w++)?+\\s*+;\\s*+(?:return(?:\\s++\\w++)?+\\s*+;\\s*+)?+end\\s*+;?+\\s*+");
 
   private GivenCommands() {}
 
