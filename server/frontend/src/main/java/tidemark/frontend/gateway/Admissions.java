@@ -57,6 +57,30 @@ final class Admissions {
   /** Further clients share tries. */
   private static final int MAX_LOOKS_AWAITED = 256;
 
+  /**
+   * What the last word on a login has been. These are its moves:
+   *
+   * <pre>
+   * any                    to  TRUSTED       PostgreSQL takes it, if only for its open sessions
+   * TRUSTED                to  OUT_OF_REACH  home cannot try it, until the next answer
+   * TRUSTED, OUT_OF_REACH  to  DOUBTED       the news names its role
+   * any                    to  FAILING       PostgreSQL fails a try; for want of room, only if in doubt
+   * FAILING                to  DOUBTED       home cannot try it
+   * </pre>
+   */
+  private enum Standing {
+    TRUSTED,
+    /** Home knows of no change. */
+    OUT_OF_REACH,
+    DOUBTED,
+    /** Its sessions end if this lasts. */
+    FAILING;
+
+    boolean isInDoubt() {
+      return this == DOUBTED || this == FAILING;
+    }
+  }
+
   private record Asked(long untilNanos, long triedNanos, String verifier) {
     Asked and(Asked other) {
       Asked newer = other.triedNanos >= triedNanos ? other : this;
@@ -207,7 +231,9 @@ final class Admissions {
 
   private void askForNews() {
     List<Known> asked =
-        logins.values().stream().filter(it -> it.profile != null && !it.isInDoubt).toList();
+        logins.values().stream()
+            .filter(it -> it.profile != null && !it.standing.isInDoubt())
+            .toList();
     if (asked.isEmpty() || newsAwaited > 1 || !gateway.tunnel.isReachable()) {
       return;
     }
@@ -250,13 +276,11 @@ final class Admissions {
     /** As of when its defaults are known, which news shows even where it cannot vouch. */
     private long seenNanos;
 
-    /** Whether home has last said that it cannot reach PostgreSQL, and knows of no change. */
-    private volatile boolean isOutOfReach;
+    private volatile Standing standing = Standing.TRUSTED;
 
     /** Whether a session has found it lapsed since the last try. */
     private volatile boolean isAwaited;
 
-    /** Since when PostgreSQL has failed its tries while it was in doubt; 0 if it has not. */
     private long failingSinceNanos;
 
     /** When the last try began that PostgreSQL took. */
@@ -272,7 +296,7 @@ final class Admissions {
     private Note.Watch watch = Note.Watch.BY_TRYING;
     private boolean neededPassword;
     private String verifier = "";
-    private boolean isInDoubt;
+
     private boolean isBeingChecked;
 
     /** Whether home was still starting, and could not say how it makes tokens. */
@@ -316,7 +340,7 @@ final class Admissions {
 
     /** If home cannot reach PostgreSQL, the pool's own error says so best. */
     boolean mayBorrow() {
-      return !hasLapsed(scheduler.nowNanos()) || isOutOfReach;
+      return !hasLapsed(scheduler.nowNanos()) || standing == Standing.OUT_OF_REACH;
     }
 
     private long ageNanos() {
@@ -328,7 +352,7 @@ final class Admissions {
       return known != null
           && known.isMirrored()
           && takesNewSessions
-          && !isInDoubt
+          && !standing.isInDoubt()
           && ageNanos() < GOOD_NANOS;
     }
 
@@ -348,7 +372,7 @@ final class Admissions {
 
     private boolean isDue() {
       long nowNanos = scheduler.nowNanos();
-      if (isAwaited || (isInDoubt && !sessions.isEmpty() && failingSinceNanos != 0)) {
+      if (isAwaited || (standing == Standing.FAILING && !sessions.isEmpty())) {
         return nowNanos - triedNanos > URGENT_NANOS;
       }
       long unconfirmedNanos = nowNanos - confirmedNanos;
@@ -356,7 +380,7 @@ final class Admissions {
         // Counted from the last try's start, so that slow ones do not let it lapse.
         return unconfirmedNanos > RECHECK_NANOS && nowNanos - triedNanos > 2 * URGENT_NANOS;
       }
-      if (isInDoubt || lacksOffset || unconfirmedNanos > LATE_NEWS_NANOS) {
+      if (standing.isInDoubt() || lacksOffset || unconfirmedNanos > LATE_NEWS_NANOS) {
         return nowNanos - triedNanos > RECHECK_NANOS;
       }
       return watch == Note.Watch.BY_NEWS && nowNanos - triedNanos > VOUCH_NANOS;
@@ -371,7 +395,7 @@ final class Admissions {
     }
 
     private void hear(RoleNews news, long since, long askedNanos) {
-      if (isInDoubt || !this.equals(logins.get(login))) {
+      if (standing.isInDoubt() || !this.equals(logins.get(login))) {
         return;
       }
       if (news.spares(login.user(), since)) {
@@ -381,8 +405,7 @@ final class Admissions {
           confirm(askedNanos - news.ageNanos());
         }
       } else if (news.mark() != since) {
-        isInDoubt = true;
-        isOutOfReach = false;
+        standing = Standing.DOUBTED;
         passwordsSeen.remove(roleOf(login));
         if (!sessions.isEmpty()) {
           check();
@@ -413,7 +436,7 @@ final class Admissions {
     private void onChecked(Note answer, long askedNanos) {
       isBeingChecked = false;
       isAwaited = false;
-      isOutOfReach = false;
+      standing = standing == Standing.OUT_OF_REACH ? Standing.TRUSTED : standing;
       triedNanos = scheduler.nowNanos();
       switch (answer) {
         case Note.Admitted admitted -> accept(admitted, askedNanos);
@@ -434,7 +457,7 @@ final class Admissions {
       watch = hasExpired ? Note.Watch.ROLE_ONLY : watch;
       mark = answer.mark();
       takesNewSessions = false;
-      endDoubt();
+      standing = Standing.TRUSTED;
       confirmedNanos = askedNanos;
       refuse(answer.refusal().reason(), isOver);
     }
@@ -443,20 +466,17 @@ final class Admissions {
       String state = refused.reason().state();
       boolean wasTried = !state.startsWith("57") && !state.equals(SqlState.OVERLOADED);
       // A full server says nothing of the login, either way.
-      isInDoubt |= wasTried && !state.equals("53300");
-      isOutOfReach = state.startsWith("57") && !isInDoubt;
-      if (!isInDoubt || !wasTried) {
-        failingSinceNanos = 0;
-      } else if (failingSinceNanos == 0) {
-        failingSinceNanos = triedNanos | 1;
+      if (wasTried && (standing.isInDoubt() || !state.equals("53300"))) {
+        failingSinceNanos = standing == Standing.FAILING ? failingSinceNanos : triedNanos;
+        standing = Standing.FAILING;
+      } else if (standing.isInDoubt()) {
+        standing = Standing.DOUBTED;
+      } else if (state.startsWith("57")) {
+        standing = Standing.OUT_OF_REACH;
       }
-      boolean isHopeless = failingSinceNanos != 0 && triedNanos - failingSinceNanos >= DOUBT_NANOS;
+      boolean isHopeless =
+          standing == Standing.FAILING && triedNanos - failingSinceNanos >= DOUBT_NANOS;
       refuse(refused.reason(), refused.endsLogin() || isHopeless);
-    }
-
-    private void endDoubt() {
-      isInDoubt = false;
-      failingSinceNanos = 0;
     }
 
     /** Whether its role has been dropped or renamed, and another has taken the name. */
@@ -546,7 +566,7 @@ final class Admissions {
       walOffset = Math.max(walOffset, answer.walOffset());
       lacksOffset = walOffset == 0;
       takesNewSessions = true;
-      endDoubt();
+      standing = Standing.TRUSTED;
       Profile before = profile;
       Map<String, String> preset = answer.profile().preset();
       Map<String, String> own = answer.profile().own().preset();
