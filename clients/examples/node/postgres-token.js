@@ -20,7 +20,6 @@ export async function withToken(pool, user, work) {
   const { release } = sql;
   const keep = () => {};
   Object.assign(sql, { release: keep, [Symbol.dispose]: keep, [Symbol.asyncDispose]: keep });
-  let isStrong = false;
   let isClosed = false;
   /**
    * Version 3 ends the process if a reserved connection is used or released after it has closed.
@@ -32,13 +31,7 @@ export async function withToken(pool, user, work) {
   try {
     await sql.unsafe('SHOW tidemark.token', [], /** @type {object} */ ({ onexecute }));
     const given = user.token ?? '';
-    const before = await sql`SELECT tidemark.use_token(${given}) AS token`.then(sighting, (error) => {
-      // The built-in database knows no positions.
-      isStrong = given.startsWith(UNKNOWN_SERVER) && error.code === '22023';
-      if (!isStrong) throw error;
-      return sql`SELECT tidemark.use_token('') AS token,
-        set_config('tidemark.max_staleness', '0', false)`.then(sighting);
-    });
+    const before = await sql`SELECT tidemark.use_token(${given}) AS token`.then(sighting);
     try {
       return await work(sql);
     } finally {
@@ -53,7 +46,6 @@ export async function withToken(pool, user, work) {
       } else if (after.token !== before.token && covers(after.token, user.token, given)) {
         user.token = after.token;
       }
-      if (after && isStrong) await sql`RESET tidemark.max_staleness`.catch(() => {});
     }
   } finally {
     if (!isClosed) release();

@@ -78,6 +78,10 @@ public class TidemarkTokens extends OncePerRequestFilter {
             : saved;
     try (UserToken token = UserToken.openAll(known)) {
       request.setAttribute(PREFIX, token);
+      // A request that may write what it reads must not read what has been replaced.
+      if (!request.getMethod().equals("GET")) {
+        token.refresh();
+      }
       Thread own = Thread.currentThread();
       Runnable save =
           () -> {

@@ -53,7 +53,7 @@ class RecipeTest(unittest.TestCase):
         serve_at(variable)
         client = Client(raise_request_exception=False)
         client.cookies = SimpleCookie(self.cookies)
-        return client.post(url, {"name": name})
+        return client.post(url, {"name": name}) if name else client.get(url)
 
     def receive(self, response: HttpResponse) -> str:
         for name, cookie in response.cookies.items():
@@ -105,7 +105,13 @@ class RecipeTest(unittest.TestCase):
             connection.ensure_connection()
             client = Client()
             client.cookies = SimpleCookie(self.cookies)
-            self.assertEqual(name, client.post("/read").content.decode())
+            self.assertEqual(name, client.get("/read").content.decode())
+
+    def test_a_post_sees_another_visitors_write(self) -> None:
+        for name in (f"other {n}" for n in range(3)):
+            self.send("FAR_PORT", "/read")
+            self.send("PGPORT", "/write/plain", name)
+            self.assertEqual(name, self.send("FAR_PORT", "/read", "posted").content.decode())
 
     def test_old_cookies_go(self) -> None:
         for name in (f"many {n}" for n in range(5)):

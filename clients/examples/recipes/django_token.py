@@ -17,6 +17,9 @@ LIFETIME_SECONDS = 10
 # A response's headers have a limit, and the other cookies soon expire.
 MAX_DELETED = 16
 
+# A position on a server that no cache knows, which asks for all that has been saved until now.
+FRESH = "0/0@0.000000"
+
 View = Callable[[HttpRequest], HttpResponse]
 
 
@@ -29,7 +32,8 @@ def token_middleware(get_response: View) -> View:
         }
         given = {name: int(value) for name, value in signed.items() if value.isdigit()}
         first = max(given.values(), default=0)
-        with Carrier(first) as carrier:
+        # A request that may write what it reads must not read what has been replaced.
+        with Carrier(first, fresh=request.method != "GET") as carrier:
             response = get_response(request)
         if carrier.token > first:
             response.set_signed_cookie(
@@ -54,8 +58,9 @@ def forget_carrier(**signal: object) -> None:
 class Carrier:
     """Keeps a token on the thread's connection, however often that is closed and opened."""
 
-    def __init__(self, token: int) -> None:
+    def __init__(self, token: int, fresh: bool = False) -> None:
         self.token = token
+        self.fresh = fresh
         self.database = connections[DEFAULT_DB_ALIAS]
 
     def __enter__(self) -> "Carrier":
@@ -85,6 +90,8 @@ class Carrier:
     def hand_over(self) -> None:
         with self.database.cursor() as cursor:
             cursor.execute("SELECT tidemark.use_token(%s)", [str(self.token)])
+            if self.fresh:
+                cursor.execute("SELECT set_config('tidemark.token', %s, false)", [FRESH])
 
     def note_token(self) -> None:
         driver = self.database.connection

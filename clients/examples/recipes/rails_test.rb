@@ -22,12 +22,12 @@ ENV['RAILS_ENV'] = Rails.env = 'production'
 Shop.initialize!
 require_relative 'tidemark_token'
 Shop.routes.draw do
-  post '/read', to: 'items#read'
-  post '/stream', to: 'items#stream'
-  post '/layout', to: 'items#layout'
-  post '/live', to: 'live#read'
-  post '/crowd', to: 'live#crowd'
-  post '/again', to: 'items#again'
+  match '/read', to: 'items#read', via: %i[get post]
+  get '/stream', to: 'items#stream'
+  get '/layout', to: 'items#layout'
+  get '/live', to: 'live#read'
+  get '/crowd', to: 'live#crowd'
+  get '/again', to: 'items#again'
   post '/write/:ending', to: 'items#write'
 end
 
@@ -126,7 +126,7 @@ class Visitor
   def ask(role, path, **params)
     header = cookies.map { |pair| pair.join('=') }.join('; ')
     ActiveRecord::Base.connected_to(role: role) do
-      Rack::MockRequest.new(Shop).post(path, params: params, 'HTTP_COOKIE' => header)
+      Rack::MockRequest.new(Shop).request(params.empty? ? 'GET' : 'POST', path, params: params, 'HTTP_COOKIE' => header)
     end
   end
 
@@ -177,6 +177,13 @@ end
   visitor.ask(:far, path)
   visitor.receive(visitor.ask(:writing, '/write/plain', name: "#{path} #{n}"))
   visitor.expect_far_away("#{path} #{n}", path)
+end
+
+3.times do |n|
+  Visitor.new.ask(:far, '/read')
+  Visitor.new.ask(:writing, '/write/plain', name: "other #{n}")
+  seen = Visitor.new.ask(:far, '/read', posted: 'yes').body
+  raise "a POST read #{seen} after other #{n}" unless seen == "other #{n}"
 end
 
 statuses = Array.new(POOL_SIZE) { Thread.new { Visitor.new.ask(:writing, '/crowd').status } }.map(&:value)

@@ -16,6 +16,9 @@ module TidemarkToken
   # A response's headers have a limit, and the other cookies soon expire.
   MAX_DELETED = 16
 
+  # A position on a server that no cache knows, which asks for all that has been saved until now.
+  FRESH = '0/0@0.000000'
+
   included { use Middleware }
 
   # Reads the cookies before a request, and replaces them after it.
@@ -32,7 +35,8 @@ module TidemarkToken
 
       given = Rack::Request.new(env).cookies.select { |name, _| name.start_with?(PREFIX) }
       first = given.values.map { |value| verifier.verified(value.to_s.scrub).to_i }.max.to_i
-      carrier = env[PREFIX] = Carrier.new(first)
+      # A request that may write what it reads must not read what has been replaced.
+      carrier = env[PREFIX] = Carrier.new(first, fresh: env['REQUEST_METHOD'] != 'GET')
       status, headers, body = carrier.carry { @app.call(env) }
       replace_cookies(given.keys, carrier.token, headers) if carrier.token > first
       # A streamed body is read after the action has returned.
@@ -77,9 +81,11 @@ module TidemarkToken
       Thread.current.thread_variable_set(:tidemark_token, carrier)
     end
 
-    #: (Integer) -> void
-    def initialize(token)
+    #: (Integer, ?fresh: bool) -> void
+    def initialize(token, fresh: false)
       @token = token
+      @fresh = fresh
+      @handed = {}.compare_by_identity
       @logins = {}.compare_by_identity
     end
 
@@ -120,6 +126,8 @@ module TidemarkToken
       return if @logins[driver] == driver.backend_pid
 
       driver.exec_params('SELECT tidemark.use_token($1)', [token.to_s])
+      driver.exec_params("SELECT set_config('tidemark.token', $1, false)", [FRESH]) if @fresh
+      @handed[driver] = driver.parameter_status('tidemark.token').to_i
       @logins[driver] = driver.backend_pid
     rescue PG::Error
       # The connection is lost, which the application's own statement will find and report.
@@ -128,7 +136,12 @@ module TidemarkToken
     # Asking with a statement could fail, and so turn a saved write into an error.
     #: (PG::Connection) -> void
     def note_token(driver)
-      @token = [token, driver.parameter_status('tidemark.token').to_i].max if @logins.key?(driver)
+      return unless @logins.key?(driver)
+
+      seen = driver.parameter_status('tidemark.token').to_i
+      @token = [token, seen].max
+      # What a connection has seen since it was asked to be fresh is fresh enough for the others.
+      @fresh = false if seen > @handed.fetch(driver)
     end
 
     private

@@ -61,6 +61,20 @@ export class TokenPool extends pg.Pool {
   }
 
   /**
+   * Raises the token past all that has been saved until now, which takes a round trip to home. Await
+   * it before a request that may write what it reads.
+   */
+  async refresh() {
+    try {
+      await this.query('SELECT pg_current_wal_insert_lsn()');
+    } catch (error) {
+      // The built-in database has no such function.
+      if (!(error instanceof pg.DatabaseError) || !['0A000', '42883'].includes(error.code ?? '')) throw error;
+      this.raiseToken(EVERYTHING);
+    }
+  }
+
+  /**
    * @param {(error: Error | undefined, client: any, done: any) => void} [callback]
    * @returns {any} as in `pg.Pool`, a promise unless it is given a callback
    */

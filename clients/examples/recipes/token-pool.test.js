@@ -12,6 +12,13 @@ for (let n = 0; n < 5; n++) {
   for (const { rows } of await Promise.all(reads)) assert.deepEqual(rows, [{ name: `pool ${n}` }]);
 }
 
+// Another visitor's write, of which no token tells.
+for (let n = 0; n < 3; n++) {
+  await near.query('UPDATE item SET name = $1 WHERE id = 1', [`other ${n}`]);
+  await far.refresh();
+  assert.deepEqual((await far.query(READ)).rows, [{ name: `other ${n}` }]);
+}
+
 // A direct writer's token, in both of its forms.
 for (const server of ["''", "'@' || extract(epoch FROM pg_postmaster_start_time())"]) {
   await near.query('UPDATE item SET name = $1 WHERE id = 1', [server]);

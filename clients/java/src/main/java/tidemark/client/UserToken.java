@@ -25,6 +25,9 @@ public final class UserToken implements AutoCloseable {
   private static final Pattern POSITION =
       Pattern.compile("\\p{XDigit}{1,8}/\\p{XDigit}{1,8}(@[0-9]{1,12}\\.[0-9]{6})?");
 
+  /** A position on a server that no cache knows, which asks for all that is saved by now. */
+  private static final String FRESH = "0/0@0.000000";
+
   private final AtomicLong timestamp;
   private final Set<Loan> loans = ConcurrentHashMap.newKeySet();
   private final @Nullable UserToken enclosing = CURRENT.get();
@@ -32,6 +35,7 @@ public final class UserToken implements AutoCloseable {
   /** Direct writers' tokens, which only a cache can compare, until a timestamp covers them. */
   private volatile List<String> positions;
 
+  private volatile boolean wantsFresh;
   private volatile Runnable onRise = () -> {};
 
   UserToken(Collection<String> saved) {
@@ -81,6 +85,14 @@ public final class UserToken implements AutoCloseable {
     return left.isEmpty() ? Long.toString(seen) : left.get(0);
   }
 
+  /**
+   * Has the connections that are borrowed from now on see all that anyone has saved until now. Call
+   * it before work that may write what it reads.
+   */
+  public void refresh() {
+    wantsFresh = true;
+  }
+
   /** Runs a task whenever a statement has raised it, on that statement's thread. */
   public void onRise(Runnable task) {
     onRise = task;
@@ -93,7 +105,7 @@ public final class UserToken implements AutoCloseable {
   }
 
   List<String> positions() {
-    return positions;
+    return wantsFresh ? List.of(FRESH) : positions;
   }
 
   void add(Loan loan) {
@@ -109,6 +121,7 @@ public final class UserToken implements AutoCloseable {
    */
   void raise(long seen) {
     boolean rises = timestamp.getAndAccumulate(seen, Math::max) < seen || !positions.isEmpty();
+    wantsFresh = false;
     positions = List.of();
     if (rises) {
       onRise.run();

@@ -56,6 +56,11 @@ public final class GivenToken {
     return given >>> 61 == POSITION >>> 61;
   }
 
+  /** Whether it is position 0 of some server, and so only asks for all that is saved by now. */
+  public static boolean isFresh(long given) {
+    return given == (POSITION | NAMES_SERVER);
+  }
+
   /** One that covers both. Tokens of two kinds cannot be compared, and count as an unknown one. */
   public static long higher(long one, long other) {
     boolean areAlike = isPosition(one) == isPosition(other) && !namesServer(Math.max(one, other));

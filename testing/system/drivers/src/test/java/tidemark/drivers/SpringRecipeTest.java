@@ -250,11 +250,18 @@ class SpringRecipeTest {
   }
 
   private HttpResponse<String> send(String path) throws Exception {
+    return send("GET", path);
+  }
+
+  private HttpResponse<String> send(String method, String path) throws Exception {
     URI uri = URI.create("http://127.0.0.1:" + tomcat.getConnector().getLocalPort() + path);
     String header =
         cookies.entrySet().stream().map(Object::toString).collect(Collectors.joining("; "));
     return HTTP.send(
-        HttpRequest.newBuilder(uri).header("Cookie", header).build(),
+        HttpRequest.newBuilder(uri)
+            .header("Cookie", header)
+            .method(method, HttpRequest.BodyPublishers.noBody())
+            .build(),
         HttpResponse.BodyHandlers.ofString());
   }
 
@@ -297,6 +304,15 @@ class SpringRecipeTest {
     assertEquals(status, receive(send("/later/" + task)).statusCode());
     assertEquals(1, cookies.size());
     assertEquals(Integer.toString(written), send("/later/read").body());
+  }
+
+  @Test
+  void aPostSeesAnotherVisitorsWrite() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      send("/read");
+      send("/write/plain");
+      assertEquals(Integer.toString(written), send("POST", "/read").body());
+    }
   }
 
   @Test

@@ -79,7 +79,7 @@ final class Parameters implements SessionFunctions {
   }
 
   void raiseToken(long ts) {
-    state.raiseToken(GivenToken.requireTimestamp(ts));
+    state.raiseToken(resolve(ts));
   }
 
   void raiseToken(ReadResult seen) {
@@ -121,7 +121,7 @@ final class Parameters implements SessionFunctions {
     String name = anyCaseName.toLowerCase(Locale.ROOT);
     Setting setting = Setting.named(name);
     if (Phrase.isOwn(name)) {
-      state.setOwn(name, value, local, initial, Parameters::parseToken);
+      state.setOwn(name, value, local, initial, this::parseToken);
     } else if (setting != null) {
       set(setting, value == null ? setting.in(initial.settings) : value, local);
     } else if (name.contains(".")) {
@@ -230,8 +230,16 @@ final class Parameters implements SessionFunctions {
     return show(name);
   }
 
-  private static long parseToken(String text) {
-    return GivenToken.requireTimestamp(GivenToken.parse(text));
+  private long parseToken(String text) {
+    return resolve(GivenToken.parse(text));
+  }
+
+  private long resolve(long given) {
+    if (GivenToken.isFresh(given)) {
+      state.demandProofFromNow();
+      return 0;
+    }
+    return GivenToken.requireTimestamp(given);
   }
 
   /** A name with no dot may well be one of PostgreSQL's own. */
