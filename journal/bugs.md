@@ -157,6 +157,7 @@ among [the known issues](../README.md#known-issues).
 - [A transaction that had been rolled back got `08007`](bug-doubt-after-rollback.md)
 - [A transaction that was open across a repair left a value that was never committed](bug-writer-open-across-a-repair.md)
 - [A transaction that was sent whole could get 40001](bug-whole-transaction-split.md)
+- [A transaction undid a commit that had already returned](bug-stale-read-written-back.md)
 - [A transaction's `now()` is the time of its hand-over (open)](bug-transaction-begins-late.md)
 - [A transaction's own token claimed writes that its snapshot lacked](bug-own-token-beyond-snapshot.md)
 - [A TRUNCATE under a join halted a cache](bug-index-put-back.md)

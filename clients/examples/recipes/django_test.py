@@ -3,6 +3,7 @@
 import os
 import socket
 import unittest
+from contextlib import closing
 from http.cookies import SimpleCookie
 
 import django
@@ -108,10 +109,14 @@ class RecipeTest(unittest.TestCase):
             self.assertEqual(name, client.get("/read").content.decode())
 
     def test_a_post_sees_another_visitors_write(self) -> None:
-        for name in (f"other {n}" for n in range(3)):
-            self.send("FAR_PORT", "/read")
-            self.send("PGPORT", "/write/plain", name)
-            self.assertEqual(name, self.send("FAR_PORT", "/read", "posted").content.decode())
+        # A login would take so long that the log brought the write anyway.
+        serve_at("FAR_PORT")
+        with closing(connection.Database.connect(port=os.environ["PGPORT"])) as other, other.cursor() as cursor:
+            for name in (f"other {n}" for n in range(3)):
+                Client().get("/read")
+                cursor.execute("UPDATE item SET name = %s WHERE id = 1", [name])
+                other.commit()
+                self.assertEqual(name, Client().post("/read").content.decode())
 
     def test_old_cookies_go(self) -> None:
         for name in (f"many {n}" for n in range(5)):

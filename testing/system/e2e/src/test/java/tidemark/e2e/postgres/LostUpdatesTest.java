@@ -166,7 +166,7 @@ class LostUpdatesTest {
           story(ROW, REMOVE, SAVE),
           story(TOTAL, ADD, "SELECT @_log(8)"));
 
-  private static final int OTHER_TABLES = 8;
+  private static final int OTHER_TABLES = 9;
   private static final int TABLES =
       LOSING.size() + HARMLESS.size() + HARMLESS_IN_TURN.size() + OTHER_TABLES;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
@@ -253,8 +253,7 @@ class LostUpdatesTest {
     try (Shop shop = new Shop();
         RawClient other = far()) {
       shop.readStale(TOTAL, ADD, Form.QUERIES);
-      shop.far.send(RawClient.query(shop.sql(SAVE + "; COMMIT")));
-      assertEquals("40001", errorsIn(shop.far.until("E")));
+      assertEquals("40001", errorsIn(shop.finish(List.of(SAVE), Form.ONE_QUERY)));
       assertEquals("10", RawClient.valuesIn(other.run(shop.sql("BEGIN; " + TOTAL))));
       assertEquals("", errorsIn(other.run(shop.sql(SAVE + "; COMMIT"))));
     }
@@ -284,6 +283,15 @@ class LostUpdatesTest {
   }
 
   @Test
+  void itHoldsForMoreReadsThanASessionKeeps() throws Exception {
+    try (Shop shop = new Shop()) {
+      List<String> many = List.of("BEGIN", "SELECT 1 FROM @_line;".repeat(2_200));
+      shop.readStale(TOTAL, ADD, many, read -> shop.far.run(read));
+      assertEquals("40001", errorsIn(shop.finish(List.of(SAVE), Form.QUERIES)));
+    }
+  }
+
+  @Test
   void aRaceThatADirectConnectionWouldHaveHadTooIsLeftAlone() throws Exception {
     try (Shop shop = new Shop()) {
       // On a busy machine the second look can come so late as to see the other commit.
@@ -309,8 +317,11 @@ class LostUpdatesTest {
         for (int turn = 0; turn < 6; turn++) {
           shop.awaitLocal(sql, Form.QUERIES);
           shop.home.run(shop.sql(ADD));
-          shop.far.run("BEGIN; " + sql);
-          failures += errorsIn(shop.finish(List.of(SAVE), Form.QUERIES)).isEmpty() ? 0 : 1;
+          shop.far.run("BEGIN");
+          boolean isStale =
+              !RawClient.valuesIn(shop.far.run(sql)).equals(RawClient.valuesIn(shop.home.run(sql)));
+          assertEquals(isStale ? "40001" : "", errorsIn(shop.finish(List.of(SAVE), Form.QUERIES)));
+          failures += isStale ? 1 : 0;
         }
         assertTrue(failures <= 3, failures + " failures after " + read);
       }
