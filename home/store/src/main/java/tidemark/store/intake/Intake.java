@@ -356,7 +356,8 @@ public final class Intake {
     Seal.Schema schema = seal.schema();
     Catalog before = catalog();
     Catalog after = schema == null ? before : schema.catalog().withVersion(commitTs);
-    IntakeWrites writes = new IntakeWrites(commitTs, editBudget, environment.nanos().getAsLong());
+    IntakeWrites writes =
+        new IntakeWrites(storage.crew(), commitTs, editBudget, environment.nanos().getAsLong());
     List<Integer> emptyIndexes = new ArrayList<>();
     try (Head head = new Head()) {
       for (Delta delta : seal.deltas()) {

@@ -19,6 +19,7 @@ import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.RowWrites.Write;
 import tidemark.store.rows.Chunk;
+import tidemark.store.rows.Crew;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LeanRow;
 import tidemark.store.rows.SortedChunks;
@@ -30,7 +31,9 @@ final class IntakeWrites {
   private static final int MAX_LISTED_BYTES = 8 << 20;
 
   private static final int MAX_INLINE_BYTES = 4 << 20;
-  private static final int PARALLEL_ROWS = 2_000;
+
+  /** About half a millisecond of look-ups, which is worth waking a thread for. */
+  private static final int KEYS_PER_SLICE = 96;
 
   /**
    * What happens to one row.
@@ -59,6 +62,7 @@ final class IntakeWrites {
     }
   }
 
+  private final Crew crew;
   private final long commitTs;
   private final Allowance editBudget;
   private final long nowNanos;
@@ -72,7 +76,8 @@ final class IntakeWrites {
   private final IdentityHashMap<LogRecord, LogRecord> patches = new IdentityHashMap<>();
   private long listedBytes;
 
-  IntakeWrites(long commitTs, Allowance editBudget, long nowNanos) {
+  IntakeWrites(Crew crew, long commitTs, Allowance editBudget, long nowNanos) {
+    this.crew = crew;
     this.editBudget = editBudget;
     this.nowNanos = nowNanos;
     this.commitTs = commitTs;
@@ -122,14 +127,12 @@ final class IntakeWrites {
 
   /** Any thread may use the head. */
   void add(Delta delta, Intake.Head head, boolean isLogged) {
-    List<RowKey> keys = List.copyOf(delta.keys());
+    List<RowKey> keys = OrderedLookup.sorted(delta.keys());
     Draft draft = delta.draft();
     List<RowKey> overruled = draft == null ? List.of() : overrule(draft, keys, head);
-    List<Step> steps =
-        (keys.size() < PARALLEL_ROWS ? keys.stream() : keys.parallelStream())
-            .map(key -> step(delta.table(), key, head, delta.row(key)))
-            .filter(Objects::nonNull)
-            .toList();
+    List<Step> steps = new ArrayList<>(keys.size());
+    crew.map(Crew.slices(keys, KEYS_PER_SLICE), slice -> steps(delta, slice, head))
+        .forEach(steps::addAll);
     List<RowChange> changes = new ArrayList<>(steps.size());
     long bytes = 0;
 
@@ -219,6 +222,17 @@ final class IntakeWrites {
       all.replaceAll(record -> patches.getOrDefault(record, record));
     }
     return all;
+  }
+
+  private List<Step> steps(Delta delta, List<RowKey> keys, Intake.Head head) {
+    List<Step> steps = new ArrayList<>(keys.size());
+    for (RowKey key : keys) {
+      Step step = step(delta.table(), key, head, delta.row(key));
+      if (step != null) {
+        steps.add(step);
+      }
+    }
+    return steps;
   }
 
   private @Nullable Step step(Table table, RowKey key, Intake.Head head, byte @Nullable [] newRow) {

@@ -40,6 +40,7 @@ import org.rocksdb.WriteBufferManager;
 import org.rocksdb.WriteOptions;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.store.rows.Crew;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.StorageKeys;
@@ -67,6 +68,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private final AtomicLong deletes = new AtomicLong();
   private final Gaps gaps = new Gaps();
   private final Surveyor surveyor = new Surveyor(this, gaps);
+  private final ThreadCrew crew = new ThreadCrew();
   private final RocksDB db;
   private final WriteOptions unlogged;
   private volatile boolean isClosing;
@@ -176,6 +178,11 @@ public final class RocksStorage implements Storage, AutoCloseable {
   }
 
   @Override
+  public Crew crew() {
+    return crew;
+  }
+
+  @Override
   public void trim(Space space, byte[] belowKey) {
     enter();
     try {
@@ -225,6 +232,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   public synchronized void close() {
     isClosing = true;
     surveyor.close();
+    crew.close();
     while (users.get() > 0) {
       LockSupport.parkNanos(Scheduler.MILLIS);
     }

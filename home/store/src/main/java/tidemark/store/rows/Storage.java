@@ -45,6 +45,11 @@ public interface Storage {
 
   Snapshot snapshot();
 
+  /** For look-ups and edits that are too many for one thread. */
+  default Crew crew() {
+    return Crew.NONE;
+  }
+
   /** Blocks while more edits would risk holding up those of every other thread. */
   default void awaitRoom() {}
 
