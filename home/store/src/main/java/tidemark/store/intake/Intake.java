@@ -265,6 +265,10 @@ public final class Intake {
     synchronized (this) {
       noteStored(rows);
       checkOpen();
+      if (writes.length >= SMALL_BYTES) {
+        // In a batch of their own they stay sorted.
+        sendCopies();
+      }
       unsentCopies.add(rows);
       unsentWrites.raw(writes);
       if (inFlight.isEmpty() || unsentWrites.size() >= SMALL_BYTES) {

@@ -9,7 +9,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
-import tidemark.core.ByteWriter;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.log.RowChange.IndexKeys;
@@ -86,32 +85,31 @@ final class IntakeWrites {
   /** A {@link Chunk} of rows that replace nothing but themselves. */
   static byte[] ofCopied(Delta delta) {
     Table table = delta.table();
-    List<Index> indexes = table.indexes();
-    ByteWriter out = new ByteWriter((int) delta.bytes());
+    RowWrites writes = new RowWrites();
     for (RowKey key : delta.keys()) {
       byte[] row = Objects.requireNonNull(delta.row(key));
-      List<byte[]> keys = RowWrites.keys(table, key, row);
-      byte[] stored = stored(table, key, row, (at, value) -> Chunk.append(out, at, value));
-      for (int i = 0; i < indexes.size(); i++) {
-        Chunk.append(out, StorageKeys.of(indexes.get(i).id(), keys.get(i)), stored);
-      }
+      writes.addEverywhere(
+          table,
+          key,
+          row,
+          stored(table, key, row, (at, value) -> writes.add(new Write(at, value))));
     }
-    return out.toBytes();
+    return writes.inline(Crew.NONE);
   }
 
   /** A {@link Chunk} of rows that the table has already, for one more of its indexes. */
   static byte[] ofIndexed(Delta delta, Index index) {
-    ByteWriter out = new ByteWriter((int) delta.bytes());
+    RowWrites writes = new RowWrites();
     for (RowKey key : delta.keys()) {
       byte[] row = delta.row(key);
       if (row != null) {
         byte[] image = LeanRow.isLean(row) ? LeanRow.decode(row).image() : row;
         byte[] indexKey = delta.table().key(index, image, 0, image.length);
         byte[] stored = stored(delta.table(), key, row, (_, _) -> {});
-        Chunk.append(out, StorageKeys.of(index.id(), indexKey), stored);
+        writes.add(new Write(StorageKeys.of(index.id(), indexKey), stored));
       }
     }
-    return out.toBytes();
+    return writes.inline(Crew.NONE);
   }
 
   private static byte[] stored(
@@ -198,7 +196,7 @@ final class IntakeWrites {
   }
 
   byte[] inline() {
-    return writes.inline();
+    return writes.inline(crew);
   }
 
   /** Packs the rows for staging. The outlines are drawn up on another thread meanwhile. */

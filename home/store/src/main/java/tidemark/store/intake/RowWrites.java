@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.Keys;
@@ -12,6 +15,7 @@ import tidemark.log.RowChange;
 import tidemark.log.RowChange.IndexKeys;
 import tidemark.sql.catalog.Table;
 import tidemark.store.rows.Chunk;
+import tidemark.store.rows.Crew;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.Packer;
 import tidemark.store.rows.SortedChunks;
@@ -20,6 +24,12 @@ import tidemark.store.rows.StorageKeys;
 /** The writes to storage that changed rows call for. The last one to a key counts. */
 final class RowWrites {
   record Write(byte[] key, byte[] row) {}
+
+  private static final Comparator<Write> ORDER =
+      Comparator.comparing(Write::key, StorageKeys.ORDER);
+
+  /** Fewer are sorted in less time than it takes to wake a thread. */
+  private static final int MIN_SHARED_BYTES = 64 << 10;
 
   private final List<Write> writes = new ArrayList<>();
   private long bytes;
@@ -77,22 +87,44 @@ final class RowWrites {
     return bytes;
   }
 
-  /** As a {@link Chunk} that is not sorted. */
-  byte[] inline() {
+  /**
+   * As a sorted {@link Chunk}, which costs a replica a third less, and which its threads can share.
+   */
+  byte[] inline(Crew crew) {
+    Map<Integer, List<Write>> byIndex = new TreeMap<>();
+    for (Write write : writes) {
+      byIndex.computeIfAbsent(StorageKeys.indexId(write.key), _ -> new ArrayList<>()).add(write);
+    }
     ByteWriter out = new ByteWriter((int) bytes + 4 * writes.size());
-    writes.forEach(write -> Chunk.append(out, write.key, write.row));
+    (bytes < MIN_SHARED_BYTES ? Crew.NONE : crew)
+        .map(List.copyOf(byIndex.values()), RowWrites::encodeSorted)
+        .forEach(part -> out.raw(part.array(), 0, part.size()));
     return out.toBytes();
+  }
+
+  private static ByteWriter encodeSorted(List<Write> some) {
+    some.sort(ORDER);
+    ByteWriter out =
+        new ByteWriter(
+            some.stream().mapToInt(write -> write.key.length + write.row.length + 4).sum());
+    forEachLast(some, (key, row) -> Chunk.append(out, key, row));
+    return out;
   }
 
   SortedChunks pack(int chunkBytes) {
     Write[] sorted = writes.toArray(Write[]::new);
-    Arrays.parallelSort(sorted, Comparator.comparing(Write::key, StorageKeys.ORDER));
+    Arrays.parallelSort(sorted, ORDER);
     Packer packer = new Packer(chunkBytes);
-    for (int i = 0; i < sorted.length; i++) {
-      if (i + 1 == sorted.length || !Arrays.equals(sorted[i].key, sorted[i + 1].key)) {
-        packer.add(sorted[i].key, sorted[i].row);
+    forEachLast(Arrays.asList(sorted), packer::add);
+    return packer.finish();
+  }
+
+  private static void forEachLast(List<Write> sorted, BiConsumer<byte[], byte[]> action) {
+    for (int i = 0; i < sorted.size(); i++) {
+      Write write = sorted.get(i);
+      if (i + 1 == sorted.size() || !Arrays.equals(write.key, sorted.get(i + 1).key)) {
+        action.accept(write.key, write.row);
       }
     }
-    return packer.finish();
   }
 }

@@ -39,6 +39,7 @@ import tidemark.store.files.Transfers;
 import tidemark.store.rocks.OwnerOnly;
 import tidemark.store.rocks.RocksCheck;
 import tidemark.store.rocks.RocksStorage;
+import tidemark.store.rocks.RocksStorage.Writing;
 import tidemark.store.rows.Storage;
 import tidemark.store.state.DivergedException;
 import tidemark.store.state.Meta;
@@ -114,7 +115,7 @@ final class RaftMachine extends BaseStateMachine {
   @Override
   public synchronized void reinitialize() throws IOException {
     closeStorage();
-    RocksStorage opened = new RocksStorage(directory.state(), cacheBytes);
+    RocksStorage opened = openState();
     storage = opened;
     List<TermIndex> snapshots = directory.listSnapshots();
     if (!snapshots.isEmpty()) {
@@ -124,7 +125,7 @@ final class RaftMachine extends BaseStateMachine {
         LOG.info("Starting from the snapshot at {}", last);
         opened.close();
         directory.replaceState(last);
-        opened = new RocksStorage(directory.state(), cacheBytes);
+        opened = openState();
         storage = opened;
       }
       describe(last);
@@ -134,6 +135,11 @@ final class RaftMachine extends BaseStateMachine {
     prepared = null;
     replica.load(opened, log);
     state = LifeCycle.State.RUNNING;
+  }
+
+  private RocksStorage openState() throws IOException {
+    return new RocksStorage(
+        directory.state(), cacheBytes, isMirror ? Writing.SIDE_BY_SIDE : Writing.IN_TURN);
   }
 
   /** Nothing else checks what a leader sends. The state that it was to replace is left as it is. */

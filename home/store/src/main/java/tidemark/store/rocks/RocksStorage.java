@@ -71,10 +71,29 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private final ThreadCrew crew = new ThreadCrew();
   private final RocksDB db;
   private final WriteOptions unlogged;
+
+  /** Each insert starts from the last. That corrupts the memtable if the batch deletes a range. */
+  private final WriteOptions hinted;
+
   private volatile boolean isClosing;
   private volatile @Nullable String damage;
 
+  /** How it orders edits that several threads commit at once. */
+  public enum Writing {
+    /** One after another. */
+    IN_TURN,
+    /**
+     * Side by side. A snapshot may then show a part of the edits that were being committed as it
+     * was taken, and later more of them.
+     */
+    SIDE_BY_SIDE
+  }
+
   public RocksStorage(Path directory, long cacheBytes) throws IOException {
+    this(directory, cacheBytes, Writing.IN_TURN);
+  }
+
+  public RocksStorage(Path directory, long cacheBytes, Writing writing) throws IOException {
     OwnerOnly.folder(directory);
     RocksDB.loadLibrary();
     Cache cache = own(new HyperClockCache(cacheBytes, 0, -1, false));
@@ -91,6 +110,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
             .setAtomicFlush(true)
+            .setUnorderedWrite(writing == Writing.SIDE_BY_SIDE)
             .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
             // Writing files out steadily keeps them from holding up the Raft log's fsync.
             .setBytesPerSync(1 << 20)
@@ -101,8 +121,10 @@ public final class RocksStorage implements Storage, AutoCloseable {
       // The budget then covers the memtables too. A smaller cache would have no room left.
       options.setWriteBufferManager(own(new WriteBufferManager(ALL_MEMTABLE_BYTES, cache)));
     }
-    // Insert hints must stay off: they corrupt the memtable when a batch also deletes a range.
     unlogged = own(new WriteOptions()).setDisableWAL(true);
+    hinted =
+        own(new WriteOptions(unlogged))
+            .setMemtableInsertHintPerBatch(writing == Writing.SIDE_BY_SIDE);
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
       db = own(RocksDB.open(options, directory.toString(), descriptors, handles));
@@ -328,7 +350,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
 
     @Override
     public void commit() {
-      check(() -> db.write(unlogged, batch));
+      check(() -> db.write(batch.hasDeleteRange() ? unlogged : hinted, batch));
     }
 
     @Override

@@ -5,7 +5,10 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 
-/** Sorted rows packed into one array: for each, the stored key and the row, with their lengths. */
+/**
+ * Rows packed into one array: for each, the stored key and the row, with their lengths. Those of a
+ * run are sorted.
+ */
 public final class Chunk {
   private final byte[] bytes;
   private final int[] keyStarts;
@@ -52,6 +55,18 @@ public final class Chunk {
 
   public byte[] row(int entry) {
     return new ByteReader(bytes, keyEnds[entry], bytes.length - keyEnds[entry]).bytes();
+  }
+
+  /** Whether each key is above the one before. */
+  public boolean isAscending() {
+    for (int i = 1; i < size; i++) {
+      if (Arrays.compareUnsigned(
+              bytes, keyStarts[i - 1], keyEnds[i - 1], bytes, keyStarts[i], keyEnds[i])
+          >= 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   int compare(int entry, byte[] key) {

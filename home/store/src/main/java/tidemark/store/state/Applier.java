@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteReader;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
 import tidemark.origin.LogMark;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.planner.Plans;
+import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Progress;
 import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.Storage;
@@ -51,6 +51,7 @@ public final class Applier {
       mark = last.ts() == progress.closedTs() ? last : LogMark.NONE;
       restoredAboveTs = Meta.restoredAboveTs(stored);
       plans = new Plans(Meta.catalog(stored));
+      SharedWrites.recover(storage, stored);
       keptLog.recover(stored, progress);
       runs.recover(stored, progress);
     } finally {
@@ -164,6 +165,8 @@ public final class Applier {
   private void commit(long index, Batch batch) {
     long closedTs = batch.frame().closedTs();
     List<SortedChunks> promoted = new ArrayList<>();
+    Chunk writes = new Chunk(batch.writes());
+    boolean areShared = batch.mirrored() != null && SharedWrites.canShare(writes);
     runs.keepUp();
     try (Storage.Edits edits = storage.edit()) {
       if (batch.catalog().length > 0) {
@@ -187,10 +190,11 @@ public final class Applier {
       }
       batch.abandonedRuns().forEach(runId -> runs.abandon(edits, runId));
       batch.committedRuns().forEach(runId -> promoted.add(runs.promote(runId)));
-      for (ByteReader in = new ByteReader(batch.writes()); in.remaining() > 0; ) {
-        byte[] key = in.bytes();
-        runs.replace(edits, key, closedTs);
-        Layouts.store(edits, key, in.bytes());
+      runs.replace(edits, writes, closedTs);
+      if (areShared) {
+        SharedWrites.begin(edits, writes);
+      } else {
+        Layouts.store(edits, writes, 0, writes.size());
       }
       batch.sequences().forEach(mark -> Meta.put(edits, mark));
       mark = Checksums.after(mark, batch);
@@ -208,6 +212,9 @@ public final class Applier {
               runs.committedIds());
       Meta.put(edits, progress);
       edits.commit();
+      if (areShared) {
+        SharedWrites.finish(storage, writes);
+      }
     } finally {
       runs.endReplacing();
     }

@@ -8,6 +8,7 @@ import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.origin.Layout;
+import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LayeredRows;
@@ -42,6 +43,12 @@ public final class Layouts {
   private int keys;
 
   private Layouts() {}
+
+  static void store(Storage.Edits edits, Chunk rows, int fromEntry, int toEntry) {
+    for (int entry = fromEntry; entry < toEntry; entry++) {
+      store(edits, rows.key(entry), rows.row(entry));
+    }
+  }
 
   /** Stores a row, or its deletion, and keeps the samples in step. */
   public static void store(Storage.Edits edits, byte[] key, byte[] row) {

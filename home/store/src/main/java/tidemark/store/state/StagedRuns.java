@@ -111,8 +111,14 @@ public final class StagedRuns {
     return run;
   }
 
-  /** Marks the row of this key, which is about to be written, in every run that has it. */
-  void replace(Storage.Edits edits, byte[] key, long ts) {
+  /** Marks the rows that are about to be written, in every run that has them. */
+  void replace(Storage.Edits edits, Chunk writes, long ts) {
+    for (int entry = 0; !committed.isEmpty() && entry < writes.size(); entry++) {
+      replace(edits, writes.key(entry), ts);
+    }
+  }
+
+  private void replace(Storage.Edits edits, byte[] key, long ts) {
     for (Map.Entry<Long, SortedChunks> entry : committed.entrySet()) {
       SortedChunks.Position at = entry.getValue().find(key);
       if (at != null && !at.chunk().isReplaced(at.entry(), ts)) {
