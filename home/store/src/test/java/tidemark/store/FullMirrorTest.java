@@ -7,44 +7,22 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.origin.Database;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowKey;
-import tidemark.store.intake.Upstream;
 import tidemark.testkit.KnownBug;
 
 class FullMirrorTest {
-  /** It leaves the storing of rows to the test. */
-  private static final class Idle implements Upstream, Upstream.Follower {
-    volatile @Nullable Intake intake;
-
-    @Override
-    public Follower follow(Intake given) {
-      intake = given;
-      return this;
-    }
-
-    @Override
-    public void prove(boolean isUrgent, Reply<Long> reply) {}
-
-    @Override
-    public void onTick(long nowNanos) {}
-
-    @Override
-    public void stop(SqlException why) {}
-  }
-
   @Test
   @KnownBug(failsWith = "but was: <stored>")
   void aMirrorLeavesItselfTheRoomToStartAgain(@TempDir Path builtIn, @TempDir Path root)
       throws IOException {
     Delta rows = new Delta(tableIn(builtIn));
     rows.put(new RowKey(new byte[] {1}), new byte[] {0});
-    Idle upstream = new Idle();
+    IdleUpstream upstream = new IdleUpstream();
     try (DiskCluster cluster = new DiskCluster(root, 1)) {
       cluster.upstreams.put("db-1", upstream);
       cluster.usableBytes = _ -> 1 << 20;

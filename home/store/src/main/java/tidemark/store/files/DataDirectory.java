@@ -42,9 +42,12 @@ public record DataDirectory(Path root) {
   /** To be raised when anything is stored that the last release would misread. */
   static final String FORMAT = "tidemark database 3";
 
+  /** Only a mirror has references in its indexes, and writes that it has yet to finish. */
+  private static final String MIRROR_FORMAT = "tidemark database 4";
+
   /** Each is a subset of the next, so it needs no conversion. */
   private static final List<String> READABLE_FORMATS =
-      List.of("tidemark database 1", "tidemark database 2", FORMAT);
+      List.of("tidemark database 1", "tidemark database 2", FORMAT, MIRROR_FORMAT);
 
   /** Makes the directory, or checks that this program can read it. */
   public static DataDirectory open(Path root) throws IOException {
@@ -80,6 +83,7 @@ public record DataDirectory(Path root) {
       }
       DurableFiles.replace(mark, "");
     }
+    raiseFormat();
   }
 
   public boolean isMirror() {
@@ -105,8 +109,9 @@ public record DataDirectory(Path root) {
 
   /** Precedes any write, so that an older release refuses the folder and does not misread it. */
   public void raiseFormat() throws IOException {
-    if (!checkFormat(root).equals(FORMAT)) {
-      writeFormat(root);
+    String format = isMirror() ? MIRROR_FORMAT : FORMAT;
+    if (READABLE_FORMATS.indexOf(checkFormat(root)) < READABLE_FORMATS.indexOf(format)) {
+      writeFormat(root, format);
     }
   }
 
@@ -128,7 +133,7 @@ public record DataDirectory(Path root) {
     if (!READABLE_FORMATS.contains(found)) {
       throw new IOException(
           "%s is in the format \"%s\", and this version of Tidemark reads up to \"%s\""
-              .formatted(directory, found, FORMAT));
+              .formatted(directory, found, READABLE_FORMATS.getLast()));
     }
     return found;
   }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.rows.Layer;
+import tidemark.store.rows.References;
 
 /** The last state of some rows of one table. It must not change once an {@link Intake} has it. */
 public final class Delta {
@@ -18,6 +19,10 @@ public final class Delta {
 
   private final Table table;
   private Map<RowKey, byte[]> rows = new LinkedHashMap<>();
+
+  /** The keys whose rows are stored with a mark, as {@link References} has it. */
+  private Set<RowKey> marked = Set.of();
+
   private @Nullable Draft draft;
   private long bytes;
   private int bulkRows;
@@ -82,6 +87,14 @@ public final class Delta {
   /** The table's indexes are new, and enter the catalog with no rows but these. */
   public void startEmpty() {
     startsEmpty = true;
+  }
+
+  void setMarked(Set<RowKey> keys) {
+    marked = keys;
+  }
+
+  boolean isMarked(RowKey key) {
+    return marked.contains(key);
   }
 
   boolean startsEmpty() {

@@ -10,7 +10,6 @@ import tidemark.core.Keys;
 import tidemark.log.RowChange;
 import tidemark.sql.catalog.Table;
 import tidemark.store.rows.Chunk;
-import tidemark.store.rows.Layer;
 import tidemark.store.rows.LeanRow;
 import tidemark.store.rows.Packer;
 import tidemark.store.rows.SortedChunks;
@@ -139,7 +138,7 @@ public final class Draft implements AutoCloseable {
     boolean wasDrafted = step.wasDrafted && takeBack(key, writes);
     RowChange change = step.change;
     if (change != null) {
-      writes.add(change, newRow);
+      writes.add(change, newRow, Indexing.afresh(table, newRow));
       extent.add(change);
     } else if (wasDrafted && newRow != null) {
       writes.addEverywhere(table, key, newRow, newRow);
@@ -162,7 +161,7 @@ public final class Draft implements AutoCloseable {
 
     byte[] drafted = pair == null ? null : RowPairs.newRow(pair);
     if (drafted != null) {
-      writes.addEverywhere(table, key, drafted, Layer.DELETED);
+      writes.deleteEverywhere(table, key, drafted);
     }
     return pair != null;
   }

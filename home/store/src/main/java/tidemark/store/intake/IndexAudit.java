@@ -7,10 +7,10 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
-import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LayeredRows;
-import tidemark.store.rows.LeanRow;
+import tidemark.store.rows.MergedCursor;
+import tidemark.store.rows.References;
 import tidemark.store.rows.StorageKeys;
 import tidemark.store.rows.View;
 
@@ -59,30 +59,44 @@ public final class IndexAudit {
     KeyRange all = KeyRange.all(index.id());
     byte[] low = lastKey == null ? all.low() : Arrays.copyOf(lastKey, lastKey.length + 1);
     try (LayeredRows rows = new LayeredRows(layers);
-        Cursor entries = rows.entries(new KeyRange(index.id(), low, all.high()), false)) {
+        MergedCursor entries = rows.entries(new KeyRange(index.id(), low, all.high()), false)) {
       for (int count = 0, bytes = 0; count < ENTRIES_PER_STEP && bytes < BYTES_PER_STEP; count++) {
         if (!entries.next()) {
           return true;
         }
         byte[] key = StorageKeys.indexKey(entries.key());
-        byte[] row = LeanRow.whole(entries.value(), layers);
-        wrongEntries += isSound(layers, table, index, key, row) ? 0 : 1;
-        bytes += row.length;
+        byte[] row = rowOf(entries.key(), entries.stored(), layers);
+        boolean isMarked = References.isMarked(entries.stored());
+        wrongEntries += row != null && isSound(layers, table, index, key, row, isMarked) ? 0 : 1;
+        bytes += row == null ? 0 : row.length;
         lastKey = key;
       }
       return false;
     }
   }
 
-  private boolean isSound(List<Layer> layers, Table table, Index index, byte[] key, byte[] row) {
+  /** Null if the entry refers to no row. */
+  private static byte @Nullable [] rowOf(byte[] key, byte[] stored, List<Layer> layers) {
+    byte[] row =
+        References.isReference(stored)
+            ? Layer.first(layers, References.target(key, stored))
+            : stored;
+    return row == null ? null : References.wholeRow(key, row, layers);
+  }
+
+  private boolean isSound(
+      List<Layer> layers, Table table, Index index, byte[] key, byte[] row, boolean isMarked) {
     @Nullable Object[] values = table.decode(row, 0, row.length);
     List<Index> others =
         index.id() == primaryIndexId
             ? table.indexes().subList(1, table.indexes().size())
             : List.of(table.primaryKey());
     for (Index other : others) {
-      byte[] twin = Layer.first(layers, StorageKeys.of(other.id(), table.key(other, values)));
-      if (twin == null || !Arrays.equals(row, LeanRow.whole(twin, layers))) {
+      byte[] twinKey = StorageKeys.of(other.id(), table.key(other, values));
+      byte[] twin = Layer.first(layers, twinKey);
+      if (twin == null
+          || (isMarked && !References.isReference(twin))
+          || !Arrays.equals(row, rowOf(twinKey, twin, layers))) {
         return false;
       }
     }

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +38,8 @@ import tidemark.store.rows.Environment;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LayeredRows;
 import tidemark.store.rows.LeanRow;
+import tidemark.store.rows.MergedCursor;
+import tidemark.store.rows.References;
 import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.StorageKeys;
@@ -306,7 +309,17 @@ public final class Intake {
       synchronized (this) {
         later.forEach(rows::refreshFrom);
         storedIndexes.add(index.id());
-        send(unsealed(List.of(), IntakeWrites.ofIndexed(rows, index)), List.of(), _ -> {});
+        List<Delta> overtaking =
+            later.stream()
+                .filter(delta -> delta.primaryIndexId() == rows.primaryIndexId())
+                .toList();
+        byte[] writes =
+            IntakeWrites.ofIndexed(
+                rows,
+                index,
+                key ->
+                    rows.isMarked(key) || overtaking.stream().anyMatch(delta -> delta.covers(key)));
+        send(unsealed(List.of(), writes), List.of(), _ -> {});
       }
       return last;
     } finally {
@@ -587,11 +600,20 @@ public final class Intake {
 
     /** It may be a {@link LeanRow}. */
     byte @Nullable [] storedRow(Table table, RowKey key) {
+      byte[] entry = primaryEntry(table, key);
+      return entry == null ? null : References.unmarked(entry);
+    }
+
+    /** Likewise, and with its mark if it is known to have one. */
+    byte @Nullable [] primaryEntry(Table table, RowKey key) {
       int id = table.primaryKey().id();
       int holder = holder(id, key, 0);
-      return holder < 0
-          ? Layer.first(durable.layers(), StorageKeys.of(id, key.bytes()))
-          : newestFirst.get(holder).row(key);
+      if (holder < 0) {
+        return Layer.first(durable.layers(), StorageKeys.of(id, key.bytes()));
+      }
+      Delta delta = newestFirst.get(holder);
+      byte[] row = delta.row(key);
+      return row != null && delta.isMarked(key) ? References.marked(row) : row;
     }
 
     /** Gives each key with its row, or null. Keys that are close together cost less. */
@@ -626,12 +648,17 @@ public final class Intake {
     /** Gives the last key that it has read, or null if it has come to the end. */
     @Nullable RowKey readDurable(@Nullable RowKey after, int maxBytes, Delta into) {
       RowKey[] last = new RowKey[1];
+      Set<RowKey> marked = new HashSet<>();
+      into.setMarked(marked);
       boolean isEnd =
           forEachDurable(
               into.table(),
               after,
               (key, cursor) -> {
                 into.put(key, cursor.value());
+                if (References.isMarked(cursor.stored())) {
+                  marked.add(key);
+                }
                 last[0] = key;
                 return into.bytes() < maxBytes;
               });
@@ -639,12 +666,12 @@ public final class Intake {
     }
 
     private boolean forEachDurable(
-        Table table, @Nullable RowKey after, BiPredicate<RowKey, Cursor> action) {
+        Table table, @Nullable RowKey after, BiPredicate<RowKey, MergedCursor> action) {
       KeyRange all = KeyRange.all(table.primaryKey().id());
       byte[] low =
           after == null ? all.low() : Arrays.copyOf(after.bytes(), after.bytes().length + 1);
       try (LayeredRows rows = new LayeredRows(durable.layers());
-          Cursor keys = rows.entries(new KeyRange(all.indexId(), low, all.high()), false)) {
+          MergedCursor keys = rows.entries(new KeyRange(all.indexId(), low, all.high()), false)) {
         while (keys.next()) {
           if (!action.test(new RowKey(StorageKeys.indexKey(keys.key())), keys)) {
             return false;
@@ -658,8 +685,9 @@ public final class Intake {
     private byte @Nullable [] row(int primaryIndexId, RowKey key, int skipped) {
       int holder = holder(primaryIndexId, key, skipped);
       if (holder < 0) {
-        byte[] stored = Layer.first(durable.layers(), StorageKeys.of(primaryIndexId, key.bytes()));
-        return stored == null ? null : LeanRow.whole(stored, durable.layers());
+        byte[] storedKey = StorageKeys.of(primaryIndexId, key.bytes());
+        byte[] stored = Layer.first(durable.layers(), storedKey);
+        return stored == null ? null : References.wholeRow(storedKey, stored, durable.layers());
       }
       byte[] row = newestFirst.get(holder).row(key);
       return row == null || !LeanRow.isLean(row)

@@ -1,11 +1,14 @@
 package tidemark.store.intake;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
@@ -21,6 +24,7 @@ import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Crew;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LeanRow;
+import tidemark.store.rows.References;
 import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.StorageKeys;
 
@@ -39,11 +43,16 @@ final class IntakeWrites {
    *
    * @param change with nulls in both rows for the long values that it leaves alone
    * @param kept those columns, as {@link Table#bit}s
-   * @param stored the new row as every index holds it
+   * @param stored the new row with its long values apart
    * @param longValues the writes and deletions of those that are stored apart
    */
   private record Step(
-      RowChange change, long kept, byte @Nullable [] stored, List<Write> longValues) {
+      RowKey key,
+      RowChange change,
+      boolean wasMarked,
+      long kept,
+      byte @Nullable [] stored,
+      List<Write> longValues) {
     RowChange asPatch() {
       RowPatch patch =
           new RowPatch(
@@ -97,16 +106,23 @@ final class IntakeWrites {
     return writes.inline(Crew.NONE);
   }
 
-  /** A {@link Chunk} of rows that the table has already, for one more of its indexes. */
-  static byte[] ofIndexed(Delta delta, Index index) {
+  /**
+   * A {@link Chunk} of rows that the table has already, for one more of its indexes.
+   *
+   * @param mayBeMarked whether a row must have no copy there
+   */
+  static byte[] ofIndexed(Delta delta, Index index, Predicate<RowKey> mayBeMarked) {
+    Table table = delta.table();
     RowWrites writes = new RowWrites();
     for (RowKey key : delta.keys()) {
       byte[] row = delta.row(key);
       if (row != null) {
         byte[] image = LeanRow.isLean(row) ? LeanRow.decode(row).image() : row;
-        byte[] indexKey = delta.table().key(index, image, 0, image.length);
-        byte[] stored = stored(delta.table(), key, row, (_, _) -> {});
-        writes.add(new Write(StorageKeys.of(index.id(), indexKey), stored));
+        byte[] indexKey = table.key(index, image, 0, image.length);
+        byte[] stored = stored(table, key, row, (_, _) -> {});
+        Indexing indexing = mayBeMarked.test(key) ? Indexing.REFERENCES : Indexing.afresh(stored);
+        writes.addEntry(
+            index.id(), indexKey, table.primaryKey().id(), key.bytes(), stored, indexing);
       }
     }
     return writes.inline(Crew.NONE);
@@ -142,19 +158,19 @@ final class IntakeWrites {
       for (IndexKeys moved : change.keys()) {
         bytes += 8 + length(moved.newKey());
       }
-      writes.add(change, step.stored);
       step.longValues.forEach(writes::add);
       if (step.kept != 0) {
         patches.put(change, step.asPatch());
       }
     }
     boolean isDrafted = draft != null && !draft.extent().isEmpty();
+    boolean isListed =
+        isLogged && !isDrafted && !delta.isMostlyBulk() && listedBytes + bytes <= MAX_LISTED_BYTES;
+    // An outline's ranges come from the keys that are written, and a draft rewrites the marks.
+    write(delta, steps, /* mayKeepEntries= */ isListed && draft == null);
     if (isLogged && changes.isEmpty() && !isDrafted) {
       records.add(new Touch(commitTs, delta.primaryIndexId()));
-    } else if (isLogged
-        && !isDrafted
-        && !delta.isMostlyBulk()
-        && listedBytes + bytes <= MAX_LISTED_BYTES) {
+    } else if (isListed) {
       listedBytes += bytes;
       records.addAll(changes);
     } else if (isLogged) {
@@ -162,6 +178,22 @@ final class IntakeWrites {
       extents.add(extent);
       outlines.add(() -> new Outline(extent, changes, draft, overruled, editBudget, nowNanos));
     }
+  }
+
+  private void write(Delta delta, List<Step> steps, boolean mayKeepEntries) {
+    Table table = delta.table();
+    Set<RowKey> marked = new HashSet<>();
+    for (Step step : steps) {
+      Indexing indexing =
+          mayKeepEntries && step.change.oldRow() != null
+              ? Indexing.ofUpdate(table, step.wasMarked)
+              : Indexing.afresh(table, step.stored);
+      writes.add(step.change, step.stored, indexing);
+      if (indexing != Indexing.COPIES && step.stored != null) {
+        marked.add(step.key);
+      }
+    }
+    delta.setMarked(marked);
   }
 
   /** Puts back the head's rows over what was drafted for these keys, and gives those that were. */
@@ -234,10 +266,12 @@ final class IntakeWrites {
   }
 
   private @Nullable Step step(Table table, RowKey key, Intake.Head head, byte @Nullable [] newRow) {
-    byte[] oldRow = head.storedRow(table, key);
+    byte[] entry = head.primaryEntry(table, key);
+    boolean wasMarked = entry != null && References.isMarked(entry);
+    byte[] oldRow = entry == null ? null : References.unmarked(entry);
     if (isShort(oldRow) && isShort(newRow)) {
       RowChange change = RowWrites.change(commitTs, table, key, oldRow, newRow);
-      return change == null ? null : new Step(change, 0, newRow, List.of());
+      return change == null ? null : new Step(key, change, wasMarked, 0, newRow, List.of());
     }
     LeanRow old = oldRow == null ? null : lean(table, key, oldRow);
     LeanRow now = newRow == null ? null : lean(table, key, newRow);
@@ -267,7 +301,8 @@ final class IntakeWrites {
         now == null
             ? 0
             : now.apart().keySet().stream().mapToLong(Table::bit).reduce(0, (a, b) -> a | b);
-    return new Step(change, kept, stored == null ? null : stored.encode(), longValues);
+    return new Step(
+        key, change, wasMarked, kept, stored == null ? null : stored.encode(), longValues);
   }
 
   private static boolean isShort(byte @Nullable [] row) {

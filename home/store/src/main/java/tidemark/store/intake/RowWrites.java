@@ -18,6 +18,7 @@ import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Crew;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.Packer;
+import tidemark.store.rows.References;
 import tidemark.store.rows.SortedChunks;
 import tidemark.store.rows.StorageKeys;
 
@@ -58,24 +59,65 @@ final class RowWrites {
     return table.indexes().size() == 1 ? List.of(key.bytes()) : table.keys(row);
   }
 
-  void add(RowChange change, byte @Nullable [] stored) {
-    for (IndexKeys moved : change.keys()) {
-      if (moved.oldKey() != null && !Arrays.equals(moved.oldKey(), moved.newKey())) {
-        add(new Write(StorageKeys.of(moved.indexId(), moved.oldKey()), Layer.DELETED));
+  void add(RowChange change, byte @Nullable [] stored, Indexing indexing) {
+    IndexKeys primary = change.keys().getFirst();
+    for (IndexKeys keys : change.keys()) {
+      boolean hasMoved = !Arrays.equals(keys.oldKey(), keys.newKey());
+      if (hasMoved && keys.oldKey() != null) {
+        add(new Write(StorageKeys.of(keys.indexId(), keys.oldKey()), Layer.DELETED));
       }
-      if (moved.newKey() != null) {
-        byte[] row = Objects.requireNonNull(stored);
-        add(new Write(StorageKeys.of(moved.indexId(), moved.newKey()), row));
+      boolean isKept =
+          !hasMoved && indexing == Indexing.MOVED_REFERENCES && keys.indexId() != primary.indexId();
+      if (keys.newKey() != null && !isKept) {
+        addEntry(
+            keys.indexId(),
+            keys.newKey(),
+            primary.indexId(),
+            Objects.requireNonNull(primary.newKey()),
+            Objects.requireNonNull(stored),
+            indexing);
       }
     }
   }
 
-  /** Writes a value under a whole row's key in every index. */
-  void addEverywhere(Table table, RowKey key, byte[] row, byte[] value) {
-    List<byte[]> keys = keys(table, key, row);
+  /** Writes a row afresh under the keys that its whole form has in every index. */
+  void addEverywhere(Table table, RowKey key, byte[] whole, byte[] stored) {
+    List<byte[]> keys = keys(table, key, whole);
+    Indexing indexing = Indexing.afresh(table, stored);
     for (int i = 0; i < keys.size(); i++) {
-      add(new Write(StorageKeys.of(table.indexes().get(i).id(), keys.get(i)), value));
+      addEntry(
+          table.indexes().get(i).id(),
+          keys.get(i),
+          table.primaryKey().id(),
+          key.bytes(),
+          stored,
+          indexing);
     }
+  }
+
+  void deleteEverywhere(Table table, RowKey key, byte[] whole) {
+    List<byte[]> keys = keys(table, key, whole);
+    for (int i = 0; i < keys.size(); i++) {
+      add(new Write(StorageKeys.of(table.indexes().get(i).id(), keys.get(i)), Layer.DELETED));
+    }
+  }
+
+  /** Writes a row's entry in one index. */
+  void addEntry(
+      int indexId,
+      byte[] key,
+      int primaryIndexId,
+      byte[] primaryKey,
+      byte[] stored,
+      Indexing indexing) {
+    byte[] value = stored;
+    if (indexing != Indexing.COPIES) {
+      value =
+          indexId == primaryIndexId
+              ? References.marked(stored)
+              : References.to(primaryIndexId, primaryKey, key);
+    }
+    add(new Write(StorageKeys.of(indexId, key), value));
   }
 
   void add(Write write) {

@@ -37,7 +37,7 @@ public final class LayeredRows implements RowSource, AutoCloseable {
   }
 
   /** The stored keys and the rows of a range. */
-  public Cursor entries(KeyRange range, boolean descending) {
+  public MergedCursor entries(KeyRange range, boolean descending) {
     List<Cursor> cursors = new ArrayList<>(layers.size());
     if (Arrays.compareUnsigned(range.low(), range.high()) < 0) {
       byte[] low = StorageKeys.of(range.indexId(), range.low());
@@ -104,8 +104,9 @@ public final class LayeredRows implements RowSource, AutoCloseable {
   @Override
   public RowCursor lookUp(KeyRange range) {
     watcher.onRow();
-    byte[] row = Layer.first(layers, StorageKeys.of(range.indexId(), range.low()));
-    return WholeRowCursor.of(row == null ? null : weighed(LeanRow.whole(row, layers)));
+    byte[] key = StorageKeys.of(range.indexId(), range.low());
+    byte[] row = Layer.first(layers, key);
+    return WholeRowCursor.of(row == null ? null : weighed(References.wholeRow(key, row, layers)));
   }
 
   private byte[] weighed(byte[] row) {

@@ -112,7 +112,7 @@ public record LeanRow(byte[] owner, SortedMap<Integer, Integer> apart, byte[] im
   }
 
   /** A stored row as statements and sites know it. The layers are topmost first. */
-  public static byte[] whole(byte[] stored, Iterable<Layer> layers) {
+  static byte[] whole(byte[] stored, Iterable<Layer> layers) {
     if (!isLean(stored)) {
       return stored;
     }

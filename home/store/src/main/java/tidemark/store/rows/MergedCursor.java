@@ -6,8 +6,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Merges cursors, topmost first, leaves out the deleted rows, and makes the lean ones whole. */
-final class MergedCursor implements Cursor {
+/** Merges cursors, topmost first, leaves out the deleted rows, and gives the others whole. */
+public final class MergedCursor implements Cursor {
   private final List<Cursor> cursors;
   private final List<Layer> layers;
   private final int direction;
@@ -73,7 +73,12 @@ final class MergedCursor implements Cursor {
 
   @Override
   public byte[] value() {
-    return LeanRow.whole(cursors.get(current).value(), layers);
+    return References.wholeRow(key(), stored(), layers);
+  }
+
+  /** The entry as it is, which may be lean, marked or a reference. */
+  public byte[] stored() {
+    return cursors.get(current).value();
   }
 
   @Override

@@ -8,11 +8,13 @@ import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.origin.Layout;
+import tidemark.sql.catalog.Table;
 import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LayeredRows;
 import tidemark.store.rows.LeanRow;
+import tidemark.store.rows.References;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.Storage.Space;
 import tidemark.store.rows.StorageKeys;
@@ -36,11 +38,16 @@ public final class Layouts {
   /** An index with fewer samples is read in full, to find the keys of lower levels. */
   private static final int FEWEST_SAMPLES = 400;
 
+  /** That of a sample whose row is elsewhere, and may change without it. */
+  private static final int UNKNOWN_LENGTH = 0;
+
   private record Candidate(byte[] firstColumn, int level) {}
 
   private final List<Candidate> candidates = new ArrayList<>();
   private long bytes;
+  private long rowBytes;
   private int keys;
+  private int unknownLengths;
 
   private Layouts() {}
 
@@ -61,23 +68,24 @@ public final class Layouts {
     } else {
       edits.put(Space.ROWS, key, row);
       if (sampled) {
-        int length = LeanRow.isLean(row) ? LeanRow.decode(row).wholeLength() : row.length;
-        edits.put(Space.SAMPLES, key, new ByteWriter(10).varLong(length).toBytes());
+        edits.put(Space.SAMPLES, key, new ByteWriter(10).varLong(wholeLength(row)).toBytes());
       }
     }
   }
 
-  public static Layout of(View view, int indexId) {
-    byte[] low = StorageKeys.startOf(indexId);
-    byte[] high = StorageKeys.endOf(indexId);
-    Layouts samples = new Layouts();
-    try (Cursor cursor = view.stored().scan(Space.SAMPLES, low, high, false)) {
-      while (cursor.next()) {
-        samples.add(cursor.key(), new ByteReader(cursor.value()).varInt());
-      }
+  private static int wholeLength(byte[] stored) {
+    if (References.isReference(stored)) {
+      return UNKNOWN_LENGTH;
     }
+    byte[] row = References.unmarked(stored);
+    return LeanRow.isLean(row) ? LeanRow.decode(row).wholeLength() : row.length;
+  }
+
+  public static Layout of(View view, int indexId) {
+    Layouts samples = samplesOf(view, indexId);
     if (samples.keys >= FEWEST_SAMPLES) {
-      return new Layout(indexId, samples.bytes << SAMPLED_LEVEL, samples.splits());
+      return new Layout(
+          indexId, samples.estimateBytes(view, indexId) << SAMPLED_LEVEL, samples.splits());
     }
     Layouts all = new Layouts();
     try (LayeredRows rows = new LayeredRows(view.layers());
@@ -87,6 +95,28 @@ public final class Layouts {
       }
     }
     return new Layout(indexId, all.bytes, all.splits());
+  }
+
+  private static Layouts samplesOf(View view, int indexId) {
+    byte[] low = StorageKeys.startOf(indexId);
+    byte[] high = StorageKeys.endOf(indexId);
+    Layouts samples = new Layouts();
+    try (Cursor cursor = view.stored().scan(Space.SAMPLES, low, high, false)) {
+      while (cursor.next()) {
+        samples.add(cursor.key(), new ByteReader(cursor.value()).varInt());
+      }
+    }
+    return samples;
+  }
+
+  /** Takes the rows of unknown length to be like those of the primary index. */
+  private long estimateBytes(View view, int indexId) {
+    Table table = unknownLengths == 0 ? null : view.plans().catalog().tableOfIndex(indexId);
+    if (table == null) {
+      return bytes;
+    }
+    Layouts primary = samplesOf(view, table.primaryKey().id());
+    return bytes + primary.rowBytes / Math.max(1, primary.keys) * unknownLengths;
   }
 
   /** Divides a range at every so many samples, each of which stands for some 256 rows. */
@@ -120,6 +150,8 @@ public final class Layouts {
   private void add(byte[] key, int rowLength) {
     int start = StorageKeys.PREFIX;
     keys++;
+    unknownLengths += rowLength == UNKNOWN_LENGTH ? 1 : 0;
+    rowBytes += rowLength;
     bytes += key.length - start + rowLength + 2;
     int end = start + Keys.firstColumnLength(key, start, key.length - start);
     Candidate candidate = new Candidate(Arrays.copyOfRange(key, start, end), level(key));

@@ -25,7 +25,7 @@ import tidemark.sql.planner.Plans;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LayeredRows;
-import tidemark.store.rows.LeanRow;
+import tidemark.store.rows.References;
 import tidemark.store.rows.StorageKeys;
 import tidemark.store.rows.StoreErrors;
 import tidemark.store.rows.TreeLayer;
@@ -100,7 +100,9 @@ public final class Queries {
     if (patch != null) {
       byte[] key =
           StorageKeys.of(change.table(), Objects.requireNonNull(change.keys().getFirst().oldKey()));
-      newRow = patch.apply(LeanRow.whole(Objects.requireNonNull(Layer.first(layers, key)), layers));
+      newRow =
+          patch.apply(
+              References.wholeRow(key, Objects.requireNonNull(Layer.first(layers, key)), layers));
     }
     for (RowChange.IndexKeys keys : change.keys()) {
       if (keys.oldKey() != null) {

@@ -168,8 +168,8 @@ class StorageTest {
   private byte[] randomRow() {
     byte[] row = new byte[random.nextInt(4) == 0 ? 0 : random.nextInt(1, 300)];
     random.nextBytes(row);
-    // No encoded row starts with that mark.
-    if (LeanRow.isLean(row)) {
+    // No encoded row starts with these marks.
+    if (LeanRow.isLean(row) || References.isMarked(row) || References.isReference(row)) {
       row[0] = 0;
     }
     return row;
