@@ -10,6 +10,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidemark.core.SqlException;
 import tidemark.origin.Database;
 import tidemark.sql.catalog.Table;
+import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowKey;
@@ -37,7 +38,7 @@ class FullMirrorTest {
       return null;
     }
     try {
-      intake.copy(rows);
+      intake.copy(new CopiedRows(rows));
       return "stored";
     } catch (SqlException e) {
       return e.is(Database.UNAVAILABLE) ? null : e.state();

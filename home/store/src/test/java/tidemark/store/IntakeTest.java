@@ -23,6 +23,7 @@ import tidemark.core.Rows;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
+import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Draft;
 import tidemark.store.intake.IndexAudit;
@@ -147,7 +148,7 @@ class IntakeTest {
     for (long id = 0; id < 120_000; id++) {
       copied.put(new RowKey(Keys.of(id)), Rows.encode(new Object[] {id, id, id, body}));
     }
-    intake.copy(copied);
+    intake.copy(new CopiedRows(copied));
     Applier plain = new Applier(storage, folding::add, StoreLimits.DEFAULT);
     plain.apply(plain.index() + 1, LogEntry.decode(unapplied.remove()));
     assertEquals(

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowKey;
@@ -110,7 +111,15 @@ final class Merge extends Reading {
   }
 
   /** Stores rows of a window's snapshot, which the stream must have passed. */
-  synchronized void store(Window window, Delta rows) {
+  void store(Window window, Delta rows) {
+    store(window, rows, new CopiedRows(rows));
+  }
+
+  /**
+   * The stream has seldom touched any of a large table's rows, and they then go as they were read.
+   */
+  private synchronized void store(Window window, Delta rows, CopiedRows asRead) {
+    int readRows = rows.size();
     Map<RowKey, byte[]> completed = new HashMap<>();
     for (RowKey key : partials.isEmpty() ? Set.<RowKey>of() : rows.keys()) {
       Partial partial = partials.get(key);
@@ -122,9 +131,10 @@ final class Merge extends Reading {
       }
     }
     window.touched.forEach(rows::forget);
+    boolean isAsRead = rows.size() == readRows && completed.isEmpty();
     completed.forEach(rows::put);
     if (!isAbandoned() && rows.size() > 0) {
-      intake.copy(rows);
+      intake.copy(isAsRead ? asRead : new CopiedRows(rows));
     }
   }
 

@@ -15,6 +15,7 @@ import tidemark.core.Jsonb;
 import tidemark.core.SqlException;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Table;
+import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.RowKey;
 
@@ -40,7 +41,7 @@ class OutagesTest extends MirrorTest {
     Object[] values = {1L, new Jsonb("{\"kind\": ")};
     Delta damage = new Delta(table.withIndexes(List.of(table.primaryKey())));
     damage.put(new RowKey(table.key(table.primaryKey(), values)), MirroredTable.encode(values));
-    home.intake.copy(damage);
+    home.intake.copy(new CopiedRows(damage));
     int index = indexOf("t");
     app.run("DELETE FROM event; UPDATE t SET n = 0");
     assertStillMirrored(index, ALL);

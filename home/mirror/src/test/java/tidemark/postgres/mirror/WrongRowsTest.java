@@ -13,6 +13,7 @@ import tidemark.core.ByteWriter;
 import tidemark.postgres.catalog.Footing;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
+import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.RowKey;
 
@@ -284,7 +285,7 @@ class WrongRowsTest extends MirrorTest {
     Object[] values = {id, n};
     Delta rows = new Delta(table.withIndexes(indexes));
     rows.put(new RowKey(table.key(table.primaryKey(), values)), MirroredTable.encode(values));
-    home.intake.copy(rows);
+    home.intake.copy(new CopiedRows(rows));
   }
 
   private void endSessions() throws SQLException {

@@ -263,20 +263,17 @@ public final class Intake {
   }
 
   /** Stores rows of a table that is not in the catalog. Each must be new, or equal to the old. */
-  public void copy(Delta rows) {
-    byte[] writes = IntakeWrites.ofCopied(rows);
-    synchronized (this) {
-      noteStored(rows);
-      checkOpen();
-      if (writes.length >= SMALL_BYTES) {
-        // In a batch of their own they stay sorted.
-        sendCopies();
-      }
-      unsentCopies.add(rows);
-      unsentWrites.raw(writes);
-      if (inFlight.isEmpty() || unsentWrites.size() >= SMALL_BYTES) {
-        sendCopies();
-      }
+  public synchronized void copy(CopiedRows rows) {
+    noteStored(rows.delta);
+    checkOpen();
+    if (rows.writes.length >= SMALL_BYTES) {
+      // In a batch of their own they stay sorted.
+      sendCopies();
+    }
+    unsentCopies.add(rows.delta);
+    unsentWrites.raw(rows.writes);
+    if (inFlight.isEmpty() || unsentWrites.size() >= SMALL_BYTES) {
+      sendCopies();
     }
   }
 
