@@ -28,8 +28,11 @@ final class LiveStream {
   private static final long HURRIED_INTERVAL_NANOS = 2 * Scheduler.MILLIS;
   private static final long USUAL_INTERVAL_NANOS = 10 * Scheduler.MILLIS;
 
+  /** Frames are joined up to this size, which can cross with spare packets. */
+  private static final int MAX_JOINED_BYTES = 240 << 10;
+
   /** A larger frame is not pushed. Relays see the gap, and fetch it at their own pace. */
-  private static final int MAX_FRAME_BYTES = 240 << 10;
+  private static final int MAX_FRAME_BYTES = 2 << 20;
 
   private final Scheduler scheduler;
   private final String homeSite;
@@ -97,12 +100,12 @@ final class LiveStream {
     }
 
     void add(Epochs frameEpochs, Frame whole) {
-      Frame frame = whole.encoded().length > MAX_FRAME_BYTES ? shaper.shaped(site, whole) : whole;
+      Frame frame = whole.encoded().length > MAX_JOINED_BYTES ? shaper.shaped(site, whole) : whole;
       int bytes = frame.encoded().length;
       if (!waiting.isEmpty()
           && (!frameEpochs.current().equals(epochs.current())
               || frame.afterTs() != waiting.getLast().closedTs()
-              || waitingBytes + bytes > MAX_FRAME_BYTES)) {
+              || waitingBytes + bytes > MAX_JOINED_BYTES)) {
         flush();
       }
       if (bytes <= MAX_FRAME_BYTES) {
