@@ -32,7 +32,7 @@ import tidemark.postgres.stream.StreamedCommit;
 final class Pulse {
   private static final int LANES = 2;
   private static final long IDLE_PERIOD_NANOS = 50 * Scheduler.MILLIS;
-  private static final long BUSY_PERIOD_NANOS = 20 * Scheduler.MILLIS;
+  private static final long BUSY_PERIOD_NANOS = 10 * Scheduler.MILLIS;
 
   /** Each costs PostgreSQL about half a millisecond. */
   private static final long LEAST_PERIOD_NANOS = 2 * Scheduler.MILLIS;
