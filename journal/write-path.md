@@ -1,0 +1,132 @@
+# The mirror's write path
+
+## The problem
+
+Three home nodes followed 40,000 commits a second of one row, but only 4,100 of ten. A home node took twice
+PostgreSQL's disk for wide rows, and a first copy ran at a few tens of megabytes a second.
+
+The table in what follows has 4M rows of about 60 bytes and four indexes. Of the rows that are written, 80% are
+updates that move no key, spread evenly, and 20% are inserts. The wide table has rows of 520 bytes and five indexes.
+
+## The roofline
+
+PostgreSQL sends the stream from one process, so nothing can follow faster than that process decodes and sends.
+This is `pg_recvlogical` on PostgreSQL 18, reading a backlog over loopback TCP with the mirror's options, twice each, on a shared machine:
+
+| rows in a commit | commits a second | rows a second | the sender's µs a row |
+|---|---|---|---|
+| 1 | 41,000 and 44,000 | the same | 23 to 25 |
+| 4 | 20,000 and 21,000 | 81,000 and 83,000 | 12 |
+| 10 | 8,900 and 9,700 | 89,000 and 97,000 | 10 to 11 |
+
+Half of that is a packet for each message. When its reader stays [a little behind](large-transactions.md), as home does in a flood, the
+sender took 10 µs for a commit of one row and 5 µs a row in commits of ten. So the true ceiling is about 200,000 rows a second. **No
+thread of home's may take more than 5 µs a row, and a leader of eight cores no more than 40 µs in all.**
+
+This is where 00d04479 spent its time at 4,100 commits of ten, in µs of processor a row:
+
+| stage | thread | leader | follower | |
+|---|---|---|---|---|
+| Reading the stream | one | 2.2 | | |
+| Sealing | one | **13.1** | | 56% in RocksDB's `get`, 9% on keys, 7% decoding |
+| Raft's log and applying | one each | **14.8** | 13.4 | 77% in inserts, mostly cache misses in the skip list. The log is a tenth. |
+| gRPC | two | 1.0 | 1.2 | |
+| Flushing and compacting | several | 17.8 | 17.3 | 2,600 bytes written for each row |
+| Feeding the site | two | 3.0 | | |
+| In all | | 57 | 35 | |
+
+A cache took 36 µs a row: 16 in its one disk writer, 5 in its log's thread and 8 in the collector.
+
+## The options
+
+The micro-benchmarks used RocksDB 11.8 with the store's settings, and batches of 2,000 rows under four indexes.
+
+### Inserts
+
+| way | wall µs a key | processor µs a key |
+|---|---|---|
+| As it was: one thread, in any order | 3.2 | 3.2 |
+| Sorted | 2.1 | 2.1 |
+| Sorted, on four threads | 1.05 | 2.2 |
+| And `unordered_write` | 0.67 | 2.2 |
+| **And a hint for each batch** | **0.55** | **1.8** |
+| And a memtable of 16 MB, not 64 | 0.31 | 0.9 |
+| Huge pages for the memtable | 0.60 | 1.9 |
+
+Building the batch through JNI is 0.2 µs of each, so writing its bytes in Java would gain little. The small memtable fits the processor's cache, but
+makes four times the files, which compaction or every scan pays for. It was left.
+
+Several threads' edits are not atomic, and the store has no write-ahead log of its own. Replaying Raft's entry would mend that, but then the state would be right only together
+with the log, which [a mirror without Raft](#a-mirror-that-goes-on-with-any-one-node) will not have. So the first edit of a batch records its progress and all its rows as one value. The threads then
+insert the rows, and a last edit deletes the value. A start that finds it finishes the job. The built-in database keeps its one atomic edit and RocksDB's ordered writes.
+
+### Old rows
+
+| way | µs a key, rows outgrow the block cache | they fit |
+|---|---|---|
+| `get` | 5.6 | 3.4 to 3.9 |
+| `multiGet` of 250 sorted keys | 5.8, or 4.4 without filling the cache | 3.0 |
+| The same with zstd in place of LZ4 | 11.9 | |
+| A scan, for comparison | 0.25 | 0.22 |
+
+We expected batching to be the cure, and it is not: scattered keys share no block. Java's `multiGetAsList` also reports a failed read as a missing row, unless the failure is
+a bad checksum, and the seal would then log an update as an insert. So the keys are sorted, and looked up one by one in slices of 96, on twice as many threads as cores, since a look-up may wait for the disk.
+`REPLICA IDENTITY FULL` would remove the look-up, but doubles what the one sender has to send, and that is the ceiling.
+
+### What secondary indexes hold
+
+See [references](references.md). A wide row is stored once, and a narrow one from its first update on.
+
+### Not sending what followers can derive
+
+A listed change's writes follow from its record in the frame. Raft's log and gRPC cost a node about 2.5 µs a row for both together, and the writes are now under half of the bytes. Deriving them would save about 1 µs,
+and each follower would then decode and sort for itself, which costs more than that, on the thread that applies. Not built.
+
+### Pipelining
+
+Sealing, replication and applying already overlap, with up to 16 batches on their way. What was serial was the inside of the first and the last.
+
+### Compaction and compression
+
+4M rows were loaded in batches, and 2M more changes made. One run each, on a busy machine:
+
+| setting | loading: background µs a row, and bytes written for each flushed | size, MB |
+|---|---|---|
+| As it was: compact level 0 at two files | 10.3 and 4.0 | 1,191 |
+| At four | 6.2 and 2.8 | 1,192 |
+| At eight | 6.4 and 2.9 | 1,191 |
+| At four, with a first level of 64 MB | 10.9 and 4.8 | 1,190 |
+| At four, with files cut at each index | 6.3 and 2.7 | 1,191 |
+| Universal compaction | 8.8 and 3.4 | 1,191 |
+| At four, with zstd in the last level | 8.8 and 3.1 | 896 |
+
+The changes took 1 to 7.5 µs a row, by whether a large compaction happened to fall within so short a run, so they decide nothing. zstd saves a quarter of the disk and doubles
+each look-up of an old row. References meet the target for the disk without it.
+
+### The first copy
+
+A copy costs by the entry and not by the byte: about 4 µs on each node, for the insert, the flush and its compactions. Files that are sorted beforehand and
+ingested would cost about 1.5 µs. That is the only way to 150 MB/s of narrow rows, which is 3M entries a second. See [what is next](#what-is-next).
+
+## A mirror that goes on with any one node
+
+This is a design, and none of it is built. A mirror needs no quorum to be safe, since PostgreSQL gives its slot to one connection at a time, and a seal needs its heartbeat back through that slot.
+
+| way | for | against |
+|---|---|---|
+| Keep Raft, and let a lone survivor found a new group | One scheme of replication | Ratis knows its members by address, so every replacement and every return is a change of configuration. Two groups can exist at once, and only the slot tells which counts, so the slot is the election anyway. |
+| **The slot is the election** | Any one node is enough, and membership is free | A second scheme behind `ReplicatedLog` |
+
+Raft is no longer in the way of the rate, so speed does not decide. It costs each seal 1 to 2 ms and a sync, writes each copied byte once more, and forces a flush at every 128 MB.
+We would take the second way, like this:
+
+1. The holder of the slot leads. It sends each entry to the followers that are in step, and drops one that is silent for 300 ms. It applies an entry, and so gives the sites its frame, once all of those have it.
+2. No node keeps a log on disk. The store shows a prefix of whole batches after any crash, with or without a log. PostgreSQL's WAL is the log: the slot is confirmed only as far as
+   every node in step has *flushed*, and each flushes at least every 10 s. A stream can start at any later anchor, so `Sealer.rejoin` stays as it is.
+3. A follower in step takes the slot as soon as it is free, and goes on in a new epoch that covers all that any site has. Any other node waits 10 s. If it then leads from an older state, it needs no comparison as long as the slot has not passed its anchor,
+   but it seals the same commits differently, so the epochs make the sites start cold.
+4. A follower catches up from a ring of recent entries in the leader's memory, if its last entry is of the leader's epochs, and otherwise from a checkpoint. It answers nothing from its rows until it is in step.
+
+`Intake`, `Applier` and the entries need no change for this. Ingested files fit it better than they fit Raft, since a checkpoint is already how rows reach a node that lacks them.
+
+## What is next
