@@ -40,7 +40,12 @@ final class Pulse {
   /** A stream that lags gets more heartbeats, or a proof would grow twice as old as the lag. */
   private static final long LAGGING_PERIOD_NANOS = 100 * Scheduler.MILLIS;
 
-  private static final int MAX_UNTAKEN = 20;
+  /**
+   * Until so many wait they keep their pace, or a flood's seals would be too large to be pushed.
+   */
+  private static final int LAGGING_UNTAKEN = 8;
+
+  private static final int MAX_UNTAKEN = LAGGING_UNTAKEN + 18;
 
   /** One that waited for a dead standby for ever would keep its server process, too. */
   private static final int HEARTBEAT_SECONDS = 2;
@@ -157,7 +162,9 @@ final class Pulse {
   /** Gives the period of the heartbeats that nobody asks for. */
   private synchronized long awaitRoom(Link link) throws SQLException, InterruptedException {
     while (untaken.size() >= LANES && !link.jdbc().isClosed()) {
-      long leftNanos = sentNanos + LAGGING_PERIOD_NANOS - System.nanoTime();
+      long periodNanos =
+          untaken.size() < LAGGING_UNTAKEN ? BUSY_PERIOD_NANOS : LAGGING_PERIOD_NANOS;
+      long leftNanos = sentNanos + periodNanos - System.nanoTime();
       if (leftNanos <= 0 && untaken.size() < MAX_UNTAKEN) {
         break;
       }
