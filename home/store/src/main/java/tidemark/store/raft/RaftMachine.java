@@ -39,7 +39,7 @@ import tidemark.store.files.Transfers;
 import tidemark.store.rocks.OwnerOnly;
 import tidemark.store.rocks.RocksCheck;
 import tidemark.store.rocks.RocksStorage;
-import tidemark.store.rocks.RocksStorage.Writing;
+import tidemark.store.rocks.RocksStorage.Use;
 import tidemark.store.rows.Storage;
 import tidemark.store.state.DivergedException;
 import tidemark.store.state.Meta;
@@ -138,8 +138,7 @@ final class RaftMachine extends BaseStateMachine {
   }
 
   private RocksStorage openState() throws IOException {
-    return new RocksStorage(
-        directory.state(), cacheBytes, isMirror ? Writing.SIDE_BY_SIDE : Writing.IN_TURN);
+    return new RocksStorage(directory.state(), cacheBytes, isMirror ? Use.MIRROR : Use.DATABASE);
   }
 
   /** Nothing else checks what a leader sends. The state that it was to replace is left as it is. */

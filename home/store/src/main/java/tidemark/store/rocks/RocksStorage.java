@@ -78,22 +78,21 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private volatile boolean isClosing;
   private volatile @Nullable String damage;
 
-  /** How it orders edits that several threads commit at once. */
-  public enum Writing {
-    /** One after another. */
-    IN_TURN,
+  /** What it is tuned for. Either reads the other's files. */
+  public enum Use {
+    DATABASE,
     /**
-     * Side by side. A snapshot may then show a part of the edits that were being committed as it
-     * was taken, and later more of them.
+     * More writes and fewer scans. Threads commit their edits side by side, so a snapshot may show
+     * a part of those that were being committed as it was taken, and later more of them.
      */
-    SIDE_BY_SIDE
+    MIRROR
   }
 
   public RocksStorage(Path directory, long cacheBytes) throws IOException {
-    this(directory, cacheBytes, Writing.IN_TURN);
+    this(directory, cacheBytes, Use.DATABASE);
   }
 
-  public RocksStorage(Path directory, long cacheBytes, Writing writing) throws IOException {
+  public RocksStorage(Path directory, long cacheBytes, Use use) throws IOException {
     OwnerOnly.folder(directory);
     RocksDB.loadLibrary();
     Cache cache = own(new HyperClockCache(cacheBytes, 0, -1, false));
@@ -103,14 +102,14 @@ public final class RocksStorage implements Storage, AutoCloseable {
           space == Space.ROWS
               ? RocksDB.DEFAULT_COLUMN_FAMILY
               : space.name().getBytes(StandardCharsets.UTF_8);
-      descriptors.add(new ColumnFamilyDescriptor(name, options(space, cache)));
+      descriptors.add(new ColumnFamilyDescriptor(name, options(space, cache, use)));
     }
     DBOptions options =
         own(new DBOptions())
             .setCreateIfMissing(true)
             .setCreateMissingColumnFamilies(true)
             .setAtomicFlush(true)
-            .setUnorderedWrite(writing == Writing.SIDE_BY_SIDE)
+            .setUnorderedWrite(use == Use.MIRROR)
             .setMaxBackgroundJobs(Math.clamp(Runtime.getRuntime().availableProcessors(), 2, 8))
             // Writing files out steadily keeps them from holding up the Raft log's fsync.
             .setBytesPerSync(1 << 20)
@@ -122,9 +121,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
       options.setWriteBufferManager(own(new WriteBufferManager(ALL_MEMTABLE_BYTES, cache)));
     }
     unlogged = own(new WriteOptions()).setDisableWAL(true);
-    hinted =
-        own(new WriteOptions(unlogged))
-            .setMemtableInsertHintPerBatch(writing == Writing.SIDE_BY_SIDE);
+    hinted = own(new WriteOptions(unlogged)).setMemtableInsertHintPerBatch(use == Use.MIRROR);
     List<ColumnFamilyHandle> handles = new ArrayList<>();
     try {
       db = own(RocksDB.open(options, directory.toString(), descriptors, handles));
@@ -138,7 +135,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
     }
   }
 
-  private ColumnFamilyOptions options(Space space, Cache cache) {
+  private ColumnFamilyOptions options(Space space, Cache cache, Use use) {
     BlockBasedTableConfig table = new BlockBasedTableConfig().setBlockCache(cache);
     ColumnFamilyOptions options =
         own(new ColumnFamilyOptions())
@@ -149,8 +146,9 @@ public final class RocksStorage implements Storage, AutoCloseable {
       case ROWS -> {
         table.setFilterPolicy(own(new BloomFilter(10)));
         table.setDataBlockIndexType(DataBlockIndexType.kDataBlockBinaryAndHash);
-        // Each scan seeks in every file of level 0, so they are kept few.
-        options.setLevel0FileNumCompactionTrigger(2);
+        // Each scan seeks in every file of level 0, so they are kept few. But each compaction of
+        // them rewrites all of the next level.
+        options.setLevel0FileNumCompactionTrigger(use == Use.DATABASE ? 2 : 4);
         options.setMemtableWholeKeyFiltering(true).setMemtablePrefixBloomSizeRatio(0.05);
       }
       // These are written in key order, so their files move down a level without being rewritten.
