@@ -213,6 +213,18 @@ class LogDeliveryTest {
   }
 
   @Test
+  void aBusySealsFrameIsPushedThoughItFillsSeveralParcels() {
+    Scene scene = Scene.of(2);
+    scene.home.writesPerMilli = 0;
+    scene.world.runFor(SECONDS);
+    double fetched = sentBytes(scene, "catch_up");
+    scene.home.burst = 6_000;
+    scene.world.runFor(SECONDS);
+    scene.assertSettled();
+    assertEquals(fetched, sentBytes(scene, "catch_up"));
+  }
+
+  @Test
   void aFrameTooLargeToPushIsFetched() {
     Scene scene = Scene.of(2);
     scene.home.writesPerMilli = 20_000;

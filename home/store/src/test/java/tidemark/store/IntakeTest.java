@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.core.Rows;
+import tidemark.log.BulkChange;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
@@ -134,6 +135,32 @@ class IntakeTest {
   }
 
   @Test
+  void aRowThatIsTakenBackFromADraftLosesItsMark() throws Exception {
+    seal(inserting(1, "narrow"));
+    writesOf(1L, 1L, 1L, "marked");
+    try (Draft draft = intake.draft(table)) {
+      draft.add(inserting(1, "marked"));
+      Delta delta = new Delta(table);
+      delta.lay(draft);
+      put(delta, 1, new Object[] {1L, 1L, 1L, "after the draft"});
+      seal(delta);
+    }
+    applyAll();
+  }
+
+  @Test
+  void anOutlineTellsSitesOfEveryIndexThoughNoEntryHasChanged() throws Exception {
+    seal(inserting(10, "narrow"));
+    seal(inserting(10, "marked"));
+    Delta bulk = inserting(10, "in bulk");
+    LongStream.range(0, 1_000).forEach(_ -> bulk.countBulkRow());
+    seal(bulk);
+    BulkChange outline = (BulkChange) lastBatch().frame().records().getFirst();
+    assertEquals(3, outline.ranges().stream().map(KeyRange::indexId).distinct().count());
+    applyAll();
+  }
+
+  @Test
   void aWideRowIsStoredOnce() throws Exception {
     seal(inserting(1, "x".repeat(1_000)));
     assertTrue(lastWrites().bytes().length < 1_100);
@@ -163,7 +190,11 @@ class IntakeTest {
   }
 
   private Chunk lastWrites() {
-    return new Chunk(((LogEntry.Batch) LogEntry.decode(unapplied.getLast())).writes());
+    return new Chunk(lastBatch().writes());
+  }
+
+  private LogEntry.Batch lastBatch() {
+    return (LogEntry.Batch) LogEntry.decode(unapplied.getLast());
   }
 
   private Delta inserting(int count, String body) {
