@@ -17,6 +17,8 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [The mirror and its seals](mirror-and-seals.md)
 - [Noticing a change to the catalog without reading it](tripwires.md)
 - [The time of a seal, and whether a mirror needs Raft](time-of-a-seal.md)
+- [The mirror's write path](write-path.md)
+- [References in secondary indexes](references.md)
 - [Keeping the application's migrations working](doing-no-harm.md)
 - [Failovers, restores and the tokens that cross them](failover-and-restore.md)
 - [Adopting a primary: what tells a copy of its disk from the real one](adopting-a-primary.md)

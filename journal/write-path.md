@@ -19,7 +19,9 @@ This is `pg_recvlogical` on PostgreSQL 18, reading a backlog over loopback TCP w
 | 4 | 20,000 and 21,000 | 81,000 and 83,000 | 12 |
 | 10 | 8,900 and 9,700 | 89,000 and 97,000 | 10 to 11 |
 
-Half of that is a packet for each message. When its reader stays [a little behind](large-transactions.md), as home does in a flood, the
+On a quiet machine of 32 cores, six runs gave 28,000 to 37,000 commits of one row, and 62,000 to 92,000 rows in commits of ten.
+
+About half of that is a packet for each message. When its reader stays a little behind, as `FloodDelay` has home do in a flood, the
 sender took 10 µs for a commit of one row and 5 µs a row in commits of ten. So the true ceiling is about 200,000 rows a second. **No
 thread of home's may take more than 5 µs a row, and a leader of eight cores no more than 40 µs in all.**
 
@@ -105,8 +107,35 @@ each look-up of an old row. References meet the target for the disk without it.
 
 ### The first copy
 
-A copy costs by the entry and not by the byte: about 4 µs on each node, for the insert, the flush and its compactions. Files that are sorted beforehand and
-ingested would cost about 1.5 µs. That is the only way to 150 MB/s of narrow rows, which is 3M entries a second. See [what is next](#what-is-next).
+A copy costs by the entry and not by the byte: about 3 µs on each node, for the insert, the flush and its compactions. We estimate 1.5 µs for files that are sorted beforehand and
+ingested. That is the only way to 150 MB/s of narrow rows, counting their indexes, which is 3M entries a second. See [what is next](#what-is-next).
+
+## What each change gained
+
+On a quiet machine of 32 cores, PostgreSQL had ten, the leader eight, the two followers eight together, and a cache 250 ms away three. Each rate ran for 7 s, after the
+lower ones. A rate *holds* if the mirror's lag ends under 0.6 s and the site answers 99% of its reads. Staleness is what a reader at the site saw, so it includes 125 ms of link.
+
+Each row adds one change to the row above, and is one run. The first is the range of three runs, with a longer ladder of rates. The host was busy during the three marked ones, so trust their processor times more than their rates.
+
+| build | sealer, µs a row | Raft's threads | at 83,000 rows a second: staleness, p50 / p99 in ms | most rows a second that held | first copy, rows a second |
+|---|---|---|---|---|---|
+| 00d04479 | 10.9 to 11.3 | 12.7 to 13.9 | 700 to 910 / 930 to 1,220 | 81,000 | 70,000 to 100,000 |
+| Look-ups on several threads* | 6.2 | 13.5 | 976 / 1,636 | under 83,000 | 88,000 |
+| Sorted inserts on several threads* | 6.8 | 4.2 | 1,216 / 1,750 | 83,000 | 210,000 |
+| References* | 7.0 | 3.9 | 224 / 785 | see below | 237,000 |
+| Frames pushed up to 2 MB, and a copy's writes made outside its lock | 5.0 | 3.4 | 188 / 213 | 173,000 | 268,000 |
+| A seal every 10 ms, also while a few heartbeats wait | 5.7 | 4.4 | 177 / 196 | 145,000 | 265,000 |
+| Compaction at four files | 6.9 | 4.9 | 182 / 228 | 145,000 | 250,000 |
+
+- The look-ups alone gained nothing, since the applier was as slow. The leader's and a follower's whole time at that rate fell from 57 to 69 and 31 to 44 µs a row to 40 to 55 and 26 to 29.
+- In the run with references, the cache left a third of its reads to home, although the mirror was only 0.06 s behind, and that ended the run. We did not find out why. We saw the same on an
+  overloaded machine, after the mirror had been seconds behind. A seal of over 8 MB, as after a stall, is logged in outline and has sites drop rows, which would explain it.
+- **We had not expected the size of a frame to matter most.** With the mirror 0.08 s behind, the site was 1.2 s stale: every frame was over 240 KB, and was fetched a round trip later. A first version pushed a frame only if it was that small
+  once compressed. In three runs it held 141,000 rows a second, but with a median staleness of 0.96 to 1.2 s. At that rate the median is now 0.23 to 0.33 s.
+- The shorter period costs the sealer about a tenth more, and may be why 174,000 did not hold. It takes the staleness beyond the link from 18 / 34 to 12 / 24 ms at 3,000 commits a second, and from 51 / 96 to 21 to 25 / 33 to 37 ms at 30,000.
+  Those include up to 3 ms of the reader's own polling. PostgreSQL pays for 50 more heartbeats a second, of about 0.5 ms each.
+- Compaction at four files does not show in so short a run. It rests on the micro-benchmark.
+- In the three runs of that first version, commits of one row held at 80,000 a second, the most that was tried, with a lag of 0.06 to 0.28 s. 00d04479 had 0.45 to 0.89 s.
 
 ## A mirror that goes on with any one node
 
@@ -130,3 +159,15 @@ We would take the second way, like this:
 `Intake`, `Applier` and the entries need no change for this. Ingested files fit it better than they fit Raft, since a checkpoint is already how rows reach a node that lacks them.
 
 ## What is next
+
+In the order of what we expect to gain:
+
+1. **A cache's disk writer** takes 12 to 16 µs a row on one thread, so it is full at about 70,000 rows a second, well before home. Half of that is rewriting its pages. Give each index a writer, or let more changes gather for each rewrite.
+2. **Ingested files for the first copy,** and no compaction of level 0 until it ends. Each node would sort some 64 MB of pieces at a time, and write one file for each index.
+3. **Look-ups for a fetch on several threads,** when they wait for the disk. See [references](references.md#what-it-costs). They need threads other than the sealer's.
+4. **The sealer's own 5 µs a row** is now level with PostgreSQL's sender. In a profile, decoding was 12% of it, encoding the frame 11% and gathering the writes 15%. Each slice could encode its own records, and the next
+   seal could be decoded while this one's rows are looked up.
+5. **Staleness at the tail.** The period of 10 ms and the 10 ms between a far site's frames add up. In a flood the stream's 25 ms come on top.
+6. **One table that outruns the mirror** still takes the others along if its commits are small, since `Floods` counts only commits of 100 rows. The sender is then the limit, so only unpublishing the table helps.
+7. **Each site's frame is compressed separately,** on the leader's one protocol thread. All figures here are for one site. Sites that get the same frame could share the message.
+8. **After a lost slot,** give the most read tables back first.
