@@ -1,9 +1,12 @@
 package tidemark.gateway.lending;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
 import tidemark.core.Scheduler;
 import tidemark.gateway.connection.ServerConnection;
@@ -31,6 +34,8 @@ public final class Pins {
   /** The longest idle first. */
   private final SequencedMap<ServerConnection, Holder> holders = new LinkedHashMap<>();
 
+  private final Set<ServerConnection> leaving = new HashSet<>();
+
   /** Call it after each of the session's transactions. */
   void add(ServerConnection connection, Holder holder) {
     holders.putLast(connection, holder);
@@ -56,16 +61,34 @@ public final class Pins {
    * Whether a statement has waited long enough for a session to give way.
    *
    * @param pinned the pinned connections that take room which it could have had
-   * @param shared the lent ones that will come free
+   * @param shared the others, which are free or will be
    */
   static boolean isDue(long waitedNanos, long pinned, long shared) {
     return pinned > 0 && waitedNanos > (pinned >= shared ? CROWDED_WAIT_NANOS : LAST_WAIT_NANOS);
   }
 
-  Optional<Holder> longestIdle(Predicate<ServerConnection> test) {
-    return holders.entrySet().stream()
-        .filter(each -> test.test(each.getKey()) && each.getValue().mayGiveWay())
-        .map(Map.Entry::getValue)
-        .findFirst();
+  /** Has the longest idle session give way whose connection passes a test. False if none may. */
+  boolean endLongestIdle(Predicate<ServerConnection> test) {
+    Optional<ServerConnection> found =
+        holders.entrySet().stream()
+            .filter(each -> test.test(each.getKey()) && each.getValue().mayGiveWay())
+            .map(Map.Entry::getKey)
+            .findFirst();
+    found.ifPresent(
+        connection -> {
+          leaving.add(connection);
+          Objects.requireNonNull(holders.get(connection)).giveWay();
+        });
+    return found.isPresent();
+  }
+
+  /** How many have given way whose room has yet to come free. */
+  int leaving() {
+    return leaving.size();
+  }
+
+  /** Takes any connection that has closed, and says whether its session had given way. */
+  boolean onGone(ServerConnection connection) {
+    return leaving.remove(connection);
   }
 }

@@ -361,28 +361,34 @@ public final class Pool {
   private void maybeMakeRoom(Borrower borrower) {
     PostgresLogin login = borrower.opening().login();
     ConnectionLimit limit = limitOn(login);
-    boolean lacksRoom = borrower.need() == Note.Need.WRITE || !canDialFor(login);
+    boolean lacksRoom =
+        queue.isCrowdedOut(borrower) || (!canDialFor(login) && spareFor(login) == null);
+    // The room that an ended session leaves is of no use until a connection can be made in it.
     if (!lacksRoom
+        || dialling.size() >= MAX_DIALLING
         || lockWaits.holdsBack(borrower.topic())
         || (limit == null && holdsBack(borrower))) {
       return;
     }
-    Predicate<ServerConnection> isRival = each -> limit == null || limit.counts(each.login);
-    long pins = pinned.count(isRival);
-    long shared =
-        Stream.concat(lent.keySet().stream(), idle.stream()).filter(isRival).count() - pins;
+    Predicate<PostgresLogin> isRival = each -> limit == null || limit.counts(each);
+    long pins = pinned.count(each -> isRival.test(each.login));
+    long shared = connectedLogins().filter(isRival).count() - pins;
     long beyondSize = limit == null && mayDial() ? roomForPinned : 0;
     if (Pins.isDue(scheduler.nowNanos() - queue.sinceNanos(borrower), pins - beyondSize, shared)) {
-      pinned.longestIdle(isRival).ifPresent(this::endPin);
+      endPinUnder(limit);
     }
   }
 
-  private void endPin(Pins.Holder holder) {
+  /** Ends a pinned session to make room under a limit, or in the server if that is null. */
+  public boolean endPinUnder(@Nullable ConnectionLimit limit) {
+    if (!pinned.endLongestIdle(each -> limit == null || limit.counts(each.login))) {
+      return false;
+    }
     endedPins.increment();
     complain(
         "Ending idle sessions that are pinned by code which home cannot read, since others need"
             + " their connections. `tidemark postgres check` lists the routines, for --stateless");
-    holder.giveWay();
+    return true;
   }
 
   /** Whether a borrower needs a connection that is lent, whatever room the pool has. */
@@ -456,11 +462,22 @@ public final class Pool {
   public void discard(ServerConnection connection, boolean mayBeRunning) {
     endLoan(connection);
     if (!mayBeRunning) {
-      connection.leave(this::onGone);
+      connection.leave(() -> onDiscarded(connection));
       return;
     }
     // It gets no cancel request, for the reason that Residue gives.
-    connection.close(this::onGone);
+    connection.close(() -> onDiscarded(connection));
+  }
+
+  /** The room that a session has given up is tried at once, whatever PostgreSQL last said. */
+  private void onDiscarded(ServerConnection connection) {
+    if (pinned.onGone(connection)) {
+      long nowNanos = scheduler.nowNanos();
+      nextDialNanos = nowNanos;
+      limitsMet.replaceAll(
+          (limit, metNanos) -> limit.counts(connection.login) ? nowNanos - FULL_NANOS : metNanos);
+    }
+    onGone();
   }
 
   /** Has a login's connections closed as soon as they are free. */
@@ -875,7 +892,7 @@ public final class Pool {
       queue.all().forEach(this::heedLocks);
     }
     if (pinned.size() > 0 && timeline.canMakeTokens()) {
-      queue.oldest(MAX_DIALLING).forEach(this::maybeMakeRoom);
+      queue.oldest(MAX_DIALLING).stream().skip(pinned.leaving()).forEach(this::maybeMakeRoom);
     }
     queue.review().forEach(this::shed);
     long bytes = 0;

@@ -233,20 +233,32 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
     return Objects.requireNonNull(Objects.requireNonNull(lines.get(Line.of(waiter))).get(waiter));
   }
 
-  /** Reads leave connections for writes, and one site's reads leave some for the others'. */
-  private boolean mayStart(Line line, boolean isOverdue) {
+  /** Whether it has to wait for fewer connections to be held as writes are, as pinned ones are. */
+  boolean isCrowdedOut(T waiter) {
+    return isCrowdedOut(Line.of(waiter));
+  }
+
+  private boolean isCrowdedOut(Line line) {
     int size = poolSize.getAsInt();
     int left = size + beyondSize.getAsInt() - kind(Need.WRITE).running;
     int ofTopic = writesByTopic.getOrDefault(line.topic, 0);
     if (line.need == Need.WRITE) {
-      return left > size / RESERVED_PART && ofTopic < TAKEN_FOR_EACH_LEFT * left;
+      return left <= size / RESERVED_PART || ofTopic >= TAKEN_FOR_EACH_LEFT * left;
+    }
+    // A read that waits for a lock comes to count as a write, and the next would take its place.
+    return ofTopic > 0 && ofTopic + reads() >= TAKEN_FOR_EACH_LEFT * (left - reads());
+  }
+
+  /** Reads leave connections for writes, and one site's reads leave some for the others'. */
+  private boolean mayStart(Line line, boolean isOverdue) {
+    if (isCrowdedOut(line)) {
+      return false;
+    }
+    if (line.need == Need.WRITE) {
+      return true;
     }
     int fallbacks = kind(Need.FALLBACK).running;
     int reads = reads();
-    // A read that waits for a lock comes to count as a write, and the next would take its place.
-    if (ofTopic > 0 && ofTopic + reads >= TAKEN_FOR_EACH_LEFT * (left - reads)) {
-      return false;
-    }
     int ofSite = readsBySite.getOrDefault(line.site, 0);
     return reads < eighths(6)
         && ofSite < eighths(5)

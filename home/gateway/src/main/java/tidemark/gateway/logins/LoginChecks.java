@@ -339,7 +339,10 @@ public final class LoginChecks {
       // No earlier try can stand for what a login trigger would do now.
       boolean isAsBefore = isKnown && !hasLoginTriggers(before);
       ConnectionLimit limit = exchange == null ? null : exchange.limitMet;
-      boolean hasSpared = !hasMadeRoom && !(isAsBefore && limit != null) && pool.spareOne(limit);
+      boolean hasSpared =
+          !hasMadeRoom
+              && !(isAsBefore && limit != null)
+              && (pool.spareOne(limit) || (hasPassed() && !isKnown && pool.endPinUnder(limit)));
       if (hasPassed() ? hasSpared && !isAsBefore : !hasMadeRoom) {
         hasMadeRoom = true;
         pool.scheduler.schedule(ROOM_NANOS, this::start);

@@ -17,7 +17,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tidemark.core.Metrics;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.gateway.connection.Dialler;
 import tidemark.gateway.connection.GatewayThread;
@@ -48,6 +51,7 @@ class PoolTest {
   private final List<String> refusals = new ArrayList<>();
   private final Turns thread = new Turns();
   private final List<Long> served = new ArrayList<>();
+  private final List<Long> ended = new ArrayList<>();
   private final Pool pool = newPool();
 
   /** How often the pool has asked anyone who they are. */
@@ -86,6 +90,60 @@ class PoolTest {
 
     assertEquals(List.of(4L), served);
     assertEquals(List.of("28000", "28000", "28000"), refusals);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Note.Need.class)
+  void aPinnedSessionGivesWayIfThoseOfOneStatementKeepItFromStarting(Note.Need need) {
+    pin(45);
+    pool.borrow(new Writer(100, LOGIN, new byte[0], need));
+    thread.tickAfter(Scheduler.SECONDS);
+    thread.finishTurn();
+
+    assertEquals(List.of(0L), ended);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Note.Need.class)
+  void butNotToThoseWhoOnlyWaitForConnectionsToBeMade(Note.Need need) {
+    pin(20);
+    for (int i = 0; i < 10; i++) {
+      pool.borrow(new Writer(100 + i, LOGIN, new byte[0], i < 8 ? Note.Need.WRITE : need));
+    }
+    thread.finishTurn();
+    thread.tickAfter(2 * Scheduler.SECONDS);
+
+    assertEquals(2, pool.queue.size());
+    assertEquals(List.of(), ended);
+  }
+
+  private void pin(int sessions) {
+    for (long session = 0; session < sessions; session++) {
+      ServerConnection connection = privateTo(session);
+      pool.giveBack(connection, false);
+      pool.borrow(new Writer(session));
+      thread.finishTurn();
+      pool.pin(connection, new IdleHolder(session));
+    }
+    assertEquals(sessions, served.size());
+  }
+
+  private final class IdleHolder implements Pins.Holder {
+    private final long session;
+
+    IdleHolder(long session) {
+      this.session = session;
+    }
+
+    @Override
+    public boolean mayGiveWay() {
+      return true;
+    }
+
+    @Override
+    public void giveWay() {
+      ended.add(session);
+    }
   }
 
   private static Tickets ticketsOf(String node, NodeRole role) {
@@ -150,6 +208,10 @@ class PoolTest {
     }
 
     Writer(long session, PostgresLogin login, byte[] ticket) {
+      this(session, login, ticket, Note.Need.WRITE);
+    }
+
+    Writer(long session, PostgresLogin login, byte[] ticket, Note.Need need) {
       open =
           new Note.Open(
               login,
@@ -159,7 +221,7 @@ class PoolTest {
               Map.of(),
               Map.of(),
               "",
-              Note.Need.WRITE,
+              need,
               Note.Readers.NONE,
               0,
               0);
@@ -184,7 +246,7 @@ class PoolTest {
 
     @Override
     public Note.Need need() {
-      return Note.Need.WRITE;
+      return open.need();
     }
 
     @Override
@@ -222,9 +284,22 @@ class PoolTest {
     }
   }
 
-  /** Its clock stands still, and no connection is ever made. */
+  /** Its clock moves only when told, and no connection is ever made. */
   private static final class Turns implements GatewayThread {
     private final ConcurrentLinkedQueue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+    private final List<Runnable> timers = new ArrayList<>();
+    private long nowNanos = 1;
+
+    @Override
+    public void repeat(long periodNanos, Runnable task) {
+      timers.add(task);
+    }
+
+    void tickAfter(long nanos) {
+      nowNanos += nanos;
+      timers.forEach(Runnable::run);
+    }
 
     void finishTurn() {
       for (Runnable task; (task = tasks.poll()) != null; ) {
@@ -234,7 +309,7 @@ class PoolTest {
 
     @Override
     public long nowNanos() {
-      return 1;
+      return nowNanos;
     }
 
     @Override
