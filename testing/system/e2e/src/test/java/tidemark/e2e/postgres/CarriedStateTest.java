@@ -346,6 +346,20 @@ class CarriedStateTest {
     }
   }
 
+  @Test
+  @KnownBug(failsWith = "57P01")
+  void anotherSessionsTemporaryFunctionEndsNoSession() throws Exception {
+    try (RawClient client = connect()) {
+      runEach(client, "BEGIN; SELECT 1" + ELSEWHERE);
+      fronted.direct(
+          "CREATE FUNCTION pg_temp.other() RETURNS int RETURN 1; DROP FUNCTION pg_temp.other");
+      runEach(client, "COMMIT");
+      takeConnection();
+      client.send(RawClient.query("SELECT current_setting('app.unset', true) IS NULL"));
+      assertEquals("t", RawClient.valuesIn(client.until("EZ")));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {

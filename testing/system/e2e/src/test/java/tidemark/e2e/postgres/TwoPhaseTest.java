@@ -75,6 +75,18 @@ class TwoPhaseTest {
   }
 
   @Test
+  @KnownBug(failsWith = "55000")
+  void aTransactionThatHasAskedForLastvalCanUseItInAWrite() throws Exception {
+    try (RawClient client = connect()) {
+      String id = insertAndLoseConnection(client);
+      client.run("BEGIN");
+      assertEquals(id, ask(client, "SELECT lastval()"));
+      assertEquals(
+          id, ask(client, "UPDATE item SET n = lastval() WHERE id = %s RETURNING n".formatted(id)));
+    }
+  }
+
+  @Test
   @KnownBug(failsWith = "0A000")
   void soCanOneThatHasUsedItInAWrite() throws Exception {
     try (RawClient client = connect()) {
