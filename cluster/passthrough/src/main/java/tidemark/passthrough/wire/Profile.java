@@ -50,6 +50,11 @@ public record Profile(
   /** Among the settings, if such a trigger may leave what only its own connection can have. */
   public static final String PINS_AT_LOGIN = "tidemark.pins_at_login";
 
+  /**
+   * Among the settings, if the role or the database gives the bound, so that no reload moves it.
+   */
+  public static final String HAS_OWN_STALENESS = "tidemark.has_own_staleness";
+
   /** Among the settings, and a session's changes to them: the id of its {@code current_user}. */
   public static final String ROLE_ID = "tidemark.role_id";
 
@@ -72,6 +77,10 @@ public record Profile(
   /** A trigger may go by anything, so only a new login shows what a new session starts with. */
   public boolean hasLoginTriggers() {
     return settings.containsKey(HAS_LOGIN_TRIGGERS);
+  }
+
+  public boolean hasOwnStaleness() {
+    return settings.containsKey(HAS_OWN_STALENESS);
   }
 
   public boolean pinsAtLogin() {

@@ -79,7 +79,8 @@ public final class Profiles {
             AND pg_catalog.lower(name) OPERATOR(pg_catalog.<>)
               ALL (SELECT pg_catalog.lower(listed.name) FROM pg_catalog.pg_settings AS listed)
         UNION ALL SELECT name, pg_catalog.current_setting(name, true), CASE
-            WHEN name OPERATOR(pg_catalog.~*) '^tidemark[.]' THEN 'TIDEMARK'
+            WHEN name OPERATOR(pg_catalog.~*) '^tidemark[.]' THEN
+              CASE WHEN name OPERATOR(pg_catalog.=) ANY (TABLE given) THEN 'TIDEMARK_DEFAULT' ELSE 'TIDEMARK' END
             WHEN name OPERATOR(pg_catalog.=) ANY (TABLE given) THEN 'CUSTOM_DEFAULT'
             ELSE 'CUSTOM' END, ''
           FROM (SELECT pg_catalog.unnest(%%s) UNION TABLE given) AS names (name)
@@ -316,6 +317,9 @@ public final class Profiles {
     pool.guardsSetConfig = pool.isMirrored(connection.login) ? isGuarded : pool.guardsSetConfig;
     if (hasLoginTriggers) {
       settings.put(Profile.HAS_LOGIN_TRIGGERS, "on");
+    }
+    if (reset.ownFromLogin.contains(Profile.STALENESS)) {
+      settings.put(Profile.HAS_OWN_STALENESS, "on");
     }
     Consequences consequences = Objects.requireNonNullElseGet(triggers, Consequences::new);
     boolean holds = fromLogin.hasTemporaries() || fromLogin.hasPrepared() || fromLogin.hasMore();

@@ -27,6 +27,9 @@ final class StartingSettings {
     CUSTOM_DEFAULT,
     /** Such a setting from anywhere else. */
     CUSTOM,
+    /** A default of one of Tidemark's own. */
+    TIDEMARK_DEFAULT,
+    /** One of those from anywhere else. */
     TIDEMARK,
     OTHER
   }
@@ -36,6 +39,9 @@ final class StartingSettings {
 
   /** Tidemark's own, which are not among the values. An empty one has been reset. */
   final Map<String, String> own = new HashMap<>();
+
+  /** The names of those that the role or the database gives. */
+  final Set<String> ownFromLogin = new HashSet<>();
 
   private final Map<String, Origin> origins = new HashMap<>();
   private final Set<String> locked = new HashSet<>();
@@ -50,7 +56,10 @@ final class StartingSettings {
       Origin origin = Origin.valueOf(Objects.requireNonNullElse(row.get(2), "OTHER"));
       if (origin == Origin.HIDDEN) {
         locked.add(SessionSql.unhex(Objects.requireNonNull(row.getFirst())));
-      } else if (origin == Origin.TIDEMARK) {
+      } else if (origin == Origin.TIDEMARK || origin == Origin.TIDEMARK_DEFAULT) {
+        if (origin == Origin.TIDEMARK_DEFAULT) {
+          ownFromLogin.add(name);
+        }
         own.compute(name, (_, _) -> value == null || value.isEmpty() ? null : value);
       } else {
         // A name that is spelt in two ways has two rows.

@@ -25,6 +25,9 @@ final class LoginSettings {
 
   private final Routing routing;
 
+  /** Whether its bound on staleness is only the server's. */
+  private final boolean followsServersBound;
+
   /**
    * Throws if one of Tidemark's own settings is unknown, or has a value that is no good.
    *
@@ -33,6 +36,7 @@ final class LoginSettings {
   LoginSettings(Routing routing, Profile profile, Map<String, String> parameters) {
     this.routing = routing;
     Map<String, String> given = new HashMap<>(parameters);
+    followsServersBound = !profile.hasOwnStaleness() && !given.containsKey(State.STALENESS);
     String name = given.remove(NAME);
     Map<String, String> named = name == null ? Map.of() : Map.of(NAME, escaped(name, profile));
     initial =
@@ -49,6 +53,28 @@ final class LoginSettings {
       // The trigger did not see what the client had asked for.
       first.lowerStaleness(initial.staleness, false);
       first.endTransaction(true);
+    }
+  }
+
+  /**
+   * Takes up a lower bound that a reload of the server's files has brought. It is never raised,
+   * since the session may have set the old value itself.
+   *
+   * @param state outside a transaction
+   */
+  void followReload(Profile newest, State state) {
+    String value = newest.own().defaults().get(State.STALENESS);
+    if (value == null || !followsServersBound || newest.hasOwnStaleness()) {
+      return;
+    }
+    try {
+      State.Staleness bound = State.Staleness.of(value);
+      if (state.staleness.limitNanos() == initial.staleness.limitNanos()) {
+        state.lowerStalenessForGood(bound);
+      }
+      initial.lowerStalenessForGood(bound);
+    } catch (SqlException _) {
+      // As in PostgreSQL, a reload with a bad value leaves the old one.
     }
   }
 

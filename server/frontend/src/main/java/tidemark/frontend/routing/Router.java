@@ -61,6 +61,7 @@ public final class Router extends RoutedSession {
   private final Repeats repeats = new Repeats(this, routing, admission, timeouts::onActivity);
   final Passage passage;
 
+  private final LoginSettings loginSettings;
   private Profile followedProfile;
 
   /** Of the results that it is replying with. */
@@ -90,6 +91,7 @@ public final class Router extends RoutedSession {
 
   Router(Routing routing, LoginShare admission, LoginSettings settings, Runnable wake) {
     super(routing, admission, settings.initial, wake);
+    loginSettings = settings;
     state = settings.first;
     followedProfile = initial.settings.profile;
     passage = new Passage(this);
@@ -384,6 +386,7 @@ public final class Router extends RoutedSession {
     Profile newest = admission.profile();
     if (newest != followedProfile && state.status == 'I') {
       followedProfile = newest;
+      loginSettings.followReload(newest, state);
       Profile profile = state.settings.profile.following(newest, initial.settings.profile);
       state.settings = new PostgresSettings(profile, state.settings.changed);
     }

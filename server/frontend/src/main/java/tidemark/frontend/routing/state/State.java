@@ -216,6 +216,12 @@ public final class State {
     stalenessAfterCommit = isLocal ? stalenessAfterCommit : stalenessAfterCommit.atMost(value);
   }
 
+  /** For a change from outside the session, which no rollback undoes. */
+  public void lowerStalenessForGood(Staleness value) {
+    lowerStaleness(value, false);
+    stalenessAfterRollback = stalenessAfterRollback.atMost(value);
+  }
+
   /** Like a token, this outlasts a rollback. */
   public void demandProofFromNow() {
     long nowNanos = clock.getAsLong();

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -16,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
 
 /** A session has the defaults of its login for life, Tidemark's own among them. */
 class LoginDefaultsTest {
@@ -112,6 +114,44 @@ class LoginDefaultsTest {
       }
       assertEquals("1s", ask(plain, BOUND));
       assertEquals("300ms", ask(stricter, BOUND));
+    }
+  }
+
+  private static void reloadWith(String change) throws SQLException {
+    try (var admin = fronted.admin();
+        var statement = admin.jdbc().createStatement()) {
+      statement.execute("SET tidemark.max_staleness = 0");
+      statement.execute("ALTER SYSTEM " + change);
+      statement.execute("SELECT pg_reload_conf()");
+    }
+  }
+
+  @Test
+  void aReloadThatLowersTheServersBoundReachesTheSessionsThatHaveNoneOfTheirOwn() throws Exception {
+    try (RawClient plain = connect();
+        RawClient setter = connect();
+        RawClient optioned = connect("tidemark.max_staleness", "2s")) {
+      ask(setter, "SET tidemark.max_staleness = '1s'");
+      reloadWith("SET tidemark.max_staleness = 0");
+      Eventually.expect("the server's bound", () -> ask(plain, BOUND).equals("0"));
+      ask(plain, "BEGIN; ROLLBACK");
+      for (int i = 1; i <= 3; i++) {
+        fronted.direct("UPDATE counter SET n = " + i);
+        assertEquals("" + i, ask(plain, READ));
+      }
+      assertEquals("1s", ask(setter, BOUND));
+      ask(setter, "RESET ALL; SELECT 1" + ELSEWHERE);
+      assertEquals("0", ask(setter, BOUND));
+      assertEquals("2s", ask(optioned, BOUND));
+    } finally {
+      reloadWith("RESET tidemark.max_staleness");
+      Eventually.expect(
+          "the usual bound",
+          () -> {
+            try (RawClient client = connect()) {
+              return ask(client, BOUND).equals("2s");
+            }
+          });
     }
   }
 
