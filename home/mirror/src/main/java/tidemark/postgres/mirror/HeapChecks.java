@@ -2,33 +2,43 @@ package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
+import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.Footing.Heap;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.connect.Link;
 
 /**
- * Questions about a table's files, whose answers keep it served. Each gives false also if it cannot
- * tell at once, since every table's seal waits for it.
+ * One seal's questions about tables' files, whose answers keep them served. Every table waits for
+ * the seal, so each gives false also if it cannot tell at once, and all share one allowance.
  */
 final class HeapChecks {
   private static final int SEARCHED_PAGES = 200;
 
-  private HeapChecks() {}
+  private static final long ALLOWANCE_NANOS = 500 * Scheduler.MILLIS;
+
+  private final Link link;
+  private final LongSupplier clock;
+  private long leftNanos = ALLOWANCE_NANOS;
+
+  HeapChecks(Link link, LongSupplier clock) {
+    this.link = link;
+    this.clock = clock;
+  }
 
   /**
    * Whether they have never had a row. The stream says nothing of a new partition until it has been
    * published, so each seal meanwhile asks this. From the seal at which it is published and still
    * empty, the stream gives all its rows.
    */
-  static boolean areEmpty(Link link, List<Heap> heaps) {
+  boolean areEmpty(List<Heap> heaps) {
     String wanted =
         heaps.stream()
             .map(heap -> "(" + heap.oid() + ", " + heap.file() + ")")
             .collect(Collectors.joining(", "));
     // A vacuum may cut a file back to nothing, but it leaves a map of free space.
     return isTrue(
-        link,
         """
         SELECT bool_and(coalesce(pg_relation_size(heap::oid) + pg_relation_size(heap::oid, 'fsm') = 0
           AND pg_relation_filenode(heap::oid) = file::oid, false))
@@ -42,9 +52,8 @@ final class HeapChecks {
    * {@code VACUUM FULL}, keeps their transactions' ids. Any other way to fill a file gives every
    * row a new one.
    */
-  static boolean hasOldRow(Link link, Relation heap, Horizon horizon) {
+  boolean hasOldRow(Relation heap, Horizon horizon) {
     return isTrue(
-        link,
         """
         SELECT %s AND EXISTS (
           SELECT FROM ONLY %s WHERE ctid < '(%d,0)' AND tableoid = %d AND NOT %s)
@@ -60,9 +69,8 @@ final class HeapChecks {
   /**
    * Whether it has just so many rows, all written by this transaction after it gave it its file.
    */
-  static boolean hasOnlyLaterRows(Link link, Relation heap, int xid, long rows) {
+  boolean hasOnlyLaterRows(Relation heap, int xid, long rows) {
     return isTrue(
-        link,
         """
         SELECT count(*) = %d AND min(r.ctid) = '(0,1)' AND bool_and(r.xmin = c.xmin AND r.xmax = '0'
           AND r.cmin::text::int8 > c.cmin::text::int8)
@@ -79,7 +87,11 @@ final class HeapChecks {
                 SEARCHED_PAGES));
   }
 
-  private static boolean isTrue(Link link, String query) {
+  private boolean isTrue(String query) {
+    if (leftNanos <= 0) {
+      return false;
+    }
+    long startNanos = clock.getAsLong();
     try {
       link.execute("SET lock_timeout = 100");
       try {
@@ -89,6 +101,8 @@ final class HeapChecks {
       }
     } catch (SQLException _) {
       return false;
+    } finally {
+      leftNanos -= clock.getAsLong() - startNanos;
     }
   }
 }

@@ -181,7 +181,7 @@ final class MirroredTable {
    * @param onDoubt hears what the stream could not tell
    */
   void settle(
-      Link link,
+      HeapChecks checks,
       Snapshot catalogSnapshot,
       int heartbeatXid,
       long roomBytes,
@@ -189,7 +189,8 @@ final class MirroredTable {
       Consumer<Doubt> onDoubt) {
     Map<Long, Integer> truncations = arrivals.takeTruncated();
     String loss =
-        form.loss(new NewFiles(link, stored().source(), horizon, truncations, arrivals::countFor));
+        form.loss(
+            new NewFiles(checks, stored().source(), horizon, truncations, arrivals::countFor));
     Set<Long> truncated = truncations.keySet();
     Succession succession = form.settle(truncated, /* mayDropIndexes= */ isCopied());
     arrivals.noteLabels(succession, heartbeatXid);
@@ -205,7 +206,7 @@ final class MirroredTable {
       return;
     }
     if (succession.isAlteration() || (doubt == null && hasUnpublishedHeap())) {
-      admit(succession.addedHeaps(), link, onDoubt);
+      admit(succession.addedHeaps(), checks, onDoubt);
     }
     if (isInSeal) {
       purge();
@@ -222,8 +223,8 @@ final class MirroredTable {
     delta.startEmpty();
   }
 
-  private void admit(List<Footing.Heap> added, Link link, Consumer<Doubt> onDoubt) {
-    if (!added.isEmpty() && (doubt != null || !HeapChecks.areEmpty(link, added))) {
+  private void admit(List<Footing.Heap> added, HeapChecks checks, Consumer<Doubt> onDoubt) {
+    if (!added.isEmpty() && (doubt != null || !checks.areEmpty(added))) {
       Set<Long> ids = added.stream().map(Footing.Heap::oid).collect(Collectors.toSet());
       onDoubt.accept(Doubt.added(ids, "it has a new partition"));
     }

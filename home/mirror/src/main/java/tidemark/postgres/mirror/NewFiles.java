@@ -10,11 +10,10 @@ import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.Footing.Heap;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.catalog.Succession;
-import tidemark.postgres.connect.Link;
 
 /** The evidence on a table's new files, at one seal. */
 final class NewFiles implements Succession.Evidence {
-  private final Link link;
+  private final HeapChecks checks;
   private final Followable source;
   private final @Nullable Horizon horizon;
   private final Map<Long, Integer> truncations;
@@ -29,12 +28,12 @@ final class NewFiles implements Succession.Evidence {
    * @param streamedRows by heap, how many changes the stream has had since
    */
   NewFiles(
-      Link link,
+      HeapChecks checks,
       Followable source,
       @Nullable Horizon horizon,
       Map<Long, Integer> truncations,
       LongUnaryOperator streamedRows) {
-    this.link = link;
+    this.checks = checks;
     this.source = source;
     this.horizon = horizon;
     this.truncations = truncations;
@@ -57,9 +56,7 @@ final class NewFiles implements Succession.Evidence {
       return true;
     }
     long rows = streamedRows.applyAsLong(heap);
-    return rows == 0
-        ? emptied().contains(heap)
-        : HeapChecks.hasOnlyLaterRows(link, leaf, xid, rows);
+    return rows == 0 ? emptied().contains(heap) : checks.hasOnlyLaterRows(leaf, xid, rows);
   }
 
   /** The truncated heaps on which the stream and the file agree that there is no row. */
@@ -73,7 +70,7 @@ final class NewFiles implements Succession.Evidence {
                           && streamedRows.applyAsLong(heap.oid()) == 0)
               .toList();
       emptied =
-          !heaps.isEmpty() && HeapChecks.areEmpty(link, heaps)
+          !heaps.isEmpty() && checks.areEmpty(heaps)
               ? heaps.stream().map(Heap::oid).collect(Collectors.toSet())
               : Set.of();
     }
@@ -84,9 +81,7 @@ final class NewFiles implements Succession.Evidence {
   @Override
   public boolean isFaithfulCopy(long heap) {
     Relation leaf = leaf(heap);
-    return horizon != null
-        && leaf.file() > horizon.newestFile()
-        && HeapChecks.hasOldRow(link, leaf, horizon);
+    return horizon != null && leaf.file() > horizon.newestFile() && checks.hasOldRow(leaf, horizon);
   }
 
   private Relation leaf(long heap) {

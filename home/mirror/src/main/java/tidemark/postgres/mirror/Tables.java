@@ -325,6 +325,7 @@ final class Tables {
   private void settleChanges(int heartbeatXid) {
     isRearranged |= concerned().stream().anyMatch(MirroredTable::isAboutToChange);
     long roomBytes = maxBytes;
+    HeapChecks checks = new HeapChecks(link, copier::nowNanos);
     for (MirroredTable table : concerned()) {
       if (table.hasRowsToPurge()) {
         changed.add(table);
@@ -336,7 +337,7 @@ final class Tables {
       try {
         if (table.isConfirmed()) {
           table.settle(
-              link,
+              checks,
               server.snapshot(),
               heartbeatXid,
               roomBytes,

@@ -5,7 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import tidemark.postgres.admin.Installation;
 import tidemark.postgres.catalog.TableFilter;
@@ -120,6 +124,32 @@ class PlainTablesTest extends MirrorTest {
     assertEquals("5,null", home.select(ALL));
     app.run("BEGIN; SAVEPOINT inside; TRUNCATE other, t; COMMIT");
     assertEquals("", home.select(ALL));
+  }
+
+  @Test
+  void aSealDoesNotWaitForTheLockOfEachTruncatedTable() throws Exception {
+    List<String> names = IntStream.range(0, 20).mapToObj(i -> "loaded_" + i).toList();
+    for (String name : names) {
+      app.run("CREATE TABLE %s (id int PRIMARY KEY)".formatted(name));
+    }
+    serveSmallTable();
+    for (String name : names) {
+      assertMirrored("SELECT count(*) FROM " + name);
+    }
+    home.stop("db-1");
+    String all = String.join(", ", names);
+    Client loader = connect("app");
+    loader.run("TRUNCATE " + all, "BEGIN", "LOCK " + all);
+    home.start("db-1");
+    CompletableFuture<Void> sealed = inBackground(() -> home.awaitServed(ALL));
+    Set<String> awaited = new HashSet<>();
+    while (!sealed.isDone()) {
+      awaited.add(app.select("SELECT min(relation::int8) FROM pg_locks WHERE NOT granted"));
+    }
+    sealed.get();
+    assertTrue(awaited.size() < names.size() / 2, awaited::toString);
+    loader.run("INSERT INTO loaded_19 VALUES (1)", "COMMIT");
+    assertMirrored("SELECT * FROM loaded_19");
   }
 
   @Test
