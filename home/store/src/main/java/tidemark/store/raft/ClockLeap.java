@@ -1,5 +1,6 @@
 package tidemark.store.raft;
 
+import java.util.concurrent.atomic.AtomicLong;
 import tidemark.core.Scheduler;
 
 /**
@@ -10,17 +11,20 @@ public final class ClockLeap {
   private static final long LEAP_MICROS = 5_000_000;
 
   private final Scheduler clocks;
-  private final long leadMicros;
 
-  /** The clocks are read in orders in which a thread that is held up sees too little. */
+  /** The least that it has been, or else a clock that was once set back would hide a leap. */
+  private final AtomicLong leadMicros = new AtomicLong(Long.MAX_VALUE);
+
   public ClockLeap(Scheduler clocks) {
     this.clocks = clocks;
-    long elapsedMicros = clocks.nowNanos() / 1_000;
-    leadMicros = clocks.wallMicros() - elapsedMicros;
+    hasHappened();
   }
 
+  /** The clocks are read in orders in which a thread that is held up sees too little. */
   public boolean hasHappened() {
     long wallMicros = clocks.wallMicros();
-    return wallMicros - clocks.nowNanos() / 1_000 - leadMicros > LEAP_MICROS;
+    long elapsedMicros = clocks.nowNanos() / 1_000;
+    long least = leadMicros.accumulateAndGet(clocks.wallMicros() - elapsedMicros, Math::min);
+    return wallMicros - elapsedMicros - least > LEAP_MICROS;
   }
 }
