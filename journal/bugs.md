@@ -177,6 +177,7 @@ among [the known issues](../README.md#known-issues).
 - [After 100,000 refusals, a full disk gave 08007](bug-refusals-of-a-full-disk.md)
 - [After a failover, a token did not cover its write](bug-position-of-another-server.md)
 - [After a restore, the mirror waited until somebody wrote](bug-idle-restore.md)
+- [After an adoption and a removal, a promoted standby was ignored](bug-erased-adoption.md)
 - [After DROP COLUMN, deleted rows came back](bug-index-on-a-dropped-column.md)
 - [After the steps for a leaked key, the next `user add` deleted every user](bug-user-add-deletes-users.md)
 - [An address moved to a lower timeline, or to a server that refused home, and the old server stayed in use](bug-address-moved-unnoticed.md)
@@ -282,6 +283,7 @@ among [the known issues](../README.md#known-issues).
 - [Two fixes of `setup` broke restoring a dump, and gave the publication to a stranger](bug-setup-marked-and-chose-wrongly.md)
 - [Two recipes lost the token away from the request's own thread or fiber](bug-recipes-off-the-requests-thread.md)
 - [Two rights that a pooled session did not have as PostgreSQL gives them](bug-rights-that-the-pool-cannot-mirror.md)
+- [Truncating many tables stalled every other](bug-truncations-stalled-the-seal.md)
 - [Two small faults that came with other fixes](bug-lock-and-idle-cancel.md)
 - [What a login trigger had made passed to other sessions](bug-what-a-login-trigger-made.md)
 - [What a login trigger had set unseen passed to other sessions](bug-what-a-login-trigger-hid.md)

@@ -20,6 +20,7 @@ import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.postgres.connect.Seat;
 import tidemark.postgres.connect.TimelineFile;
 import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
@@ -52,6 +53,50 @@ class FormerPrimaryTest extends MirrorTest {
     PostgresUrl withoutSuccessor = url();
     new TimelineFile(folder, withoutSuccessor).keep();
     Link.open(withoutSuccessor).close();
+  }
+
+  @Test
+  void isLeftThoughItWasAdoptedBeforeTidemarkWasRemovedAndSetUpAgain(@TempDir Path folder)
+      throws Exception {
+    discardServerAfterwards();
+    setUp();
+    Link link = closing(Link.open(url()));
+    Seat.adopt(link, url().hosts().getFirst());
+    Postgres standby = closing(server.startStandby());
+    PostgresUrl before = url(standby);
+    new TimelineFile(folder, before).keep();
+    try (HostWatch _ = new HostWatch(before)) {
+      Wait.until("the adoption", () -> Files.readString(folder.resolve("TIMELINES")).contains("@"));
+    }
+    assertTrue(Installation.remove(link, _ -> {}));
+    setUp();
+    app.run("CREATE TABLE replayed ()");
+    Client successor = closing(new Client(standby.port(), database, "app"));
+    Wait.forValue("the standby to catch up", () -> successor.select("TABLE replayed"));
+    standby.promote();
+
+    PostgresUrl after = url(standby);
+    new TimelineFile(folder, after).keep();
+    closing(new HostWatch(after));
+    assertEquals(String.valueOf(standby.port()), closing(Link.open(after)).setting("port"));
+  }
+
+  @Test
+  void aRefusedNoteOfThePrimaryIsNotTriedAgainEverySecond() throws Exception {
+    setUp();
+    app.run(
+        """
+        CREATE SEQUENCE tries;
+        CREATE FUNCTION refuse() RETURNS event_trigger AS $$BEGIN
+          RAISE 'no migrations now (%)', nextval('public.tries');
+        END$$ LANGUAGE plpgsql
+        """);
+    connect("tidemark")
+        .run("CREATE EVENT TRIGGER refuse ON ddl_command_start EXECUTE FUNCTION refuse()");
+    closing(new HostWatch(url(), () -> _ -> {}));
+    Wait.until("a try", () -> app.select("SELECT is_called::int FROM tries").equals("1"));
+    Thread.sleep(2500);
+    assertEquals("1", app.select("SELECT last_value FROM tries"));
   }
 
   @Test

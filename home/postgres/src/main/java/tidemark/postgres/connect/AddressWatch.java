@@ -2,6 +2,7 @@ package tidemark.postgres.connect;
 
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.jdbc.PgStatement;
 import org.slf4j.Logger;
@@ -21,6 +22,9 @@ final class AddressWatch implements AutoCloseable {
   /** A server that is short of connections may be busy, and gets this many times as long. */
   private static final int PATIENCE_IF_FULL = 2;
 
+  /** Each refusal leaves an error in PostgreSQL's log. */
+  private static final long AFTER_REFUSAL_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final PostgresUrl url;
   private final SharedOffset offset;
 
@@ -30,7 +34,10 @@ final class AddressWatch implements AutoCloseable {
   /** The run and the host for which this process has recorded the {@link Seat}. */
   private String seated = "";
 
+  private long seatDueNanos;
+
   AddressWatch(PostgresUrl url, SharedOffset offset) {
+    seatDueNanos = url.machine().nowNanos();
     this.url = url;
     this.offset = offset;
   }
@@ -67,7 +74,7 @@ final class AddressWatch implements AutoCloseable {
   void recordSeat() {
     Link link = last;
     Host host = link == null ? null : url.primaryChoice().hostOf(link.primary()).orElse(null);
-    if (link == null || host == null) {
+    if (link == null || host == null || url.machine().nowNanos() - seatDueNanos < 0) {
       return;
     }
     try {
@@ -79,6 +86,9 @@ final class AddressWatch implements AutoCloseable {
       }
     } catch (SQLException e) {
       LOG.debug("Cannot record that {} is the primary", host, e);
+      if (HostWatch.isRefusal(e) && !Link.LOCKED.equals(e.getSQLState())) {
+        seatDueNanos = url.machine().nowNanos() + AFTER_REFUSAL_NANOS;
+      }
     }
   }
 

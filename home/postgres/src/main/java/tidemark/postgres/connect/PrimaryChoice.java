@@ -62,11 +62,17 @@ public final class PrimaryChoice {
    *
    * @param server its run
    * @param hasSlot whether it has Tidemark's, which no base backup and no rewound server does
+   * @param hasSeat whether it has a {@link Seat} at all
    * @param usedAt the listed host at which its {@link Seat} says that home used it in this reign
    * @param isUsedRun whether that names this very run
    */
   record Primary(
-      String server, Reign reign, boolean hasSlot, @Nullable Host usedAt, boolean isUsedRun) {}
+      String server,
+      Reign reign,
+      boolean hasSlot,
+      boolean hasSeat,
+      @Nullable Host usedAt,
+      boolean isUsedRun) {}
 
   /** What is to outlast a restart about a host that has been a primary. */
   record Past(Reign reign, @Nullable Host successor) {}
@@ -102,6 +108,9 @@ public final class PrimaryChoice {
 
   /** Runs to which their host no longer leads, and since when. */
   private final Map<String, Long> displaced = new HashMap<>();
+
+  /** The last adoption that this process has read in a {@link Seat}, and not only been told of. */
+  private long shownAdoption;
 
   private boolean mustSeeFirst;
   private boolean isStarting;
@@ -414,6 +423,7 @@ public final class PrimaryChoice {
     change(
         () -> {
           isStarting = false;
+          firstLooks.replaceAll(this::withKnownAdoption);
           firstLooks.forEach(this::noteOriginal);
           List<Host> claimants = firstLooks.keySet().stream().filter(this::hasClaim).toList();
           boolean hasIncumbent = claimants.stream().anyMatch(this::isIncumbent);
@@ -476,18 +486,37 @@ public final class PrimaryChoice {
    */
   private Primary withKnownAdoption(Host host, Primary seen) {
     Reign own = seen.reign;
-    Reign reign = new Reign(own.system, own.timeline, Math.max(own.adoption, adoptionAt(host)));
-    return new Primary(seen.server, reign, seen.hasSlot, seen.usedAt, seen.isUsedRun);
+    long known = isNewcomerWithoutSeat(host, seen) ? erasedAdoption() : adoptionAt(host);
+    Reign reign = new Reign(own.system, own.timeline, Math.max(own.adoption, known));
+    return new Primary(seen.server, reign, seen.hasSlot, seen.hasSeat, seen.usedAt, seen.isUsedRun);
+  }
+
+  private boolean isNewcomerWithoutSeat(Host host, Primary seen) {
+    Reign past = reigns.get(host);
+    return !seen.hasSeat
+        && !isIncumbent(host)
+        && (past == null
+            || past.system != seen.reign.system
+            || past.timeline != seen.reign.timeline);
+  }
+
+  /**
+   * The adoption in force if no server has shown it, or else 0. A removal of Tidemark erases it on
+   * the standbys too, which must still be able to take over.
+   */
+  private long erasedAdoption() {
+    long known = reigns.keySet().stream().mapToLong(this::adoptionAt).max().orElse(0);
+    return known > shownAdoption ? known : 0;
   }
 
   void onPrimary(Host host, Primary seen) {
     change(
         () -> {
-          Primary found = withKnownAdoption(host, seen);
+          shownAdoption = Math.max(shownAdoption, seen.reign.adoption);
           if (isStarting) {
-            firstLooks.put(host, found);
+            firstLooks.put(host, seen);
           } else {
-            judge(host, found);
+            judge(host, withKnownAdoption(host, seen));
           }
         });
   }

@@ -26,7 +26,7 @@ public record Seat(String host, long timeline, String server, long adoption) {
       CASE WHEN pg_is_in_recovery() THEN 0
         ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END""";
 
-  private static final Seat NONE = new Seat("", 0, "", 0);
+  static final Seat NONE = new Seat("", 0, "", 0);
   private static final String FORM = "Used at %s on timeline %s in run %s after adoption %s";
   private static final Pattern TEXT =
       Pattern.compile(FORM.formatted("(\\S+)", "(\\d{1,10})", "(\\S+)", "(\\d{1,18})"));

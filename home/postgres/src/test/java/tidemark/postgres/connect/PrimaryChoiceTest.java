@@ -37,19 +37,23 @@ class PrimaryChoiceTest {
   }
 
   private void see(Host host, String server, long system, long timeline) {
-    choice.onPrimary(host, new Primary(server, new Reign(system, timeline), false, null, false));
+    choice.onPrimary(
+        host, new Primary(server, new Reign(system, timeline), false, false, null, false));
   }
 
   private void seeWithSlot(Host host, String server, long system, long timeline) {
-    choice.onPrimary(host, new Primary(server, new Reign(system, timeline), true, null, false));
+    choice.onPrimary(
+        host, new Primary(server, new Reign(system, timeline), true, false, null, false));
   }
 
   private void seeAdopted(Host host, String server, long timeline, long adoption) {
-    choice.onPrimary(host, new Primary(server, new Reign(1, timeline, adoption), true, host, true));
+    choice.onPrimary(
+        host, new Primary(server, new Reign(1, timeline, adoption), true, true, host, true));
   }
 
   private void seeCopy(Host host, Host original, long timeline) {
-    choice.onPrimary(host, new Primary("copy", new Reign(1, timeline), true, original, false));
+    choice.onPrimary(
+        host, new Primary("copy", new Reign(1, timeline), true, true, original, false));
   }
 
   private void assertUsed(Host host) {
@@ -104,7 +108,7 @@ class PrimaryChoiceTest {
   void theVeryRunThatWasInUseIsFollowedToAnotherAddress() throws IOException {
     seeWithSlot(A, "a", 1, 1);
     restart();
-    choice.onPrimary(B, new Primary("a", new Reign(1, 1), true, A, true));
+    choice.onPrimary(B, new Primary("a", new Reign(1, 1), true, true, A, true));
     assertTrue(choice.allows(B));
   }
 
@@ -131,6 +135,35 @@ class PrimaryChoiceTest {
   }
 
   @Test
+  void anErasedAdoptionKeepsNoStandbyFromTakingOver() throws IOException {
+    seeAdopted(A, "a", 1, 100);
+    restart();
+    see(B, "b", 1, 2);
+    see(A, "a", 1, 1);
+    assertUsed(B);
+    assertEquals(100, choice.adoptionAt(B));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false, false", "false, true, false", "false, false, true"})
+  void butAPrimaryThatAnAdoptionHasSetAsideStaysSo(
+      boolean isKnown, boolean hasSeat, boolean isAdoptionShown) throws IOException {
+    Primary abandoned = new Primary("b", new Reign(1, 2), true, hasSeat, null, false);
+    if (isKnown) {
+      choice.onPrimary(B, abandoned);
+    }
+    seeAdopted(A, "a", 1, 100);
+    restart();
+    choice.beginFirstLooks();
+    choice.onPrimary(B, abandoned);
+    if (isAdoptionShown) {
+      seeAdopted(A, "a", 1, 100);
+    }
+    choice.endFirstLooks();
+    assertUsed(A);
+  }
+
+  @Test
   void anAdoptionDecidesBetweenTwins() throws IOException {
     restartAndSeeACopyFirst(1);
     seeAdopted(B, "b", 1, 100);
@@ -142,7 +175,7 @@ class PrimaryChoiceTest {
   @CsvSource({"1, 1, false", "1, 1, true", "9, 2, false"})
   void aCopyThatHasRunBesideThePrimaryNeverTakesOver(long system, long timeline, boolean hasSlot)
       throws IOException {
-    Primary copy = new Primary("b", new Reign(system, timeline), hasSlot, null, false);
+    Primary copy = new Primary("b", new Reign(system, timeline), hasSlot, false, null, false);
     seeWithSlot(A, "a", 1, 1);
     choice.onPrimary(B, copy);
     assertUsed(A);
