@@ -101,6 +101,7 @@ among [the known issues](../README.md#known-issues).
 - [A read beside a cleared token missed its role's write](bug-cleared-token-beside-a-read.md)
 - [A read that had waited for home took over 5 s if home was lost again](bug-late-after-two-faults.md)
 - [A rejected certificate, or a replica that the URL does not list, hid a promotion](bug-hidden-promotion.md)
+- [A reload did not lower an open session's bound on staleness](bug-reload-missed-the-bound.md)
 - [A repair never ended while a small partition kept getting a new file](bug-repair-never-ended.md)
 - [A repair trusted the old rows, and lost a partition or missed a restore](bug-repair-trusted-old-rows.md)
 - [A replacement with the wrong `postgres` setting spoiled the cluster](bug-wrong-upstream.md)
@@ -230,6 +231,7 @@ among [the known issues](../README.md#known-issues).
 - [Our statement inside a migration ran operators from the search path](bug-search-path-in-a-migration.md)
 - [pg_upgrade refuses the slot](bug-pg-upgrade-refuses-the-slot.md)
 - [Ordinary settings stopped the mirror, and nothing said why](bug-stopped-by-a-setting.md)
+- [Pinned sessions gave way too seldom, too soon, and in vain](bug-pinned-sessions-gave-way-wrongly.md)
 - [Prepared statements lived longer or shorter than in PostgreSQL](bug-statement-lifetimes.md)
 - [Reading the titles of wide rows halted the neighbouring cache](bug-unbounded-neighbour-replies.md)
 - [Reads that fall back, and a comparison, slow the writes](bug-comparison-starves-writes.md)
