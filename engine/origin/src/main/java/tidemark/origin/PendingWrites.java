@@ -1,7 +1,7 @@
 package tidemark.origin;
 
 import java.util.List;
-import tidemark.sql.imprint.Imprint;
+import tidemark.sql.imprint.Backlog;
 
 /**
  * Writes that have been confirmed, and that the log may not have brought yet. A read that none of
@@ -9,17 +9,14 @@ import tidemark.sql.imprint.Imprint;
  *
  * @param coveredTs what the read has to reflect in any case
  */
-public record PendingWrites(long coveredTs, List<Pending> all) {
+public record PendingWrites(long coveredTs, List<Backlog> all) {
   public static final PendingWrites NONE = new PendingWrites(0, List.of());
-
-  /** Something that a transaction did at or before a timestamp. */
-  public record Pending(long ts, Imprint imprint) {}
 
   /** A token that covers them all. */
   public long highestTs() {
     long highest = coveredTs;
-    for (Pending write : all) {
-      highest = Math.max(highest, write.ts);
+    for (Backlog writes : all) {
+      highest = Math.max(highest, writes.highestTs());
     }
     return highest;
   }

@@ -28,6 +28,7 @@ import tidemark.origin.PendingWrites;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.results.Source;
+import tidemark.sql.imprint.Backlog;
 import tidemark.sql.imprint.Imprint;
 import tidemark.sql.imprint.Imprints;
 import tidemark.sql.imprint.Targets.Target;
@@ -173,7 +174,7 @@ class DiskTest {
     Target nights = new Target(scene.cache(0).catalogAt(0).table("nights"), List.of(1, 2, 3));
     Imprint imprint = Imprints.of(Scene.call(sql).shape(), List.of(), nights, 0).getFirst();
     long ts = scene.write(sql);
-    PendingWrites writes = new PendingWrites(0, List.of(new PendingWrites.Pending(ts, imprint)));
+    PendingWrites writes = new PendingWrites(0, List.of(new Backlog(ts, imprint)));
     Read read = new Read(Scene.call(price(hotel, 11)), 0, Read.MAX_STALENESS_NANOS, 0);
     double diskReads = metric("tidemark_disk_reads_total");
 

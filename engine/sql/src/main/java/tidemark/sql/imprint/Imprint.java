@@ -1,6 +1,7 @@
 package tidemark.sql.imprint;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +98,10 @@ public final class Imprint {
     return IntStream.range(0, row.isEmpty() ? 0 : count)
         .mapToObj(column -> column < row.size() ? row.get(column) : Bounds.Any.VALUE)
         .toList();
+  }
+
+  List<KeyRange> ranges() {
+    return Arrays.asList(ranges);
   }
 
   /** False only if the write cannot change what this range gave its scan. */

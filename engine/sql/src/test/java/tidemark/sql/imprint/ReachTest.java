@@ -7,14 +7,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
 import tidemark.core.SqlException;
 import tidemark.sql.Call;
+import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Table;
@@ -56,6 +59,83 @@ class ReachTest {
           "SELECT u.n FROM t JOIN t u ON u.id = t.a WHERE t.id = #");
 
   private MemoryTables tables = withRows("(1, 1, 1, 0, 's1'), (2, 2, 2, 0, 's2')");
+  private int lookUps;
+
+  @Test
+  void aGrowingBacklogReachesWhatEachOfItsWritesDoes() {
+    Random random = new Random(2);
+    int passed = 0;
+    int reachedNeedlessly = 0;
+    for (int round = 0; round < 1_000; round++) {
+      tables =
+          withRows(filled("(0, #, #, #, 's#'), (1, #, #, #, 's#'), (3, #, #, #, 's#')", random));
+      record Write(long ts, Imprint imprint) {}
+      List<Write> writes = new ArrayList<>();
+      Backlog backlog = null;
+      long rowsTs = random.nextInt(4);
+      for (int step = 0; step < 8; step++) {
+        String sql = filled(WRITES.get(random.nextInt(WRITES.size())), random);
+        for (Imprint imprint : imprintsOf(List.of(sql), 0)) {
+          long ts = (long) step + random.nextInt(4);
+          writes.add(new Write(ts, imprint));
+          backlog = backlog == null ? new Backlog(ts, imprint) : backlog.with(ts, imprint);
+        }
+        rowsTs += random.nextInt(4) == 0 ? random.nextInt(5) - 1 : 0;
+        long afterTs = rowsTs;
+        List<Imprint> pending =
+            writes.stream().filter(write -> write.ts > afterTs).map(Write::imprint).toList();
+        Reach reach = backlog.reachAfter(afterTs, tables.catalog(), this::find);
+        for (String template : READS) {
+          String read = filled(template, random);
+          boolean isReached = judge(read, reach::mayAffect);
+          boolean expected =
+              judge(
+                  read,
+                  (scanned, filters) ->
+                      scanned.stream()
+                          .anyMatch(
+                              one ->
+                                  NaiveReach.mayAffect(
+                                      pending, List.of(one), filters, this::find)));
+          assertTrue(isReached || !expected, "round " + round + ": " + read);
+          passed += expected ? 0 : 1;
+          reachedNeedlessly += isReached && !expected ? 1 : 0;
+        }
+      }
+    }
+    assertTrue(reachedNeedlessly < passed / 200, reachedNeedlessly + " of " + passed);
+  }
+
+  @Test
+  void readsAtOneStateLookUpEachRowOnce() {
+    Backlog backlog = new Backlog(1, updateOf(1));
+    for (int ts = 2; ts <= 100; ts++) {
+      backlog = backlog.with(ts, updateOf(ts));
+      var _ = backlog.reachAfter(10, tables.catalog(), this::find);
+      var _ = backlog.reachAfter(10, tables.catalog(), this::find);
+    }
+    assertEquals(90, lookUps);
+  }
+
+  @Test
+  void aLongBacklogCoversWhatItForgets() {
+    Backlog backlog = new Backlog(1, updateOf(1));
+    for (int ts = 2; ts <= 3_000; ts++) {
+      backlog = backlog.with(ts, updateOf(ts));
+    }
+    long forgottenTs = backlog.forgottenTs();
+    assertTrue(forgottenTs > 1_000 && forgottenTs <= 2_500, "" + forgottenTs);
+    Reach reach = backlog.reachAfter(forgottenTs, tables.catalog(), this::find);
+    for (long id = forgottenTs - 5; id <= 3_005; id++) {
+      assertEquals(
+          id > forgottenTs && id <= 3_000,
+          judge("SELECT n FROM t WHERE id = " + id, reach::mayAffect));
+    }
+  }
+
+  private Imprint updateOf(int id) {
+    return imprintsOf(List.of("UPDATE t SET n = 1 WHERE id = " + id), 0).getFirst();
+  }
 
   @Test
   void aResultThatWritesDoNotReachIsTheSameAfterThem() {
@@ -173,19 +253,27 @@ class ReachTest {
   }
 
   private boolean reach(List<Imprint> imprints, String read) {
+    Reach reach = Reach.NOTHING;
+    for (Imprint imprint : imprints) {
+      reach = reach.with(imprint, this::find);
+    }
+    return judge(read, reach::mayAffect);
+  }
+
+  private boolean judge(String read, BiPredicate<List<Scanned>, ScanFilters> judge) {
     Call call = tables.call(read);
     Query query = (Query) tables.plan(call.shape());
     List<Scanned> scanned = new ArrayList<>();
     query.execute(call, tables, scanned);
-    return Reach.mayAffect(
-        imprints,
-        scanned,
-        query.filters(call),
-        (table, key) ->
-            tables.entries(key).values().stream()
-                .map(row -> table.decode(row, 0, row.length))
-                .findFirst()
-                .orElse(null));
+    return judge.test(scanned, query.filters(call));
+  }
+
+  private Object[] find(Table table, KeyRange key) {
+    lookUps++;
+    return tables.entries(key).values().stream()
+        .map(row -> table.decode(row, 0, row.length))
+        .findFirst()
+        .orElse(null);
   }
 
   private Targets.Target target() {

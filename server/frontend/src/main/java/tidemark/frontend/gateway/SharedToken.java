@@ -1,16 +1,15 @@
 package tidemark.frontend.gateway;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.origin.PendingWrites;
-import tidemark.origin.PendingWrites.Pending;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Table;
+import tidemark.sql.imprint.Backlog;
 import tidemark.sql.imprint.Imprint;
 
 /**
@@ -24,9 +23,6 @@ public final class SharedToken {
   /** By then the bound on staleness covers the write, which PostgreSQL may even have lost. */
   private static final long USEFUL_NANOS = 3 * Scheduler.SECONDS;
 
-  /** Older writes count for their whole table. The log has nearly always brought them by then. */
-  private static final int MAX_IMPRINTS = 256;
-
   /** Tables that share a slot only wait for each other. */
   private static final int TABLE_SLOTS = 1_024;
 
@@ -35,18 +31,13 @@ public final class SharedToken {
 
   /**
    * @param wholeTs covers the writes that are not listed
-   * @param listed the oldest first
    */
-  private record Slot(long wholeTs, List<Pending> listed, long atNanos) {
-    static final Slot EMPTY = new Slot(0, List.of(), 0);
+  private record Slot(long wholeTs, @Nullable Backlog listed, long atNanos) {
+    static final Slot EMPTY = new Slot(0, null, 0);
 
-    Slot with(Pending write, long nowNanos) {
-      boolean isFull = listed.size() == MAX_IMPRINTS;
-      List<Pending> more = new ArrayList<>(listed.size() + 1);
-      more.addAll(isFull ? listed.subList(1, MAX_IMPRINTS) : listed);
-      more.add(write);
-      more.sort(Comparator.comparingLong(Pending::ts));
-      return new Slot(Math.max(wholeTs, isFull ? listed.getFirst().ts() : 0), more, nowNanos);
+    Slot with(long ts, Imprint write, long nowNanos) {
+      Backlog more = listed == null ? new Backlog(ts, write) : listed.with(ts, write);
+      return new Slot(Math.max(wholeTs, more.forgottenTs()), more, nowNanos);
     }
   }
 
@@ -80,9 +71,9 @@ public final class SharedToken {
       write.wholeTables().forEach(name -> raise(slotOf(name), write.token(), nowNanos));
     }
     for (Imprint imprint : write.imprints()) {
-      Pending pending = new Pending(write.token(), imprint);
       slots.updateAndGet(
-          slotOf(imprint.table().name()), old -> useful(old, nowNanos).with(pending, nowNanos));
+          slotOf(imprint.table().name()),
+          old -> useful(old, nowNanos).with(write.token(), imprint, nowNanos));
     }
     raise(ANY_TABLE, write.token(), nowNanos);
   }
@@ -122,17 +113,18 @@ public final class SharedToken {
       return new PendingWrites(anyTs, List.of());
     }
     long coveredTs = 0;
-    List<Pending> pending = new ArrayList<>(0);
+    List<Backlog> pending = new ArrayList<>(0);
     for (int id : tables) {
       Table table = catalog.tableOfIndex(id);
       Slot slot = useful(slots.get(table == null ? ANY_TABLE : slotOf(table.name())), nowNanos);
       coveredTs = Math.max(coveredTs, slot.wholeTs);
-      for (Pending write : slot.listed.reversed()) {
-        if (write.ts() <= coveredTs || isInLog.test(write.ts())) {
-          coveredTs = Math.max(coveredTs, write.ts());
-          break;
+      Backlog listed = slot.listed;
+      if (listed != null && listed.highestTs() > coveredTs) {
+        if (isInLog.test(listed.highestTs())) {
+          coveredTs = listed.highestTs();
+        } else {
+          pending.add(listed);
         }
-        pending.add(write);
       }
     }
     return new PendingWrites(coveredTs, pending);

@@ -1,19 +1,17 @@
 package tidemark.cache.read;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.SqlException;
 import tidemark.origin.PendingWrites;
-import tidemark.origin.PendingWrites.Pending;
 import tidemark.results.Fill;
 import tidemark.results.Frontier;
 import tidemark.rows.HeldSnapshot;
 import tidemark.sql.Call;
 import tidemark.sql.RowCursor;
+import tidemark.sql.ScanFilters;
 import tidemark.sql.catalog.Table;
-import tidemark.sql.imprint.Imprint;
+import tidemark.sql.imprint.Backlog;
 import tidemark.sql.imprint.Reach;
 
 /** Checks a result that holds at a frontier against the writes that are still to come. */
@@ -23,17 +21,14 @@ record PendingCheck(Lookup lookup) implements Reach.RowFinder {
     if (fill.throughTs() != frontier.ts()) {
       return true;
     }
-    List<Imprint> imprints = new ArrayList<>(writes.all().size());
-    for (Pending write : writes.all()) {
-      if (write.ts() > frontier.ts()) {
-        Table table = frontier.catalog().tableOfIndex(write.imprint().table().primaryKey().id());
-        if (table == null) {
-          return true;
-        }
-        imprints.add(write.imprint().under(table));
+    ScanFilters filters = lookup.query().filters(call);
+    for (Backlog backlog : writes.all()) {
+      Reach reach = backlog.reachAfter(frontier.ts(), frontier.catalog(), this);
+      if (reach == null || reach.mayAffect(fill.scanned(), filters)) {
+        return true;
       }
     }
-    return Reach.mayAffect(imprints, fill.scanned(), lookup.query().filters(call), this);
+    return false;
   }
 
   @Override
