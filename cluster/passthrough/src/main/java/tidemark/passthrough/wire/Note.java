@@ -231,11 +231,15 @@ public sealed interface Note {
    */
   record SoFar(long token, Set<String> written) implements Note {}
 
-  /**
-   * Comes before a notification, a commit or the error of a write that no {@link Settled} has
-   * covered.
-   */
+  /** Comes before a notification or a commit that no {@link Settled} has covered. */
   record Covered(long token) implements Note {}
+
+  /**
+   * Comes before an error in a transaction that may have written.
+   *
+   * @param collisions with the rows that the error may tell of
+   */
+  record Failed(long token, Collisions collisions) implements Note {}
 
   /**
    * Comes before rows or an error, and covers all that they may show.
@@ -368,6 +372,7 @@ public sealed interface Note {
       case SoFar soFar ->
           out.int8('y').varLong(soFar.token).list(soFar.written, (name, to) -> to.string(name));
       case Covered covered -> out.int8('v').varLong(covered.token);
+      case Failed failed -> failed.collisions.writeTo(out.int8('F').varLong(failed.token));
       case Seen seen ->
           seen.collisions.writeTo(out.int8('V').varLong(seen.token).varLong(seen.floorTs));
       case Presume presume -> out.int8('P').string(presume.sql).bool(presume.opensTransaction);
@@ -441,6 +446,7 @@ public sealed interface Note {
       case 'Y' -> new AskSoFar();
       case 'y' -> new SoFar(in.varLong(), Set.copyOf(in.list(ByteReader::string)));
       case 'v' -> new Covered(in.varLong());
+      case 'F' -> new Failed(in.varLong(), Collisions.readFrom(in));
       case 'V' -> new Seen(in.varLong(), in.varLong(), Collisions.readFrom(in));
       case 'P' -> new Presume(in.string(), in.bool());
       case '?' -> new Prove();

@@ -23,8 +23,8 @@ import tidemark.passthrough.wire.Note;
 /**
  * What a session is told, on its way to the site. No message tells a client of a commit, or shows
  * it a row or an error, before its site has a token for that. Most commits follow a {@link
- * Note.Settled}. A notification, a commit after which the session goes on, or the error of a write
- * waits here with all that follows it for a {@link Note.Covered}.
+ * Note.Settled}. A notification, or a commit after which the session goes on, waits here with all
+ * that follows it for a {@link Note.Covered}, and the error of a write for a {@link Note.Failed}.
  *
  * <p>Rows and other errors wait for a {@link Note.Seen}. If their transaction has ended, that comes
  * of the same look as its {@code Review}, and so costs no time. Those of a read also wait for the
@@ -102,7 +102,9 @@ final class Replies {
   }
 
   void add(FramedMessage message) {
-    if (message.isFirst() && server != null && tellsOfCommit(message)) {
+    if (message.isFirst() && source != null && isErrorOfWrite(message)) {
+      holdError(source);
+    } else if (message.isFirst() && server != null && tellsOfCommit(message)) {
       Part part = hold(this::covered);
       part.isNotification = message.type() == 'A';
       askForPosition(part);
@@ -144,12 +146,33 @@ final class Replies {
         && !message.field('C').equals(SqlState.OVERLOADED);
   }
 
-  private boolean tellsOfCommit(FramedMessage message) {
-    if (isTellingError(message)) {
-      // A procedure may have committed before it, or the write have met another's commit.
-      Exchange current = exchange.get();
-      return current != null && current.mayHaveWritten();
+  /** A procedure may have committed before it, or the write have met another's commit. */
+  private boolean isErrorOfWrite(FramedMessage message) {
+    Exchange current = exchange.get();
+    return isTellingError(message) && current != null && current.mayHaveWritten();
+  }
+
+  private void holdError(ServerConnection connection) {
+    CollisionFinder finder =
+        pool.isMirrored(connection.login)
+            ? Objects.requireNonNull(exchange.get()).collisionFinder()
+            : null;
+    Part part =
+        hold(
+            token -> {
+              pool.timeline.hurryTo(site, token);
+              return new Note.Failed(
+                  token, finder == null ? Collisions.in(null) : finder.ofError());
+            });
+    if (finder == null) {
+      askForPosition(part);
+      awaitStandbys(part, connection);
+    } else {
+      cover(part, connection);
     }
+  }
+
+  private boolean tellsOfCommit(FramedMessage message) {
     if (message.type() != 'C' || followsToken) {
       return message.type() == 'A';
     }

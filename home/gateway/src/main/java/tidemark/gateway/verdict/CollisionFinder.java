@@ -46,24 +46,24 @@ public final class CollisionFinder {
     hadTemporaries = state.hasTemporaries;
   }
 
-  private Code code() {
-    if (!hadTemporaries && !ofGroup.has(Effect.RUNS_PREPARED)) {
-      return ofGroup;
+  private Code withRetained(Code code) {
+    if (!hadTemporaries && !code.has(Effect.RUNS_PREPARED)) {
+      return code;
     }
     Code both = new Code();
-    both.add(ofGroup);
+    both.add(code);
     both.add(retained);
     return both;
   }
 
   /** By the catalog as it was last seen. */
   public boolean expectsCollisions() {
-    return graph.encounters.mayPassQuietly(code());
+    return graph.encounters.mayPassQuietly(withRetained(ofGroup));
   }
 
   /** Those that gave no error. Ask once a look has ended that began after the replies. */
   public Collisions collisions() {
-    Code code = code();
+    Code code = withRetained(ofGroup);
     Lookout.Look look = lookThatAgrees(code);
     if (look == null) {
       CatalogWatch watch = pool.watchOf(connection);
@@ -93,6 +93,12 @@ public final class CollisionFinder {
     List<Doings.Basis> bases =
         Meanings.of(all, graph, look, position -> pool.timestampOf(connection, position));
     return new Collisions(new Doings(written, bases, false), transcript.insertedRows);
+  }
+
+  /** Likewise for an error. A deferred check or a procedure's commit may be an earlier group's. */
+  public Collisions ofError() {
+    Code code = withRetained(transcript.code);
+    return Collisions.in(lookThatAgrees(code) == null ? null : graph.encounters.tablesOf(code));
   }
 
   /** Null unless the code has surely set off what the graph says. */

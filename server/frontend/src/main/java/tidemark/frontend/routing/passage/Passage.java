@@ -582,6 +582,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       }
       case Note.Settled settled -> settle(settled, out);
       case Note.Covered covered -> reckoning.onCovered(covered.token());
+      case Note.Failed failed -> reckoning.onFailed(failed);
       case Note.Seen seen -> {
         reckoning.onSeen(seen);
         if (!outbound.snapshot.keepsToken() || isTokenShort(client.state)) {

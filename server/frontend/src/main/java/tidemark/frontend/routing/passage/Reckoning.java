@@ -137,6 +137,12 @@ final class Reckoning {
     share(token, Doings.ANYTHING);
   }
 
+  void onFailed(Note.Failed failed) {
+    coveredToken = failed.token();
+    client.state.mayHaveWritten = true;
+    share(writes.met(failed.token(), failed.collisions(), client.routing));
+  }
+
   void onSeen(Note.Seen seen) {
     if (seen.collisions().arePossible()) {
       share(writes.met(seen.token(), seen.collisions(), client.routing));

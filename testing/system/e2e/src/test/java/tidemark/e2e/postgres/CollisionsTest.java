@@ -1,6 +1,7 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.e2e.postgres.Groups.ask;
 import static tidemark.e2e.postgres.Groups.last;
 import static tidemark.e2e.postgres.RawClient.bind;
@@ -53,6 +54,18 @@ class CollisionsTest {
             CREATE INDEX ON person (team);
             INSERT INTO person VALUES (0, 'first', 0, 0);
             CREATE TABLE pet (id int PRIMARY KEY, owner int REFERENCES person);
+            CREATE TABLE leash (id int PRIMARY KEY, owner int REFERENCES person INITIALLY DEFERRED)
+              PARTITION BY HASH (id);
+            CREATE TABLE leash_0 PARTITION OF leash FOR VALUES WITH (MODULUS 1, REMAINDER 0);
+            CREATE VIEW people AS SELECT * FROM person;
+            CREATE TABLE guarded (id int PRIMARY KEY);
+            ALTER TABLE guarded ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+            CREATE POLICY guard ON guarded USING (id NOT IN (SELECT id FROM person));
+            CREATE TABLE watched (id int PRIMARY KEY);
+            CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+              ASSERT NOT EXISTS (SELECT FROM person WHERE id = NEW.id); RETURN NEW;
+            END $$;
+            CREATE TRIGGER refuse BEFORE INSERT ON watched FOR EACH ROW EXECUTE FUNCTION refuse();
             CREATE TABLE calm (id int PRIMARY KEY);
             CREATE TABLE visit (id int PRIMARY KEY);
             CREATE FUNCTION enrol() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -208,6 +221,39 @@ class CollisionsTest {
 
   @ParameterizedTest
   @ValueSource(
+      strings = {
+        "INSERT INTO person VALUES (#000, 'P#')",
+        "INSERT INTO guarded VALUES (#)",
+        "INSERT INTO watched VALUES (#)",
+        "INSERT INTO calm SELECT 1 / (count(*) - 1) FROM people WHERE id = #",
+        "INSERT INTO people VALUES (#)"
+      })
+  void soIsOneThatAnErrorTellsOfByAnyWay(String write) throws Exception {
+    stallAndInsert();
+    assertTrue(last(writer, filled(write)).matches("\\w{5}"));
+    assertEquals("1", readAsTheLogResumes(BY_KEY));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          pet; DELETE FROM person WHERE id = #
+          leash; BEGIN | DELETE FROM person WHERE id = # | SELECT random() | COMMIT
+          """)
+  void soIsAChildThatKeptItsParent(String child, String groups) throws Exception {
+    String read = "SELECT count(*) FROM " + child + " WHERE id = #";
+    fronted.direct(filled(INSERT));
+    catchUp();
+    Eventually.expect("the site to answer " + read, () -> isAnsweredAtOnce(read));
+    stallAnd("INSERT INTO " + child + " VALUES (#, #)");
+    write(groups, true);
+    assertEquals("1", readAsTheLogResumes(read));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
       strings = {"SELECT adopt(#)", "BEGIN | SELECT adopt(#)", "INSERT INTO pet VALUES (#, #)"})
   void aParentThatWasFoundMissingIsGone(String groups) throws Exception {
     fronted.direct(filled(INSERT));
@@ -228,6 +274,9 @@ class CollisionsTest {
           BEGIN | INSERT INTO person VALUES (#000) ON CONFLICT DO NOTHING; person WHERE id = #
           BEGIN | INSERT INTO person VALUES (0) ON CONFLICT (id) DO NOTHING; person WHERE team = #
           BEGIN | SELECT attempt(#); calm
+          INSERT INTO person VALUES (#); calm
+          BEGIN | INSERT INTO pet VALUES (#, -1) | ROLLBACK; calm
+          INSERT INTO calm VALUES (1 / 0); person WHERE id = #
           """)
   void otherReadsDoNotWait(String groups, String rows) throws Exception {
     stallAndInsert();
