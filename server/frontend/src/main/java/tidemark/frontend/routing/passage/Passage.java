@@ -404,7 +404,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       client.wakeSoon();
     }
     Pipe current = pipe;
-    if (current == null || reckoning.awaitsNeighbours()) {
+    if (current == null || reckoning.holdsReplies()) {
       return false;
     }
     if (catchUp != null

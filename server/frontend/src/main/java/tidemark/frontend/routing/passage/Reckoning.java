@@ -41,6 +41,7 @@ final class Reckoning {
   final Presumptions presumptions;
   final OwnChanges ownChanges;
   private final RoutedSession client;
+  private final ErrorHold errorHold;
 
   /** Those that look harmless. */
   private final Set<Text> queries = new HashSet<>(0);
@@ -64,6 +65,7 @@ final class Reckoning {
 
   Reckoning(RoutedSession client) {
     this.client = client;
+    errorHold = new ErrorHold(client);
     presumptions = new Presumptions(client);
     ownChanges = new OwnChanges(client);
   }
@@ -140,7 +142,7 @@ final class Reckoning {
   void onFailed(Note.Failed failed) {
     coveredToken = failed.token();
     client.state.mayHaveWritten = true;
-    share(writes.met(failed.token(), failed.collisions(), client.routing));
+    errorHold.begin(writes.met(failed.token(), failed.collisions(), client.routing));
   }
 
   void onSeen(Note.Seen seen) {
@@ -212,10 +214,14 @@ final class Reckoning {
 
   /**
    * A write's reply leaves once the site's other nodes have heard of it, since its client may read
-   * there.
+   * there. An error waits for the log before that.
    */
-  boolean awaitsNeighbours() {
-    return releasedNotice < lastNotice;
+  boolean holdsReplies() {
+    Committed told = errorHold.tryToEnd();
+    if (told != null) {
+      share(told);
+    }
+    return errorHold.isHolding() || releasedNotice < lastNotice;
   }
 
   private void adopt(Map<String, String> found, boolean hasSetStaleness, State state) {
