@@ -50,6 +50,8 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Managed services, passwords that expire, and other databases](managed-services.md)
 - [A token for applications that know of none](shared-token.md)
 - [Who waits for a write](imprints.md)
+- [What a failing write costs other readers](cost-of-an-error.md)
+- [Holding a read against many pending writes](pending-index.md)
 - [A migration's one slow second](a-migrations-second.md)
 - [What real applications showed](real-applications.md)
 - [Drivers' own tests, through a site](drivers-own-tests.md)
