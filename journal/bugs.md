@@ -159,6 +159,7 @@ among [the known issues](../README.md#known-issues).
 - [A transaction that was open across a repair left a value that was never committed](bug-writer-open-across-a-repair.md)
 - [A transaction that was sent whole could get 40001](bug-whole-transaction-split.md)
 - [A transaction undid a commit that had already returned](bug-stale-read-written-back.md)
+- [Six kinds of overwriting passed the second look](bug-overwrites-that-passed.md)
 - [A transaction's `now()` is the time of its hand-over (open)](bug-transaction-begins-late.md)
 - [A transaction's own token claimed writes that its snapshot lacked](bug-own-token-beyond-snapshot.md)
 - [A TRUNCATE under a join halted a cache](bug-index-put-back.md)

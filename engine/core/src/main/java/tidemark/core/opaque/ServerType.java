@@ -44,6 +44,17 @@ public record ServerType(
     ARRAY
   }
 
+  private static final String GENERATED = "generated ";
+
+  /** As a generated column has it. The stream leaves that out, so the mirror cannot hold it. */
+  public ServerType ofGeneratedColumn() {
+    return new ServerType(oid, GENERATED + name, length, Form.NONE, List.of(), null);
+  }
+
+  public boolean isOfGeneratedColumn() {
+    return name.startsWith(GENERATED);
+  }
+
   /** The type whose rules for output apply to this one or to its elements. */
   public SqlType printedAs() {
     if (element != null) {

@@ -96,13 +96,9 @@ public final class ColumnTypes {
         base.oid() != attribute.type());
   }
 
-  /** The stream leaves out a generated column, so the mirror cannot hold it. */
   private static ServerType describe(ServerCatalog server, Attribute attribute) {
     ServerType type = describe(server, base(server, attribute.type()));
-    return attribute.isGenerated()
-        ? new ServerType(
-            type.oid(), "generated " + type.name(), type.length(), Form.NONE, List.of(), null)
-        : type;
+    return attribute.isGenerated() ? type.ofGeneratedColumn() : type;
   }
 
   static ServerType describe(ServerCatalog server, DataType type) {

@@ -89,11 +89,12 @@ final class Acts {
           : Act.Write.UNREADABLE;
     }
     List<Overwrite> overwrites = Mutations.in(words, targets, operands, setColumns);
-    boolean isMutation = Mutations.isVerb(words.at(0));
-    if (!isMutation && callsWriter(words, targets)) {
+    if (callsWriter(words, targets)) {
       return Act.Write.UNREADABLE;
     }
-    return overwrites.isEmpty() ? Act.Plain.NOTHING : new Act.Write(overwrites, isMutation);
+    return overwrites.isEmpty()
+        ? Act.Plain.NOTHING
+        : new Act.Write(overwrites, Mutations.isVerb(words.at(0)));
   }
 
   /** Null unless it begins or ends a transaction, or a part of one. */
@@ -125,7 +126,9 @@ final class Acts {
     Definitions definitions = Layout.definitionsOf(targets);
     return IntStream.range(0, code.size())
         .filter(i -> code.at(i).isName() && code.at(i + 1).is("("))
+        .filter(i -> !code.at(i - 1).is("into"))
         .mapToObj(i -> code.at(i).text())
+        .filter(name -> !Mutations.KEY_MAKERS.contains(name))
         .anyMatch(name -> Harm.isLikelyOfOwn(name, definitions));
   }
 }

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import tidemark.core.SqlType;
 import tidemark.sql.Limits;
 import tidemark.sql.syntax.Lexeme;
@@ -17,6 +18,7 @@ final class Assignments {
   /** ORMs give these the time of each write, which takes nothing from a read. */
   private static final Pattern STAMP = Pattern.compile("(?i).*(updated|modified).*");
 
+  private static final Set<String> AFTER_BRANCH = Set.of("when", "else", "end");
   private static final Set<String> OPERATORS = Set.of("+", "-", "*", "/", "%", "|", "&", "#", "||");
 
   /** These keep what their column had, unless that is NULL. */
@@ -60,14 +62,34 @@ final class Assignments {
     all.add(column.name());
     boolean isTime = column.type() == SqlType.TIMESTAMP || column.type() == SqlType.TIMESTAMPTZ;
     if (isTime && STAMP.matcher(column.name()).matches()) {
-      Set<Object> time = operands.valuesOf(List.of(value), column);
-      if (time != null) {
-        stamps.put(column.name(), (Long) time.iterator().next());
-      }
+      takeStamp(column, value, operands);
     } else if (column.type().isJson() || !buildsOn(value, column.name(), 0)) {
       // What is joined to JSON takes the place of its keys.
       overwritten.add(column.name());
     }
+  }
+
+  private void takeStamp(Layout.Field column, Lexemes value, Operands operands) {
+    List<Lexemes> branches =
+        IntStream.range(0, value.size())
+            .filter(at -> value.at(at).is("then") || value.at(at).is("else"))
+            .mapToObj(at -> value.until(at + 1, AFTER_BRANCH))
+            .toList();
+    for (Lexemes branch : branches.isEmpty() ? List.of(value) : branches) {
+      Set<Object> time = operands.valuesOf(List.of(branch), column);
+      if (time != null) {
+        stamps.merge(column.name(), (Long) time.iterator().next(), Math::min);
+      } else if (isOfJoinedRow(branch)) {
+        overwritten.add(column.name());
+      }
+    }
+  }
+
+  private boolean isOfJoinedRow(Lexemes value) {
+    return value.size() == 3
+        && value.at(1).is(".")
+        && !value.at(0).is("excluded")
+        && !value.at(0).text().equals(alias);
   }
 
   private boolean buildsOn(Lexemes written, String column, int depth) {

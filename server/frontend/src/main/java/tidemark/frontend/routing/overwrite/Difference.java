@@ -1,5 +1,8 @@
 package tidemark.frontend.routing.overwrite;
 
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -17,6 +20,8 @@ record Difference(Kind kind, Layout table, Set<String> columns, Map<String, Set<
     APPEARED,
     /** A value has changed that is computed from some rows. */
     COMPUTED,
+    /** Rows have changed places in a result that is sorted. */
+    MOVED,
     /** The results have not been compared, so any of these may have happened. */
     UNSEEN;
 
@@ -27,6 +32,19 @@ record Difference(Kind kind, Layout table, Set<String> columns, Map<String, Set<
     boolean mayBeInsertion() {
       return this == APPEARED || this == UNSEEN || this == COMPUTED;
     }
+  }
+
+  /** One that stands for several of one kind. */
+  static Difference covering(List<Difference> all) {
+    Set<String> columns = new HashSet<>();
+    Map<String, Set<Object>> rows = new HashMap<>();
+    all.getFirst().rows.keySet().forEach(column -> rows.put(column, new HashSet<>()));
+    for (Difference each : all) {
+      columns.addAll(each.columns);
+      rows.keySet().retainAll(each.rows.keySet());
+      rows.forEach((column, values) -> values.addAll(each.rows.getOrDefault(column, Set.of())));
+    }
+    return new Difference(all.getFirst().kind, all.getFirst().table, columns, rows);
   }
 
   static Difference anyIn(Layout table) {

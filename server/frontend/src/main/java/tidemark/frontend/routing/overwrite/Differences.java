@@ -10,13 +10,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells, from two answers to one query, what has changed in one of its tables. It errs wide. */
 final class Differences {
   private static final int MAX_ROWS = 256;
+
+  /**
+   * What tells one of the table's rows in a result from the others.
+   *
+   * @param shown its columns there; null if all of its key is known
+   */
+  private record Identity(
+      Map<String, Set<Object>> key, @Nullable List<@Nullable ByteBuffer> shown) {}
 
   private final Reading reading;
   private final Layout table;
@@ -28,6 +38,10 @@ final class Differences {
 
   private final List<Layout.Field> columns = new ArrayList<>();
   private final List<Integer> others = new ArrayList<>();
+
+  /** The columns that the query may read and does not give, apart from the key. */
+  private final Set<String> unshown;
+
   private final List<Difference> found = new ArrayList<>();
 
   private Differences(Reading reading, List<Answer.Field> fields, Operands operands) {
@@ -42,18 +56,35 @@ final class Differences {
         columns.add(column);
       }
     }
+    unshown = new HashSet<>(reading.named());
+    columns.forEach(column -> unshown.remove(column.name()));
+    table.key().forEach(unshown::remove);
   }
 
   /** For answers that are not the same. The newer one has to be described. */
   static List<Difference> between(Answer old, Answer newer, Reading reading, Operands operands) {
     int width = newer.fields().size();
     if (!reading.tellsRows() || !old.hasWidth(width) || !newer.hasWidth(width)) {
-      return List.of(reading.unseen());
+      return List.of(old.hasRowsOf(newer) ? reading.moved(reading.named()) : reading.unseen());
     }
     Differences differences = new Differences(reading, newer.fields(), operands);
     differences.compareRows(old, newer);
     differences.compareOthers(old, newer);
-    return differences.found.size() > MAX_ROWS ? List.of(reading.unseen()) : differences.found;
+    if (reading.isSorted()) {
+      differences.compareOrder(old, newer);
+    }
+    return differences.found.size() > MAX_ROWS
+        ? oneOfEachKind(differences.found)
+        : differences.found;
+  }
+
+  private static List<Difference> oneOfEachKind(List<Difference> all) {
+    return all.stream()
+        .collect(Collectors.groupingBy(Difference::kind, TreeMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(Difference::covering)
+        .toList();
   }
 
   /** A join repeats a row, which is no change of that row's if it has its key. */
@@ -92,30 +123,52 @@ final class Differences {
 
   /** A column that the result lacks may still show in what is computed from it, or joined by it. */
   private void compareOthers(Answer old, Answer newer) {
-    Set<String> unshown = new HashSet<>(reading.named());
-    columns.forEach(column -> unshown.remove(column.name()));
-    table.key().forEach(unshown::remove);
     if (unshown.isEmpty() && !positions.isEmpty()) {
       return;
     }
-    Map<Map<String, Set<Object>>, Set<List<@Nullable ByteBuffer>>> after = othersByRow(newer);
+    Map<Identity, Map<List<@Nullable ByteBuffer>, Long>> after = othersByRow(newer);
     othersByRow(old)
         .forEach(
             (row, values) -> {
               if (!values.equals(after.getOrDefault(row, values))) {
-                add(Difference.Kind.COMPUTED, unshown, row);
+                add(Difference.Kind.COMPUTED, unshown, row.key);
               }
             });
   }
 
-  private Map<Map<String, Set<Object>>, Set<List<@Nullable ByteBuffer>>> othersByRow(
-      Answer answer) {
-    Map<Map<String, Set<Object>>, Set<List<@Nullable ByteBuffer>>> byRow = new LinkedHashMap<>();
+  /**
+   * The order of rows tells of columns that the result lacks, and of which row has which values.
+   */
+  private void compareOrder(Answer old, Answer newer) {
+    List<Identity> before = old.rows().stream().map(this::identityOf).toList();
+    List<Identity> after = newer.rows().stream().map(this::identityOf).toList();
+    if (old.hasRowsOf(newer) && before.stream().anyMatch(row -> row.shown != null)) {
+      found.add(reading.moved(reading.named()));
+    } else if (!unshown.isEmpty() && !among(before, after).equals(among(after, before))) {
+      found.add(reading.moved(unshown));
+    }
+  }
+
+  private static List<Identity> among(List<Identity> rows, List<Identity> others) {
+    return rows.stream().filter(new HashSet<>(others)::contains).distinct().toList();
+  }
+
+  private Identity identityOf(List<@Nullable ByteBuffer> row) {
+    List<@Nullable ByteBuffer> shown = Answer.part(row, positions);
+    Map<String, Set<Object>> key = keyOf(shown);
+    return key == null
+        ? new Identity(reading.keyOnly(valuesOf(shown)), shown)
+        : new Identity(key, null);
+  }
+
+  /** Repeats count only among rows that have no key to tell them apart. */
+  private Map<Identity, Map<List<@Nullable ByteBuffer>, Long>> othersByRow(Answer answer) {
+    Map<Identity, Map<List<@Nullable ByteBuffer>, Long>> byRow = new LinkedHashMap<>();
     for (List<@Nullable ByteBuffer> row : answer.rows()) {
+      Identity identity = identityOf(row);
       byRow
-          .computeIfAbsent(
-              reading.keyOnly(valuesOf(Answer.part(row, positions))), _ -> new HashSet<>())
-          .add(Answer.part(row, others));
+          .computeIfAbsent(identity, _ -> new HashMap<>())
+          .merge(Answer.part(row, others), identity.shown == null ? 0L : 1L, Long::sum);
     }
     return byRow;
   }
@@ -128,7 +181,12 @@ final class Differences {
       List<@Nullable ByteBuffer> before, List<@Nullable ByteBuffer> after) {
     return IntStream.range(0, columns.size())
         .filter(i -> !Objects.equals(before.get(i), after.get(i)))
-        .mapToObj(i -> columns.get(i).name())
+        .mapToObj(columns::get)
+        .flatMap(
+            column ->
+                Stream.concat(
+                    Stream.of(column.name()),
+                    column.isGenerated() ? unshown.stream() : Stream.empty()))
         .collect(Collectors.toSet());
   }
 

@@ -52,8 +52,12 @@ public record Given(
         });
   }
 
-  /** Whether PostgreSQL may rightly give other rows, as for a {@code LIMIT} with no order. */
-  boolean leavesChoice() {
-    return rows instanceof Run run && run.verdict.served.latitude() == Latitude.ROWS;
+  /** Whether PostgreSQL may rightly differ in this way, as for ties or a LIMIT with no order. */
+  boolean leavesChoice(Difference found) {
+    return switch (rows instanceof Run run ? run.verdict.served.latitude() : Latitude.NONE) {
+      case NONE -> false;
+      case ORDER -> found.kind() == Difference.Kind.MOVED;
+      case ROWS -> found.kind() != Difference.Kind.CHANGED;
+    };
   }
 }

@@ -27,7 +27,11 @@ record Layout(int id, String name, Map<String, Field> columns, List<String> key)
   /**
    * @param isComparable whether PostgreSQL takes two of its values for equal only if Java does
    */
-  record Field(String name, SqlType type, ColumnSource source, boolean isComparable) {}
+  record Field(String name, SqlType type, ColumnSource source, boolean isComparable) {
+    boolean isGenerated() {
+      return source.type().isOfGeneratedColumn();
+    }
+  }
 
   /** Null unless a result's field is one of its columns. */
   @Nullable Field columnOf(Answer.Field field) {

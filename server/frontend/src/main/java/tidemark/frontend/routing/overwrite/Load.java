@@ -212,8 +212,7 @@ final class Load {
       token = outcome.token();
       missed = outcome.hasFailed() ? missed() : compare(old, Answer.of(outcome.messages()));
       // Only the site's own second answer shows whether it would have chosen other rows.
-      if (!old.leavesChoice()
-          || missed.stream().noneMatch(each -> each.kind() != Difference.Kind.CHANGED)) {
+      if (missed.stream().noneMatch(old::leavesChoice)) {
         settle(missed, token);
       }
     }
@@ -223,7 +222,8 @@ final class Load {
   private List<Difference> compare(Given old, Answer newer) {
     Answer before = old.answer();
     Operands operands = old.asked().operands(routing);
-    if (before.hasRowsOf(newer)) {
+    if (before.rows().equals(newer.rows())
+        || (before.hasRowsOf(newer) && readings(old).stream().noneMatch(Reading::isSorted))) {
       return List.of();
     }
     // After a migration its names may stand for other tables and columns.

@@ -12,6 +12,17 @@ import tidemark.sql.syntax.Lexemes;
 
 /** Finds the {@link Overwrite}s in the words of one statement. It errs wide. */
 final class Mutations {
+  /** Each call of one gives a value that no row has had, and writes to no table. */
+  static final Set<String> KEY_MAKERS =
+      Set.of(
+          "nextval",
+          "gen_random_uuid",
+          "uuidv4",
+          "uuidv7",
+          "uuid_generate_v1",
+          "uuid_generate_v1mc",
+          "uuid_generate_v4");
+
   private static final Set<String> VERBS = Set.of("insert", "update", "delete", "merge");
 
   /** After these a verb is a name, or a part of a locking clause or of another mutation. */
@@ -43,6 +54,12 @@ final class Mutations {
     for (int i = 0; i < statement.size(); i++) {
       if (isVerb(statement.at(i)) && !BEFORE_OTHER_USES.contains(statement.at(i - 1).keyword())) {
         mutations.take(statement.until(i, Set.of()));
+      }
+    }
+    if (statement.at(0).is("copy") && Words.hasOutsideParentheses(statement, "from")) {
+      int name = statement.endOfName(1);
+      for (Layout table : Layout.named(statement.at(name).text(), targets)) {
+        mutations.insert(Words.from(statement, name + 1), table, "");
       }
     }
     return mutations.found;
@@ -117,8 +134,15 @@ final class Mutations {
 
   /** It takes the words after the table's name. */
   private void insert(Lexemes insert, Layout table, String alias) {
-    Map<String, Set<Object>> inserted = inserted(insert, table);
-    found.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, table.name(), inserted));
+    List<String> columns = columnsOf(insert, table);
+    List<List<Lexemes>> listed = rowsOf(insert);
+    Map<String, Set<Object>> inserted = inserted(columns, listed, table);
+    if (table.key().stream().allMatch(key -> mayRepeat(columns.indexOf(key), listed))) {
+      // A row is brought back even if its other values are new.
+      Map<String, Set<Object>> keys = new HashMap<>(inserted);
+      keys.keySet().retainAll(table.key());
+      found.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, table.name(), keys));
+    }
     Lexemes conflict = conflictClause(insert);
     if (conflict.size() > 0) {
       Lexemes update = Words.from(conflict, Words.find(conflict, 0, Set.of("update")));
@@ -134,24 +158,46 @@ final class Mutations {
     }
   }
 
-  private Map<String, Set<Object>> inserted(Lexemes insert, Layout table) {
-    List<String> columns =
-        listAt(insert, insert.at(0).is("as") ? 2 : 0).stream()
-            .map(item -> item.size() == 1 ? item.at(0).text() : "")
-            .toList();
-    if (columns.isEmpty()) {
-      columns =
-          table.columns().values().stream()
-              .sorted(Comparator.comparingInt(column -> column.source().number()))
-              .map(Layout.Field::name)
-              .toList();
+  /**
+   * Whether an insert may give a column a value that it has had, and not leave it to PostgreSQL.
+   */
+  private static boolean mayRepeat(int position, List<List<Lexemes>> rows) {
+    return position >= 0
+        && (rows.isEmpty()
+            || !rows.stream()
+                .allMatch(row -> position < row.size() && isMadeAnew(row.get(position))));
+  }
+
+  private static boolean isMadeAnew(Lexemes value) {
+    return value.at(0).is("default") || value.isCallOf(KEY_MAKERS);
+  }
+
+  private static List<String> columnsOf(Lexemes insert, Layout table) {
+    List<Lexemes> named = listAt(insert, insert.at(0).is("as") ? 2 : 0);
+    if (insert.at(0).is("default")) {
+      return List.of();
+    } else if (named.isEmpty() || named.getFirst().at(0).is("select")) {
+      return table.columns().values().stream()
+          .sorted(Comparator.comparingInt(column -> column.source().number()))
+          .map(Layout.Field::name)
+          .toList();
     }
+    return named.stream().map(item -> item.size() == 1 ? item.at(0).text() : "").toList();
+  }
+
+  /** None unless it lists them all. */
+  private static List<List<Lexemes>> rowsOf(Lexemes insert) {
     List<List<Lexemes>> rows = new ArrayList<>();
     for (Lexemes row : Words.clause(insert, "values", AFTER_ROWS).splitAt(",")) {
       rows.add(row.until(1, Set.of()).size() == row.size() - 2 ? listAt(row, 0) : List.of());
     }
+    return Words.hasOutsideParentheses(insert, "select") ? List.of() : rows;
+  }
+
+  private Map<String, Set<Object>> inserted(
+      List<String> columns, List<List<Lexemes>> rows, Layout table) {
     Map<String, Set<Object>> inserted = new HashMap<>();
-    if (rows.isEmpty() || Words.hasOutsideParentheses(insert, "select")) {
+    if (rows.isEmpty()) {
       return inserted;
     }
     int known = rows.stream().mapToInt(List::size).reduce(columns.size(), Math::min);

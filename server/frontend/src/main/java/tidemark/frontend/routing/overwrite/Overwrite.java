@@ -1,6 +1,5 @@
 package tidemark.frontend.routing.overwrite;
 
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -29,7 +28,7 @@ record Overwrite(
     UPSERT,
     /** It may remove or change all of a row. */
     REPLACE,
-    /** It overwrites nothing but a deletion. */
+    /** It overwrites nothing but the deletion of a row whose key was read. */
     INSERT
   }
 
@@ -49,17 +48,11 @@ record Overwrite(
     }
     return switch (kind) {
       case REPLACE -> true;
-      case INSERT -> missed.kind().mayBeDeletion() && isOfSameKey(missed);
+      case INSERT ->
+          missed.kind().mayBeDeletion() && missed.columns().containsAll(missed.table().key());
       case UPSERT -> missed.kind().mayBeInsertion() || setsAny(missed);
       case UPDATE -> setsAny(missed);
     };
-  }
-
-  /** An insert that leaves its key to PostgreSQL cannot bring a row back. */
-  private boolean isOfSameKey(Difference missed) {
-    List<String> key = missed.table().key();
-    return rows.keySet().containsAll(key)
-        && (missed.kind() == Difference.Kind.UNSEEN || missed.rows().keySet().containsAll(key));
   }
 
   private boolean setsAny(Difference missed) {

@@ -16,11 +16,16 @@ import tidemark.sql.syntax.Lexemes;
  * What a query's words show of its use of one table. It errs wide.
  *
  * @param tellsRows whether the table's columns in one row of the result are all of the same row
+ * @param isSorted whether the order of the result's rows means something
  * @param selected the values to which its {@code WHERE} confines the table's rows
  * @param named the columns that it may read
  */
 record Reading(
-    Layout table, boolean tellsRows, Map<String, Set<Object>> selected, Set<String> named) {
+    Layout table,
+    boolean tellsRows,
+    boolean isSorted,
+    Map<String, Set<Object>> selected,
+    Set<String> named) {
 
   private static final Set<String> BEFORE_RELATION = Set.of("from", "join", "only", ",", "(");
   private static final Set<String> AFTER_WHERE =
@@ -29,8 +34,9 @@ record Reading(
   /** Null if only a policy reads the table. */
   static @Nullable Reading of(Lexemes query, Layout table, Operands operands, Targets targets) {
     Set<String> all = table.columns().keySet();
+    boolean isSorted = query.has("order");
     if (hidesReads(query, targets)) {
-      return new Reading(table, false, Map.of(), all);
+      return new Reading(table, false, isSorted, Map.of(), all);
     }
     int[] mentions =
         IntStream.range(0, query.size()).filter(at -> isMention(query, at, table)).toArray();
@@ -56,12 +62,16 @@ record Reading(
                 operands)
             : Map.of();
     Set<String> named = renames ? all : columnsIn(query, table, aliases);
-    return new Reading(table, tellsRows, selected, named);
+    return new Reading(table, tellsRows, isSorted, selected, named);
   }
 
   /** Whatever it may have missed, before anything is known. */
   Difference unseen() {
     return new Difference(Difference.Kind.UNSEEN, table, named, keyOnly(selected));
+  }
+
+  Difference moved(Set<String> columns) {
+    return new Difference(Difference.Kind.MOVED, table, columns, keyOnly(selected));
   }
 
   /** What still holds of a row that may no longer meet the query's conditions. */
@@ -129,9 +139,11 @@ record Reading(
               && !words.at(i + 1).is(".")
               && (!before.isName() || before.keyword().matches("select|distinct|by"))
               && !before.is(".");
-      if (word.isName() && table.columns().containsKey(word.text())) {
+      Layout.Field column = word.isName() ? table.columns().get(word.text()) : null;
+      // A generated column may be computed from any other.
+      if (column != null && !column.isGenerated()) {
         columns.add(word.text());
-      } else if (isStar || isWholeRow || word.is("table") || word.is("natural")) {
+      } else if (column != null || isStar || isWholeRow || word.is("table") || word.is("natural")) {
         return table.columns().keySet();
       }
     }

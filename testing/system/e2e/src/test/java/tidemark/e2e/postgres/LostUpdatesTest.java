@@ -33,15 +33,17 @@ class LostUpdatesTest {
       """
       CREATE TABLE @ (id int PRIMARY KEY, owner text, total int, version int, note text, updated_at timestamptz);
       CREATE TABLE @_line (id int PRIMARY KEY, cart int, total int);
+      CREATE TABLE @_lot (id numeric PRIMARY KEY, net int, gross int GENERATED ALWAYS AS (net * 2) STORED);
       CREATE VIEW @_view AS SELECT id, total FROM @;
-      CREATE FUNCTION @_set(key int, n int) RETURNS void LANGUAGE plpgsql
-        AS $$ BEGIN UPDATE @ SET total = n WHERE id = key; END $$;
+      CREATE FUNCTION @_set(key int, n int) RETURNS int LANGUAGE plpgsql
+        AS $$ BEGIN UPDATE @ SET total = n WHERE id = key; RETURN n; END $$;
       CREATE FUNCTION @_log(n int) RETURNS void LANGUAGE plpgsql
         AS $$ BEGIN INSERT INTO @_line VALUES (n, 0, 0); END $$;
       """;
   private static final String RESET =
       """
-      DELETE FROM @; DELETE FROM @_line;
+      DELETE FROM @; DELETE FROM @_line; DELETE FROM @_lot;
+      INSERT INTO @_lot VALUES (1, 0);
       INSERT INTO @ SELECT g, 'o' || g, 0, 1, '', '2020-01-01' FROM generate_series(1, 3) g;
       INSERT INTO @_line VALUES (1, 1, 5), (2, 1, 5)""";
 
@@ -65,6 +67,11 @@ class LostUpdatesTest {
   private static final String ADD_LINE = "INSERT INTO @_line VALUES (3, 1, 5)";
   private static final String ADD_ROW = "INSERT INTO @ (id, total) VALUES (9, 10)";
   private static final String REMOVE = "DELETE FROM @ WHERE id = 1";
+  private static final String ADD_MANY =
+      "INSERT INTO @_line SELECT g, 1, 5 FROM generate_series(10, 400) g";
+  private static final String BY_TOTAL = "SELECT id FROM @ ORDER BY total";
+  private static final String STAMP =
+      "UPDATE @ SET updated_at = (CASE WHEN id = 1 THEN '%s-01-01 00:00:00+00'::timestamptz ELSE NULL END)::timestamptz WHERE id IN (1)";
   private static final String SAVE = "UPDATE @ SET total = 1 WHERE id = 1";
   private static final String UPSERT =
       "INSERT INTO @ AS c (id, total) VALUES (%d, 1) ON CONFLICT (id) DO UPDATE SET total = %s";
@@ -120,7 +127,32 @@ class LostUpdatesTest {
               ADD_LINE,
               "DELETE FROM @_line WHERE cart = 1",
               "INSERT INTO @_line VALUES (1, 1, 6), (2, 1, 5)"),
-          story(ROW, REMOVE, SAVE, "INSERT INTO @ (id, total) VALUES (1, 1)"));
+          story(ROW, REMOVE, SAVE, "INSERT INTO @ (id, total) VALUES (1, 1)"),
+          story(ROW, REMOVE, "INSERT INTO @ (id, total) SELECT * FROM unnest(ARRAY[1], ARRAY[1])"),
+          story(
+              "SELECT id, net FROM @_lot", "DELETE FROM @_lot", "INSERT INTO @_lot VALUES (1, 1)"),
+          story(
+              "SELECT gross AS words FROM @_lot",
+              "UPDATE @_lot SET net = 5",
+              "UPDATE @_lot SET net = 1"),
+          story(
+              "SELECT id, gross AS words FROM @_lot",
+              "UPDATE @_lot SET net = 5",
+              "UPDATE @_lot SET net = 1"),
+          story(TOTAL, ADD, "INSERT INTO @_line VALUES (8, 0, @_set(1, 1))"),
+          // Each new value is one that another row had already.
+          story(
+              "SELECT owner, total + id FROM @ ORDER BY owner",
+              "UPDATE @ SET total = 4 - 2 * id",
+              SAVE),
+          story(BY_TOTAL, ADD, SAVE),
+          story(BY_TOTAL + ", id", ADD, SAVE),
+          story(LINES, ADD_MANY, "UPDATE @_line SET total = 1 WHERE id = 400"),
+          story(ROW, ADD, STAMP.formatted(2020)),
+          story(
+              ROW,
+              ADD,
+              "UPDATE @ SET updated_at = v.at FROM (SELECT timestamptz '2020-01-01' AS at) v WHERE id = 1"));
 
   private static final List<Story> HARMLESS =
       List.of(
@@ -139,6 +171,10 @@ class LostUpdatesTest {
           story(TOTAL, ADD, "UPDATE @_line SET total = 1 WHERE id = 1"),
           story(TOTAL, ADD, "INSERT INTO @ (id, total) VALUES (7, 1)"),
           story(TOTAL, ADD, "SAVEPOINT a", SAVE, "ROLLBACK TO a"),
+          story(ROW, REMOVE, "INSERT INTO @ (id, total) VALUES (nextval('ids'), 1)"),
+          story(LINES, ADD_MANY, "UPDATE @_line SET total = 1 WHERE id = 2"),
+          story(BY_TOTAL, ADD, "UPDATE @ SET note = 'x' WHERE id = 1"),
+          story(ROW, ADD, STAMP.formatted(2100)),
           story(ROWS, ADD, "UPDATE @ SET total = 1 WHERE id = 2"),
           story(KEPT, ADD, "UPDATE @ SET total = 1 WHERE id = 2"),
           story(JOINED, ADD, "UPDATE @_line SET total = 1 WHERE id = 1"),
@@ -166,7 +202,7 @@ class LostUpdatesTest {
           story(ROW, REMOVE, SAVE),
           story(TOTAL, ADD, "SELECT @_log(8)"));
 
-  private static final int OTHER_TABLES = 9;
+  private static final int OTHER_TABLES = 10;
   private static final int TABLES =
       LOSING.size() + HARMLESS.size() + HARMLESS_IN_TURN.size() + OTHER_TABLES;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
@@ -200,7 +236,7 @@ class LostUpdatesTest {
         IntStream.range(0, TABLES)
             .mapToObj(i -> SCHEMA.replace("@", "cart" + i))
             .collect(Collectors.joining());
-    fronted = Fronted.start(dir, 200, 40, schema);
+    fronted = Fronted.start(dir, 200, 40, schema + "CREATE SEQUENCE ids START 100;");
     fronted.trustEveryone();
   }
 
@@ -279,6 +315,18 @@ class LostUpdatesTest {
           errorsIn(shop.far.exchange(extended(List.of(shop.sql(SAVE)), FramedMessage.SYNC))));
       assertEquals('I', shop.far.status);
       assertEquals("10", fronted.direct(shop.sql(TOTAL)));
+    }
+  }
+
+  @Test
+  void itHoldsForARowThatCopyBringsBack() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStale(ROW, REMOVE, Form.QUERIES);
+      shop.far.exchange(
+          RawClient.query(shop.sql("COPY @ (id) FROM STDIN")),
+          RawClient.copyData("1\n"),
+          RawClient.copyDone());
+      assertEquals("40001", errorsIn(shop.finish(List.of(), Form.QUERIES)));
     }
   }
 
@@ -439,7 +487,7 @@ class LostUpdatesTest {
     /** Leaves a transaction open whose read has missed a change. */
     void readStale(String read, String change, Form form) throws Exception {
       // No answer is kept to a Query that has a BEGIN too.
-      Form ofRead = read.equals(KEPT) && form == Form.ONE_QUERY ? Form.QUERIES : form;
+      Form ofRead = read.contains("words") && form == Form.ONE_QUERY ? Form.QUERIES : form;
       readStale(read, change, form, List.of(), sql -> send(List.of("BEGIN", sql), ofRead));
     }
 
