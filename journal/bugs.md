@@ -267,6 +267,7 @@ among [the known issues](../README.md#known-issues).
 - [The recipes lost the token on most ways out of a request](bug-recipes-lost-the-cookie.md)
 - [The self-check and `verify` never read a secondary index](bug-indexes-never-checked.md)
 - [The simulator asked a new cache to know that a function only reads](bug-ledger-asked-too-much-of-a-new-cache.md)
+- [The simulator's paused home counted as no fault](bug-pause-was-no-fault.md)
 - [The site ran set_config for a role that had lost it](bug-withdrawn-set-config.md)
 - [The slot of a role that lost REPLICATION stayed, and held WAL](bug-slot-of-a-role-without-replication.md)
 - [The Spring recipe lost a body that was written after its request's thread had left](bug-spring-late-body.md)

@@ -99,6 +99,8 @@ record CatalogGraphTest(Path programs) {
         AS $$BEGIN EXECUTE 'DELETE FROM ' || a; PERFORM run(a); END$$;
       CREATE FUNCTION billing.vouched_twin(int) RETURNS int RETURN 1;
       CREATE FUNCTION vouched_twin(text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE $1; END';
+      CREATE LANGUAGE foreign_tongue HANDLER pg_catalog.plpgsql_call_handler;
+      CREATE FUNCTION interpreted() RETURNS int IMMUTABLE LANGUAGE foreign_tongue AS 'return 1';
       CREATE TABLE account (id int);
       CREATE TABLE billing.account (id int);
       CREATE FUNCTION of_one() RETURNS void LANGUAGE plpgsql
@@ -264,6 +266,7 @@ record CatalogGraphTest(Path programs) {
           void ^ BEGIN EXECUTE format('CREATE TABLE %s (a int)', a); END ^ true
           void ^ BEGIN EXECUTE format('SET app.%I = 1', a); END ^ true
           void ^ BEGIN PERFORM query_to_xml(a, true, true, ''); END ^ true
+          void ^ BEGIN PERFORM interpreted(); END ^ true
           trigger ^ BEGIN EXECUTE TG_ARGV[0]; RETURN NEW; END ^ true
           trigger ^ BEGIN PERFORM run('DELETE FROM ' || TG_ARGV[0]); RETURN NEW; END ^ true
           trigger ^ BEGIN PERFORM billing.vouched(''); PERFORM run(NEW.what); RETURN NEW; END ^ true

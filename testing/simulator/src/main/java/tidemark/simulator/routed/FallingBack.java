@@ -83,6 +83,8 @@ public final class FallingBack {
     boolean pauses = random.nextBoolean();
     run.diary.note(pauses ? "home pauses" : "the stream stalls", () -> "");
     if (pauses) {
+      // With no other home node, reads can be neither proved fresh nor sent on, and may be refused.
+      run.context.faults().hasStruck |= setup.replicas() == 1;
       leader.pause();
       run.world.runFor(STALL_NANOS);
       leader.resume();
