@@ -137,6 +137,12 @@ Each row adds one change to the row above, and is one run. The first is the rang
 - Compaction at four files does not show in so short a run. It rests on the micro-benchmark.
 - In the three runs of that first version, commits of one row held at 80,000 a second, the most that was tried, with a lag of 0.06 to 0.28 s. 00d04479 had 0.45 to 0.89 s.
 
+### At 21 GB
+
+The wide table had 32M rows with random primary keys, in 21.5 GB with its indexes. One home node had eight cores and a `memory` of 1 GB. **The first copy is still far from 150 MB/s, and slows as it goes.** In one run it began at
+about 85 MB/s and had fallen to 45 when the run's time was up, at 229 s and 60% of the rows. Compaction took 34 of the node's 58 µs a row, and the node had written 74 GB to store 9.7. That is 0.75 times
+PostgreSQL's share, with compactions still owed. Keys in random order make every flush overlap every level, which the small tables had hidden. We have no figure for following or comparing a served table of that size.
+
 ## A mirror that goes on with any one node
 
 This is a design, and none of it is built. A mirror needs no quorum to be safe, since PostgreSQL gives its slot to one connection at a time, and a seal needs its heartbeat back through that slot.
@@ -162,8 +168,8 @@ We would take the second way, like this:
 
 In the order of what we expect to gain:
 
-1. **A cache's disk writer** takes 12 to 16 µs a row on one thread, so it is full at about 70,000 rows a second, well before home. Half of that is rewriting its pages. Give each index a writer, or let more changes gather for each rewrite.
-2. **Ingested files for the first copy,** and no compaction of level 0 until it ends. Each node would sort some 64 MB of pieces at a time, and write one file for each index.
+1. **A first copy that does not compact as it goes.** Each node would sort some 64 MB of pieces at a time into one file for each index, keep those outside the tree, and merge and ingest them once at the end. The stream's changes to that table must stay above them. That writes each byte twice, where it is now about eight times.
+2. **A cache's disk writer** takes 12 to 16 µs a row on one thread, so it is full at about 70,000 rows a second, well before home. Half of that is rewriting its pages. Give each index a writer, or let more changes gather for each rewrite.
 3. **Look-ups for a fetch on several threads,** when they wait for the disk. See [references](references.md#what-it-costs). They need threads other than the sealer's.
 4. **The sealer's own 5 µs a row** is now level with PostgreSQL's sender. In a profile, decoding was 12% of it, encoding the frame 11% and gathering the writes 15%. Each slice could encode its own records, and the next
    seal could be decoded while this one's rows are looked up.
