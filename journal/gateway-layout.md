@@ -29,3 +29,20 @@ Some 300 classes and members became public, mutable fields among them, since Jav
 The move changed no behaviour, and was made by a script, so that work in flight could be carried over.
 
 The gateway still gets its tokens' offset from the mirror, through the interface `Timeline`. That is now the only tie to cut.
+
+## The same elsewhere
+
+`sql.plan` had 78 files in one cycle around `Compilation`. The choice of a join needed only nine of its methods and six of `Subqueries`, which became two interfaces, and so it is now `plan`, `planner`, `write`, `bind`, `join` and `footprint`.
+`routing.state` became `proofs`, `requests`, `kept`, `state` and `session` with no change of code. `Exchange`, `Residue` and `Admissions` got named states. `Passage` has yet to.
+
+Older entries use the old names.
+
+| Was | Is |
+|---|---|
+| The site's `Gateway`, `Offstage` | `Uplink`, `RehearsalUplink` |
+| `PoolServer`, `PoolService`, `PoolThread` | `GatewayServer`, `GatewayService`, `GatewayThread` |
+| `Queue`, `Opener`, `Sips`, `Watches` | `WaitQueue`, `FirstMessages`, `PausedReader`, `CatalogWatches` |
+| `Interim`, `Presumed`, `Witness`, `Endowment` | `InterimProof`, `PresumedReads`, `CollisionFinder`, `FixedAtLogin` |
+| `Reach` of the pool, of imprints and of the store | `Consequences`, `Overlap`, `RaftPosition` |
+| `Succession` of primaries and of tables | `PrimaryChoice`, `RowFate` |
+| `Footing`, `Forework`, `Reckoning` | `RowBasis`, `TableDraft`, `Settlement` |

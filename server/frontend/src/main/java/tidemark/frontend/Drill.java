@@ -2,7 +2,7 @@ package tidemark.frontend;
 
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
-import tidemark.frontend.routing.state.Proofs;
+import tidemark.frontend.routing.proofs.Proofs;
 
 /**
  * Proves the application's queries over and over, once in a process's life, so that the JVM

@@ -37,9 +37,6 @@ import tidemark.core.Scheduler;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.ReceiveBuffers;
 import tidemark.frontend.clients.Sockets;
-import tidemark.frontend.gateway.Gateway;
-import tidemark.frontend.gateway.Offstage;
-import tidemark.frontend.gateway.SharedTokens;
 import tidemark.frontend.http.HttpPort;
 import tidemark.frontend.http.HttpRoute;
 import tidemark.frontend.http.Probes;
@@ -48,12 +45,15 @@ import tidemark.frontend.queries.QueryStatistics;
 import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.routing.builtin.Parsers;
 import tidemark.frontend.routing.builtin.Sessions;
-import tidemark.frontend.routing.state.Audits;
-import tidemark.frontend.routing.state.ExportedSnapshots;
-import tidemark.frontend.routing.state.KeptAnswers;
+import tidemark.frontend.routing.kept.KeptAnswers;
+import tidemark.frontend.routing.session.Audits;
+import tidemark.frontend.routing.session.ExportedSnapshots;
+import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.LoadShapes;
-import tidemark.frontend.routing.state.Routing;
 import tidemark.frontend.security.Security;
+import tidemark.frontend.uplink.RehearsalUplink;
+import tidemark.frontend.uplink.SharedTokens;
+import tidemark.frontend.uplink.Uplink;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.origin.Backend;
@@ -162,7 +162,7 @@ public final class Frontend {
   }
 
   /** Lets its ports serve in front of PostgreSQL. Call it before they listen. */
-  public void routeThrough(Gateway gateway, Metrics metrics, Audits audits, KeptAnswers kept) {
+  public void routeThrough(Uplink uplink, Metrics metrics, Audits audits, KeptAnswers kept) {
     ExportedSnapshots exported = new ExportedSnapshots();
     LoadShapes loadShapes = new LoadShapes(metrics);
     backends.forEach(
@@ -172,7 +172,7 @@ public final class Frontend {
                 new Routing(
                     each,
                     reached,
-                    gateway,
+                    uplink,
                     Objects.requireNonNull(tallies.get(each)),
                     metrics,
                     audits,
@@ -220,15 +220,17 @@ public final class Frontend {
   /**
    * Call it once the node has a catalog. It shares the loops and the rows, and no statistics.
    *
-   * @param offstage a thread that lasts as long as the rehearsal
+   * @param rehearsalUplink a thread that lasts as long as the rehearsal
    * @param patience for each reply, since what the site would pass through is never answered
    */
-  public DressRehearsal newRehearsal(Scheduler offstage, SharedTokens siteWrites, Duration patience)
-      throws IOException {
+  public DressRehearsal newRehearsal(
+      Scheduler rehearsalUplink, SharedTokens siteWrites, Duration patience) throws IOException {
     Catalog catalog = Objects.requireNonNull(backend.catalogAt(0));
     Origin origin = catalog.origin();
-    Gateway gateway =
-        origin == null ? null : Offstage.gateway(offstage, readerOfAll(origin), siteWrites);
+    Uplink uplink =
+        origin == null
+            ? null
+            : RehearsalUplink.uplink(rehearsalUplink, readerOfAll(origin), siteWrites);
     // The built-in database would also ask for a password.
     Security tls = origin == null ? null : security;
     Map<EventExecutor, SqlPort> ports = new HashMap<>();
@@ -238,8 +240,8 @@ public final class Frontend {
               new SqlPort(
                   sessions.beside(reached), Objects.requireNonNull(allClients.get(each)), tls);
           port.readDirectlyThrough(directReads);
-          if (gateway != null) {
-            port.routeWith(Routing.offstage(each, reached, gateway));
+          if (uplink != null) {
+            port.routeWith(Routing.rehearsalUplink(each, reached, uplink));
           }
           ports.put(each, port);
         });
@@ -251,7 +253,7 @@ public final class Frontend {
         .filter(role -> role.getValue().readsAll() && role.getValue().bypassesPolicies())
         .map(Map.Entry::getKey)
         .findAny()
-        .orElse(Offstage.LOGIN.user());
+        .orElse(RehearsalUplink.LOGIN.user());
   }
 
   /**

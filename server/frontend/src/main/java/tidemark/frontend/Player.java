@@ -25,7 +25,7 @@ import tidemark.core.BinaryFormat;
 import tidemark.core.Rows;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
-import tidemark.frontend.gateway.Offstage;
+import tidemark.frontend.uplink.RehearsalUplink;
 import tidemark.frontend.wire.Output;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
@@ -70,8 +70,8 @@ final class Player implements Closeable {
       socket = tls.createSocket(socket, "localhost", socket.getPort(), /* autoClose= */ true);
     }
     in = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
-    out.int32(0).int32(PROTOCOL_3).string("user").string(Offstage.LOGIN.user());
-    out.string("database").string(Offstage.LOGIN.database()).int8(0).setInt32(0, out.size());
+    out.int32(0).int32(PROTOCOL_3).string("user").string(RehearsalUplink.LOGIN.user());
+    out.string("database").string(RehearsalUplink.LOGIN.database()).int8(0).setInt32(0, out.size());
     send();
     awaitReply();
   }

@@ -16,7 +16,7 @@ import tidemark.core.Scheduler;
 import tidemark.disk.Disk;
 import tidemark.disk.DiskSettings;
 import tidemark.feed.SiteFeed;
-import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.uplink.Uplink;
 import tidemark.net.Peer;
 import tidemark.origin.Backend;
 import tidemark.origin.Testimony;
@@ -46,7 +46,7 @@ final class CacheRole implements Role {
   private final long startNanos;
   private final @Nullable FaultyDisk disk;
   private final @Nullable TestimonyFile testimony;
-  private volatile @Nullable Gateway gateway;
+  private volatile @Nullable Uplink uplink;
 
   static CacheRole open(
       Wiring wiring,
@@ -116,16 +116,16 @@ final class CacheRole implements Role {
   }
 
   @Override
-  public void fallBackOn(Gateway given) {
-    gateway = given;
+  public void fallBackOn(Uplink given) {
+    uplink = given;
   }
 
   @Override
   public boolean canPassThrough() {
-    Gateway way = gateway;
+    Uplink way = uplink;
     return way != null
         && way.isServed()
-        && (mode() == Gateway.Mode.POSTGRES || scheduler.nowNanos() - startNanos > JOINING_NANOS);
+        && (mode() == Uplink.Mode.POSTGRES || scheduler.nowNanos() - startNanos > JOINING_NANOS);
   }
 
   @Override

@@ -22,12 +22,12 @@ import tidemark.cache.fetch.CacheSettings;
 import tidemark.core.Scheduler;
 import tidemark.disk.Disk;
 import tidemark.frontend.Frontend;
-import tidemark.frontend.gateway.Gateway;
-import tidemark.frontend.gateway.SharedTokens;
 import tidemark.frontend.queries.QueryStatistics;
-import tidemark.frontend.routing.state.Audits;
-import tidemark.frontend.routing.state.KeptAnswers;
+import tidemark.frontend.routing.kept.KeptAnswers;
+import tidemark.frontend.routing.session.Audits;
 import tidemark.frontend.security.Security;
+import tidemark.frontend.uplink.SharedTokens;
+import tidemark.frontend.uplink.Uplink;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.node.status.Forgetting;
@@ -111,21 +111,21 @@ public final class Node {
             metrics,
             security);
     // What is passed through cannot delay the log or its proofs, nor the log a write's notices.
-    EventLoopScheduler gateway = new EventLoopScheduler("gateway");
-    Network beside = network.on(gateway);
+    EventLoopScheduler uplink = new EventLoopScheduler("uplink");
+    Network beside = network.on(uplink);
     Supplier<List<Peer>> neighbours = sampled(role::neighbours);
     SharedTokens sharedTokens =
-        gateway.call(
-            () -> new SharedTokens(gateway, beside, neighbours, () -> role.backend().catalogAt(0)));
-    gateway.call(
+        uplink.call(
+            () -> new SharedTokens(uplink, beside, neighbours, () -> role.backend().catalogAt(0)));
+    uplink.call(
         () -> {
-          frontend.shareCancels(gateway, beside, neighbours);
+          frontend.shareCancels(uplink, beside, neighbours);
           return true;
         });
     if (settings.memoryBytes() >= LEAST_REHEARSING_BYTES) {
       role.practiseOn(new PracticeStage(frontend, sharedTokens));
     }
-    Gateway wayHome = newGateway(gateway, beside, sharedTokens);
+    Uplink wayHome = newUplink(uplink, beside, sharedTokens);
     role.fallBackOn(wayHome);
     frontend.stayReadyWhile(role::canPassThrough);
     frontend.routeThrough(
@@ -138,12 +138,12 @@ public final class Node {
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics, queries));
   }
 
-  private Gateway newGateway(EventLoopScheduler own, Network network, SharedTokens sharedTokens) {
+  private Uplink newUplink(EventLoopScheduler own, Network network, SharedTokens sharedTokens) {
     Supplier<Peer> leader = sampled(role::leader);
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     return own.call(
         () ->
-            new Gateway(
+            new Uplink(
                 own, network, settings.replicas(), leader, role::mode, sharedTokens, random));
   }
 

@@ -12,7 +12,7 @@ import tidemark.cache.read.Practice;
 import tidemark.cache.rehearsal.MadeUpWrites;
 import tidemark.frontend.DressRehearsal;
 import tidemark.frontend.Frontend;
-import tidemark.frontend.gateway.SharedTokens;
+import tidemark.frontend.uplink.SharedTokens;
 import tidemark.sql.Call;
 import tidemark.transport.loop.EventLoopScheduler;
 
@@ -44,9 +44,9 @@ record PracticeStage(Frontend frontend, SharedTokens siteWrites) implements Prac
 
   private void play(Consumer<Consumer<List<Call>>> script) throws IOException {
     long startNanos = System.nanoTime();
-    try (EventLoopScheduler offstage = new EventLoopScheduler("offstage");
+    try (EventLoopScheduler rehearsalUplink = new EventLoopScheduler("offstage");
         DressRehearsal rehearsal =
-            frontend.newRehearsal(offstage, siteWrites, WINDOW.dividedBy(2))) {
+            frontend.newRehearsal(rehearsalUplink, siteWrites, WINDOW.dividedBy(2))) {
       boolean helps = true;
       while (helps && System.nanoTime() - startNanos < LONGEST.toNanos()) {
         long before = compilingMillis();

@@ -14,7 +14,7 @@ import tidemark.core.Rows;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.feed.FeedServer;
-import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.uplink.Uplink;
 import tidemark.gateway.GatewayServer;
 import tidemark.gateway.lending.PoolSettings;
 import tidemark.home.HomeLimits;
@@ -221,8 +221,8 @@ public final class ReplicaRole {
     }
 
     @Override
-    public Gateway.Mode mode() {
-      return postgres == null ? Gateway.Mode.BUILT_IN : Gateway.Mode.POSTGRES;
+    public Uplink.Mode mode() {
+      return postgres == null ? Uplink.Mode.BUILT_IN : Uplink.Mode.POSTGRES;
     }
 
     /** A read that allows no staleness is labelled with a timestamp that the leader has proved. */

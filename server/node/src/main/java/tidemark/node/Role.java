@@ -2,7 +2,7 @@ package tidemark.node;
 
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.read.Practice;
-import tidemark.frontend.gateway.Gateway;
+import tidemark.frontend.uplink.Uplink;
 import tidemark.node.status.Observed;
 import tidemark.origin.Backend;
 import tidemark.sql.catalog.Catalog;
@@ -15,12 +15,12 @@ interface Role extends Observed {
   int sqlLoops();
 
   /** On any thread. */
-  default Gateway.Mode mode() {
+  default Uplink.Mode mode() {
     Catalog catalog = backend().catalogAt(0);
     if (catalog == null) {
-      return Gateway.Mode.UNKNOWN;
+      return Uplink.Mode.UNKNOWN;
     }
-    return catalog.origin() == null ? Gateway.Mode.BUILT_IN : Gateway.Mode.POSTGRES;
+    return catalog.origin() == null ? Uplink.Mode.BUILT_IN : Uplink.Mode.POSTGRES;
   }
 
   @Override
@@ -41,7 +41,7 @@ interface Role extends Observed {
   /** Other nodes can now reach it. */
   default void onReachable() {}
 
-  default void fallBackOn(Gateway gateway) {}
+  default void fallBackOn(Uplink uplink) {}
 
   default void practiseOn(Practice.Stage stage) {}
 

@@ -21,9 +21,9 @@ import tidemark.core.Metrics;
 import tidemark.core.Rows;
 import tidemark.frontend.DressRehearsal;
 import tidemark.frontend.Frontend;
-import tidemark.frontend.gateway.Offstage;
-import tidemark.frontend.gateway.SharedTokens;
 import tidemark.frontend.security.Security;
+import tidemark.frontend.uplink.RehearsalUplink;
+import tidemark.frontend.uplink.SharedTokens;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
 import tidemark.transport.loop.EventLoopScheduler;
@@ -51,7 +51,7 @@ class DressRehearsalTest {
             null,
             Metrics.NONE,
             isSecure ? security : null);
-    SharedTokens writes = Offstage.tokens(loop);
+    SharedTokens writes = RehearsalUplink.tokens(loop);
     return frontend.newRehearsal(loop, writes, Duration.ofSeconds(100));
   }
 

@@ -7,15 +7,15 @@ import tidemark.sql.catalog.Table;
 
 /**
  * The latest writes to a table, which a site's log may not have brought yet. Each is the head of a
- * list that never changes. Threads share the work of finding their {@link Reach}: the first read at
- * each state of the rows does it, and later ones add only the writes that have come since.
+ * list that never changes. Threads share the work of finding their {@link Overlap}: the first read
+ * at each state of the rows does it, and later ones add only the writes that have come since.
  */
 public final class Backlog {
   /** Beyond this the older half is forgotten. The log has nearly always brought it by then. */
   private static final int MAX_WRITES = 1_024;
 
   /** What the writes after a timestamp reach from the rows at that timestamp. */
-  private record Found(long ts, long catalogVersion, Reach reach) {
+  private record Found(long ts, long catalogVersion, Overlap reach) {
     boolean isFor(long rowsTs, Catalog catalog) {
       return ts == rowsTs && catalogVersion == catalog.version();
     }
@@ -77,14 +77,14 @@ public final class Backlog {
    *
    * @param rows as of that timestamp
    */
-  public @Nullable Reach reachAfter(long rowsTs, Catalog catalog, Reach.RowFinder rows) {
+  public @Nullable Overlap reachAfter(long rowsTs, Catalog catalog, Overlap.RowFinder rows) {
     Found own = found;
     return own != null && own.isFor(rowsTs, catalog) ? own.reach : find(rowsTs, catalog, rows);
   }
 
-  private @Nullable Reach find(long rowsTs, Catalog catalog, Reach.RowFinder rows) {
+  private @Nullable Overlap find(long rowsTs, Catalog catalog, Overlap.RowFinder rows) {
     ArrayDeque<Imprint> missing = new ArrayDeque<>();
-    Reach reach = Reach.NOTHING;
+    Overlap reach = Overlap.NOTHING;
     for (Backlog write = this; write != null && write.highestTs > rowsTs; write = write.older) {
       Found earlier = write.found;
       // Few reads come for an older head, so its work is not kept.

@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.postgres.catalog.ColumnTypes.Decoder;
-import tidemark.postgres.catalog.Footing;
-import tidemark.postgres.catalog.Footing.Heap;
+import tidemark.postgres.catalog.RowBasis;
+import tidemark.postgres.catalog.RowBasis.Heap;
+import tidemark.postgres.catalog.RowFate;
 import tidemark.postgres.catalog.Snapshot;
-import tidemark.postgres.catalog.Succession;
 import tidemark.postgres.stream.Change;
 import tidemark.postgres.stream.ColumnLayout;
 import tidemark.sql.catalog.Table;
@@ -61,11 +61,11 @@ final class Arrivals {
   private record Known(ColumnLayout layout, StreamedColumns columns) {}
 
   /**
-   * The labels that have come since a footing may have had other names at first.
+   * The labels that have come since a basis may have had other names at first.
    *
    * @param xid that of a heartbeat after which they have had their present ones
    */
-  private record NewLabels(Footing since, int xid) {
+  private record NewLabels(RowBasis since, int xid) {
     boolean mayMislead(int writer) {
       return writer - xid < 0;
     }
@@ -78,7 +78,7 @@ final class Arrivals {
   /** If there is a draft, the entries come before it, and these after. */
   private final ArrayDeque<Entry> afterDraft = new ArrayDeque<>();
 
-  private Foreworks.@Nullable Drafted drafted;
+  private TableDrafts.@Nullable Drafted drafted;
   private boolean isTooMuch;
   private Map<Long, Integer> truncated = new HashMap<>();
   private long bytes;
@@ -103,7 +103,7 @@ final class Arrivals {
   }
 
   /** Likewise. A seal takes one draft of a table at most. */
-  long add(Foreworks.Drafted later) {
+  long add(TableDrafts.Drafted later) {
     long before = bytes;
     forgoDraft();
     drafted = later;
@@ -111,8 +111,8 @@ final class Arrivals {
   }
 
   /** Null if there is none that is of use, and then the entries are all there is. */
-  Forework.@Nullable Done finishDraft(MirroredTable table) {
-    Forework.Done done = drafted == null ? null : drafted.work().finish(table);
+  TableDraft.@Nullable Done finishDraft(MirroredTable table) {
+    TableDraft.Done done = drafted == null ? null : drafted.work().finish(table);
     if (done == null) {
       forgoDraft();
     }
@@ -147,17 +147,15 @@ final class Arrivals {
     return isTooMuch;
   }
 
-  /** Takes the footing without its {@link RecentLabels}, and the last seal's heartbeat. */
-  void resumeLabels(Footing footing, int heartbeatXid) {
-    newLabels = new NewLabels(footing, heartbeatXid);
+  /** Takes the basis without its {@link RecentLabels}, and the last seal's heartbeat. */
+  void resumeLabels(RowBasis basis, int heartbeatXid) {
+    newLabels = new NewLabels(basis, heartbeatXid);
   }
 
   /** Takes what the seal of a heartbeat has found in the catalog. */
-  void noteLabels(Succession succession, int heartbeatXid) {
-    if (succession.isAlteration()
-        && new Labels(succession.after()).differFrom(succession.before())) {
-      newLabels =
-          new NewLabels(newLabels == null ? succession.before() : newLabels.since, heartbeatXid);
+  void noteLabels(RowFate fate, int heartbeatXid) {
+    if (fate.isAlteration() && new Labels(fate.after()).differFrom(fate.before())) {
+      newLabels = new NewLabels(newLabels == null ? fate.before() : newLabels.since, heartbeatXid);
     }
   }
 
@@ -215,18 +213,18 @@ final class Arrivals {
    * a change in another layout.
    */
   static Function<Change, Change.Images> unalteredDecoder(TableForm form) {
-    Footing footing = form.kept().footing();
+    RowBasis basis = form.kept().basis();
     List<Decoder> decoders = form.decoders();
     Parts parts = form.parts();
-    Labels labels = new Labels(footing);
+    Labels labels = new Labels(basis);
     Map<Long, Known> placed = new ConcurrentHashMap<>();
     return change -> {
       ColumnLayout layout = change.layout();
       Known known = placed.get(layout.table());
       if (known == null || !known.layout.equals(layout)) {
-        Heap heap = footing.heap(layout.table());
+        Heap heap = basis.heap(layout.table());
         StreamedColumns columns =
-            heap == null ? null : StreamedColumns.of(layout, heap, heap, footing.key());
+            heap == null ? null : StreamedColumns.of(layout, heap, heap, basis.key());
         if (columns == null || !columns.isExact()) {
           throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its columns are changing");
         }
@@ -246,7 +244,7 @@ final class Arrivals {
 
   /** Takes out the changes, in order. */
   final class Decoding {
-    private final Succession succession;
+    private final RowFate fate;
     private final Snapshot catalogSnapshot;
     private final Table table;
     private final List<Decoder> decoders;
@@ -260,16 +258,16 @@ final class Arrivals {
     /** Null unless there are new ones. */
     private final @Nullable Labels oldLabels;
 
-    /** The snapshot is that of the later footing, which must still hold after the last change. */
-    Decoding(Succession succession, Snapshot catalogSnapshot, TableForm form) {
-      this.succession = succession;
+    /** The snapshot is that of the later basis, which must still hold after the last change. */
+    Decoding(RowFate fate, Snapshot catalogSnapshot, TableForm form) {
+      this.fate = fate;
       this.catalogSnapshot = catalogSnapshot;
       table = form.stored().table();
       decoders = form.decoders();
       parts = form.parts();
       isKeyless = form.stored().source().isKeyless();
-      isAltered = succession.isAlteration();
-      labels = new Labels(succession.after());
+      isAltered = fate.isAlteration();
+      labels = new Labels(fate.after());
       oldLabels = newLabels == null ? null : labels.before(newLabels.since);
       if (isAltered) {
         entries.stream().filter(this::followsCatalog).forEach(this::placeAsNow);
@@ -285,9 +283,9 @@ final class Arrivals {
      */
     private void placeAsNow(Entry entry) {
       ColumnLayout layout = entry.change.layout();
-      Heap now = succession.after().heap(layout.table());
-      if (now != null && !placings.containsKey(layout) && succession.isFollowed(now.oid())) {
-        StreamedColumns columns = StreamedColumns.of(layout, now, now, succession.after().key());
+      Heap now = fate.after().heap(layout.table());
+      if (now != null && !placings.containsKey(layout) && fate.isFollowed(now.oid())) {
+        StreamedColumns columns = StreamedColumns.of(layout, now, now, fate.after().key());
         if (columns != null) {
           placings.put(layout, new Placing(columns, List.of()));
         }
@@ -344,7 +342,7 @@ final class Arrivals {
       Known earlier = known.get(layout.table());
       boolean isKnown = earlier != null && earlier.layout == layout;
       if (placing == null) {
-        if (!succession.isFollowed(layout.table())) {
+        if (!fate.isFollowed(layout.table())) {
           return null;
         }
         StreamedColumns columns = isKnown ? Objects.requireNonNull(earlier).columns : place(layout);
@@ -361,9 +359,9 @@ final class Arrivals {
       StreamedColumns columns =
           StreamedColumns.of(
               layout,
-              Objects.requireNonNull(succession.before().heap(layout.table())),
-              Objects.requireNonNull(succession.after().heap(layout.table())),
-              succession.after().key());
+              Objects.requireNonNull(fate.before().heap(layout.table())),
+              Objects.requireNonNull(fate.after().heap(layout.table())),
+              fate.after().key());
       if (columns == null) {
         throw new SqlException(
             SqlState.FEATURE_NOT_SUPPORTED, "its columns or its key are changing");
@@ -372,7 +370,7 @@ final class Arrivals {
     }
 
     private List<Integer> absentFrom(StreamedColumns columns) {
-      return IntStream.range(succession.before().slots().size(), decoders.size())
+      return IntStream.range(fate.before().slots().size(), decoders.size())
           .filter(slot -> IntStream.of(columns.slots()).noneMatch(placed -> placed == slot))
           .boxed()
           .toList();

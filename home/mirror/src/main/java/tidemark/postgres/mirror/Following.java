@@ -272,14 +272,14 @@ final class Following implements Upstream.Follower {
     int fruitlessBefore = fruitlessStreams;
     try (Feed.Stream stream = feed.open(link, slot, anchor == null ? 0 : anchor.position());
         Copier copier = new Copier(settings.url(), link, intake, demands, counters.copiedRows());
-        Foreworks foreworks =
-            new Foreworks(stream::pollPreview, intake, settings.limits(), counters.drafts())) {
+        TableDrafts tableDrafts =
+            new TableDrafts(stream::pollPreview, intake, settings.limits(), counters.drafts())) {
       Tables current =
           new Tables(
               intake,
               link,
               copier,
-              foreworks,
+              tableDrafts,
               stream::horizon,
               server,
               settings.limits().heldBytes(),

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import tidemark.core.Scheduler;
-import tidemark.postgres.catalog.Footing.Heap;
+import tidemark.postgres.catalog.RowBasis.Heap;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.connect.Link;
 

@@ -4,10 +4,10 @@ import java.util.List;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.postgres.catalog.ColumnTypes;
-import tidemark.postgres.catalog.Footing;
+import tidemark.postgres.catalog.RowBasis;
 
 /** What is stored of a table in the catalog, so that a later leader can go on with its rows. */
-record Kept(int primaryIndexId, Footing footing, Parts parts) {
+record Kept(int primaryIndexId, RowBasis basis, Parts parts) {
   /** Earlier forms began with the number of tables, so they read this as none. */
   private static final int LEAD = 0;
 
@@ -22,7 +22,7 @@ record Kept(int primaryIndexId, Footing footing, Parts parts) {
   }
 
   private void writeTo(ByteWriter out) {
-    footing.writeTo(out.varLong(primaryIndexId));
+    basis.writeTo(out.varLong(primaryIndexId));
     parts.writeTo(out);
   }
 
@@ -50,6 +50,6 @@ record Kept(int primaryIndexId, Footing footing, Parts parts) {
   }
 
   private static Kept readFrom(ByteReader in) {
-    return new Kept(in.varInt(), Footing.readFrom(in), Parts.readFrom(in));
+    return new Kept(in.varInt(), RowBasis.readFrom(in), Parts.readFrom(in));
   }
 }

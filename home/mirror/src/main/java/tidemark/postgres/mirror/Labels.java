@@ -9,7 +9,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Opaque;
-import tidemark.postgres.catalog.Footing;
+import tidemark.postgres.catalog.RowBasis;
 
 /**
  * The labels that a table's enum columns may have. The stream gives each as it was called when its
@@ -20,29 +20,29 @@ final class Labels {
 
   private Labels() {}
 
-  Labels(Footing footing) {
-    for (int slot = 0; slot < footing.slots().size(); slot++) {
-      if (footing.slots().get(slot).isCarried() && !footing.slots().get(slot).labels().isEmpty()) {
-        bySlot.put(slot, namesIn(footing, slot));
+  Labels(RowBasis basis) {
+    for (int slot = 0; slot < basis.slots().size(); slot++) {
+      if (basis.slots().get(slot).isCarried() && !basis.slots().get(slot).labels().isEmpty()) {
+        bySlot.put(slot, namesIn(basis, slot));
       }
     }
   }
 
   /** Those that the same columns had earlier. */
-  Labels before(Footing earlier) {
+  Labels before(RowBasis earlier) {
     Labels labels = new Labels();
     bySlot.keySet().forEach(slot -> labels.bySlot.put(slot, namesIn(earlier, slot)));
     return labels;
   }
 
-  boolean differFrom(Footing earlier) {
+  boolean differFrom(RowBasis earlier) {
     return !bySlot.equals(before(earlier).bySlot);
   }
 
-  private static Set<String> namesIn(Footing footing, int slot) {
-    List<Footing.Slot> slots = footing.slots();
+  private static Set<String> namesIn(RowBasis basis, int slot) {
+    List<RowBasis.Slot> slots = basis.slots();
     return slot < slots.size()
-        ? slots.get(slot).labels().stream().map(Footing.Label::name).collect(Collectors.toSet())
+        ? slots.get(slot).labels().stream().map(RowBasis.Label::name).collect(Collectors.toSet())
         : Set.of();
   }
 

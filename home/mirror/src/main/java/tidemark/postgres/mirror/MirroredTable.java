@@ -18,10 +18,10 @@ import tidemark.core.SqlState;
 import tidemark.postgres.catalog.ColumnTypes.Decoder;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.Followable.IndexKey;
-import tidemark.postgres.catalog.Footing;
+import tidemark.postgres.catalog.RowBasis;
+import tidemark.postgres.catalog.RowFate;
 import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.postgres.catalog.Snapshot;
-import tidemark.postgres.catalog.Succession;
 import tidemark.postgres.catalog.Translation;
 import tidemark.postgres.catalog.Translation.Stored;
 import tidemark.postgres.connect.Link;
@@ -80,7 +80,7 @@ final class MirroredTable {
   static MirroredTable served(Intake intake, Followable source, Kept kept, Set<IndexKey> unread) {
     Table table = Objects.requireNonNull(intake.catalog().tableOfIndex(kept.primaryIndexId()));
     return new MirroredTable(
-        intake, new TableForm(source, table, kept.footing(), kept.parts(), unread));
+        intake, new TableForm(source, table, kept.basis(), kept.parts(), unread));
   }
 
   static MirroredTable toCopy(
@@ -90,7 +90,7 @@ final class MirroredTable {
             source, TableForm.newIndexes(source, unread, intake), _ -> null, List.of());
     Parts parts = Parts.NONE.next(source, _ -> false);
     MirroredTable table =
-        new MirroredTable(intake, new TableForm(source, empty, source.footing(), parts, unread));
+        new MirroredTable(intake, new TableForm(source, empty, source.basis(), parts, unread));
     table.merge = new Merge(intake, maxBytes);
     table.postponed = source.isKeyless() ? new Postponed(maxBytes / 4) : null;
     return table;
@@ -108,7 +108,7 @@ final class MirroredTable {
     Followable old = stored().source();
     Set<Long> moved =
         isBeingRepaired()
-            ? new Succession(old.footing(), source.footing()).movedHeaps(leftForLater)
+            ? new RowFate(old.basis(), source.basis()).movedHeaps(leftForLater)
             : null;
     if (moved != null && keepsNames(old, source)) {
       leftForLater.addAll(moved);
@@ -154,7 +154,7 @@ final class MirroredTable {
 
   /** Any thread may call it. */
   boolean hasLeaf(Followable.Leaf leaf) {
-    return stored().source().footing().heap(leaf.table().oid()) != null;
+    return stored().source().basis().heap(leaf.table().oid()) != null;
   }
 
   boolean isConfirmed() {
@@ -192,26 +192,26 @@ final class MirroredTable {
         form.loss(
             new NewFiles(checks, stored().source(), horizon, truncations, arrivals::countFor));
     Set<Long> truncated = truncations.keySet();
-    Succession succession = form.settle(truncated, /* mayDropIndexes= */ isCopied());
-    arrivals.noteLabels(succession, heartbeatXid);
+    RowFate fate = form.settle(truncated, /* mayDropIndexes= */ isCopied());
+    arrivals.noteLabels(fate, heartbeatXid);
     upkeep.settle();
     discardDelta();
     if (!truncated.isEmpty() && !isCopied()) {
       loss = "it has been truncated";
-    } else if (!truncated.isEmpty() && truncated.containsAll(succession.followedHeaps())) {
+    } else if (!truncated.isEmpty() && truncated.containsAll(fate.followedHeaps())) {
       startEmpty();
     }
     if (loss != null) {
       giveUp(loss, onDoubt);
       return;
     }
-    if (succession.isAlteration() || (doubt == null && hasUnpublishedHeap())) {
-      admit(succession.addedHeaps(), checks, onDoubt);
+    if (fate.isAlteration() || (doubt == null && hasUnpublishedHeap())) {
+      admit(fate.addedHeaps(), checks, onDoubt);
     }
     if (isInSeal) {
       purge();
     }
-    follow(succession, catalogSnapshot, roomBytes, onDoubt);
+    follow(fate, catalogSnapshot, roomBytes, onDoubt);
   }
 
   /** New indexes cost nothing to make, where deleting each row would. */
@@ -223,9 +223,9 @@ final class MirroredTable {
     delta.startEmpty();
   }
 
-  private void admit(List<Footing.Heap> added, HeapChecks checks, Consumer<Doubt> onDoubt) {
+  private void admit(List<RowBasis.Heap> added, HeapChecks checks, Consumer<Doubt> onDoubt) {
     if (!added.isEmpty() && (doubt != null || !checks.areEmpty(added))) {
-      Set<Long> ids = added.stream().map(Footing.Heap::oid).collect(Collectors.toSet());
+      Set<Long> ids = added.stream().map(RowBasis.Heap::oid).collect(Collectors.toSet());
       onDoubt.accept(Doubt.added(ids, "it has a new partition"));
     }
   }
@@ -240,20 +240,20 @@ final class MirroredTable {
   }
 
   private void follow(
-      Succession succession, Snapshot catalogSnapshot, long roomBytes, Consumer<Doubt> onDoubt) {
+      RowFate fate, Snapshot catalogSnapshot, long roomBytes, Consumer<Doubt> onDoubt) {
     Merge copying = merge;
     if (copying != null && !copying.hasBegun()) {
       arrivals.clear();
       return;
     }
     Set<RowKey> suspects = new HashSet<>();
-    Forework.Done drafted = arrivals.finishDraft(this);
+    TableDraft.Done drafted = arrivals.finishDraft(this);
     if (arrivals.isTooMuch()) {
       giveUp(Tables.TOO_MUCH, onDoubt);
       return;
     }
     delta.expect(arrivals.size());
-    Arrivals.Decoding decoding = arrivals.new Decoding(succession, catalogSnapshot, form);
+    Arrivals.Decoding decoding = arrivals.new Decoding(fate, catalogSnapshot, form);
     try {
       applyAll(decoding, suspects, roomBytes, onDoubt);
       if (drafted != null && arrivals.passDraft(drafted.deferred())) {
@@ -261,7 +261,7 @@ final class MirroredTable {
         applyAll(decoding, suspects, roomBytes, onDoubt);
       }
     } catch (SqlException e) {
-      if (!succession.isAlteration()) {
+      if (!fate.isAlteration()) {
         throw e;
       }
       giveUp(e.getMessage(), onDoubt);
@@ -296,7 +296,7 @@ final class MirroredTable {
         && !isKeyless()
         && !hasUnpublishedHeap()
         && !arrivals.hasNewLabels()
-        && kept().footing().equals(stored().source().footing());
+        && kept().basis().equals(stored().source().basis());
   }
 
   Function<Change, Change.Images> unalteredDecoder() {

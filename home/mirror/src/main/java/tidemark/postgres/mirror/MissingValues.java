@@ -10,9 +10,9 @@ import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.postgres.catalog.Followable;
-import tidemark.postgres.catalog.Footing.Field;
-import tidemark.postgres.catalog.Footing.Heap;
-import tidemark.postgres.catalog.Succession;
+import tidemark.postgres.catalog.RowBasis.Field;
+import tidemark.postgres.catalog.RowBasis.Heap;
+import tidemark.postgres.catalog.RowFate;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -32,13 +32,12 @@ record MissingValues(Map<Integer, Object> bySlot, boolean holdsForAll) {
   private record Found(int slot, byte @Nullable [] array) {}
 
   /** It asks nothing unless a column has been added. */
-  static MissingValues read(Link link, Succession succession, Followable source)
-      throws SQLException {
+  static MissingValues read(Link link, RowFate fate, Followable source) throws SQLException {
     StringJoiner wanted = new StringJoiner(", ");
     int count = 0;
-    for (Heap heap : succession.after().heaps()) {
-      if (succession.isFollowed(heap.oid())) {
-        for (Field field : succession.addedFields(heap)) {
+    for (Heap heap : fate.after().heaps()) {
+      if (fate.isFollowed(heap.oid())) {
+        for (Field field : fate.addedFields(heap)) {
           wanted.add(
               "(%s, %s, %s, %s)"
                   .formatted(

@@ -7,12 +7,12 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Followable;
-import tidemark.postgres.catalog.Footing.Heap;
+import tidemark.postgres.catalog.RowBasis.Heap;
+import tidemark.postgres.catalog.RowFate;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
-import tidemark.postgres.catalog.Succession;
 
 /** The evidence on a table's new files, at one seal. */
-final class NewFiles implements Succession.Evidence {
+final class NewFiles implements RowFate.Evidence {
   private final HeapChecks checks;
   private final Followable source;
   private final @Nullable Horizon horizon;
@@ -63,7 +63,7 @@ final class NewFiles implements Succession.Evidence {
   private Set<Long> emptied() {
     if (emptied == null) {
       List<Heap> heaps =
-          source.footing().heaps().stream()
+          source.basis().heaps().stream()
               .filter(
                   heap ->
                       truncations.containsKey(heap.oid())

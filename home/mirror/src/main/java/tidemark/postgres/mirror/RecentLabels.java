@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.admin.Slot;
-import tidemark.postgres.catalog.Footing;
-import tidemark.postgres.catalog.Footing.Label;
+import tidemark.postgres.catalog.RowBasis;
+import tidemark.postgres.catalog.RowBasis.Label;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -29,21 +29,21 @@ final class RecentLabels {
     this.link = link;
   }
 
-  /** The footing without them; null if it has none. */
-  @Nullable Footing leftOutOf(Footing footing) throws SQLException {
-    if (footing.slots().stream().allMatch(slot -> slot.labels().isEmpty())) {
+  /** The basis without them; null if it has none. */
+  @Nullable RowBasis leftOutOf(RowBasis basis) throws SQLException {
+    if (basis.slots().stream().allMatch(slot -> slot.labels().isEmpty())) {
       return null;
     }
-    List<Footing.Slot> slots = new ArrayList<>();
+    List<RowBasis.Slot> slots = new ArrayList<>();
     Set<String> recent = versions();
-    for (Footing.Slot slot : footing.slots()) {
+    for (RowBasis.Slot slot : basis.slots()) {
       List<Label> old =
           slot.labels().stream().filter(label -> !recent.contains(label.version())).toList();
-      slots.add(new Footing.Slot(slot.storage(), slot.isCarried(), old));
+      slots.add(new RowBasis.Slot(slot.storage(), slot.isCarried(), old));
     }
-    return slots.equals(footing.slots())
+    return slots.equals(basis.slots())
         ? null
-        : new Footing(footing.table(), footing.key(), slots, footing.heaps());
+        : new RowBasis(basis.table(), basis.key(), slots, basis.heaps());
   }
 
   private Set<String> versions() throws SQLException {

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tidemark.postgres.catalog.Footing.Field;
-import tidemark.postgres.catalog.Footing.Heap;
+import tidemark.postgres.catalog.RowBasis.Field;
+import tidemark.postgres.catalog.RowBasis.Heap;
 import tidemark.postgres.stream.ColumnLayout;
 
 /**

@@ -10,8 +10,8 @@ import tidemark.postgres.catalog.ColumnTypes.Carried;
 import tidemark.postgres.catalog.ColumnTypes.Decoder;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.Followable.IndexKey;
-import tidemark.postgres.catalog.Footing;
-import tidemark.postgres.catalog.Succession;
+import tidemark.postgres.catalog.RowBasis;
+import tidemark.postgres.catalog.RowFate;
 import tidemark.postgres.catalog.Translation;
 import tidemark.postgres.catalog.Translation.Stored;
 import tidemark.postgres.connect.Link;
@@ -31,18 +31,18 @@ final class TableForm {
   private volatile Parts parts;
 
   /** That of the last settlement. */
-  private Footing footing;
+  private RowBasis basis;
 
   private MissingValues missing = MissingValues.NONE;
-  private @Nullable Footing missingFor;
+  private @Nullable RowBasis missingFor;
   private boolean isSettled;
 
   /** Those of PostgreSQL's indexes that are not built until they have been read. */
   private Set<IndexKey> unread;
 
-  TableForm(Followable source, Table table, Footing footing, Parts parts, Set<IndexKey> unread) {
+  TableForm(Followable source, Table table, RowBasis basis, Parts parts, Set<IndexKey> unread) {
     this.unread = unread;
-    this.footing = footing;
+    this.basis = basis;
     this.parts = parts;
     stored = new Stored(source, table);
     decoders = decodersOf(source);
@@ -61,11 +61,11 @@ final class TableForm {
   }
 
   Kept kept() {
-    return new Kept(stored.table().primaryKey().id(), footing, parts);
+    return new Kept(stored.table().primaryKey().id(), basis, parts);
   }
 
-  Succession successionTo(Followable source) {
-    return new Succession(footing, source.footing());
+  RowFate successionTo(Followable source) {
+    return new RowFate(basis, source.basis());
   }
 
   /** The stored rows must be of use for it. */
@@ -74,43 +74,40 @@ final class TableForm {
     if (source == stored.source() && isSettled) {
       return;
     }
-    if (!source.footing().equals(missingFor)) {
-      Succession succession = successionTo(source);
-      missing =
-          succession.isAlteration()
-              ? MissingValues.read(link, succession, source)
-              : MissingValues.NONE;
-      missingFor = source.footing();
+    if (!source.basis().equals(missingFor)) {
+      RowFate fate = successionTo(source);
+      missing = fate.isAlteration() ? MissingValues.read(link, fate, source) : MissingValues.NONE;
+      missingFor = source.basis();
     }
     stored = new Stored(source, Translation.renamed(stored.table(), source));
     isSettled = false;
   }
 
   /** Why rows may have changed unseen since the last settlement, or null. */
-  @Nullable String loss(Succession.Evidence evidence) {
-    Succession succession = successionTo(stored.source());
-    if (!succession.isAlteration()) {
+  @Nullable String loss(RowFate.Evidence evidence) {
+    RowFate fate = successionTo(stored.source());
+    if (!fate.isAlteration()) {
       return null;
     }
-    String loss = succession.loss(evidence);
+    String loss = fate.loss(evidence);
     return loss == null && !missing.holdsForAll() ? "its new columns' values are not known" : loss;
   }
 
   /** Takes up what is expected and the partitions' truncation, and gives what that changes. */
-  Succession settle(Set<Long> truncated, boolean mayDropIndexes) {
+  RowFate settle(Set<Long> truncated, boolean mayDropIndexes) {
     Followable source = stored.source();
-    Succession succession = successionTo(source);
+    RowFate fate = successionTo(source);
     if (!isSettled || !truncated.isEmpty()) {
-      if (succession.isAlteration() || !truncated.isEmpty()) {
-        parts = parts.next(source, heap -> succession.isKept(heap) && !truncated.contains(heap));
+      if (fate.isAlteration() || !truncated.isEmpty()) {
+        parts = parts.next(source, heap -> fate.isKept(heap) && !truncated.contains(heap));
       }
       take(mayDropIndexes ? usefulIndexes(stored.table().indexes()) : stored.table().indexes());
       decoders = decodersOf(source);
-      footing = source.footing();
+      basis = source.basis();
       missing = MissingValues.NONE;
       isSettled = true;
     }
-    return succession;
+    return fate;
   }
 
   /** Only once it is settled. */

@@ -27,10 +27,10 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.postgres.catalog.Followable;
-import tidemark.postgres.catalog.Footing;
 import tidemark.postgres.catalog.Judgements;
+import tidemark.postgres.catalog.RowBasis;
+import tidemark.postgres.catalog.RowFate;
 import tidemark.postgres.catalog.ServerCatalog;
-import tidemark.postgres.catalog.Succession;
 import tidemark.postgres.catalog.Survey;
 import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.catalog.Translation;
@@ -85,7 +85,7 @@ final class Tables {
   private final Intake intake;
   private final Link link;
   private final Copier copier;
-  private final Foreworks foreworks;
+  private final TableDrafts tableDrafts;
   private final LongSupplier horizonXid;
 
   private final Survey survey;
@@ -127,7 +127,7 @@ final class Tables {
       Intake intake,
       Link link,
       Copier copier,
-      Foreworks foreworks,
+      TableDrafts tableDrafts,
       LongSupplier horizonXid,
       ServerCatalog server,
       long maxBytes,
@@ -142,7 +142,7 @@ final class Tables {
     this.intake = intake;
     this.link = link;
     this.copier = copier;
-    this.foreworks = foreworks;
+    this.tableDrafts = tableDrafts;
     this.horizonXid = horizonXid;
 
     survey = new Survey(copier.url);
@@ -155,11 +155,11 @@ final class Tables {
     RecentLabels recentLabels = new RecentLabels(link);
     Set<Integer> vouched = Translation.servedIn(intake.catalog());
     for (Kept kept : Kept.decode(intake.sources())) {
-      Followable source = sources.get(kept.footing().table());
-      if (source != null && new Succession(kept.footing(), source.footing()).keepsRows()) {
+      Followable source = sources.get(kept.basis().table());
+      if (source != null && new RowFate(kept.basis(), source.basis()).keepsRows()) {
         MirroredTable table = MirroredTable.served(intake, source, kept, unread.of(source));
         table.describeAs(source, link);
-        Footing settled = recentLabels.leftOutOf(kept.footing());
+        RowBasis settled = recentLabels.leftOutOf(kept.basis());
         if (settled != null && anchor != null) {
           table.arrivals().resumeLabels(settled, anchor.xid());
         }
@@ -253,7 +253,7 @@ final class Tables {
     }
     boolean isListed = bulkBudget.admits(commit, copier.nowNanos());
     List<Change> undrafted =
-        foreworks.onCommit(
+        tableDrafts.onCommit(
             commit,
             byLeaf::get,
             (table, drafted) -> {
@@ -360,7 +360,7 @@ final class Tables {
     noticeReadIndexes();
     if (isRearranged) {
       all.forEach(table -> table.maybeStartUpkeep(copier));
-      foreworks.maybeRehearse(all);
+      tableDrafts.maybeRehearse(all);
       all.stream().filter(MirroredTable::isRestless).forEach(restless::add);
     }
     if (isRearranged || !setbacks.isEmpty()) {
@@ -372,7 +372,7 @@ final class Tables {
     restless.removeIf(table -> !table.isRestless());
     restless.forEach(comparisons::maybeRepair);
     selfCheck.onSealed(all, restless::add);
-    foreworks.onSealed(byLeaf::get);
+    tableDrafts.onSealed(byLeaf::get);
   }
 
   private void noticeReadIndexes() {

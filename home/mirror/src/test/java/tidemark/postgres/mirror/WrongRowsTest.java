@@ -10,7 +10,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import tidemark.core.ByteWriter;
-import tidemark.postgres.catalog.Footing;
+import tidemark.postgres.catalog.RowBasis;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.CopiedRows;
@@ -217,8 +217,8 @@ class WrongRowsTest extends MirrorTest {
 
   @Test
   void tablesThatWereStoredInTheSecondFormAreCopiedAgain() {
-    Footing footing = new Footing(16_400, List.of(0), List.of(), List.of());
-    byte[] stored = Kept.encode(0, List.of(new Kept(1, footing, Parts.NONE)));
+    RowBasis basis = new RowBasis(16_400, List.of(0), List.of(), List.of());
+    byte[] stored = Kept.encode(0, List.of(new Kept(1, basis, Parts.NONE)));
     assertEquals(1, Kept.decode(stored).size());
     byte[] older =
         new ByteWriter().varLong(0).varLong(2).raw(stored, 2, stored.length - 2).toBytes();

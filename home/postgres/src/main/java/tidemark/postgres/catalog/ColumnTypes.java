@@ -66,7 +66,7 @@ public final class ColumnTypes {
     return new Column("", DeclaredType.of(type), notNull, null, Column.Generation.NONE, 0, null);
   }
 
-  static Footing.Slot slot(ServerCatalog server, Attribute attribute, Carried carried) {
+  static RowBasis.Slot slot(ServerCatalog server, Attribute attribute, Carried carried) {
     DataType type = base(server, attribute.type());
     String storage =
         switch (carried.column().type()) {
@@ -77,13 +77,14 @@ public final class ColumnTypes {
           case SqlType other -> other.name() + " " + type.oid();
         };
     DataType scalar = innermost(server, type);
-    List<Footing.Label> labels =
+    List<RowBasis.Label> labels =
         IntStream.range(0, scalar.labels().size())
-            .mapToObj(i -> new Footing.Label(scalar.labels().get(i), scalar.labelVersions().get(i)))
+            .mapToObj(
+                i -> new RowBasis.Label(scalar.labels().get(i), scalar.labelVersions().get(i)))
             .toList();
     @SuppressWarnings("ReferenceEquality")
     boolean isCarried = carried.decoder() != Decoder.NOTHING;
-    return new Footing.Slot(isCarried ? storage : "none", isCarried, labels);
+    return new RowBasis.Slot(isCarried ? storage : "none", isCarried, labels);
   }
 
   static ColumnSource source(ServerCatalog server, long relation, Attribute attribute) {

@@ -24,7 +24,7 @@ public record Followable(
     List<Carried> columns,
     List<IndexKey> keys,
     List<Leaf> leaves,
-    Footing footing,
+    RowBasis basis,
     @Nullable UUID shape)
     implements TableVerdict {
   /** Columns, by their positions. */
@@ -56,7 +56,7 @@ public record Followable(
 
   /** Whether an earlier reading of the catalog showed the same. */
   public boolean isAsBefore(@Nullable Followable earlier) {
-    return earlier != null && table.equals(earlier.table) && footing.equals(earlier.footing);
+    return earlier != null && table.equals(earlier.table) && basis.equals(earlier.basis);
   }
 
   /** Its key is then a column that the mirror adds after the others. */

@@ -71,11 +71,11 @@ final class Judge {
         require(column.isOrdered(), "sites cannot order its key column " + column.column().name());
       }
       List<Leaf> leaves = new ArrayList<>();
-      List<Footing.Heap> heaps = new ArrayList<>();
+      List<RowBasis.Heap> heaps = new ArrayList<>();
       addLeaves(table, table, key, "", leaves, heaps);
-      Footing footing = new Footing(table.oid(), key.columns(), slots(table, columns), heaps);
+      RowBasis basis = new RowBasis(table.oid(), key.columns(), slots(table, columns), heaps);
       return new Followable(
-          table, columns, keys(table, key, columns), leaves, footing, footing.shape());
+          table, columns, keys(table, key, columns), leaves, basis, basis.shape());
     } catch (Objection objection) {
       return new TableVerdict.PassedThrough(table, Objects.requireNonNull(objection.getMessage()));
     }
@@ -94,9 +94,9 @@ final class Judge {
     return columns;
   }
 
-  private List<Footing.Slot> slots(Relation table, List<Carried> columns) {
-    List<Footing.Slot> slots =
-        new ArrayList<>(Collections.nCopies(Slots.count(table), Footing.Slot.DROPPED));
+  private List<RowBasis.Slot> slots(Relation table, List<Carried> columns) {
+    List<RowBasis.Slot> slots =
+        new ArrayList<>(Collections.nCopies(Slots.count(table), RowBasis.Slot.DROPPED));
     for (Attribute column : table.columns()) {
       int slot = Slots.of(table, column.number());
       slots.set(slot, ColumnTypes.slot(server, column, columns.get(slot)));
@@ -173,7 +173,7 @@ final class Judge {
       IndexKey key,
       String attachment,
       List<Leaf> leaves,
-      List<Footing.Heap> heaps)
+      List<RowBasis.Heap> heaps)
       throws Objection {
     for (Partition partition : table.partitions()) {
       Relation child = server.tables().get(partition.oid());
@@ -194,13 +194,13 @@ final class Judge {
     }
   }
 
-  private Footing.Heap heap(Leaf leaf, String attachment, List<Btree> keyIndexes) {
+  private RowBasis.Heap heap(Leaf leaf, String attachment, List<Btree> keyIndexes) {
     Relation table = leaf.table();
-    List<Footing.Field> fields = new ArrayList<>();
+    List<RowBasis.Field> fields = new ArrayList<>();
     for (Attribute column : table.columns()) {
       int slot = leaf.positions().get(fields.size());
       fields.add(
-          new Footing.Field(
+          new RowBasis.Field(
               column.number(),
               column.name(),
               column.type(),
@@ -211,7 +211,7 @@ final class Judge {
     Publication publication = server.publication();
     Published entry = server.published(table.oid());
     boolean isPublished = entry != null && entry.isSound() && !leaf.needsWholeRow();
-    return new Footing.Heap(
+    return new RowBasis.Heap(
         table.oid(),
         table.file(),
         attachment,

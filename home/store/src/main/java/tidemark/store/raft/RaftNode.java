@@ -48,7 +48,7 @@ import tidemark.store.recovery.ClusterIdentity;
 import tidemark.store.recovery.OwnReplica;
 import tidemark.store.recovery.Question;
 import tidemark.store.recovery.Question.Purpose;
-import tidemark.store.recovery.Reach;
+import tidemark.store.recovery.RaftPosition;
 import tidemark.store.recovery.Recovery;
 import tidemark.store.state.Applier;
 import tidemark.store.state.LogEntry;
@@ -330,7 +330,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   private void callRoll() {
     try {
       for (long round = 0; !recovery.isCaughtUp(); round++) {
-        Optional<Reach> own = reach();
+        Optional<RaftPosition> own = reach();
         if (own.isPresent()) {
           recovery.callRoll(own.get());
         }
@@ -349,7 +349,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
   }
 
   /** Empty while a snapshot takes the place of the log, when neither tells. */
-  private Optional<Reach> reach() throws IOException {
+  private Optional<RaftPosition> reach() throws IOException {
     RaftServer.Division division = server.getDivision(GROUP);
     TermIndex last = division.getRaftLog().getLastEntryTermIndex();
     if (machine.getLifeCycleState() != LifeCycle.State.RUNNING) {
@@ -358,8 +358,11 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
     SnapshotInfo snapshot = machine.getLatestSnapshot();
     long term = division.getInfo().getCurrentTerm();
     return Optional.of(
-        new Reach(term, last == null ? Reach.NO_ENTRY : last)
-            .max(snapshot == null ? Reach.NOTHING : new Reach(term, snapshot.getTermIndex())));
+        new RaftPosition(term, last == null ? RaftPosition.NO_ENTRY : last)
+            .max(
+                snapshot == null
+                    ? RaftPosition.NOTHING
+                    : new RaftPosition(term, snapshot.getTermIndex())));
   }
 
   /** Why this replica takes no part in the group yet, or should not serve; null if neither. */

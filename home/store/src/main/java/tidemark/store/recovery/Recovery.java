@@ -58,7 +58,7 @@ public final class Recovery {
   private final UUID run = UUID.randomUUID();
   private volatile ClusterIdentity identity;
   private boolean isJoining;
-  private volatile @Nullable Reach promised;
+  private volatile @Nullable RaftPosition promised;
   private volatile String obstacle = "it has not yet heard from the other replicas";
   private volatile boolean isCaughtUp;
   private volatile long aboveTs;
@@ -84,11 +84,11 @@ public final class Recovery {
     this.isJoining = directory.isJoining();
     if (members.size() == 1) {
       // It elects itself at once, and has nobody to ask.
-      callRoll(Reach.NOTHING);
+      callRoll(RaftPosition.NOTHING);
     }
   }
 
-  private synchronized Standing standing(Reach reach) {
+  private synchronized Standing standing(RaftPosition reach) {
     return new Standing(
         identity,
         members,
@@ -103,7 +103,7 @@ public final class Recovery {
         replica.isServing());
   }
 
-  public Answer answer(Question question, Reach own) {
+  public Answer answer(Question question, RaftPosition own) {
     boolean lacksMilestone = replica.lacks(question.milestone());
     boolean vouches = members.contains(question.from()) && hear(question);
     return new Answer(standing(own), vouches, lacksMilestone);
@@ -145,7 +145,7 @@ public final class Recovery {
   }
 
   /** Asks the others where they stand. It is to be repeated until {@link #isCaughtUp}. */
-  public void callRoll(Reach own) throws IOException {
+  public void callRoll(RaftPosition own) throws IOException {
     SortedMap<String, Standing> present = new TreeMap<>();
     SortedMap<String, String> absent = new TreeMap<>();
     List<Gap> gaps = new ArrayList<>();
@@ -194,8 +194,8 @@ public final class Recovery {
    * Each bound is enough alone, so the least counts. An earlier one may name an entry that was
    * never stored, and a later one moves ahead while others commit.
    */
-  private synchronized void limit(Reach bound) {
-    Reach earlier = promised;
+  private synchronized void limit(RaftPosition bound) {
+    RaftPosition earlier = promised;
     promised = earlier == null ? bound : earlier.min(bound);
   }
 
@@ -292,7 +292,7 @@ public final class Recovery {
 
   /** Whether a Raft message from this replica may be let in. For a vote, it blocks. */
   public boolean admits(String sender, Object message) {
-    Reach bound = promised;
+    RaftPosition bound = promised;
     if (bound == null || !members.contains(sender)) {
       return false;
     }
@@ -317,14 +317,14 @@ public final class Recovery {
   }
 
   /** A pre-vote binds nobody, and its reply is how a candidate learns of a later term. */
-  private static boolean keeps(Reach promised, RequestVoteRequestProto vote) {
+  private static boolean keeps(RaftPosition promised, RequestVoteRequestProto vote) {
     return (vote.getPreVote() || vote.getCandidateTerm() > promised.term())
         && promised.isCoveredBy(TermIndex.valueOf(vote.getCandidateLastEntry()));
   }
 
   /** Says whether, with this committed entry, it again holds all that it can have acknowledged. */
   public synchronized boolean catchesUpAt(TermIndex entry) {
-    Reach bound = promised;
+    RaftPosition bound = promised;
     if (bound != null && bound.isCoveredBy(entry)) {
       try {
         endJoining();

@@ -107,11 +107,11 @@ record Roll(
    * A vote goes to a candidate that already has that term, and an entry that counts as committed is
    * on a second replica. So the others' reach bounds all that the caller may have forgotten.
    */
-  Reach othersReach() {
+  RaftPosition othersReach() {
     return present.entrySet().stream()
         .filter(entry -> !entry.getKey().equals(caller))
         .map(entry -> entry.getValue().reach())
-        .reduce(Reach.NOTHING, Reach::max);
+        .reduce(RaftPosition.NOTHING, RaftPosition::max);
   }
 
   private boolean isDivided() {

@@ -30,7 +30,7 @@ class RecoveryTest {
   private static final ClusterIdentity OURS =
       new ClusterIdentity(ClusterIdentity.EMPTY, new UUID(1, 1), NAMES);
   private static final ClusterIdentity NONE = ClusterIdentity.unsettled(ClusterIdentity.EMPTY);
-  private static final Standing BLANK = standing(NONE, NAMES, true, Reach.NOTHING, null);
+  private static final Standing BLANK = standing(NONE, NAMES, true, RaftPosition.NOTHING, null);
 
   @TempDir Path root;
   private final Map<String, Standing> others = new HashMap<>();
@@ -87,16 +87,16 @@ class RecoveryTest {
     return Answer.decode(new Answer(others.get(question.to()), vouches, false).encode());
   }
 
-  private static Reach reach(long term, long lastTerm, long lastIndex) {
-    return new Reach(term, TermIndex.valueOf(lastTerm, lastIndex));
+  private static RaftPosition reach(long term, long lastTerm, long lastIndex) {
+    return new RaftPosition(term, TermIndex.valueOf(lastTerm, lastIndex));
   }
 
   private static Standing standing(
       ClusterIdentity identity,
       List<String> listed,
       boolean isJoining,
-      Reach reach,
-      Reach promised) {
+      RaftPosition reach,
+      RaftPosition promised) {
     return new Standing(
         identity,
         listed,
@@ -111,8 +111,8 @@ class RecoveryTest {
         false);
   }
 
-  private static Standing running(Reach reach) {
-    return standing(OURS, NAMES, false, reach, Reach.NOTHING);
+  private static Standing running(RaftPosition reach) {
+    return standing(OURS, NAMES, false, reach, RaftPosition.NOTHING);
   }
 
   private static RequestVoteRequestProto vote(long term, long lastTerm, long lastIndex) {
@@ -194,7 +194,7 @@ class RecoveryTest {
 
   @Test
   void aPassIsGoodForOneStartAndOnlyFromAReplicaThatHadCaughtUp() throws IOException {
-    Reach reach = reach(2, 2, 50);
+    RaftPosition reach = reach(2, 2, 50);
     others.putAll(Map.of("a", running(reach), "c", running(reach)));
     Recovery first = start(OURS);
     first.callRoll(reach);
@@ -222,10 +222,10 @@ class RecoveryTest {
     Recovery b = start(NONE);
     others.put("a", running(reach(2, 2, 90)));
     others.put("c", standing(OURS, NAMES, true, reach(2, 2, 10), null));
-    b.callRoll(Reach.NOTHING);
+    b.callRoll(RaftPosition.NOTHING);
     assertWaits(b, "b, c have lost their data");
     others.put("c", running(reach(2, 2, 90)));
-    b.callRoll(Reach.NOTHING);
+    b.callRoll(RaftPosition.NOTHING);
     assertEquals(OURS, ClusterIdentity.read(new DataDirectory(root)));
     assertTrue(DataDirectory.open(root).isJoining());
     assertTrue(b.catchesUpAt(TermIndex.valueOf(2, 90)));
@@ -235,12 +235,13 @@ class RecoveryTest {
   @Test
   void foundersGoOnOnlyWhenAllHaveRecordedTheId() throws IOException {
     Recovery b = start(NONE);
-    others.putAll(Map.of("a", standing(OURS, NAMES, false, Reach.NOTHING, null), "c", BLANK));
-    b.callRoll(Reach.NOTHING);
+    others.putAll(
+        Map.of("a", standing(OURS, NAMES, false, RaftPosition.NOTHING, null), "c", BLANK));
+    b.callRoll(RaftPosition.NOTHING);
     assertNotNull(ClusterIdentity.read(new DataDirectory(root)));
     assertWaits(b, "c must first hear");
-    others.put("c", running(Reach.NOTHING));
-    b.callRoll(Reach.NOTHING);
+    others.put("c", running(RaftPosition.NOTHING));
+    b.callRoll(RaftPosition.NOTHING);
     assertTrue(b.admits("c", vote(1, 0, 0)));
   }
 
@@ -249,21 +250,21 @@ class RecoveryTest {
     Recovery b = start(NONE);
     ClusterIdentity seeded =
         new ClusterIdentity(ClusterIdentity.ofSeed("x").origin(), new UUID(1, 1), NAMES);
-    Standing empty = standing(seeded, NAMES, false, Reach.NOTHING, null);
+    Standing empty = standing(seeded, NAMES, false, RaftPosition.NOTHING, null);
     others.putAll(Map.of("a", empty, "c", empty));
-    b.callRoll(Reach.NOTHING);
+    b.callRoll(RaftPosition.NOTHING);
     assertWaits(b, "no replica holds the data");
   }
 
   @Test
   void seedsFromDifferentBackupsAndDifferentListsAreRefused() throws IOException {
     Recovery b = start(ClusterIdentity.ofSeed("monday"));
-    Reach seed = new Reach(0, Backups.RESTORED);
+    RaftPosition seed = new RaftPosition(0, Backups.RESTORED);
     others.put("a", standing(ClusterIdentity.ofSeed("tuesday"), NAMES, false, seed, null));
     others.put("c", BLANK);
     b.callRoll(seed);
     assertWaits(b, "different databases");
-    others.put("a", standing(NONE, List.of("a", "b"), true, Reach.NOTHING, null));
+    others.put("a", standing(NONE, List.of("a", "b"), true, RaftPosition.NOTHING, null));
     b.callRoll(seed);
     assertWaits(b, "differs from the list on a");
   }

@@ -31,7 +31,6 @@ import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.clients.Turn;
-import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.http.RequestReader.Received;
 import tidemark.frontend.routing.Logins;
@@ -39,11 +38,12 @@ import tidemark.frontend.routing.builtin.Courtesy;
 import tidemark.frontend.routing.builtin.Errand;
 import tidemark.frontend.routing.builtin.Identity;
 import tidemark.frontend.routing.builtin.Parsers;
-import tidemark.frontend.routing.state.ClientSession;
-import tidemark.frontend.routing.state.LoopShare;
-import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.requests.LoopShare;
+import tidemark.frontend.routing.session.ClientSession;
+import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
+import tidemark.frontend.uplink.Uplink;
 import tidemark.passthrough.wire.PostgresLogin;
 
 /** Answers one connection's requests, one at a time and in order. */
@@ -229,7 +229,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private void chooseDatabase(Received request, int looksLeft) {
     Routing routing = port.routing;
     String database = routing == null ? null : routing.database();
-    if (routing == null || routing.mode() == Gateway.Mode.BUILT_IN) {
+    if (routing == null || routing.mode() == Uplink.Mode.BUILT_IN) {
       authenticate(
           request.head(),
           identity -> read(request, port.sessions, asked -> startQuery(identity, asked)));

@@ -14,7 +14,7 @@ import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.routing.builtin.Parsers;
 import tidemark.frontend.routing.builtin.Sessions;
-import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.security.Security;
 import tidemark.origin.Backend;
 

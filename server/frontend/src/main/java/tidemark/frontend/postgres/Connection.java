@@ -21,9 +21,9 @@ import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.clients.Turn;
-import tidemark.frontend.routing.state.ClientSession;
-import tidemark.frontend.routing.state.Repeats;
-import tidemark.frontend.routing.state.Step;
+import tidemark.frontend.routing.requests.Step;
+import tidemark.frontend.routing.session.ClientSession;
+import tidemark.frontend.routing.session.Repeats;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
 

@@ -26,16 +26,16 @@ import tidemark.core.TextFormat;
 import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;
-import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.routing.Logins;
 import tidemark.frontend.routing.Router;
 import tidemark.frontend.routing.builtin.Courtesy;
 import tidemark.frontend.routing.builtin.Identity;
-import tidemark.frontend.routing.state.ClientSession;
+import tidemark.frontend.routing.session.ClientSession;
 import tidemark.frontend.security.Login;
 import tidemark.frontend.security.ScramExchange;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.security.Users;
+import tidemark.frontend.uplink.Uplink;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Note;
@@ -224,7 +224,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
    */
   private void chooseDatabase(StartupOptions options, int looksLeft) {
     awaitsHome =
-        looksLeft > 0 && port.mode() == Gateway.Mode.UNKNOWN && options.asksForBuiltInDatabase();
+        looksLeft > 0 && port.mode() == Uplink.Mode.UNKNOWN && options.asksForBuiltInDatabase();
     if (!awaitsHome) {
       authenticate(options);
       return;
@@ -265,9 +265,9 @@ final class Handshake extends ByteToMessageDecoder implements Client {
 
   /** A node that has not heard from home goes by the database's name. */
   private boolean isForPostgres(StartupOptions options) {
-    Gateway.Mode mode = port.mode();
-    return mode == Gateway.Mode.POSTGRES
-        || (mode == Gateway.Mode.UNKNOWN && !options.asksForBuiltInDatabase());
+    Uplink.Mode mode = port.mode();
+    return mode == Uplink.Mode.POSTGRES
+        || (mode == Uplink.Mode.UNKNOWN && !options.asksForBuiltInDatabase());
   }
 
   private void logInToPostgres(String password) {
@@ -312,7 +312,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
     if (Note.PasswordWanted.is(refusal)) {
       String verifier =
           Objects.requireNonNull(port.routing)
-              .gateway()
+              .uplink()
               .verifierOf(Objects.requireNonNull(startup).user, database());
       if (verifier.isEmpty() || scram != null) {
         askInClear();
@@ -351,7 +351,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
             },
             this::turnAway);
     Objects.requireNonNull(port.routing)
-        .gateway()
+        .uplink()
         .fetchVerifier(user, database(), channel.eventLoop(), judge);
   }
 
@@ -437,7 +437,7 @@ final class Handshake extends ByteToMessageDecoder implements Client {
         port.sessions.open(
             identity,
             options.settings,
-            () -> port.mode() == Gateway.Mode.BUILT_IN,
+            () -> port.mode() == Uplink.Mode.BUILT_IN,
             connection::wake,
             courtesy);
     handOver(connection, session, identity.processId());
@@ -446,10 +446,10 @@ final class Handshake extends ByteToMessageDecoder implements Client {
 
   /** A session of the wrong database would give errors for as long as its client kept it. */
   private void endIfMistaken(Connection connection) {
-    if (port.mode() == Gateway.Mode.POSTGRES) {
+    if (port.mode() == Uplink.Mode.POSTGRES) {
       connection.evict(
           new SqlException("57P01", "this node has now heard from home: connect again"));
-    } else if (port.mode() == Gateway.Mode.UNKNOWN && channel.isActive()) {
+    } else if (port.mode() == Uplink.Mode.UNKNOWN && channel.isActive()) {
       var _ =
           channel
               .eventLoop()

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.gateway.Gateway;
 import tidemark.frontend.routing.builtin.Parsers;
 import tidemark.frontend.routing.builtin.Sessions;
-import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.security.Security;
+import tidemark.frontend.uplink.Uplink;
 import tidemark.frontend.wire.Output;
 import tidemark.net.Network;
 import tidemark.net.Peer;
@@ -77,8 +77,8 @@ public final class SqlPort extends ChannelInitializer<Channel> {
     channel.pipeline().addLast(new Handshake(this, channel));
   }
 
-  Gateway.Mode mode() {
-    return routing == null ? Gateway.Mode.BUILT_IN : routing.mode();
+  Uplink.Mode mode() {
+    return routing == null ? Uplink.Mode.BUILT_IN : routing.mode();
   }
 
   static byte[] fatal(SqlException reason) {

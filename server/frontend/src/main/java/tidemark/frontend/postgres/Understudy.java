@@ -11,17 +11,17 @@ import java.util.SplittableRandom;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.gateway.Gateway;
-import tidemark.frontend.gateway.Offstage;
 import tidemark.frontend.routing.Logins;
 import tidemark.frontend.routing.Router;
 import tidemark.frontend.routing.builtin.Courtesy;
 import tidemark.frontend.routing.builtin.Identity;
 import tidemark.frontend.routing.builtin.Parsers;
 import tidemark.frontend.routing.builtin.Sessions;
-import tidemark.frontend.routing.state.ClientSession;
-import tidemark.frontend.routing.state.Repeats;
-import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.session.ClientSession;
+import tidemark.frontend.routing.session.Repeats;
+import tidemark.frontend.routing.session.Routing;
+import tidemark.frontend.uplink.RehearsalUplink;
+import tidemark.frontend.uplink.Uplink;
 import tidemark.frontend.wire.Output;
 import tidemark.origin.Backend;
 import tidemark.passthrough.wire.PostgresLogin;
@@ -35,7 +35,7 @@ public final class Understudy {
   private static final String USE_TOKEN = "SELECT tidemark.use_token($1)";
 
   /** The one that a backend which plays a mirror has to let read. */
-  public static final String ROLE = Offstage.LOGIN.user();
+  public static final String ROLE = RehearsalUplink.LOGIN.user();
 
   private static final EventExecutor LOOP = ImmediateEventExecutor.INSTANCE;
 
@@ -51,7 +51,8 @@ public final class Understudy {
     port = new SqlPort(sessions, new Clients(1, Long.MAX_VALUE, Metrics.NONE), null);
     if (Objects.requireNonNull(backend.catalogAt(0)).origin() != null) {
       port.routeWith(
-          Routing.offstage(LOOP, backend, Offstage.gateway(() -> Gateway.Mode.POSTGRES)));
+          Routing.rehearsalUplink(
+              LOOP, backend, RehearsalUplink.uplink(() -> Uplink.Mode.POSTGRES)));
     }
     session = logIn();
     prepare();
@@ -66,7 +67,7 @@ public final class Understudy {
     Reply<Router> reply = Reply.of(opened::add, _ -> {});
     Logins.open(
         port.routing,
-        new PostgresLogin(ROLE, Offstage.LOGIN.database(), "", Map.of()),
+        new PostgresLogin(ROLE, RehearsalUplink.LOGIN.database(), "", Map.of()),
         () -> {},
         reply);
     return opened.getFirst();

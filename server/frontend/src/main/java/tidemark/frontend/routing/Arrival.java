@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Splitter;

@@ -4,7 +4,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.passthrough.wire.FramedMessage;

@@ -5,8 +5,8 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
 import tidemark.core.SqlException;
-import tidemark.frontend.routing.state.PostgresSettings;
-import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.proofs.PostgresSettings;
+import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.passthrough.wire.Profile;
 

@@ -8,12 +8,12 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
-import tidemark.frontend.gateway.LoginShare;
-import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.OwnChange;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
+import tidemark.frontend.uplink.LoginShare;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.TriggerRun;
 import tidemark.sql.syntax.GivenToken;
@@ -162,7 +162,7 @@ public final class Logins {
       reply.fail(new SqlException("28000", "connect to PostgreSQL itself for replication"));
       return;
     }
-    routing.gateway.logIn(
+    routing.uplink.logIn(
         new PostgresLogin(asked.user(), asked.database(), asked.password(), Map.copyOf(shared)),
         isRepeat,
         asOfNanos,

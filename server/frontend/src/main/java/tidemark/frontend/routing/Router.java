@@ -5,22 +5,22 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.frontend.gateway.LoginShare;
-import tidemark.frontend.gateway.Pipe;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.local.LocalRun;
 import tidemark.frontend.routing.local.Recall;
 import tidemark.frontend.routing.local.SessionStatements;
 import tidemark.frontend.routing.passage.Departure;
 import tidemark.frontend.routing.passage.Passage;
+import tidemark.frontend.routing.proofs.PostgresSettings;
+import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.session.Repeats;
+import tidemark.frontend.routing.session.RoutedSession;
+import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.LocalCursor;
-import tidemark.frontend.routing.state.PostgresSettings;
-import tidemark.frontend.routing.state.Repeats;
-import tidemark.frontend.routing.state.RoutedSession;
-import tidemark.frontend.routing.state.Routing;
-import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.uplink.LoginShare;
+import tidemark.frontend.uplink.Pipe;
 import tidemark.frontend.wire.Output;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.passthrough.wire.FramedMessage;
@@ -405,7 +405,7 @@ public final class Router extends RoutedSession {
     boolean isStuck =
         waitedNanos > (routing.backend.isWarming() ? LONG_WAIT_NANOS : SITE_WAIT_NANOS)
             || (waitedNanos > LOOK_NANOS && !routing.backend.isReady());
-    return (isStuck && routing.gateway.isReachable() && !isHeldBack())
+    return (isStuck && routing.uplink.isReachable() && !isHeldBack())
             || waitedNanos + earlierNanos > PATIENCE_NANOS
         ? Reasons.because("the site could not prove a fresh answer in time")
         : null;
@@ -424,7 +424,7 @@ public final class Router extends RoutedSession {
         && !passage.isOpen()
         && waitedNanos() + earlierNanos < LONG_WAIT_NANOS
         && routing.backend.catalogAt(0) != null
-        && routing.gateway.holdsBack(admission)
+        && routing.uplink.holdsBack(admission)
         && inbox.requests().stream().noneMatch(this::mayWrite);
   }
 

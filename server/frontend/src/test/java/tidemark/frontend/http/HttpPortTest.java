@@ -20,10 +20,10 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.FakeBackend;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.gateway.Gateway;
-import tidemark.frontend.gateway.Offstage;
 import tidemark.frontend.routing.builtin.Sessions;
-import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.session.Routing;
+import tidemark.frontend.uplink.RehearsalUplink;
+import tidemark.frontend.uplink.Uplink;
 
 class HttpPortTest {
   private final FakeBackend backend = FakeBackend.withHotels();
@@ -118,14 +118,15 @@ class HttpPortTest {
 
   @Test
   void aQueryWaitsUntilTheNodeKnowsItsDatabase() {
-    AtomicReference<Gateway.Mode> mode = new AtomicReference<>(Gateway.Mode.UNKNOWN);
-    port.routeWith(Routing.offstage(channel.eventLoop(), backend, Offstage.gateway(mode::get)));
+    AtomicReference<Uplink.Mode> mode = new AtomicReference<>(Uplink.Mode.UNKNOWN);
+    port.routeWith(
+        Routing.rehearsalUplink(channel.eventLoop(), backend, RehearsalUplink.uplink(mode::get)));
     channel.freezeTime();
     assertEquals("", query("{\"sql\": \"SELECT 1\"}"));
     assertTrue(receiveAfterMillis(3_100).startsWith("503 {\"code\":\"53000\""));
 
     assertEquals("", query("{\"sql\": \"SELECT 1\"}"));
-    mode.set(Gateway.Mode.BUILT_IN);
+    mode.set(Uplink.Mode.BUILT_IN);
     assertTrue(receiveAfterMillis(100).startsWith("200"));
   }
 

@@ -12,10 +12,10 @@ import tidemark.sql.RowCursor;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.imprint.Backlog;
-import tidemark.sql.imprint.Reach;
+import tidemark.sql.imprint.Overlap;
 
 /** Checks a result that holds at a frontier against the writes that are still to come. */
-record PendingCheck(Lookup lookup) implements Reach.RowFinder {
+record PendingCheck(Lookup lookup) implements Overlap.RowFinder {
   boolean mayAffect(PendingWrites writes, Call call, Fill fill) {
     Frontier frontier = lookup.frontier();
     if (fill.throughTs() != frontier.ts()) {
@@ -23,7 +23,7 @@ record PendingCheck(Lookup lookup) implements Reach.RowFinder {
     }
     ScanFilters filters = lookup.query().filters(call);
     for (Backlog backlog : writes.all()) {
-      Reach reach = backlog.reachAfter(frontier.ts(), frontier.catalog(), this);
+      Overlap reach = backlog.reachAfter(frontier.ts(), frontier.catalog(), this);
       if (reach == null || reach.mayAffect(fill.scanned(), filters)) {
         return true;
       }

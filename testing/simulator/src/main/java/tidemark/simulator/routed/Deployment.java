@@ -19,16 +19,16 @@ import tidemark.core.Metrics;
 import tidemark.feed.FeedServer;
 import tidemark.feed.SiteFeed;
 import tidemark.frontend.clients.Clients;
-import tidemark.frontend.gateway.Gateway;
-import tidemark.frontend.gateway.SharedTokens;
 import tidemark.frontend.postgres.SqlPort;
 import tidemark.frontend.queries.Tallies;
 import tidemark.frontend.routing.builtin.Sessions;
-import tidemark.frontend.routing.state.Audits;
-import tidemark.frontend.routing.state.ExportedSnapshots;
-import tidemark.frontend.routing.state.KeptAnswers;
+import tidemark.frontend.routing.kept.KeptAnswers;
+import tidemark.frontend.routing.session.Audits;
+import tidemark.frontend.routing.session.ExportedSnapshots;
+import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.LoadShapes;
-import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.uplink.SharedTokens;
+import tidemark.frontend.uplink.Uplink;
 import tidemark.gateway.GatewayService;
 import tidemark.gateway.lending.PoolSettings;
 import tidemark.home.HomeLimits;
@@ -220,13 +220,13 @@ final class Deployment {
             feed.members().stream()
                 .filter(peer -> !peer.name().equals(node.self().name()))
                 .toList();
-    Gateway gateway =
-        new Gateway(
+    Uplink uplink =
+        new Uplink(
             node,
             node,
             replicas,
             feed::leader,
-            () -> cache.catalogAt(0) == null ? Gateway.Mode.UNKNOWN : Gateway.Mode.POSTGRES,
+            () -> cache.catalogAt(0) == null ? Uplink.Mode.UNKNOWN : Uplink.Mode.POSTGRES,
             new SharedTokens(node, node, neighbours, () -> cache.catalogAt(0)),
             random);
     SqlPort port =
@@ -238,7 +238,7 @@ final class Deployment {
         new Routing(
             new NodeChannel(node).eventLoop(),
             backend,
-            gateway,
+            uplink,
             Tallies.alone(),
             metrics,
             new Audits(0, metrics),

@@ -28,11 +28,11 @@ class ArchitectureTest {
 
   /** It runs these too, and hands them their sockets and their threads as well. */
   private static final String[] SIMULATED_WITH_IO =
-      packages("frontend.routing frontend.gateway gateway postgres.mirror postgres.connect");
+      packages("frontend.routing frontend.uplink gateway postgres.mirror postgres.connect");
 
   /** The real machine, and what the simulator has a model of instead. */
   private static final String REAL_EDGES =
-      ".*[.](RealMachine|PacedSockets|GatewayServer|Pulse|ServerSource|Foreworks|SeenKeys)([$].*)?";
+      ".*[.](RealMachine|PacedSockets|GatewayServer|Pulse|ServerSource|TableDrafts|SeenKeys)([$].*)?";
 
   private static final Pattern AMBIENT =
       Pattern.compile(

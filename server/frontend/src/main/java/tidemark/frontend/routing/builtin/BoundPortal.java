@@ -2,7 +2,7 @@ package tidemark.frontend.routing.builtin;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tidemark.frontend.routing.state.Portal;
+import tidemark.frontend.routing.requests.Portal;
 import tidemark.frontend.wire.Formats;
 import tidemark.sql.ResultColumn;
 

@@ -3,7 +3,7 @@ package tidemark.frontend.routing.builtin;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.frontend.routing.state.Pending;
+import tidemark.frontend.routing.requests.Pending;
 import tidemark.origin.Backend;
 import tidemark.sql.catalog.Catalog;
 

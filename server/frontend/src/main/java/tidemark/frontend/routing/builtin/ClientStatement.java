@@ -3,10 +3,10 @@ package tidemark.frontend.routing.builtin;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
-import tidemark.frontend.routing.state.PlainQuery;
-import tidemark.frontend.routing.state.PostgresSettings;
-import tidemark.frontend.routing.state.Repeats;
-import tidemark.frontend.routing.state.RoutedStatement;
+import tidemark.frontend.routing.proofs.PlainQuery;
+import tidemark.frontend.routing.proofs.PostgresSettings;
+import tidemark.frontend.routing.requests.RoutedStatement;
+import tidemark.frontend.routing.session.Repeats;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.Output;
@@ -100,7 +100,7 @@ final class ClientStatement extends RoutedStatement {
   }
 
   @Override
-  protected boolean hasToldColumns() {
+  public boolean hasToldColumns() {
     return toldColumns != null;
   }
 

@@ -7,7 +7,7 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.frontend.routing.state.Pending;
+import tidemark.frontend.routing.requests.Pending;
 import tidemark.origin.Backend;
 import tidemark.origin.Write;
 import tidemark.origin.Write.Ending;

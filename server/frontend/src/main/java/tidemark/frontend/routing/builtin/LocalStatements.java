@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.SqlType;
-import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.state.State;
 import tidemark.sql.Call;
 import tidemark.sql.ResultColumn;

@@ -2,10 +2,10 @@ package tidemark.frontend.routing.builtin;
 
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.frontend.routing.state.Portal;
-import tidemark.frontend.routing.state.Portals;
-import tidemark.frontend.routing.state.RoutedStatement;
-import tidemark.frontend.routing.state.Step;
+import tidemark.frontend.routing.requests.Portal;
+import tidemark.frontend.routing.requests.Portals;
+import tidemark.frontend.routing.requests.RoutedStatement;
+import tidemark.frontend.routing.requests.Step;
 import tidemark.frontend.wire.Inbox;
 
 /**

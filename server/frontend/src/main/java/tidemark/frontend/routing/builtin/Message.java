@@ -4,8 +4,8 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.frontend.routing.state.Texts;
-import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.requests.Texts;
+import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.text.SentCommand;
 import tidemark.passthrough.wire.FramedMessage;
 

@@ -9,7 +9,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.origin.ReadResult;

@@ -6,8 +6,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import tidemark.frontend.queries.Tallies;
-import tidemark.frontend.routing.state.ClientSession;
-import tidemark.frontend.routing.state.LoopShare;
+import tidemark.frontend.routing.requests.LoopShare;
+import tidemark.frontend.routing.session.ClientSession;
 import tidemark.frontend.routing.state.State;
 import tidemark.origin.Backend;
 

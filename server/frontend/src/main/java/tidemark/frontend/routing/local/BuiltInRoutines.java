@@ -2,7 +2,7 @@ package tidemark.frontend.routing.local;
 
 import java.util.HashSet;
 import java.util.Set;
-import tidemark.frontend.routing.state.Verdicts;
+import tidemark.frontend.routing.proofs.Verdicts;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.sql.catalog.Definitions.Schema;
 import tidemark.sql.catalog.Origin;

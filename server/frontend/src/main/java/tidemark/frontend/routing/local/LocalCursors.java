@@ -4,10 +4,10 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.passage.Passage;
+import tidemark.frontend.routing.proofs.Verdict;
+import tidemark.frontend.routing.proofs.Verdicts;
 import tidemark.frontend.routing.state.LocalCursor;
 import tidemark.frontend.routing.state.State;
-import tidemark.frontend.routing.state.Verdict;
-import tidemark.frontend.routing.state.Verdicts;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.sql.ResultRows;
 

@@ -8,14 +8,14 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.queries.Figures;
 import tidemark.frontend.queries.Pace;
-import tidemark.frontend.routing.state.Fetch;
-import tidemark.frontend.routing.state.RoutedSession;
-import tidemark.frontend.routing.state.RoutedStatement;
-import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.proofs.Verdict;
+import tidemark.frontend.routing.proofs.Verdicts;
+import tidemark.frontend.routing.requests.Fetch;
+import tidemark.frontend.routing.requests.RoutedStatement;
+import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.session.RoutedSession;
+import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
-import tidemark.frontend.routing.state.Verdict;
-import tidemark.frontend.routing.state.Verdicts;
-import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.origin.LogSight;
 import tidemark.origin.PendingWrites;
@@ -369,7 +369,7 @@ public final class LocalReads {
     }
     // A site sheds to spare home, which passing through would not, unless a respite paces it.
     boolean isShed = error.state().equals(SqlState.OVERLOADED);
-    if (isShed && !routing.gateway.respite.covers(routing.nowNanos())) {
+    if (isShed && !routing.uplink.respite.covers(routing.nowNanos())) {
       throw new SessionStatements.Refusal(error);
     }
     if (error.state().equals(SqlState.FEATURE_NOT_SUPPORTED)

@@ -3,7 +3,7 @@ package tidemark.frontend.routing.local;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.passage.Passage;
-import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Sql;

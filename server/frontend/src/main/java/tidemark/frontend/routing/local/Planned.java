@@ -2,7 +2,7 @@ package tidemark.frontend.routing.local;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tidemark.frontend.routing.state.Verdict;
+import tidemark.frontend.routing.proofs.Verdict;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.plan.Parsed;

@@ -6,12 +6,12 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
-import tidemark.frontend.gateway.LoginShare;
-import tidemark.frontend.gateway.Pipe;
-import tidemark.frontend.routing.state.PostgresSettings;
-import tidemark.frontend.routing.state.RoutedStatement;
-import tidemark.frontend.routing.state.Routing;
-import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.proofs.PostgresSettings;
+import tidemark.frontend.routing.requests.RoutedStatement;
+import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.session.Routing;
+import tidemark.frontend.uplink.LoginShare;
+import tidemark.frontend.uplink.Pipe;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
@@ -89,7 +89,7 @@ public final class Aside implements Pipe.Listener {
             0);
     ByteWriter out = new ByteWriter().raw(open.message().bytes());
     query.forEach(message -> out.raw(message.bytes()));
-    pipe = routing.gateway.open(routing.loop, Pipe.NO_WAIT_NANOS, this);
+    pipe = routing.uplink.open(routing.loop, Pipe.NO_WAIT_NANOS, this);
     pipe.write(out.toBytes());
   }
 

@@ -2,10 +2,10 @@ package tidemark.frontend.routing.overwrite;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tidemark.frontend.routing.state.PostgresSettings;
-import tidemark.frontend.routing.state.RoutedStatement;
-import tidemark.frontend.routing.state.Routing;
-import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.proofs.PostgresSettings;
+import tidemark.frontend.routing.requests.RoutedStatement;
+import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.text.Text;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.syntax.Lexemes;

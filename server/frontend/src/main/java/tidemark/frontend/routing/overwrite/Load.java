@@ -9,8 +9,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
-import tidemark.frontend.routing.state.RoutedSession;
-import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.session.RoutedSession;
+import tidemark.frontend.routing.session.Routing;
 import tidemark.origin.LogSight;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
@@ -208,7 +208,7 @@ final class Load {
     nextAsideNanos = (routing.nowNanos() + RETRY_NANOS) | 1;
     if (outcome != null) {
       hasPostgresAnswered = true;
-      routing.gateway.onIssued(outcome.token());
+      routing.uplink.onIssued(outcome.token());
       token = outcome.token();
       missed = outcome.hasFailed() ? missed() : compare(old, Answer.of(outcome.messages()));
       // Only the site's own second answer shows whether it would have chosen other rows.

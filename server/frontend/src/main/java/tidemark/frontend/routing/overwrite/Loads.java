@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
-import tidemark.frontend.routing.state.RoutedSession;
+import tidemark.frontend.routing.session.RoutedSession;
 
 /** The {@link Load}s of a session's open transaction that are not known to be fresh. */
 final class Loads {

@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tidemark.frontend.routing.state.RoutedNamespace;
-import tidemark.frontend.routing.state.RoutedStatement;
-import tidemark.frontend.routing.state.WaitingMessage;
+import tidemark.frontend.routing.requests.RoutedNamespace;
+import tidemark.frontend.routing.requests.RoutedStatement;
+import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.text.Text;
 
 /** Finds what the messages of a group run, before any of them has been sent. */

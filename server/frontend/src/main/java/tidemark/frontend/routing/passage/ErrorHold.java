@@ -2,8 +2,8 @@ package tidemark.frontend.routing.passage;
 
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
-import tidemark.frontend.gateway.Committed;
-import tidemark.frontend.routing.state.RoutedSession;
+import tidemark.frontend.routing.session.RoutedSession;
+import tidemark.frontend.uplink.Committed;
 import tidemark.passthrough.wire.Note;
 
 /**

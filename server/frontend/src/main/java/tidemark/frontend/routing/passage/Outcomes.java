@@ -13,15 +13,15 @@ import tidemark.passthrough.wire.Note;
 final class Outcomes {
   private final Awaited<Outbound.Sent> awaited;
   private final Outbound outbound;
-  private final Reckoning reckoning;
+  private final Settlement settlement;
 
   /** How many groups have been answered through the present pipe. */
   private long answeredGroups;
 
-  Outcomes(Awaited<Outbound.Sent> awaited, Outbound outbound, Reckoning reckoning) {
+  Outcomes(Awaited<Outbound.Sent> awaited, Outbound outbound, Settlement settlement) {
     this.awaited = awaited;
     this.outbound = outbound;
-    this.reckoning = reckoning;
+    this.settlement = settlement;
   }
 
   void onNewPipe() {
@@ -42,7 +42,7 @@ final class Outcomes {
    * @param isInGroup whether the end of the last group has yet to be sent
    */
   Loss ofLoss(boolean wasOpen, Hold hold, boolean isInGroup) {
-    return Loss.of(wasOpen, reckoning.hasConfirmedState() ? Hold.PIN : hold, stake(isInGroup));
+    return Loss.of(wasOpen, settlement.hasConfirmedState() ? Hold.PIN : hold, stake(isInGroup));
   }
 
   /** The error with which a session ends for any other reason. */
@@ -51,11 +51,11 @@ final class Outcomes {
   }
 
   private Loss.Stake stake(boolean isInGroup) {
-    boolean hasWritten = !reckoning.isHarmless();
+    boolean hasWritten = !settlement.isHarmless();
     boolean holdsWrites = hasWritten;
     for (Outbound.Sent sent : awaited.remarks()) {
       Text text = sent.text();
-      boolean writes = text != null && !reckoning.presumptions.isHarmless(text);
+      boolean writes = text != null && !settlement.presumptions.isHarmless(text);
       hasWritten |= writes;
       holdsWrites = writes || (holdsWrites && !sent.onlyRollsBack());
       // An error may have had PostgreSQL skip the rollback, and a savepoint have mended that.

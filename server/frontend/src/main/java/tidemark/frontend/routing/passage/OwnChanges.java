@@ -11,10 +11,10 @@ import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.frontend.routing.state.BindValues;
-import tidemark.frontend.routing.state.RoutedSession;
+import tidemark.frontend.routing.requests.BindValues;
+import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.state.State;
-import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.OwnChange;
 import tidemark.frontend.routing.text.Text;
 
@@ -180,7 +180,7 @@ final class OwnChanges {
 
   void onIssued(long token) {
     issuedToken = Math.max(issuedToken, token);
-    client.routing.gateway.onIssued(token);
+    client.routing.uplink.onIssued(token);
     client.state.raiseToken(token);
   }
 

@@ -8,18 +8,18 @@ import tidemark.core.ByteReader;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.frontend.gateway.Pipe;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.overwrite.OverwriteGuard;
-import tidemark.frontend.routing.state.RoutedSession;
-import tidemark.frontend.routing.state.RoutedStatement;
-import tidemark.frontend.routing.state.Routing;
+import tidemark.frontend.routing.requests.RoutedStatement;
+import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.session.RoutedSession;
+import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
-import tidemark.frontend.routing.state.WaitingMessage;
 import tidemark.frontend.routing.text.LiteralSettings;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
+import tidemark.frontend.uplink.Pipe;
 import tidemark.frontend.wire.Output;
 import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.Awaited;
@@ -46,7 +46,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       new Awaited<>(failed -> settleChanges(failed, false), this::withdrawChanges);
   private final Outbound outbound;
   private final Recorder recorder;
-  private final Reckoning reckoning;
+  private final Settlement settlement;
   private final Outcomes outcomes;
   public final Descriptions descriptions;
   public final OverwriteGuard overwrites;
@@ -96,7 +96,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     this.client = client;
 
     recorder = new Recorder(client.routing, client.namespace);
-    reckoning = new Reckoning(client);
+    settlement = new Settlement(client);
     overwrites = new OverwriteGuard(client, this);
     outbound =
         new Outbound(
@@ -104,10 +104,10 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
             client.namespace,
             client.reporter,
             awaited,
-            reckoning.ownChanges,
+            settlement.ownChanges,
             new OwnSettings(client.routing::origin, client.admission::walOffset),
             overwrites);
-    outcomes = new Outcomes(awaited, outbound, reckoning);
+    outcomes = new Outcomes(awaited, outbound, settlement);
     descriptions = new Descriptions(client.routing);
     session = client.routing.random.nextLong();
   }
@@ -126,7 +126,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
 
   /** Tells the role's other connections of what a login trigger may have written. */
   public void share(TriggerRun run) {
-    reckoning.share(run.token(), run.doings());
+    settlement.share(run.token(), run.doings());
   }
 
   /** Sends a session's first query, for which it takes the connection on which it logs in. */
@@ -235,10 +235,10 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       List<WaitingMessage> requests, Departure why, boolean isFallback, long patienceNanos) {
     State state = client.state;
     if (!isBusy() && !isInTransaction()) {
-      reckoning.writes.clear();
-      reckoning.presumptions.clear();
+      settlement.writes.clear();
+      settlement.presumptions.clear();
       outbound.snapshot.begin(state, hasTemporaries);
-      reckoning.ownChanges.onNewTransaction();
+      settlement.ownChanges.onNewTransaction();
       outbound.ownSettings.hasStaleness = false;
       recorder.begin(state, !isFallback && !hasTemporaries);
 
@@ -248,12 +248,12 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       sentNanos = client.routing.nowNanos();
       this.patienceNanos = patienceNanos;
       descriptions.onSend(requests, state, this);
-      reckoning.ownChanges.clear();
+      settlement.ownChanges.clear();
     }
     overwrites.onSend(requests);
     takeOwnChanges(requests, state);
     transaction.onNews(null);
-    long token = onlyReads(requests) ? reckoning.ownChanges.expectedToken() : 0;
+    long token = onlyReads(requests) ? settlement.ownChanges.expectedToken() : 0;
     outbound.doubtedToken = pipe == null ? 0 : token;
     if (pipe == null) {
       hold = hold.after(Hold.Event.OPENED);
@@ -261,7 +261,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       Note.Need need = needOf(requests, isFallback || why.awaitsCopy());
       hasFallenBack = need == Note.Need.FALLBACK;
       pipe =
-          client.routing.gateway.open(
+          client.routing.uplink.open(
               client.routing.loop, patienceNanos, client.admission, need, this);
       outbound.note(
           new Note.Open(
@@ -294,16 +294,16 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
         isInGroup = true;
       }
       outbound.handOverPortal(request, state);
-      if (outbound.mayCommitEarlier(request) && reckoning.presumptions.hasAny()) {
+      if (outbound.mayCommitEarlier(request) && settlement.presumptions.hasAny()) {
         outbound.note(new Note.Prove());
       }
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
 
         hasFallenBack &= CatchUp.mayDelay(outbound.textOf(request));
-        reckoning.writes.add(request, client.namespace);
+        settlement.writes.add(request, client.namespace);
         transaction.onRun(outbound.textOf(request), state.settings);
         Note presume =
-            reckoning.presumptions.onRun(
+            settlement.presumptions.onRun(
                 outbound.textOf(request), request.type == 'Q', hasTemporaries);
         if (presume != null) {
           outbound.note(presume);
@@ -325,7 +325,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   private void takeOwnChanges(List<WaitingMessage> requests, State state) {
     Routing routing = client.routing;
     outbound.ownSettings.noteStaleness(state);
-    reckoning.ownChanges.onSend(requests, outbound::textOf);
+    settlement.ownChanges.onSend(requests, outbound::textOf);
     LogSight sight = routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos());
     outbound.snapshot.onSend(
         Math.max(state.token, sight == null ? 0 : sight.closedTs()), routing.nowNanos() | 1);
@@ -404,7 +404,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       client.wakeSoon();
     }
     Pipe current = pipe;
-    if (current == null || reckoning.holdsReplies()) {
+    if (current == null || settlement.holdsReplies()) {
       return false;
     }
     if (catchUp != null
@@ -441,7 +441,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
 
   private void take(FramedMessage reply, Output out) {
     outbound.beforeHandOver = null;
-    reckoning.cover(reply, out);
+    settlement.cover(reply, out);
     if (reply.type() == 'E' && reply.isFatal()) {
       onFatal(reply, out);
       return;
@@ -479,10 +479,10 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     }
     if (request != null && sent != null && sent.text() != null) {
       outbound.movedCursors.onReply(sent.subject(), reply);
-      reckoning.onReply(sent.text(), reply, out);
+      settlement.onReply(sent.text(), reply, out);
       outbound.snapshot.onReply(sent.text(), reply);
       if (request.type() == 'Q' ? reply.type() == 'Z' && !groupHasFailed : reply.type() == 'C') {
-        reckoning.ownChanges.onRun(sent.text());
+        settlement.ownChanges.onRun(sent.text());
       }
     }
     if (sent != null && sent.onReply() != null) {
@@ -517,7 +517,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
         return;
       }
       case 'E' -> {
-        reckoning.onError();
+        settlement.onError();
         if (Veto.STALE_OVERWRITE.isCauseOf(reply)) {
           overwrites.onRefused();
         }
@@ -576,23 +576,23 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       case Note.SoFar soFar -> {
         // The site reads nothing in a transaction that has one snapshot.
         if (!outbound.snapshot.isSurelyOne()) {
-          reckoning.ownChanges.onIssued(soFar.token());
+          settlement.ownChanges.onIssued(soFar.token());
         }
         news = soFar;
       }
       case Note.Settled settled -> settle(settled, out);
-      case Note.Covered covered -> reckoning.onCovered(covered.token());
-      case Note.Failed failed -> reckoning.onFailed(failed);
+      case Note.Covered covered -> settlement.onCovered(covered.token());
+      case Note.Failed failed -> settlement.onFailed(failed);
       case Note.Seen seen -> {
-        reckoning.onSeen(seen);
+        settlement.onSeen(seen);
         if (!outbound.snapshot.keepsToken() || isTokenShort(client.state)) {
-          reckoning.ownChanges.onIssued(seen.token());
+          settlement.ownChanges.onIssued(seen.token());
           outbound.snapshot.own.onFloor(seen.floorTs());
           hasToken = true;
         }
       }
       case Note.Objection objection -> {
-        reckoning.presumptions.onObjection(objection);
+        settlement.presumptions.onObjection(objection);
         Objects.requireNonNull(pipe).write(new Note.Heard().message().bytes());
       }
       case Note.SyncIgnored _ -> {
@@ -620,15 +620,15 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     catchUp = hasFallenBack ? new CatchUp(settled.token(), sentNanos, patienceNanos) : null;
     if (hasFallenBack) {
       Routing routing = client.routing;
-      routing.gateway.respite.onAnswer(routing.nowNanos() - sentNanos - routing.leastTripNanos);
+      routing.uplink.respite.onAnswer(routing.nowNanos() - sentNanos - routing.leastTripNanos);
     }
     recorder.onSettled(settled.token(), settled.doings().isRepeatable());
     // The last CommandComplete has yet to come.
     Awaited.Request<Outbound.Sent> last = awaited.first();
     if (last != null && last.remark().text() != null) {
-      reckoning.noteRun(last.remark().text());
+      settlement.noteRun(last.remark().text());
     }
-    reckoning.settle(settled, outbound.ownSettings.hasStaleness, out);
+    settlement.settle(settled, outbound.ownSettings.hasStaleness, out);
   }
 
   private void onReady(char status, Output out) {
@@ -645,7 +645,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     wasCancelled = false;
     if (status == 'I') {
       outbound.snapshot.onIdle();
-      reckoning.endTransaction();
+      settlement.endTransaction();
     }
     transaction.onNews(status == 'T' && !isBusy() ? news : null);
     if (!isBusy()) {
@@ -752,7 +752,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     groupHasFailed = false;
     wasCancelled = false;
     news = null;
-    reckoning.clear();
+    settlement.clear();
     outbound.expectsTransaction = false;
   }
 

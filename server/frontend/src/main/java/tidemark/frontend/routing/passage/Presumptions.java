@@ -3,7 +3,7 @@ package tidemark.frontend.routing.passage;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tidemark.frontend.routing.state.RoutedSession;
+import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.text.Harm;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;

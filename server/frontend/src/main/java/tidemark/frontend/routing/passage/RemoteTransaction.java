@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.frontend.routing.state.PostgresSettings;
+import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Reasons;

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
-import tidemark.frontend.gateway.LoginShare;
+import tidemark.frontend.uplink.LoginShare;
 
 /**
  * What a node has learnt of the queries whose rows each role's transactions go on to overwrite.

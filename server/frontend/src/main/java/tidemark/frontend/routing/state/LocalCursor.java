@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
+import tidemark.frontend.routing.proofs.Verdict;
 import tidemark.frontend.routing.text.Sql;
 import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.Output;

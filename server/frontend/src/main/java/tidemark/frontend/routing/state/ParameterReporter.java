@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
+import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.text.LiteralSettings;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.FramedMessage;

@@ -1,5 +1,2 @@
-/**
- * The one session stack, for either kind of database: a session's queue, settings, statements and
- * portals, the {@code Run} that interprets its messages, and what one event loop's sessions share.
- */
+/** What a session is in the site, and what its client has been told of that. */
 package tidemark.frontend.routing.state;

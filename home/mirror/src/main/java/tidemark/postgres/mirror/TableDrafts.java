@@ -1,0 +1,230 @@
+package tidemark.postgres.mirror;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.postgres.stream.Change;
+import tidemark.postgres.stream.Preview;
+import tidemark.postgres.stream.StreamLimits;
+import tidemark.postgres.stream.StreamedCommit;
+import tidemark.sql.catalog.Table;
+import tidemark.store.intake.DraftRehearsal;
+import tidemark.store.intake.Intake;
+
+/**
+ * Has the rows of large transactions made ready while those are still running, since no seal can
+ * close between a commit and the storing of its rows. It belongs to the sealer's thread.
+ */
+final class TableDrafts implements AutoCloseable {
+  /** A table of which a transaction has changed fewer rows may yet be listed for the sites. */
+  private static final int MIN_ROWS = 10_000;
+
+  private static final AtomicBoolean IS_REHEARSED = new AtomicBoolean();
+
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().name("postgres-drafter-", 1).daemon().factory());
+
+  /**
+   * Changes of a commit to one table, for which a draft may stand.
+   *
+   * @param changes gives null if they are too many to be taken one by one
+   */
+  record Drafted(int xid, TableDraft work, Supplier<@Nullable List<Change>> changes) {}
+
+  /** One transaction's changes to one table. */
+  private static final class Share {
+    List<Change> waiting = new ArrayList<>();
+    @Nullable TableDraft work;
+    int rows;
+
+    void handOn() {
+      if (work != null) {
+        rows += waiting.size();
+        work.add(waiting);
+        waiting = new ArrayList<>();
+      }
+    }
+  }
+
+  private static final class Running {
+    final Preview preview;
+    final Map<MirroredTable, Share> shares = new HashMap<>();
+
+    /** The table that each leaf has belonged to, so that a share lacks none of its changes. */
+    final Map<Long, Optional<MirroredTable>> owners = new HashMap<>();
+
+    Running(Preview preview) {
+      this.preview = preview;
+    }
+
+    boolean hasOwners(LongFunction<@Nullable MirroredTable> tables) {
+      return owners.entrySet().stream()
+          .allMatch(
+              each -> each.getValue().equals(Optional.ofNullable(tables.apply(each.getKey()))));
+    }
+
+    List<Change> ownedBy(MirroredTable table, List<Change> changes) {
+      Optional<MirroredTable> wanted = Optional.of(table);
+      return changes.stream()
+          .filter(change -> wanted.equals(owners.get(change.layout().table())))
+          .toList();
+    }
+
+    void close() {
+      shares.values().stream()
+          .map(share -> share.work)
+          .filter(Objects::nonNull)
+          .forEach(TableDraft::close);
+    }
+  }
+
+  private final Supplier<@Nullable Preview> previews;
+  private final Intake intake;
+  private final StreamLimits limits;
+  private final AtomicLong freeBytes;
+  private final LongAdder usedDrafts;
+  private final Map<Integer, Running> running = new HashMap<>();
+  private final List<Running> committed = new ArrayList<>();
+
+  TableDrafts(
+      Supplier<@Nullable Preview> previews,
+      Intake intake,
+      StreamLimits limits,
+      LongAdder usedDrafts) {
+    this.previews = previews;
+    this.intake = intake;
+    this.limits = limits;
+    freeBytes = new AtomicLong(limits.heldBytes() / 2);
+    this.usedDrafts = usedDrafts;
+  }
+
+  /** Only just after a seal. The function gives the table that a leaf belongs to. */
+  void onSealed(LongFunction<@Nullable MirroredTable> tables) {
+    committed.forEach(Running::close);
+    committed.clear();
+    takePreviews();
+    for (Running each : List.copyOf(running.values())) {
+      if (each.preview.isVoid()) {
+        running.remove(each.preview.xid());
+        each.close();
+      } else {
+        advance(each, tables);
+        start(each);
+      }
+    }
+  }
+
+  /** Does so once in this process, when a large table is first served. */
+  void maybeRehearse(List<MirroredTable> tables) {
+    if (IS_REHEARSED.get()) {
+      return;
+    }
+    for (MirroredTable table : tables) {
+      if (table.stored().source().table().isLarge()
+          && table.canBeDrafted()
+          && !IS_REHEARSED.getAndSet(true)) {
+        Table stored = table.storedTable();
+        THREADS.execute(() -> rehearse(stored));
+      }
+    }
+  }
+
+  private void rehearse(Table table) {
+    try {
+      DraftRehearsal.run(intake, table);
+    } catch (SqlException | InterruptedException _) {
+      // The tenure is over.
+    }
+  }
+
+  private void takePreviews() {
+    for (Preview preview; (preview = previews.get()) != null; ) {
+      running.put(preview.xid(), new Running(preview));
+    }
+  }
+
+  private void advance(Running transaction, LongFunction<@Nullable MirroredTable> tables) {
+    for (Change change : transaction.preview.take()) {
+      if (change.isTruncation()) {
+        transaction.preview.makeVoid();
+        return;
+      }
+      transaction
+          .owners
+          .computeIfAbsent(change.layout().table(), leaf -> Optional.ofNullable(tables.apply(leaf)))
+          .ifPresent(
+              table ->
+                  transaction.shares.computeIfAbsent(table, _ -> new Share()).waiting.add(change));
+    }
+    for (Share share : transaction.shares.values()) {
+      if (!share.waiting.isEmpty()) {
+        share.handOn();
+      }
+    }
+  }
+
+  private void start(Running transaction) {
+    transaction.shares.forEach(
+        (table, share) -> {
+          if (share.work == null && share.waiting.size() >= MIN_ROWS && table.canBeDrafted()) {
+            share.work =
+                new TableDraft(table, intake, THREADS, freeBytes, transaction.preview, usedDrafts);
+          }
+          share.handOn();
+        });
+  }
+
+  /** Hands over what has been drafted of a commit, and gives the changes that come after that. */
+  List<Change> onCommit(
+      StreamedCommit commit,
+      LongFunction<@Nullable MirroredTable> tables,
+      BiConsumer<MirroredTable, Drafted> onDrafted) {
+    takePreviews();
+    List<Change> all = commit.changes();
+    Running transaction = running.isEmpty() ? null : running.remove(commit.xid());
+    if (transaction == null) {
+      running.values().forEach(each -> advance(each, tables));
+      return all;
+    }
+    committed.add(transaction);
+    int taken = transaction.preview.takenOf(commit);
+    if (taken == 0 || !transaction.hasOwners(tables)) {
+      return all;
+    }
+    List<Change> rest = new ArrayList<>();
+    transaction.shares.forEach(
+        (table, share) -> {
+          rest.addAll(share.waiting);
+          if (share.work != null) {
+            Supplier<@Nullable List<Change>> changes =
+                () ->
+                    share.rows > limits.tableRows()
+                        ? null
+                        : transaction.ownedBy(table, all.subList(0, taken));
+            onDrafted.accept(table, new Drafted(commit.xid(), share.work, changes));
+          }
+        });
+    rest.addAll(all.subList(taken, all.size()));
+    return rest;
+  }
+
+  @Override
+  public void close() {
+    committed.forEach(Running::close);
+    running.values().forEach(Running::close);
+  }
+}

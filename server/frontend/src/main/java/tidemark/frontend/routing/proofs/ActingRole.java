@@ -1,0 +1,39 @@
+package tidemark.frontend.routing.proofs;
+
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.frontend.routing.text.Reasons;
+import tidemark.passthrough.wire.Profile;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Definitions.Role;
+import tidemark.sql.catalog.Origin;
+
+/**
+ * The role whose rights a session has. PostgreSQL holds it by its id, so its name may have passed
+ * to another since the session took it.
+ *
+ * @param user its {@code session_user}
+ * @param id null only where no PostgreSQL has admitted the login, as in a rehearsal
+ */
+public record ActingRole(String name, String user, @Nullable String id) {
+  static ActingRole of(PostgresSettings settings) {
+    String user = String.valueOf(settings.get("session_authorization"));
+    String role = Objects.requireNonNullElse(settings.get("role"), "none");
+    return new ActingRole(role.equals("none") ? user : role, user, settings.get(Profile.ROLE_ID));
+  }
+
+  /** Throws the reason if the catalog may know another role by this one's name. */
+  public void requireSameIn(Catalog catalog) {
+    Origin origin = catalog.origin();
+    Map<String, Role> roles = origin == null ? Map.of() : origin.definitions().roles();
+    Role named = roles.get(name);
+    if (named != null && !isSameAs(named)) {
+      throw Reasons.because("its role's name has passed to another role");
+    }
+  }
+
+  private boolean isSameAs(Role named) {
+    return id != null ? id.equals(Long.toString(named.id())) : name.equals(user);
+  }
+}

@@ -1,0 +1,63 @@
+package tidemark.frontend.routing.session;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
+import tidemark.core.Scheduler;
+import tidemark.frontend.routing.requests.WaitingMessage;
+import tidemark.frontend.routing.state.State;
+import tidemark.frontend.uplink.LoginShare;
+import tidemark.frontend.wire.Inbox;
+import tidemark.passthrough.wire.FramedMessage;
+
+/** A client's session, as both its runs in the site and its passage to PostgreSQL see it. */
+public abstract class RoutedSession extends ClientSession<WaitingMessage> {
+  /** A longer group is passed through as it comes. */
+  private static final Inbox.Limits LIMITS = new Inbox.Limits(4_096, 1 << 20, 1 << 30);
+
+  private static final long POLL_NANOS = 2 * Scheduler.MILLIS;
+
+  public final Routing routing;
+  public final LoginShare admission;
+
+  /** When the turn came of the group that is being tried in the site. */
+  public long triedNanos;
+
+  private boolean willWake;
+  private long fetchedBytes;
+  public final LongConsumer onFetchedBytes = bytes -> fetchedBytes += bytes;
+
+  protected RoutedSession(Routing routing, LoginShare admission, State initial, Runnable wake) {
+    super(initial, LIMITS, wake);
+    this.routing = routing;
+    this.admission = admission;
+  }
+
+  @Override
+  protected final WaitingMessage read(FramedMessage message) {
+    return new WaitingMessage(message, routing.texts);
+  }
+
+  /** Of the results that queued requests have fetched. */
+  protected final long fetchedBytes() {
+    return fetchedBytes;
+  }
+
+  /** For a wait on the log, which tells nobody when it has moved. */
+  public final void wakeSoon() {
+    if (!willWake) {
+      willWake = true;
+      Runnable look =
+          () -> {
+            willWake = false;
+            wake.run();
+          };
+      var _ = routing.loop.schedule(look, POLL_NANOS, TimeUnit.NANOSECONDS);
+    }
+  }
+
+  /** A group has failed for want of home. */
+  public abstract void onGivingUp();
+
+  /** PostgreSQL has begun to count the session as idle. */
+  public abstract void onPostgresReady();
+}

@@ -1,0 +1,160 @@
+package tidemark.frontend.uplink;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.Scheduler;
+import tidemark.net.Network;
+import tidemark.net.Peer;
+import tidemark.sql.catalog.Catalog;
+
+/**
+ * Each role's {@link SharedToken}. The nodes of a site tell each other of their writes, so that an
+ * application behind a load balancer reads its own too. A write's reply waits for them to answer,
+ * but only briefly, and not for one that was late the last time. The messages come and go on one
+ * thread, and any may ask for a token.
+ */
+public final class SharedTokens {
+  /** The longest that a write waits for the nodes of its own site. */
+  public static final long PATIENCE_NANOS = 10 * Scheduler.MILLIS;
+
+  private record Notice(Set<Peer> awaited, Runnable onHeard) {}
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Supplier<List<Peer>> neighbours;
+  private final Supplier<@Nullable Catalog> catalog;
+  private final Map<Role, SharedToken> tokens = new ConcurrentHashMap<>();
+  private volatile @Nullable SharedToken echo;
+
+  /** By number, those that were sent within the patience. */
+  private final Map<Long, Notice> notices = new HashMap<>();
+
+  /** Those whose last answer was late. */
+  private final Set<Peer> tardy = new HashSet<>();
+
+  private long lastNumber;
+  private volatile long loginsAlteredNanos = Long.MIN_VALUE;
+
+  /** Any thread may call the suppliers. */
+  public SharedTokens(
+      Scheduler scheduler,
+      Network network,
+      Supplier<List<Peer>> neighbours,
+      Supplier<@Nullable Catalog> catalog) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.neighbours = neighbours;
+    this.catalog = catalog;
+    network.listen(Network.Service.WRITES, this::onMessage);
+  }
+
+  SharedToken of(Role role) {
+    return tokens.computeIfAbsent(
+        role, _ -> new SharedToken((write, onHeard) -> tell(role, write, onHeard)));
+  }
+
+  /** Has a rehearsal's token note the writes of all roles at other nodes, or null for no more. */
+  public void echoTo(@Nullable SharedToken token) {
+    echo = token;
+  }
+
+  /** Forgets the other roles, once their writes no longer matter. */
+  void keep(Set<Role> roles) {
+    long nowNanos = scheduler.nowNanos();
+    tokens
+        .entrySet()
+        .removeIf(
+            token -> !roles.contains(token.getKey()) && token.getValue().forAny(nowNanos) == 0);
+  }
+
+  /**
+   * When the site last confirmed a write that {@linkplain Committed#altersLogins alters logins}.
+   */
+  long loginsAlteredNanos() {
+    return loginsAlteredNanos;
+  }
+
+  private void noteLogins(Committed write) {
+    if (write.altersLogins()) {
+      loginsAlteredNanos = scheduler.nowNanos();
+    }
+  }
+
+  private boolean tell(Role role, Committed write, Runnable onHeard) {
+    noteLogins(write);
+    List<Peer> peers = neighbours.get();
+    if (!peers.isEmpty()) {
+      scheduler.execute(() -> send(role, write, peers, onHeard));
+    }
+    return !peers.isEmpty();
+  }
+
+  private void send(Role role, Committed write, List<Peer> peers, Runnable onHeard) {
+    long number = ++lastNumber;
+    ByteWriter out = new ByteWriter().varLong(number).string(role.user()).string(role.database());
+    write.writeTo(out);
+    byte[] message = out.toBytes();
+    peers.forEach(to -> network.send(to, Network.Service.WRITES, Network.Lane.LIVE, message));
+    if (!tardy.isEmpty()) {
+      tardy.retainAll(peers);
+    }
+    Notice notice = new Notice(new HashSet<>(peers), onHeard);
+    notice.awaited.removeAll(tardy);
+    notices.put(number, notice);
+    if (notice.awaited.isEmpty()) {
+      // The network writes in tasks of its own, which are queued by now.
+      scheduler.execute(onHeard);
+    }
+    scheduler.schedule(
+        PATIENCE_NANOS,
+        () -> {
+          notices.remove(number);
+          if (!notice.awaited.isEmpty()) {
+            tardy.addAll(notice.awaited);
+            onHeard.run();
+          }
+        });
+  }
+
+  /** An answer has only the number of its notice. */
+  private void onMessage(Peer from, byte[] message) {
+    if (!from.site().equals(network.self().site())) {
+      return;
+    }
+    ByteReader in = new ByteReader(message);
+    long number = in.varLong();
+    if (in.remaining() == 0) {
+      onAnswer(from, number);
+      return;
+    }
+    // The role's first session here may be just about to log in.
+    SharedToken token = of(new Role(in.string(), in.string()));
+    Committed write = Committed.readFrom(in, catalog.get());
+    noteLogins(write);
+    Stream.of(token, echo)
+        .filter(Objects::nonNull)
+        .forEach(each -> each.note(write, scheduler.nowNanos()));
+    byte[] answer = new ByteWriter().varLong(number).toBytes();
+    network.send(from, Network.Service.WRITES, Network.Lane.LIVE, answer);
+  }
+
+  private void onAnswer(Peer from, long number) {
+    Notice notice = notices.get(number);
+    if (notice != null) {
+      tardy.remove(from);
+      if (notice.awaited.remove(from) && notice.awaited.isEmpty()) {
+        notice.onHeard.run();
+      }
+    }
+  }
+}
