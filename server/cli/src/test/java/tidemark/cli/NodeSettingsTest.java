@@ -124,8 +124,8 @@ class NodeSettingsTest {
           exclude = logs;exclude = cards  | 'exclude' is set twice
           exclude = "logs,cards"          | without quotes
           include = 'logs'                | without quotes
-          exclude = logs cards            | commas between tables
-          exclude = log%                  | commas between tables
+          exclude = logs cards            | commas between names
+          exclude = log%                  | commas between names
           """)
   void aFileThatWouldMeanSomethingElseIsAnError(String lines, String explanation)
       throws IOException {
@@ -149,9 +149,9 @@ class NodeSettingsTest {
           db    | data-dir = "/var/lib/db-1"  | without quotes
           db    | data-dir = ~/db-1           | in full
           cache | data-dir = '/var/cache/eu'  | without quotes
-          cache | exclude = logs cards        | commas between tables
-          cache | exclude = "logs,cards"      | commas between tables
-          cache | exclude = *_log             | commas between tables
+          cache | exclude = logs cards        | commas between names
+          cache | exclude = "logs,cards"      | commas between names
+          cache | exclude = *_log             | commas between names
           """)
   void soIsAPathOrATableThatWouldBeTakenAsWritten(String role, String line, String explanation)
       throws IOException {
