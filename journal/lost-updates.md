@@ -93,3 +93,9 @@ the recipe, 4 of 331 failed. A fresh token covers the request's beginning, and a
 - The recipes' tests read by `POST`, and would have passed with no cookie once that was fresh. They now read by `GET`.
 
 With the guard switched off, `NO_LOST_UPDATE` breaks in 12 of the simulator's first 100 seeds.
+
+## The cost of the fresh token
+
+At a site 200 ms from home, handing in the token took 210 ms, since only home can place it, and the first read took 210 ms more. That read waited for
+a proof from after the hand-in, though home's reply had brought a token that covers as much. A token from `SELECT pg_current_wal_insert_lsn()` showed this: the read after it took 5 ms.
+The proof is now waived once such a token has come outside a transaction, and the first read takes 5 to 12 ms. The hand-in's own trip is left, and a request that only writes pays it too.

@@ -27,6 +27,7 @@ final class OwnSettings {
   private long coveredNanos;
 
   // Of the group that is being sent.
+  private long handedBeforeNanos;
   private boolean areDefined;
   private boolean wereSet;
   private boolean hasRead;
@@ -60,6 +61,7 @@ final class OwnSettings {
   @Nullable String beginGroup(boolean areNamed, State state) {
     wereSet = areNamed && state.status != 'E';
     areDefined = wereSet;
+    handedBeforeNanos = state.staleness.sinceNanos();
     hasRead = false;
     hasRun = false;
     hasWritten &= state.status != 'I';
@@ -92,6 +94,10 @@ final class OwnSettings {
   /** Home has given a token in answer to the last group that was sent. */
   void onCovered(State state) {
     coveredNanos = state.staleness.sinceNanos();
+    // An open transaction may have a snapshot from before the position.
+    if (state.status == 'I' && coveredNanos == handedBeforeNanos) {
+      state.waiveProof();
+    }
   }
 
   /** Before the changes in the messages at hand are taken. */

@@ -227,10 +227,18 @@ public final class State {
 
   /** Like a token, this outlasts a rollback. */
   public void demandProofFromNow() {
-    long nowNanos = clock.getAsLong();
-    staleness = staleness.since(nowNanos);
-    stalenessAfterCommit = stalenessAfterCommit.since(nowNanos);
-    stalenessAfterRollback = stalenessAfterRollback.since(nowNanos);
+    demandProofFrom(clock.getAsLong());
+  }
+
+  /** Its token covers what the proof was for, and waiting for both would take another trip. */
+  public void waiveProof() {
+    demandProofFrom(0);
+  }
+
+  private void demandProofFrom(long nanos) {
+    staleness = staleness.since(nanos);
+    stalenessAfterCommit = stalenessAfterCommit.since(nanos);
+    stalenessAfterRollback = stalenessAfterRollback.since(nanos);
   }
 
   /** Leaves a transaction failed, as PostgreSQL does after an error. */
