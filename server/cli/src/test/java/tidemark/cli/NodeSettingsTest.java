@@ -149,9 +149,9 @@ class NodeSettingsTest {
           db    | data-dir = "/var/lib/db-1"  | without quotes
           db    | data-dir = ~/db-1           | in full
           cache | data-dir = '/var/cache/eu'  | without quotes
-          cache | exclude = logs cards        | commas between names
-          cache | exclude = "logs,cards"      | commas between names
-          cache | exclude = *_log             | commas between names
+          cache | exclude = logs cards        | commas between tables
+          cache | exclude = "logs,cards"      | commas between tables
+          cache | exclude = *_log             | commas between tables
           """)
   void soIsAPathOrATableThatWouldBeTakenAsWritten(String role, String line, String explanation)
       throws IOException {
