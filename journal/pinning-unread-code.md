@@ -63,6 +63,11 @@ Before, such a session lost its setting in silence. The seed of `random()` can s
 
 About 2,000 lines were expected to go. Some 480 went, and 670 came, with the option, the check and two smaller fixes. The rest of the judgement says which tables were written and what to read back, and is still needed. So is the carrying of `lastval()`, which applications rely on.
 
+## What it broke
+
+The pool tells the mirror which connections named `pg_restore` are idle, so that new tables are published again. It counted only those that it had got back, so a pinned session with that name held off publishing for as long as it stayed open.
+`PassedRestoreTest` now has such a session.
+
 ## Tests
 
 `CatalogGraphTest.allUnreadCodeMayKeepStateUnlessItIsVouchedFor` has the forms. In `CarriedStateTest`, `aSessionThatHasRunUnreadCodeKeepsItsConnectionOrEnds` takes the place of the expected failure, and `butItsPassingCodeLosesNothingInSilence` covers migrations.

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tidemark.core.Scheduler;
 import tidemark.gateway.connection.ServerConnection;
 
@@ -24,6 +25,9 @@ public final class Pins {
 
   /** A session with a pinned connection. */
   public interface Holder {
+    /** Whether it is between transactions, with nothing under way. */
+    boolean isIdle();
+
     /** Whether it is idle, and is pinned only for having run code that home cannot read. */
     boolean mayGiveWay();
 
@@ -51,6 +55,12 @@ public final class Pins {
 
   int size() {
     return holders.size();
+  }
+
+  Stream<ServerConnection> idle() {
+    return holders.entrySet().stream()
+        .filter(each -> each.getValue().isIdle())
+        .map(Map.Entry::getKey);
   }
 
   long count(Predicate<ServerConnection> test) {

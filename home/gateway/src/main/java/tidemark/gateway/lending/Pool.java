@@ -354,6 +354,7 @@ public final class Pool {
   /** It stays between transactions too. */
   public void pin(ServerConnection connection, Pins.Holder holder) {
     keep(connection);
+    connection.releasedNanos = scheduler.nowNanos();
     pinned.add(connection, holder);
   }
 
@@ -921,7 +922,7 @@ public final class Pool {
 
   /** Closing them would end a restore that is only pausing, and has hidden state there. */
   private Set<Integer> idleRestores(long nowNanos) {
-    return idle.stream()
+    return Stream.concat(idle.stream(), pinned.idle())
         .filter(each -> nowNanos - each.releasedNanos > Restores.MAX_IDLE_NANOS)
         .filter(each -> Restores.APPLICATION_NAME.equals(each.reported.get("application_name")))
         .map(ServerConnection::pid)

@@ -497,12 +497,13 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   }
 
   @Override
+  public boolean isIdle() {
+    return exchange != null && exchange.isIdle() && !hasMore() && !replies.isHolding();
+  }
+
+  @Override
   public boolean mayGiveWay() {
-    return state().isPinnedByDoubt()
-        && exchange != null
-        && exchange.isIdle()
-        && !hasMore()
-        && !replies.isHolding();
+    return state().isPinnedByDoubt() && isIdle();
   }
 
   @Override

@@ -136,6 +136,11 @@ class PoolTest {
     }
 
     @Override
+    public boolean isIdle() {
+      return true;
+    }
+
+    @Override
     public boolean mayGiveWay() {
       return true;
     }

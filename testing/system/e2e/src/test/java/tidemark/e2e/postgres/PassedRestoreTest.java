@@ -17,8 +17,8 @@ class PassedRestoreTest {
       try (Connection restore = Fronted.connect(fronted.port(Fronted.FAR), "shop", "tidemark", "");
           Statement sql = restore.createStatement()) {
         sql.execute("SET application_name = 'pg_restore'");
-        // After code that cannot be read, the pool keeps the connection for an hour.
-        sql.execute("DO $$ BEGIN EXECUTE chr(83) || 'ELECT 1'; END $$");
+        // After a setting of a computed name, the pool keeps the connection for an hour.
+        sql.execute("SELECT set_config('app.' || k, '', true) FROM lower('local') AS k");
         sql.execute("CREATE TABLE late (id int PRIMARY KEY); ALTER TABLE late OWNER TO app");
       }
       fronted.awaitLocal("SELECT id FROM late");
@@ -26,6 +26,14 @@ class PassedRestoreTest {
           "1",
           fronted.direct(
               "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'pg_restore'"));
+
+      try (Connection pinned = Fronted.connect(fronted.port(Fronted.FAR), "shop", "tidemark", "");
+          Statement sql = pinned.createStatement()) {
+        sql.execute("SET application_name = 'pg_restore'");
+        sql.execute("DO $$ BEGIN EXECUTE chr(83) || 'ELECT 1'; END $$");
+        sql.execute("CREATE TABLE later (id int PRIMARY KEY); ALTER TABLE later OWNER TO app");
+        fronted.awaitLocal("SELECT id FROM later");
+      }
     }
   }
 }
