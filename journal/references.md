@@ -51,6 +51,8 @@ For narrow rows the gain comes with the second update of a row. With updates spr
 To find the worst case, a build stored every narrow row by reference. A cold site then fetched the primary index of 4M rows and one scattered secondary one. Home's copying threads took 32 s of processor
 where copies took 7, and the site was warm after 13 s, against 10.5 and 12.6. The store was 650 MB after its copy, and not 1,650. That is one run, on a shared machine.
 
+Home's own scans pay too. Counting 80,000 or 240,000 rows of 300 bytes by a scattered index took home 0.2 to 0.36 s, and now takes so long that it is left to PostgreSQL.
+
 A table whose rows are all updated sooner or later ends with references alone, and nothing but a bulk change or a new copy turns them back. The self-check walks every index, and could give copies
 back to rows that have been quiet for long.
 

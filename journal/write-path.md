@@ -132,6 +132,8 @@ Each row adds one change to the row above, and is one run. The first is the rang
   overloaded machine, after the mirror had been seconds behind. A seal of over 8 MB, as after a stall, is logged in outline and has sites drop rows, which would explain it.
 - **We had not expected the size of a frame to matter most.** With the mirror 0.08 s behind, the site was 1.2 s stale: every frame was over 240 KB, and was fetched a round trip later. A first version pushed a frame only if it was that small
   once compressed. In three runs it held 141,000 rows a second, but with a median staleness of 0.96 to 1.2 s. At that rate the median is now 0.23 to 0.33 s.
+- Pushing large frames as live messages was wrong. The link paces them, small frames overtook them, and the relay fetched the gap, so each crossed twice: 11.4 MB where 6.0 were needed. One that is too
+  large for a parcel now goes reliably, and answers those fetches. The figures above are from before that.
 - The shorter period costs the sealer about a tenth more, and may be why 174,000 did not hold. It takes the staleness beyond the link from 18 / 34 to 12 / 24 ms at 3,000 commits a second, and from 51 / 96 to 21 to 25 / 33 to 37 ms at 30,000.
   Those include up to 3 ms of the reader's own polling. PostgreSQL pays for 50 more heartbeats a second, of about 0.5 ms each.
 - Compaction at four files does not show in so short a run. It rests on the micro-benchmark.

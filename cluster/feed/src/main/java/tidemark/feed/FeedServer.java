@@ -80,6 +80,7 @@ public final class FeedServer {
     shaper = new LogShaper(scheduler, network, database, metrics, limits);
     Departures<LogServer.Sent> departures =
         new Departures<>(scheduler, network, DEPARTURES_PERIOD_NANOS, _ -> {});
+    LargePieces large = new LargePieces(scheduler, network, limits.pieceBytes());
     live =
         new LiveStream(
             scheduler,
@@ -88,19 +89,12 @@ public final class FeedServer {
             leases,
             shaper,
             departures,
+            large,
             this::fault,
             metrics);
     log =
         new LogServer(
-            scheduler,
-            database,
-            outbox,
-            shaper,
-            departures,
-            new LargePieces(scheduler, network, limits.pieceBytes()),
-            this::fault,
-            metrics,
-            limits);
+            scheduler, database, outbox, shaper, departures, large, this::fault, metrics, limits);
     metrics.gauge(
         "tidemark_log_relays",
         "Relays to which this replica streams the log.",

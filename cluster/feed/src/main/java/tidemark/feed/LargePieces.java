@@ -61,16 +61,19 @@ final class LargePieces {
     }
   }
 
-  /** Whether one of them has all that is asked for, or is a frame too large to send twice. */
+  /** Whether they have all that is asked for, or it reaches a frame too large to send twice. */
   boolean answer(Peer to, Fetch fetch) {
     leaving.removeIf(piece -> scheduler.nowNanos() - piece.queuedNanos > CROSSING_NANOS);
-    return leaving.stream()
-        .anyMatch(
-            piece ->
-                piece.to.equals(to)
-                    && piece.afterTs <= fetch.afterTs()
-                    && fetch.afterTs() < piece.closedTs
-                    && (piece.isOversized || fetch.throughTs() <= piece.closedTs));
+    long coveredTs = fetch.afterTs();
+    for (Leaving piece : leaving) {
+      if (piece.to.equals(to) && piece.afterTs <= coveredTs && coveredTs < piece.closedTs) {
+        coveredTs = piece.closedTs;
+        if (piece.isOversized || fetch.throughTs() <= coveredTs) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Those to a site have been taken back. */

@@ -40,6 +40,7 @@ final class LiveStream {
   private final Leases leases;
   private final LogShaper shaper;
   private final Departures<LogServer.Sent> departures;
+  private final LargePieces large;
   private final Function<String, FeedFault> faults;
   private final LongAdder sentBytes;
   private final Map<String, SiteStream> streams = new LinkedHashMap<>();
@@ -51,6 +52,7 @@ final class LiveStream {
       Leases leases,
       LogShaper shaper,
       Departures<LogServer.Sent> departures,
+      LargePieces large,
       Function<String, FeedFault> faults,
       Metrics metrics) {
     this.scheduler = scheduler;
@@ -59,6 +61,7 @@ final class LiveStream {
     this.leases = leases;
     this.shaper = shaper;
     this.departures = departures;
+    this.large = large;
     this.faults = faults;
     sentBytes = LogServer.sentBytes(metrics, "live");
   }
@@ -159,7 +162,13 @@ final class LiveStream {
                 frame.closedTs());
         for (Peer relay : relays) {
           sentBytes.add(message.length);
-          outbox.sendLive(relay, message);
+          if (message.length <= MAX_JOINED_BYTES) {
+            outbox.sendLive(relay, message);
+          } else {
+            // Smaller ones overtake it, and the relay then asks for it too.
+            outbox.sendReliably(relay, message);
+            large.add(relay, frame, message);
+          }
           if (!site.equals(homeSite)) {
             departures.add(new LogServer.Sent(relay, stretch), message);
           }

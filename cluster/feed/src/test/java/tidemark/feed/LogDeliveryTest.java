@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.log.RowChange;
+import tidemark.net.Network.Lane;
 import tidemark.net.Peer;
 import tidemark.testkit.Links;
 import tidemark.testkit.Weather;
@@ -328,8 +329,9 @@ class LogDeliveryTest {
     scene.assertNobodyRejoined();
   }
 
-  @Test
-  void aLargeCommitCrossesAThinLinkOnce() {
+  @ParameterizedTest
+  @ValueSource(ints = {12_000, 50_000})
+  void aLargeCommitCrossesAThinLinkOnce(int size) {
     Scene scene = Scene.of(3);
     scene.world.links().setCapacity(SITE, 500_000);
     long[] rows = {0};
@@ -337,7 +339,9 @@ class LogDeliveryTest {
         .world
         .links()
         .setTap(
-            (from, _, _, _, message) -> {
+            (from, _, _, lane, message) -> {
+              // A real link lets small live messages overtake one that fills several parcels.
+              assertTrue(from.site().equals(SITE) || lane != Lane.LIVE || message.length < 250_000);
               if (!from.site().equals(SITE)
                   && FeedCodec.decode(message) instanceof FeedMessage.Piece piece) {
                 rows[0] +=
@@ -347,9 +351,9 @@ class LogDeliveryTest {
               }
             });
     scene.home.writesPerMilli = 0;
-    scene.home.burst = 50_000;
+    scene.home.burst = size;
     scene.world.runFor(15 * SECONDS);
-    assertTrue(rows[0] < 60_000, rows[0] + " rows were sent");
+    assertTrue(rows[0] < size * 6 / 5, rows[0] + " rows were sent");
     scene.assertSettled();
     scene.assertNobodyRejoined();
   }
