@@ -139,6 +139,8 @@ Each row adds one change to the row above, and is one run. The first is the rang
 - Compaction at four files does not show in so short a run. It rests on the micro-benchmark.
 - In the three runs of that first version, commits of one row held at 80,000 a second, the most that was tried, with a lag of 0.06 to 0.28 s. 00d04479 had 0.45 to 0.89 s.
 
+With only three cores for the leader and three for both followers, on a shared machine, the last build followed 8,100 commits of ten a second and not 9,300, in one run. The 4,100 of the problem had the same cores.
+
 ### At 21 GB
 
 The wide table had 32M rows with random primary keys, in 21.5 GB with its indexes. One home node had eight cores and a `memory` of 1 GB. **The first copy is still far from 150 MB/s, and slows as it goes.** In one run it began at
