@@ -21,7 +21,8 @@ final class Client {
     boolean explains(String state) {
       return switch (state) {
         case "53000" -> faults.hasStruck || poolMayFill;
-        case "72000", "08006", "08007", "57P01" -> faults.hasStruck;
+        case "72000" -> faults.hasStruck || faults.isHomeAway;
+        case "08006", "08007", "57P01" -> faults.hasStruck;
         case "0A000" -> history.hasMigrated();
         default -> false;
       };

@@ -75,6 +75,7 @@ public final class FallingBack {
     stall();
     run.diary.count("reads that left the site in the stall", otherReads);
     run.world.runFor(RECOVERY_NANOS);
+    run.context.faults().isHomeAway = false;
     requireLocalReads("5 s after the stall");
   }
 
@@ -84,7 +85,7 @@ public final class FallingBack {
     run.diary.note(pauses ? "home pauses" : "the stream stalls", () -> "");
     if (pauses) {
       // With no other home node, reads can be neither proved fresh nor sent on, and may be refused.
-      run.context.faults().hasStruck |= setup.replicas() == 1;
+      run.context.faults().isHomeAway = setup.replicas() == 1;
       leader.pause();
       run.world.runFor(STALL_NANOS);
       leader.resume();

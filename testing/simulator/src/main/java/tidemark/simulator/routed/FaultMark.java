@@ -6,4 +6,7 @@ final class FaultMark {
 
   /** Whether one may have kept a home node from seeing PostgreSQL's catalog. */
   boolean mayHaveBlindedHome;
+
+  /** Whether the only home node is paused, or has only just been resumed. */
+  boolean isHomeAway;
 }
