@@ -22,4 +22,7 @@ One failure was needless: when over 256 rows of a result had changed, all its ro
 **What held.** In 907 transactions, sent in four ways while nodes were paused, killed and cut off and the log was stalled, none was lost or applied twice.
 
 **Left.** A result of over 512 KB is looked at by the site alone. One such transaction failed after 2 s while another table was being altered, probably because that look needs the same catalog as the read.
-A stamp from `excluded`, or from an expression, is still taken for a later time.
+A stamp from `excluded`, or from an expression, was still taken for a later time. It now counts as an overwrite unless it is a lone value, names a clock, or builds on its column.
+An expression that names its column and discards it, such as `total * 0 + 1`, still passes for an increment.
+
+A transaction that calls a function after a stale read also gets a needless `40001` if anyone makes a function meanwhile, since home then gives no verdict. The test met that by chance, and now plays those stories first.

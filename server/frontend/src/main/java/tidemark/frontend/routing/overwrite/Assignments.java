@@ -18,6 +18,15 @@ final class Assignments {
   /** ORMs give these the time of each write, which takes nothing from a read. */
   private static final Pattern STAMP = Pattern.compile("(?i).*(updated|modified).*");
 
+  private static final Set<String> CLOCKS =
+      Set.of(
+          "now",
+          "current_timestamp",
+          "localtimestamp",
+          "clock_timestamp",
+          "statement_timestamp",
+          "transaction_timestamp");
+
   private static final Set<String> AFTER_BRANCH = Set.of("when", "else", "end");
   private static final Set<String> OPERATORS = Set.of("+", "-", "*", "/", "%", "|", "&", "#", "||");
 
@@ -79,17 +88,20 @@ final class Assignments {
       Set<Object> time = operands.valuesOf(List.of(branch), column);
       if (time != null) {
         stamps.merge(column.name(), (Long) time.iterator().next(), Math::min);
-      } else if (isOfJoinedRow(branch)) {
+      } else if (!takesNothingFromRead(branch, column)) {
         overwritten.add(column.name());
       }
     }
   }
 
-  private boolean isOfJoinedRow(Lexemes value) {
-    return value.size() == 3
-        && value.at(1).is(".")
-        && !value.at(0).is("excluded")
-        && !value.at(0).text().equals(alias);
+  /** A lone value that the site cannot decode is taken for the application's clock. */
+  private boolean takesNothingFromRead(Lexemes time, Layout.Field column) {
+    Lexemes uncast = Words.bare(Words.bare(time).until(0, Set.of("::")));
+    return (uncast.size() == 1 && !uncast.at(0).isName())
+        || uncast.at(0).is("null")
+        || uncast.at(0).is("default")
+        || time.all().stream().anyMatch(word -> CLOCKS.contains(word.keyword()))
+        || buildsOn(time, column.name(), 0);
   }
 
   private boolean buildsOn(Lexemes written, String column, int depth) {

@@ -78,6 +78,11 @@ class LostUpdatesTest {
 
   private static final List<Story> LOSING =
       List.of(
+          story(
+              ROW,
+              ADD,
+              "INSERT INTO @ (id, updated_at) VALUES (1, '2020-01-01') ON CONFLICT (id) DO UPDATE SET updated_at = excluded.updated_at"),
+          story(ROW, ADD, "UPDATE @ SET updated_at = to_timestamp(1577836800) WHERE id = 1"),
           story(TOTAL, ADD, SAVE),
           story(
               ROW,
@@ -175,6 +180,10 @@ class LostUpdatesTest {
           story(LINES, ADD_MANY, "UPDATE @_line SET total = 1 WHERE id = 2"),
           story(BY_TOTAL, ADD, "UPDATE @ SET note = 'x' WHERE id = 1"),
           story(ROW, ADD, STAMP.formatted(2100)),
+          story(
+              ROW,
+              ADD,
+              "UPDATE @ SET updated_at = timezone('utc', CURRENT_TIMESTAMP) WHERE id = 1"),
           story(ROWS, ADD, "UPDATE @ SET total = 1 WHERE id = 2"),
           story(KEPT, ADD, "UPDATE @ SET total = 1 WHERE id = 2"),
           story(JOINED, ADD, "UPDATE @_line SET total = 1 WHERE id = 1"),
@@ -251,10 +260,14 @@ class LostUpdatesTest {
     List<Future<String>> checks = new ArrayList<>();
     try (ExecutorService threads = Executors.newFixedThreadPool(25)) {
       List<Form> all = List.of(Form.values());
-      LOSING.forEach(story -> checks.add(threads.submit(() -> play(story, all, "40001"))));
-      HARMLESS.forEach(story -> checks.add(threads.submit(() -> play(story, all, ""))));
       HARMLESS_IN_TURN.forEach(
           story -> checks.add(threads.submit(() -> play(story, all.subList(0, 2), ""))));
+      // Another story makes a function, and beside that home cannot say what a call has written.
+      for (Future<String> check : checks) {
+        check.get();
+      }
+      LOSING.forEach(story -> checks.add(threads.submit(() -> play(story, all, "40001"))));
+      HARMLESS.forEach(story -> checks.add(threads.submit(() -> play(story, all, ""))));
     }
     StringBuilder wrong = new StringBuilder();
     for (Future<String> check : checks) {
