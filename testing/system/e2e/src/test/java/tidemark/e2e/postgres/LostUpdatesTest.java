@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
 
 /**
  * A transaction reads in the site just after a commit at home, and goes on to write. Each story has
@@ -39,6 +40,10 @@ class LostUpdatesTest {
         AS $$ BEGIN UPDATE @ SET total = n WHERE id = key; RETURN n; END $$;
       CREATE FUNCTION @_log(n int) RETURNS void LANGUAGE plpgsql
         AS $$ BEGIN INSERT INTO @_line VALUES (n, 0, 0); END $$;
+      CREATE TABLE @_order (total int PRIMARY KEY);
+      CREATE FUNCTION @_obey() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN UPDATE @ SET total = NEW.total WHERE id = 1; RETURN NEW; END $$;
+      CREATE TRIGGER obey AFTER INSERT ON @_order FOR EACH ROW EXECUTE FUNCTION @_obey();
       """;
   private static final String RESET =
       """
@@ -211,7 +216,7 @@ class LostUpdatesTest {
           story(ROW, REMOVE, SAVE),
           story(TOTAL, ADD, "SELECT @_log(8)"));
 
-  private static final int OTHER_TABLES = 10;
+  private static final int OTHER_TABLES = 11;
   private static final int TABLES =
       LOSING.size() + HARMLESS.size() + HARMLESS_IN_TURN.size() + OTHER_TABLES;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
@@ -328,6 +333,16 @@ class LostUpdatesTest {
           errorsIn(shop.far.exchange(extended(List.of(shop.sql(SAVE)), FramedMessage.SYNC))));
       assertEquals('I', shop.far.status);
       assertEquals("10", fronted.direct(shop.sql(TOTAL)));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void itHoldsForWhatATriggerOverwrites() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStale(TOTAL, ADD, Form.QUERIES);
+      assertEquals(
+          "40001", errorsIn(shop.finish(List.of("INSERT INTO @_order VALUES (1)"), Form.QUERIES)));
     }
   }
 
