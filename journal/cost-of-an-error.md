@@ -34,6 +34,21 @@ and ran nothing else. The builds ran in turn, three times for 12 s each, and no 
 
 So naming the tables took off less than half, and holding the error nearly all the rest, for 5 ms on each failing write. The second build is the third with a patience of 0. Both also have [the index of pending writes](pending-index.md).
 
+## The highest rate
+
+The same load, with the rate of reads searched for, on e795c5fc and on c7923c7b, which shared nothing at an error. They ran in turn with a hot standby, on the cores and with the flags of `bench/scripts/compare rate`, at
+`SCALE=0.05 HOLD_SECONDS=6`. Unlike in that script, each cache had just been through [another search](cost-of-the-fixes.md#after-errors-were-held). No cache's answer was wrong or unchecked.
+
+| | reads a second with p99 under 5 ms | at half: p99, ms | at half: reads over 5 ms, % | seconds that the machine waited for its host |
+|---|---|---|---|---|
+| c7923c7b | 103,674; 86,307; 165,061 | 1.43; 1.98; 1.00 | 0.20; 0.21; 0.04 | 32; 50; 0.4 |
+| **e795c5fc** | **156,794; 165,140; 124,231** | 36.4; 0.63; 0.78 | 9.5; 0.07; 0.13 | 5.6; 0.4; 5.7 |
+| The last build of the table above, earlier | 123,491; 129,157; 87,535 | 0.86; 0.84; 2.62 | 0.13; 0.08; 0.42 | 10; 9; 102 |
+| A hot standby | 17,319; 26,314; 20,900 | 2.24; 1.89; 1.86 | 0.006; 0.012; 0.009 | as c7923c7b |
+
+The two runs that had their processors reached the same rate, so we claim no gain over c7923c7b, only that the loss is gone. The aim at half the rate was a p99 of 2 ms with 0.1% over 5 ms. Two of our six runs met both, and two more
+missed the share narrowly. We do not know what stalled the 6 s in which 9.5% were slow. c7923c7b had such a stretch too, of 4.4%, in the other search.
+
 ## What is left
 
 With no failures, 0.3% of reads are still slow at this rate. One read in a hundred is the next on a connection that has just written, and its label has to reach its token. Others read the hot rows that were written. Both wait for the seal, whose

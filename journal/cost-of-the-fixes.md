@@ -59,3 +59,22 @@ also paid for its commit, so the row with `BEGIN` cannot be compared with those 
 - The rate is 23% lower, 20% higher and 10% lower in the three pairs, and the median is 17% lower. The runs of one commit differ by more than that. Slow reads at half the rate are more common in each pair, and in the second by far.
 - **A login costs a round trip.** An application that opens a connection for each request pays it each time, and needs a pool.
 - A write takes 10 to 11 ms more than in the release. A reply now waits up to 10 ms for the other caches of its own site, which may be that, but we did not measure the causes apart.
+
+## After errors were held
+
+We looked for the 17 to 29% in two ways, with c7923c7b against e795c5fc, and found no cost in the code that answers a read.
+
+The first was the same search, with 1,500 writes a second of which none failed and none was a batch, though the tables now have more indexes. No answer was wrong.
+
+| Measure | Before | After |
+|---|---|---|
+| Reads a second with p99 under 5 ms | 98,384; 118,597; 141,416 | 145,645; 138,372; 124,721 |
+| At half that rate, the share of reads over 5 ms | 0.04%; 4.38%; 0.03% | 0.14%; 0.99%; 0.09% |
+| Seconds that the machine waited for its host's processors | 32; 50; 0.4 | 5.6; 0.4; 5.7 |
+
+In the two undisturbed runs the rates differ by 2%. One commit's runs differ by up to 44%, and the search moves in steps of 5% that one bad second decides. Three such pairs cannot show a loss of 17%, so the earlier medians may have been chance.
+
+The second was a profile of both caches at once, each at 40,000 reads a second for 20 s, on a machine that was overloaded with other work. The event loops had 12,704 samples before and 13,168 after, which is 3.7% more. The kernel's `sendto`, which
+is the same code for both, had 7% more, and the cache's own read 4% more. No method that is new had 1%. The tracking of reads that a transaction may overwrite had 11 samples, though this load has no reads inside transactions.
+
+The share of slow reads at half the rate is still higher in two pairs of three, and that is not explained.
