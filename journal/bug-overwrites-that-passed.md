@@ -22,7 +22,23 @@ One failure was needless: when over 256 rows of a result had changed, all its ro
 **What held.** In 907 transactions, sent in four ways while nodes were paused, killed and cut off and the log was stalled, none was lost or applied twice.
 
 **Left.** A result of over 512 KB is looked at by the site alone. One such transaction failed after 2 s while another table was being altered, probably because that look needs the same catalog as the read.
-A stamp from `excluded`, or from an expression, was still taken for a later time. It now counts as an overwrite unless it is a lone value, names a clock, or builds on its column.
+A stamp from `excluded`, or from an expression, was still taken for a later time. A first fix let any lone value pass, and anything that named a clock.
 An expression that names its column and discards it, such as `total * 0 + 1`, still passes for an increment.
 
 A transaction that calls a function after a stale read also gets a needless `40001` if anyone makes a function meanwhile, since home then gives no verdict. The test met that by chance, and now plays those stories first.
+
+## A second tester
+
+These still committed, and each is now a story that failed first.
+
+| Form | Fix |
+|---|---|
+| A stamp of `NULL`, with a cast that the site cannot follow, or in `coalesce(old, now())` | Only a later time that the site has decoded, a clock with no time beside it, a default, or what builds on the column passes. `excluded` is looked up among the inserted values. |
+| A stamp that was read only inside an expression | A newer value that is not known counts as later. |
+| An order inside a view or a function | Such a result counts as sorted. |
+| A deleted row that is brought back through a view, a partition or a block | These count as inserts into any table. |
+
+An insert also counts if the read named only a part of the key, which has no story of its own. A stamp that the site cannot decode can now fail needlessly.
+
+**What is left.** A row is still brought back if the read names no column of its key, or the insert leaves one to a constant default. Counting those would fail any insert with a serial column in its key, whenever a row that was read has just gone. That needs the defaults in the site's catalog.
+Nor is what a trigger overwrites checked. Home names the tables that triggers write, but a trigger that adds to a total would then fail needlessly, so home has to sort its assignments first. Each has a test that is expected to fail.

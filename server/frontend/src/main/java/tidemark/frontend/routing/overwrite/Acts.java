@@ -118,7 +118,11 @@ final class Acts {
             .filter(Lexeme::isString)
             .map(body -> Lexemes.of(body.text(), _ -> {}));
     return Stream.concat(Stream.of(statement), bodies)
-        .anyMatch(code -> OVERWRITING.stream().anyMatch(code::has) || callsWriter(code, targets));
+        .anyMatch(
+            code ->
+                OVERWRITING.stream().anyMatch(code::has)
+                    || (statement.at(0).is("do") && code.has("insert"))
+                    || callsWriter(code, targets));
   }
 
   /** None of PostgreSQL's own functions writes to a user's table. */

@@ -12,6 +12,7 @@ import tidemark.core.SqlType;
 import tidemark.sql.Limits;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
+import tidemark.sql.syntax.Lexer;
 
 /** Sorts the items of a {@code SET} by what they do with their columns' present values. */
 final class Assignments {
@@ -45,8 +46,18 @@ final class Assignments {
   final Map<String, Long> stamps = new HashMap<>();
 
   private final String alias;
+  private final Map<String, List<Lexemes>> proposed;
 
-  Assignments(Lexemes items, Layout table, String alias, Operands operands) {
+  /**
+   * @param proposed by column, the expressions that an upsert lists for it
+   */
+  Assignments(
+      Lexemes items,
+      Layout table,
+      String alias,
+      Operands operands,
+      Map<String, List<Lexemes>> proposed) {
+    this.proposed = proposed;
     this.alias = alias;
     for (Lexemes item : items.splitAt(",")) {
       Lexemes target = item.until(0, Set.of("="));
@@ -82,9 +93,12 @@ final class Assignments {
     List<Lexemes> branches =
         IntStream.range(0, value.size())
             .filter(at -> value.at(at).is("then") || value.at(at).is("else"))
+            // Django ends each CASE so, for the rows that its WHERE leaves out.
+            .filter(at -> !(value.at(at).is("else") && value.at(at + 1).is("null")))
             .mapToObj(at -> value.until(at + 1, AFTER_BRANCH))
             .toList();
-    for (Lexemes branch : branches.isEmpty() ? List.of(value) : branches) {
+    List<Lexemes> times = branches.isEmpty() ? List.of(value) : branches;
+    for (Lexemes branch : times.stream().flatMap(it -> withoutExcluded(it).stream()).toList()) {
       Set<Object> time = operands.valuesOf(List.of(branch), column);
       if (time != null) {
         stamps.merge(column.name(), (Long) time.iterator().next(), Math::min);
@@ -94,14 +108,23 @@ final class Assignments {
     }
   }
 
-  /** A lone value that the site cannot decode is taken for the application's clock. */
+  private List<Lexemes> withoutExcluded(Lexemes time) {
+    return time.size() == 3 && time.at(0).is("excluded")
+        ? proposed.getOrDefault(time.at(2).text(), List.of(time))
+        : List.of(time);
+  }
+
   private boolean takesNothingFromRead(Lexemes time, Layout.Field column) {
-    Lexemes uncast = Words.bare(Words.bare(time).until(0, Set.of("::")));
-    return (uncast.size() == 1 && !uncast.at(0).isName())
-        || uncast.at(0).is("null")
-        || uncast.at(0).is("default")
-        || time.all().stream().anyMatch(word -> CLOCKS.contains(word.keyword()))
-        || buildsOn(time, column.name(), 0);
+    boolean isOfClock =
+        time.all().stream().anyMatch(word -> CLOCKS.contains(word.keyword()))
+            && time.all().stream().noneMatch(Assignments::mayBeTime);
+    return isOfClock || time.at(0).is("default") || buildsOn(time, column.name(), 0);
+  }
+
+  /** The name of a zone is none. */
+  private static boolean mayBeTime(Lexeme word) {
+    return word.kind() == Lexer.Kind.PARAMETER
+        || (word.isString() && !word.text().matches("[A-Za-z/_]+"));
   }
 
   private boolean buildsOn(Lexemes written, String column, int depth) {

@@ -80,13 +80,22 @@ final class Mutations {
       found.add(Overwrite.ANYTHING);
       return;
     }
+    if (Layout.mayStandForAnother(mutation.at(name).text(), targets)) {
+      found.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, Overwrite.ANY_TABLE, Map.of()));
+    }
     if (!isPlainInsert && Layout.mayHaveLeft(mutation.at(name).text(), targets)) {
       found.add(Overwrite.wholeRows(Overwrite.Kind.REPLACE, mutation.at(name).text(), Map.of()));
     }
     for (Layout table : Layout.named(mutation.at(name).text(), targets)) {
       switch (verb) {
         case "update" ->
-            set(Overwrite.Kind.UPDATE, mutation, table, alias, selected(mutation, table, alias));
+            set(
+                Overwrite.Kind.UPDATE,
+                mutation,
+                table,
+                alias,
+                selected(mutation, table, alias),
+                Map.of());
         case "delete" -> replace(table, selected(mutation, table, alias));
         case "insert" -> insert(Words.from(mutation, name + 1), table, alias);
         default -> merge(mutation, table, alias);
@@ -110,9 +119,10 @@ final class Mutations {
       Lexemes mutation,
       Layout table,
       String alias,
-      Map<String, Set<Object>> rows) {
+      Map<String, Set<Object>> rows,
+      Map<String, List<Lexemes>> proposed) {
     Assignments set =
-        new Assignments(Words.clause(mutation, "set", AFTER_SET), table, alias, operands);
+        new Assignments(Words.clause(mutation, "set", AFTER_SET), table, alias, operands, proposed);
     if (!set.overwritten.isEmpty() || !set.stamps.isEmpty()) {
       // An upsert that only adds to a row, and stamps it, loses nothing if the row is new.
       Overwrite.Kind effect = set.overwritten.isEmpty() ? Overwrite.Kind.UPDATE : kind;
@@ -136,7 +146,8 @@ final class Mutations {
   private void insert(Lexemes insert, Layout table, String alias) {
     List<String> columns = columnsOf(insert, table);
     List<List<Lexemes>> listed = rowsOf(insert);
-    Map<String, Set<Object>> inserted = inserted(columns, listed, table);
+    Map<String, List<Lexemes>> proposed = byColumn(columns, listed);
+    Map<String, Set<Object>> inserted = valuesIn(proposed, table);
     if (table.key().stream().allMatch(key -> mayRepeat(columns.indexOf(key), listed))) {
       // A row is brought back even if its other values are new.
       Map<String, Set<Object>> keys = new HashMap<>(inserted);
@@ -154,7 +165,7 @@ final class Mutations {
           rows.put(column, values);
         }
       }
-      set(Overwrite.Kind.UPSERT, update, table, alias, rows);
+      set(Overwrite.Kind.UPSERT, update, table, alias, rows, proposed);
     }
   }
 
@@ -194,24 +205,28 @@ final class Mutations {
     return Words.hasOutsideParentheses(insert, "select") ? List.of() : rows;
   }
 
-  private Map<String, Set<Object>> inserted(
-      List<String> columns, List<List<Lexemes>> rows, Layout table) {
-    Map<String, Set<Object>> inserted = new HashMap<>();
-    if (rows.isEmpty()) {
-      return inserted;
-    }
-    int known = rows.stream().mapToInt(List::size).reduce(columns.size(), Math::min);
+  private static Map<String, List<Lexemes>> byColumn(
+      List<String> columns, List<List<Lexemes>> rows) {
+    Map<String, List<Lexemes>> byColumn = new HashMap<>();
+    int known =
+        rows.isEmpty() ? 0 : rows.stream().mapToInt(List::size).reduce(columns.size(), Math::min);
     for (int i = 0; i < known; i++) {
       int position = i;
-      Layout.Field column = table.columns().get(columns.get(i));
-      Set<Object> values =
-          column == null
-              ? null
-              : operands.valuesOf(rows.stream().map(row -> row.get(position)).toList(), column);
-      if (values != null) {
-        inserted.put(columns.get(i), values);
-      }
+      byColumn.put(columns.get(i), rows.stream().map(row -> row.get(position)).toList());
     }
+    return byColumn;
+  }
+
+  private Map<String, Set<Object>> valuesIn(Map<String, List<Lexemes>> proposed, Layout table) {
+    Map<String, Set<Object>> inserted = new HashMap<>();
+    proposed.forEach(
+        (name, expressions) -> {
+          Layout.Field column = table.columns().get(name);
+          Set<Object> values = column == null ? null : operands.valuesOf(expressions, column);
+          if (values != null) {
+            inserted.put(name, values);
+          }
+        });
     return inserted;
   }
 
@@ -235,7 +250,7 @@ final class Mutations {
       if (action.at(0).is("delete")) {
         replace(table, rows);
       } else if (action.at(0).is("update")) {
-        set(Overwrite.Kind.UPSERT, action, table, alias, rows);
+        set(Overwrite.Kind.UPSERT, action, table, alias, rows, Map.of());
       } else if (action.at(0).is("insert")) {
         found.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, table.name(), rows));
       }

@@ -49,7 +49,8 @@ record Overwrite(
     return switch (kind) {
       case REPLACE -> true;
       case INSERT ->
-          missed.kind().mayBeDeletion() && missed.columns().containsAll(missed.table().key());
+          missed.kind().mayBeDeletion()
+              && missed.table().key().stream().anyMatch(missed.columns()::contains);
       case UPSERT -> missed.kind().mayBeInsertion() || setsAny(missed);
       case UPDATE -> setsAny(missed);
     };
@@ -62,8 +63,13 @@ record Overwrite(
 
   private boolean turnsBack(String column, Difference missed) {
     Long stamp = stamps.get(column);
+    boolean isUnknown =
+        !missed.rows().containsKey(column)
+            && (missed.kind() == Difference.Kind.CHANGED
+                || missed.kind() == Difference.Kind.COMPUTED);
     return stamp != null
         && (missed.kind() == Difference.Kind.UNSEEN
+            || isUnknown
             || missed.rows().getOrDefault(column, Set.of()).stream()
                 .anyMatch(newer -> newer instanceof Long time && time > stamp));
   }

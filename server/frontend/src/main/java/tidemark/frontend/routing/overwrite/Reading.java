@@ -36,7 +36,7 @@ record Reading(
     Set<String> all = table.columns().keySet();
     boolean isSorted = query.has("order");
     if (hidesReads(query, targets)) {
-      return new Reading(table, false, isSorted, Map.of(), all);
+      return new Reading(table, false, /* isSorted= */ true, Map.of(), all);
     }
     int[] mentions =
         IntStream.range(0, query.size()).filter(at -> isMention(query, at, table)).toArray();

@@ -35,6 +35,7 @@ class LostUpdatesTest {
       CREATE TABLE @ (id int PRIMARY KEY, owner text, total int, version int, note text, updated_at timestamptz);
       CREATE TABLE @_line (id int PRIMARY KEY, cart int, total int);
       CREATE TABLE @_lot (id numeric PRIMARY KEY, net int, gross int GENERATED ALWAYS AS (net * 2) STORED);
+      CREATE VIEW @_ranks AS SELECT id FROM @ ORDER BY total, id;
       CREATE VIEW @_view AS SELECT id, total FROM @;
       CREATE FUNCTION @_set(key int, n int) RETURNS int LANGUAGE plpgsql
         AS $$ BEGIN UPDATE @ SET total = n WHERE id = key; RETURN n; END $$;
@@ -83,6 +84,16 @@ class LostUpdatesTest {
 
   private static final List<Story> LOSING =
       List.of(
+          story(ROW, ADD, "UPDATE @ SET updated_at = NULL WHERE id = 1"),
+          story(ROW, ADD, "UPDATE @ SET updated_at = '2020-01-01'::timestamp WHERE id = 1"),
+          story(ROW, ADD, "UPDATE @ SET updated_at = coalesce('2020-01-01', now()) WHERE id = 1"),
+          story(
+              "SELECT id, extract(year FROM updated_at) FROM @ WHERE id = 1",
+              ADD,
+              STAMP.formatted(2020)),
+          story("SELECT id FROM @_ranks", ADD, SAVE),
+          story(ROW, REMOVE, "INSERT INTO @_view VALUES (1, 1)"),
+          story(ROW, REMOVE, "DO $$ BEGIN INSERT INTO @ (id) VALUES (1); END $$"),
           story(
               ROW,
               ADD,
@@ -188,6 +199,10 @@ class LostUpdatesTest {
           story(
               ROW,
               ADD,
+              "INSERT INTO @ (id, updated_at) VALUES (1, '2100-01-01') ON CONFLICT (id) DO UPDATE SET updated_at = excluded.updated_at"),
+          story(
+              ROW,
+              ADD,
               "UPDATE @ SET updated_at = timezone('utc', CURRENT_TIMESTAMP) WHERE id = 1"),
           story(ROWS, ADD, "UPDATE @ SET total = 1 WHERE id = 2"),
           story(KEPT, ADD, "UPDATE @ SET total = 1 WHERE id = 2"),
@@ -216,7 +231,7 @@ class LostUpdatesTest {
           story(ROW, REMOVE, SAVE),
           story(TOTAL, ADD, "SELECT @_log(8)"));
 
-  private static final int OTHER_TABLES = 11;
+  private static final int OTHER_TABLES = 12;
   private static final int TABLES =
       LOSING.size() + HARMLESS.size() + HARMLESS_IN_TURN.size() + OTHER_TABLES;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
@@ -343,6 +358,17 @@ class LostUpdatesTest {
       shop.readStale(TOTAL, ADD, Form.QUERIES);
       assertEquals(
           "40001", errorsIn(shop.finish(List.of("INSERT INTO @_order VALUES (1)"), Form.QUERIES)));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void itHoldsForARowThatIsBroughtBackThoughItsKeyWasNotRead() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStale("SELECT total FROM @ WHERE owner = 'o1'", REMOVE, Form.QUERIES);
+      assertEquals(
+          "40001",
+          errorsIn(shop.finish(List.of("INSERT INTO @ VALUES (1, 'o1', 0)"), Form.QUERIES)));
     }
   }
 
