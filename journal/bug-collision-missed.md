@@ -20,7 +20,7 @@ handler absorbs is neither. Looking for its siblings showed three more:
 | **Home says when a collision could pass quietly, and the site narrows that by the words** | Chosen. |
 
 **Fix.** `Encounters` proves from the catalog's graph that a group's collisions would all be errors: its inserts only list rows, and it sets off no code that inserts or catches errors. If it
-cannot, the reply waits for a look as rows do, and `Witness` adds the tables to its token. With a handler those are all that it can read, through foreign keys too. For direct statements the site
+cannot, the reply waits for a look as rows do, and `CollisionFinder` adds the tables to its token. With a handler those are all that it can read, through foreign keys too. For direct statements the site
 bounds the rows by the columns after `ON CONFLICT`, and shares nothing if `DO NOTHING` has inserted all that it listed. Such an imprint changes no column, or it would make an upsert's own
 imprint unsure of its row, and so stop every reader of a secondary index.
 

@@ -40,5 +40,5 @@ These still committed, and each is now a story that failed first.
 
 An insert also counts if the read named only a part of the key, which has no story of its own. A stamp that the site cannot decode can now fail needlessly.
 
-**What is left.** A row is still brought back if the read names no column of its key, or the insert leaves one to a constant default. Counting those would fail any insert with a serial column in its key, whenever a row that was read has just gone. That needs the defaults in the site's catalog.
+**What is left.** A row is still brought back if its table has no key, the read names no column of that, or the insert leaves one to a constant default. Counting those would fail any insert with a serial column in its key, whenever a row that was read has just gone. That needs the defaults in the site's catalog.
 Nor is what a trigger overwrites checked. Home names the tables that triggers write, but a trigger that adds to a total would then fail needlessly, so home has to sort its assignments first. Each has a test that is expected to fail.

@@ -18,7 +18,7 @@ read by one also looked up every such write's row, and then tried all other writ
 A table's `Backlog` is a list that grows at its head, so a write costs one node and a read takes the head as it is. The first read after a frame places the writes that are still pending, by their rows, in an interval tree, and leaves that on the head.
 A read that finds a newer head adds only the new writes, copying one path for each range. Two loops may do the same work at once, and either result will do.
 
-A later write to the same row can make an earlier one's place unsure. The tree finds those by primary key, and takes them again with wider ranges. The narrow ones stay, which can only make a read wait. `ReachTest` holds all this against the old
+A later write to the same row can make an earlier one's place unsure. The tree finds those by primary key, and takes them again with wider ranges. The narrow ones stay, which can only make a read wait. `OverlapTest` holds all this against the old
 code: it never passes a read that the old code stops, and stops fewer than one in 200 of the others.
 
 A list used to keep 256 writes, which at 5,000 a second is 50 ms. It now keeps 512 to 1,024.

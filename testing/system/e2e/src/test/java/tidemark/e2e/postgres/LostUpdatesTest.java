@@ -231,7 +231,7 @@ class LostUpdatesTest {
           story(ROW, REMOVE, SAVE),
           story(TOTAL, ADD, "SELECT @_log(8)"));
 
-  private static final int OTHER_TABLES = 12;
+  private static final int OTHER_TABLES = 13;
   private static final int TABLES =
       LOSING.size() + HARMLESS.size() + HARMLESS_IN_TURN.size() + OTHER_TABLES;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
@@ -369,6 +369,18 @@ class LostUpdatesTest {
       assertEquals(
           "40001",
           errorsIn(shop.finish(List.of("INSERT INTO @ VALUES (1, 'o1', 0)"), Form.QUERIES)));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <> but was: <40001>")
+  void aHarmlessCallIsLeftAloneThoughAnotherSessionMakesAFunction() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStale(TOTAL, ADD, Form.QUERIES);
+      shop.far.run(shop.sql("UPDATE @_line SET total = 1"));
+      shop.home.run(
+          "CREATE FUNCTION pg_temp.beside() RETURNS int RETURN 1; DROP FUNCTION pg_temp.beside");
+      assertEquals("", errorsIn(shop.finish(List.of("SELECT @_log(8)"), Form.QUERIES)));
     }
   }
 
