@@ -30,7 +30,15 @@ public interface Network {
     /** Writes that have just been confirmed, between the nodes of a site. */
     WRITES,
     /** Cancel requests that have reached another node of the site than their connection's. */
-    CANCELS
+    CANCELS,
+    /** The names of the time zones that a node has used, for the home nodes. */
+    ZONES,
+    /** Offsets and shares of connections, between home nodes. */
+    ACCORD,
+    /** A gateway's word that a site waits for the log. */
+    HURRY,
+    /** The mirror's entries, between home nodes. */
+    MIRROR
   }
 
   /** How a message crosses between sites. Inside a site all lanes are alike. */

@@ -93,6 +93,18 @@ public final class DifferingZones {
     return offsets;
   }
 
+  /** A zone's offsets by the server's rules. */
+  public List<Offset> offsetsOf(String name) {
+    return inOnlyOne(shipped(name), corrections.getOrDefault(name, List.of()));
+  }
+
+  /** The same rules, with every other zone unknown. */
+  public DifferingZones limitedTo(Collection<String> names) {
+    return new DifferingZones(
+        TimeZones.names().stream().filter(name -> !names.contains(name) || isAnyIn(name)).toList(),
+        corrections);
+  }
+
   private static List<Offset> inOnlyOne(List<Offset> one, List<Offset> other) {
     Set<Offset> either = new TreeSet<>(IN_ORDER);
     either.addAll(one);
@@ -123,11 +135,10 @@ public final class DifferingZones {
 
   private ZoneRules corrected(ZoneId zone) {
     String name = ZoneDatabase.nameOf(zone);
-    List<Offset> differing = corrections.get(name);
-    if (differing == null) {
+    if (!corrections.containsKey(name)) {
       return zone.getRules();
     }
-    List<Offset> offsets = inOnlyOne(shipped(name), differing);
+    List<Offset> offsets = offsetsOf(name);
     List<ZoneOffsetTransition> changes = new ArrayList<>();
     ZoneOffset first = ZoneOffset.ofTotalSeconds(offsets.getFirst().seconds);
     for (int i = 1; i < offsets.size(); i++) {

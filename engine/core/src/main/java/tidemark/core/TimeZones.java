@@ -38,6 +38,7 @@ public final class TimeZones {
 
   private static final Map<String, String> NAMES_BY_UPPER_CASE = byUpperCase();
   private static final Map<String, Zone> REMEMBERED = new ConcurrentHashMap<>();
+  private static final Set<String> USED = ConcurrentHashMap.newKeySet();
 
   private record Zone(String name, ZoneId id) {}
 
@@ -51,6 +52,11 @@ public final class TimeZones {
   /** Those of the time zone database. */
   public static Set<String> names() {
     return ZoneDatabase.NAMES;
+  }
+
+  /** Those among the names that this process has been asked to {@link #parse}. */
+  public static Set<String> used() {
+    return Set.copyOf(USED);
   }
 
   /** The zone with this name; throws 22023 if there is none. */
@@ -88,6 +94,7 @@ public final class TimeZones {
     String upper = Comparisons.upper(name);
     String known = NAMES_BY_UPPER_CASE.get(upper);
     if (known != null) {
+      USED.add(known);
       return new Zone(known, ZoneDatabase.zone(known));
     }
     if (name.length() > MAX_NAME_CHARS) {

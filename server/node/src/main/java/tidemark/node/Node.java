@@ -133,6 +133,7 @@ public final class Node {
         metrics,
         new Audits(settings.auditedShare(), metrics),
         new KeptAnswers(settings.memoryBytes() / 16, metrics));
+    scheduler.call(() -> new ZonesInUse(scheduler, network, role::replicas));
     QueryStatistics queries = frontend.queries();
     queries.gatherWith(scheduler.call(() -> new SiteQueries(scheduler, network, role, queries)));
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics, queries));

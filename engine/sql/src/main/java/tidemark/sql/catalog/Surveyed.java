@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.DifferingZones;
 import tidemark.sql.catalog.Definitions.Entry;
@@ -36,7 +36,7 @@ public final class Surveyed {
       Catalog catalog,
       Catalog earlier,
       BiFunction<Mirrored, @Nullable Mirrored, TableStatistics> statistics,
-      UnaryOperator<DifferingZones> zones) {
+      Function<Definitions, DifferingZones> zones) {
     Map<String, Mirrored> before = new HashMap<>();
     tables(earlier).forEach(table -> before.put(table.name(), table));
     Origin origin = Objects.requireNonNull(catalog.origin());
@@ -70,7 +70,7 @@ public final class Surveyed {
                 definitions.hasOwnCasts(),
                 definitions.routines(),
                 definitions.plainTypes(),
-                zones.apply(definitions.zones()),
+                zones.apply(definitions),
                 definitions.serverStart())),
         catalog.nextId(),
         catalog.tables());

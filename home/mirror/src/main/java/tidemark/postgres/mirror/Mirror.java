@@ -103,7 +103,8 @@ public final class Mirror implements Upstream {
         settings,
         Requirements.streamName(intake.lineage()),
         counters.fingerprints,
-        new Restores(() -> idleRestores));
+        new Restores(() -> idleRestores),
+        intake::catalog);
   }
 
   /** See {@link Restores#Restores}. Any thread may call it. */

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.admin.Keeper;
 import tidemark.postgres.admin.Requirements;
@@ -14,6 +15,9 @@ import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.stream.ChangeStream;
+import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Definitions;
+import tidemark.sql.catalog.Origin;
 
 /** A real server's feed. */
 final class ServerFeed implements Feed {
@@ -21,9 +25,16 @@ final class ServerFeed implements Feed {
   private final String streamName;
   private final LongAdder looks;
   private final Keeper keeper;
+  private final Supplier<Catalog> sealed;
   private @Nullable CatalogReader catalog;
 
-  ServerFeed(MirrorSettings settings, String streamName, LongAdder looks, Restores restores) {
+  ServerFeed(
+      MirrorSettings settings,
+      String streamName,
+      LongAdder looks,
+      Restores restores,
+      Supplier<Catalog> sealed) {
+    this.sealed = sealed;
     this.settings = settings;
     this.streamName = streamName;
     this.looks = looks;
@@ -38,7 +49,10 @@ final class ServerFeed implements Feed {
 
   @Override
   public ServerCatalog readCatalog(Link link) throws SQLException {
-    catalog = new CatalogReader(link, settings.filter());
+    Origin origin = sealed.get().origin();
+    catalog =
+        new CatalogReader(
+            link, settings.filter(), origin == null ? Definitions.NONE : origin.definitions());
     return catalog.read();
   }
 

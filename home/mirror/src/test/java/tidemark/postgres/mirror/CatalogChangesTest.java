@@ -16,6 +16,7 @@ import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
+import tidemark.sql.catalog.Definitions;
 
 /** The short cuts by which changes to the catalog are noticed and read, against the long way. */
 class CatalogChangesTest extends MirrorTest {
@@ -71,7 +72,7 @@ class CatalogChangesTest extends MirrorTest {
     Client superuser = connect("tidemark");
     Link link = closing(Link.open(url()));
     LongAdder fullLooks = new LongAdder();
-    CatalogReader reader = new CatalogReader(link, TableFilter.ALL);
+    CatalogReader reader = new CatalogReader(link, TableFilter.ALL, Definitions.NONE);
     Tripwires tripwires = new Tripwires(reader, fullLooks::increment);
     ServerCatalog catalog = reader.read();
     long untouched = catalog.tables().keySet().iterator().next();
@@ -100,7 +101,7 @@ class CatalogChangesTest extends MirrorTest {
     }
     Link link = closing(Link.open(url()));
     LongAdder fullLooks = new LongAdder();
-    CatalogReader reader = new CatalogReader(link, TableFilter.ALL);
+    CatalogReader reader = new CatalogReader(link, TableFilter.ALL, Definitions.NONE);
     Tripwires tripwires = new Tripwires(reader, fullLooks::increment);
     Link lane = link.openSibling();
     Tripwires.Wires wires = tripwires.new Wires(lane);

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.DifferingZones;
 import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.ServerCatalog.Attribute;
@@ -32,6 +33,7 @@ import tidemark.postgres.catalog.ServerCatalog.Schema;
 import tidemark.postgres.catalog.ServerCatalog.View;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
+import tidemark.sql.catalog.Definitions;
 
 /**
  * Reads a {@link ServerCatalog}. It needs no privilege and waits for no table of the user's.
@@ -123,12 +125,16 @@ public final class CatalogReader {
   private final TableFilter filter;
   private final Section names = new Section();
   private final Section code = new Section();
-  private boolean readsZones = true;
+
+  /** What the sites had as this reader was made; null if no site gets its readings. */
+  private final @Nullable Definitions sealed;
+
   private boolean lacksTexts;
   private long retryNanos;
   private Known known = new Known(Map.of(), Map.of(), Map.of());
 
-  public CatalogReader(Link link, TableFilter filter) {
+  public CatalogReader(Link link, TableFilter filter, @Nullable Definitions sealed) {
+    this.sealed = sealed;
     this.link = link;
     this.filter = filter;
   }
@@ -140,9 +146,7 @@ public final class CatalogReader {
 
   /** For readings that no site gets. Comparing the rules of time zones takes a second or two. */
   public static CatalogReader withoutZones(Link link, TableFilter filter) {
-    CatalogReader reader = new CatalogReader(link, filter);
-    reader.readsZones = false;
-    return reader;
+    return new CatalogReader(link, filter, null);
   }
 
   public ServerCatalog read() throws SQLException {
@@ -274,7 +278,9 @@ public final class CatalogReader {
         routines.hasUserCasts(),
         routines.sources(),
         routines.plainTypes(),
-        readsZones ? ZoneReader.read(link, database.get().serverStart()) : DifferingZones.NONE,
+        sealed == null
+            ? DifferingZones.NONE
+            : ServerZones.read(link, database.get().serverStart(), sealed),
         publication.isEmpty() ? null : publication.getFirst(),
         new Fingerprint(
             describedIds,

@@ -14,6 +14,7 @@ import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.sql.ColumnSource;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Mirrored;
 import tidemark.sql.catalog.Surveyed;
 import tidemark.sql.catalog.TableStatistics;
@@ -30,6 +31,9 @@ public final class Survey {
   private static final Logger LOG = LoggerFactory.getLogger(Survey.class);
   private static final long PERIOD_NANOS = 15 * Scheduler.SECONDS;
   private static final long GLANCE_PERIOD_NANOS = 60 * Scheduler.SECONDS;
+
+  /** A server that has just started is left to catch up before all its zones are compared. */
+  private static final long SETTLING_NANOS = 5 * Scheduler.SECONDS;
 
   private final PostgresUrl url;
   private final AtomicBoolean hasNews = new AtomicBoolean();
@@ -55,7 +59,7 @@ public final class Survey {
             "postgres-survey",
             () -> {
               try (Link link = Link.open(url)) {
-                ZoneReader.read(link, link.serverStart());
+                ServerZones.read(link, link.serverStart(), Definitions.NONE);
               } catch (SQLException e) {
                 LOG.debug("Cannot compare time zones yet", e);
               }
@@ -67,8 +71,9 @@ public final class Survey {
    */
   public boolean poll(ServerCatalog server) {
     long nowNanos = url.machine().nowNanos();
-    if (nowNanos - readNanos >= PERIOD_NANOS && !isReading) {
-      boolean glances = nowNanos - glancedNanos >= GLANCE_PERIOD_NANOS;
+    boolean isPartial = ServerZones.isPartial(server.database().serverStart());
+    boolean glances = nowNanos - glancedNanos >= (isPartial ? SETTLING_NANOS : GLANCE_PERIOD_NANOS);
+    if ((glances || nowNanos - readNanos >= PERIOD_NANOS) && !isReading) {
       glancedNanos = glances ? nowNanos : glancedNanos;
       readNanos = nowNanos;
       isReading = true;
@@ -85,9 +90,9 @@ public final class Survey {
             .toArray();
     try (Link link = Link.open(url)) {
       counted = StatisticsReader.read(link, tables, counted);
-      boolean readsZones = glances && ZoneReader.isOutdated(link);
+      boolean readsZones = glances && ServerZones.isOutdated(link, server.database().serverStart());
       if (readsZones) {
-        ZoneReader.readAgain(link);
+        ServerZones.readAgain(link);
       }
       if (readsZones
           || Surveyed.tables(published).stream().anyMatch(table -> !isClose(fresh(table), table))) {
@@ -115,7 +120,7 @@ public final class Survey {
                   ? kept
                   : fresh != null ? fresh : TableStatistics.SMALL;
             },
-            ZoneReader::latest);
+            ServerZones::latest);
     return published;
   }
 

@@ -5,7 +5,6 @@ import static tidemark.core.DifferingZones.FIRST_SECOND;
 
 import java.sql.SQLException;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,7 +15,6 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
 import tidemark.core.DifferingZones;
 import tidemark.core.DifferingZones.Offset;
 import tidemark.core.TimeZones;
@@ -35,7 +33,9 @@ final class ZoneReader {
   /** Four weeks. Searching for changes is slow, so it starts with this, and is checked finely. */
   private static final long QUICK_STEP_SECONDS = 8 * FINE_STEP_SECONDS;
 
-  private static final Duration LONGEST_TRUST = Duration.ofHours(1);
+  private static final Duration MOMENT = Duration.ofMillis(200);
+  private static final int ALWAYS_CHECKED = 16;
+  private static final String NO_SUCH_ZONE = "22023";
 
   private static final String USE = "SELECT set_config('timezone', ?, true)";
   private static final int ZONES_PER_TRIP = 20;
@@ -90,58 +90,41 @@ final class ZoneReader {
         date_trunc('year', now(), 'UTC') + interval '17520 h', '168 h') at
       """;
 
-  private record Answer(String serverRun, String glance, DifferingZones zones, Instant time) {
-    /** The glance comes first, so that an update which overtakes the rest shows in the next. */
-    static Answer of(Link link, String serverRun) throws SQLException {
-      return new Answer(serverRun, ZoneReader.glance(link), ask(link), Instant.now());
-    }
-  }
-
-  /** Asking takes two or three seconds. */
-  private static volatile @Nullable Answer latest;
-
   private ZoneReader() {}
 
-  /**
-   * @param run as in {@link ServerCatalog.Database#serverStart}
-   */
-  static DifferingZones read(Link link, String run) throws SQLException {
-    Answer answer = latest;
-    return answer != null && answer.serverRun.equals(run) ? answer.zones : askOnce(link, run);
-  }
-
-  private static synchronized DifferingZones askOnce(Link link, String run) throws SQLException {
-    Answer answer = latest;
-    if (answer == null || !answer.serverRun.equals(run)) {
-      answer = Answer.of(link, run);
-      latest = answer;
-    }
-    return answer.zones;
-  }
-
-  /** The rules may be updated while the server runs, but a session keeps those that it has used. */
-  static void readAgain(Link fresh) throws SQLException {
-    latest = Answer.of(fresh, fresh.serverStart());
-  }
-
-  /** Whether the latest answer is an old one, or a new session's rules are plainly others. */
-  static boolean isOutdated(Link fresh) throws SQLException {
-    Answer answer = latest;
-    return answer != null
-        && (answer.time.plus(LONGEST_TRUST).isBefore(Instant.now())
-            || !answer.glance.equals(glance(fresh)));
-  }
-
-  private static String glance(Link link) throws SQLException {
+  static String glance(Link link) throws SQLException {
     return link.one(GLANCE, row -> row.getString(1));
   }
 
-  static DifferingZones latest(DifferingZones otherwise) {
-    Answer answer = latest;
-    return answer == null ? otherwise : answer.zones;
+  /**
+   * Those of some zones in which the server still has these rules, of as many as can be checked in
+   * a moment. The check is as fine as that of {@link #readAll}.
+   */
+  static List<String> unchanged(Link link, List<String> zones, DifferingZones rules)
+      throws SQLException {
+    long deadlineNanos = System.nanoTime() + MOMENT.toNanos();
+    List<String> same = new ArrayList<>();
+    for (String zone : zones) {
+      link.execute("BEGIN READ ONLY");
+      try {
+        if (disagreeing(link, List.of(zone), rules::offsetsOf).isEmpty()) {
+          same.add(zone);
+        }
+      } catch (SQLException e) {
+        if (!NO_SUCH_ZONE.equals(e.getSQLState())) {
+          throw e;
+        }
+      }
+      link.execute("ROLLBACK");
+      if (same.size() >= ALWAYS_CHECKED && System.nanoTime() - deadlineNanos > 0) {
+        break;
+      }
+    }
+    return same;
   }
 
-  private static DifferingZones ask(Link link) throws SQLException {
+  /** Takes two or three seconds. */
+  static DifferingZones readAll(Link link) throws SQLException {
     link.execute("BEGIN READ ONLY");
     Set<String> unknown = new HashSet<>(TimeZones.names());
     // The driver prints a warning when a session takes one of these three.

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -17,8 +18,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.DifferingZones;
 import tidemark.core.DifferingZones.Offset;
+import tidemark.core.TimeZones;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.sql.catalog.Definitions;
 import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
@@ -63,10 +66,38 @@ class ZoneReaderTest {
   @Test
   void aGlanceShowsThatTheServerHasOtherZones() throws SQLException {
     try (Link link = open()) {
-      var _ = ZoneReader.read(link, link.serverStart());
-      assertFalse(ZoneReader.isOutdated(link), "the first answer is a whole one");
+      var _ = zonesOf(link);
+      assertFalse(
+          ServerZones.isOutdated(link, link.serverStart()), "the first answer is a whole one");
       link.execute(LOSE_DUBAI);
-      assertTrue(ZoneReader.isOutdated(link));
+      assertTrue(ServerZones.isOutdated(link, link.serverStart()));
+    }
+  }
+
+  @Test
+  void aNewRunVouchesAtFirstOnlyForUsedZonesThatHaveNotChanged() throws SQLException {
+    try (Link link = open()) {
+      List<Offset> recife = zonesOf(link).offsetsOf("America/Recife");
+      DifferingZones before =
+          DifferingZones.of(
+              List.of(),
+              Map.of(
+                  "Europe/Berlin", zonesOf(link).offsetsOf("Europe/Berlin"),
+                  "America/Recife", recife.stream().filter(each -> !isInLate2000(each)).toList()));
+      List.of("Europe/Berlin", "America/Recife").forEach(TimeZones::parse);
+      Definitions sealed =
+          new Definitions(
+              15_0013, Map.of(), Map.of(), Map.of(), false, Map.of(), Map.of(), before, "old run");
+
+      DifferingZones first = ServerZones.read(link, "new run", sealed);
+
+      assertEquals(
+          List.of("America/Recife", "Asia/Tokyo"),
+          Stream.of("UTC", "Europe/Berlin", "America/Recife", "Asia/Tokyo")
+              .filter(first::isAnyIn)
+              .toList());
+      assertTrue(ServerZones.isOutdated(link, "new run"));
+      assertEquals(before, ServerZones.read(link, "old run", sealed), "a new leader inherits them");
     }
   }
 
@@ -74,12 +105,14 @@ class ZoneReaderTest {
   @KnownBug(failsWith = "the old rules are still given")
   void anUpdateShowsBeforeTheNextGlance() throws SQLException {
     try (Link link = open()) {
-      var _ = ZoneReader.read(link, link.serverStart());
+      var _ = zonesOf(link);
       link.execute(LOSE_DUBAI);
-      assertTrue(
-          ZoneReader.read(link, link.serverStart()).isAnyIn("Asia/Dubai"),
-          "the old rules are still given");
+      assertTrue(zonesOf(link).isAnyIn("Asia/Dubai"), "the old rules are still given");
     }
+  }
+
+  private static DifferingZones zonesOf(Link link) throws SQLException {
+    return ServerZones.read(link, link.serverStart(), Definitions.NONE);
   }
 
   private static boolean isInLate2000(Offset offset) {
