@@ -23,7 +23,7 @@ One failure was needless: when over 256 rows of a result had changed, all its ro
 
 **Left.** A result of over 512 KB is looked at by the site alone. One such transaction failed after 2 s while another table was being altered, probably because that look needs the same catalog as the read.
 A stamp from `excluded`, or from an expression, was still taken for a later time. A first fix let any lone value pass, and anything that named a clock.
-An expression that names its column and discards it, such as `total * 0 + 1`, still passes for an increment.
+An expression that names its column and discards it, such as `total * 0 + 1`, passed for an increment, until `Increments` became a list of proved forms.
 
 A transaction that calls a function after a stale read also gets a needless `40001` if anyone makes a function meanwhile, since home then gives no verdict. The test met that by chance, and now plays those stories first.
 
@@ -40,5 +40,6 @@ These still committed, and each is now a story that failed first.
 
 An insert also counts if the read named only a part of the key, which has no story of its own. A stamp that the site cannot decode can now fail needlessly.
 
-**What is left.** A row is still brought back if its table has no key, the read names no column of that, or the insert leaves one to a constant default. Counting those would fail any insert with a serial column in its key, whenever a row that was read has just gone. That needs the defaults in the site's catalog.
-Nor is what a trigger overwrites checked. Home names the tables that triggers write, but a trigger that adds to a total would then fail needlessly, so home has to sort its assignments first. Each has a test that is expected to fail.
+**What was left** was a row that is brought back though its table has no key, the read names no column of that, or the insert leaves one to a constant default, and whatever a trigger or a cascade overwrites.
+Both [needed more in the site's catalog](lost-updates.md#triggers-cascades-and-defaults). Nineteen new stories committed before that, in each of five ways of sending them. Their siblings were a function in a default or a view,
+a partition's own trigger, a row that was read through `max()` or `array_agg()`, and a stamp of `least(now(), to_timestamp(1))`.

@@ -56,13 +56,35 @@ and mutations in `WITH`.
 - An insert counts if it brings back a row that has gone, as Django's `save()` does after an update of no row.
 - Code that the site cannot read counts for every table that home says the transaction may have written. A block or a
   new function whose words can only insert counts for none, or Sequelize's `findOrCreate` would fail whenever it lost a race.
-- Triggers and cascades are left out. They compute from PostgreSQL's rows, and home's list of what they may write is so
-  wide that rows which were only read would fail.
+- Triggers and cascades were at first left out, since home's list of what they may write is so wide that rows which were
+  only read would fail. [The site now reads them](#triggers-cascades-and-defaults).
 - Rails touches a parent for each child, which overwrites an `updated_at` that it has read. Letting any present time
   through would also let a job be claimed twice by `taken_at = now()`. So the column must be named as such stamps are, and must not go back.
 
 The error comes at the commit, since the write's own reply must not wait. If that is a `COMMIT` by itself, the
 transaction ends, as in PostgreSQL.
+
+## Triggers, cascades and defaults
+
+A trigger can copy `NEW.total` into the row that was read, and a cascade can delete it.
+
+| Who reads them | Why or why not |
+|---|---|
+| Nobody: any table that home says may have been written counts | A trigger that adds to a counter would fail, and so would `n = n + 1` on any table with an audit trigger. Not built. |
+| Home, which tells with the write's reply | It is always current. But a `COMMIT` that is sent with its write would wait for that reply after any read, and the second look could not leave beside the write. Not built. |
+| **The site, from its catalog** | It knows before the write leaves, and the code that reads a statement reads a trigger's too. |
+
+The catalog has `Reaction`s by name: triggers, rules, cascades, volatile calls in defaults, checks, policies and views, and the
+bodies that these reach. They travel in patches and end no plan or result, which a place among the routines would have done at each new foreign key.
+A trigger is taken to run all its statements, on any rows that their constants allow. Its assignments to `NEW` count for the statement's rows.
+A cascade carries the parent's key over to the child. What a trigger writes counts even after a tag of 0, since a soft delete gives `DELETE 0`.
+
+The catalog also names the keys' defaults that may repeat. An insert brings a row back unless a part of its key comes from a sequence or is random.
+If the read named no key, the row is known by the read's conditions, unless the result has shrunk. Our first thought was to count any insert then, but without
+its key a changed row looks like one that went and one that came, so each stale `SELECT total` would have failed any insert beside it.
+
+These still fail after a stale read though they may lose nothing: a trigger that sets a column of another row than the stale one by `WHERE id = NEW.cart`,
+one that computes a column afresh, as from `sum()`, one with `EXECUTE`, and any rule.
 
 ## Needless failures
 

@@ -4,6 +4,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.DifferingZones;
 import tidemark.core.collation.Collation;
@@ -17,6 +18,7 @@ import tidemark.sql.ColumnSource;
  * @param collations those that columns have and that are deterministic, and the default
  * @param hasOwnCasts whether users have made casts between types on which sites compute
  * @param routines the functions and operators that users have made, in any schema
+ * @param reactions by the name of a relation or a routine. They bear on no query's answer.
  * @param plainTypes the names, by id, of the types whose input is known to depend on its text alone
  * @param serverStart when PostgreSQL started, in seconds since 1970; empty if that is not known
  */
@@ -29,7 +31,8 @@ public record Definitions(
     Map<String, Routine> routines,
     Map<Long, String> plainTypes,
     DifferingZones zones,
-    String serverStart) {
+    String serverStart,
+    Map<String, List<Reaction>> reactions) {
   public static final Definitions NONE = noneOn("");
   public static final long DEFAULT_COLLATION = 100;
 
@@ -53,7 +56,8 @@ public record Definitions(
         Map.of(),
         Map.of(),
         DifferingZones.NONE,
-        serverStart);
+        serverStart,
+        Map.of());
   }
 
   public boolean mirrorsEveryTable() {
@@ -66,7 +70,16 @@ public record Definitions(
                     && !entry.equals(PassedThrough.OTHER));
   }
 
-  Definitions with(Map<String, Role> otherRoles, Map<String, Schema> otherSchemas) {
+  public <T extends Reaction> Stream<T> reactionsOf(String name, Class<T> kind) {
+    return reactions.getOrDefault(name, List.of()).stream()
+        .filter(kind::isInstance)
+        .map(kind::cast);
+  }
+
+  Definitions with(
+      Map<String, Role> otherRoles,
+      Map<String, Schema> otherSchemas,
+      Map<String, List<Reaction>> otherReactions) {
     return new Definitions(
         serverVersion,
         otherRoles,
@@ -76,7 +89,8 @@ public record Definitions(
         routines,
         plainTypes,
         zones,
-        serverStart);
+        serverStart,
+        otherReactions);
   }
 
   /**

@@ -51,6 +51,7 @@ final class DefinitionsCodec {
         (each, to) -> to.varLong(each.getKey()).string(each.getValue()));
     definitions.zones().writeTo(out);
     out.string(definitions.serverStart());
+    writeNamed(definitions.reactions(), (each, to) -> to.list(each, Reaction::writeTo), out);
   }
 
   static Definitions read(ByteReader in) {
@@ -77,7 +78,10 @@ final class DefinitionsCodec {
                     from.bool(), from.list(ByteReader::string), from.list(ByteReader::string))),
         readMap(in, ByteReader::varLong, ByteReader::string),
         DifferingZones.readFrom(in),
-        in.remaining() == 0 ? "" : in.string());
+        in.remaining() == 0 ? "" : in.string(),
+        in.remaining() == 0
+            ? Map.of()
+            : readMap(in, ByteReader::string, from -> from.list(Reaction::readFrom)));
   }
 
   private static void writeRole(Role role, ByteWriter out) {
@@ -172,7 +176,7 @@ final class DefinitionsCodec {
     return Set.copyOf(in.list(ByteReader::varLong));
   }
 
-  private static ByteWriter writeNames(Collection<String> names, ByteWriter out) {
+  static ByteWriter writeNames(Collection<String> names, ByteWriter out) {
     return out.list(names, (name, to) -> to.string(name));
   }
 

@@ -71,7 +71,8 @@ public final class Surveyed {
                 definitions.routines(),
                 definitions.plainTypes(),
                 zones.apply(definitions),
-                definitions.serverStart())),
+                definitions.serverStart(),
+                definitions.reactions())),
         catalog.nextId(),
         catalog.tables());
   }

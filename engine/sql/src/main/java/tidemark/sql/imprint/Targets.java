@@ -10,6 +10,7 @@ import tidemark.sql.ColumnSource;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
+import tidemark.sql.catalog.Reaction;
 import tidemark.sql.catalog.Table;
 
 /** Finds the tables of one catalog that a write's target may be. It is for one thread. */
@@ -22,6 +23,7 @@ public final class Targets {
 
   private final Catalog catalog;
   private final List<Definitions.Schema> schemas;
+  private final boolean hasReactionsToReads;
   private final Map<String, List<Target>> byName = new HashMap<>();
 
   public Targets(Catalog catalog) {
@@ -31,6 +33,16 @@ public final class Targets {
         origin == null || mayCompareOtherwise(origin.definitions())
             ? List.of()
             : List.copyOf(origin.definitions().schemas().values());
+    hasReactionsToReads =
+        origin != null
+            && origin.definitions().reactions().values().stream()
+                .flatMap(List::stream)
+                .anyMatch(Reaction::isToReads);
+  }
+
+  /** Whether a view or a policy calls a volatile routine as it is read. */
+  public boolean hasReactionsToReads() {
+    return hasReactionsToReads;
   }
 
   private static boolean mayCompareOtherwise(Definitions database) {

@@ -157,6 +157,7 @@ class ServerSettingsTest extends MirrorTest {
         real.routines(),
         real.hasUserCasts(),
         real.sources(),
+        real.reactions(),
         real.plainTypes(),
         real.zones(),
         real.publication(),

@@ -248,6 +248,7 @@ public final class CatalogReader {
         names.list(batch, ordered.formatted("NOT IN"), row -> name(row, 1));
     Supplier<List<Name>> indexes = names.list(batch, ordered.formatted("IN"), row -> name(row, 1));
     RoutineReader routines = new RoutineReader(batch, code);
+    ReactionReader reactions = new ReactionReader(batch, code);
     List<String> typeNames =
         batch.list(
             "SELECT DISTINCT typname FROM " + Fingerprint.OWN_TYPES + " ORDER BY 1",
@@ -277,6 +278,7 @@ public final class CatalogReader {
         routines.candidates(),
         routines.hasUserCasts(),
         routines.sources(),
+        reactions.reactions(),
         routines.plainTypes(),
         sealed == null
             ? DifferingZones.NONE

@@ -51,7 +51,8 @@ final class DefinitionsBuilder {
         server.sources(),
         server.plainTypes(),
         server.zones(),
-        server.database().serverStart());
+        server.database().serverStart(),
+        server.reactions());
   }
 
   private void addRelations(List<TableVerdict> verdicts, List<Stored> served) {

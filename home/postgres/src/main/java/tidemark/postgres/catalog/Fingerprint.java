@@ -55,6 +55,9 @@ public record Fingerprint(String relations, String hash) {
             + rolcanlogin::int * 2 + rolbypassrls::int) FROM pg_roles
           """);
 
+  private static final String IS_LASTING =
+      " NOT IN (SELECT oid FROM pg_class WHERE relpersistence = 't')";
+
   private static final String LARGE_CATALOGS =
       hashOf(
           // ANALYZE changes a row in place.
@@ -65,6 +68,8 @@ public record Fingerprint(String relations, String hash) {
           "xmin FROM " + OWN_TYPES,
           "xmin FROM pg_rewrite WHERE oid >= 16384",
           "xmin FROM pg_policy",
+          "xmin FROM pg_trigger WHERE tgrelid" + IS_LASTING,
+          "xmin FROM pg_attrdef WHERE adrelid" + IS_LASTING,
           "xmin FROM pg_inherits",
           "xmin FROM " + PlainTables.EXTENSIONS_TIES,
           "xmin FROM pg_namespace WHERE nspname NOT LIKE 'pg\\_t%'",

@@ -297,7 +297,7 @@ final class RoutineReader {
         .collect(Collectors.toUnmodifiableMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
-  private static List<String> texts(ResultSet row, int column) throws SQLException {
+  static List<String> texts(ResultSet row, int column) throws SQLException {
     return List.of((String[]) row.getArray(column).getArray());
   }
 }

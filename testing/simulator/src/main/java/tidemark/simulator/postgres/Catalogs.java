@@ -76,6 +76,7 @@ final class Catalogs {
         Routine.CALLABLE.stream().map(routine -> new Name("public", routine.name())).toList(),
         false,
         Routine.CALLABLE.stream().collect(Collectors.toMap(Routine::name, Catalogs::source)),
+        Map.of(),
         Map.of(
             (long) Answer.INTEGER,
             "int4",

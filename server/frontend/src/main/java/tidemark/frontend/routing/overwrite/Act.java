@@ -1,21 +1,38 @@
 package tidemark.frontend.routing.overwrite;
 
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** What one statement does, as far as lost updates go. */
 sealed interface Act {
   default boolean mayWriteAnything() {
     return this == Plain.ANYTHING
-        || (this instanceof Write write && write.overwrites.contains(Overwrite.ANYTHING));
+        || (this instanceof Write write && write.overwrites().anyMatch(Overwrite.ANYTHING::equals));
   }
 
   /**
    * It may overwrite what the transaction has read.
    *
-   * @param isCounted whether its tag counts all the rows that it writes
+   * @param counted those of the rows that its tag counts
+   * @param uncounted those that it may make even if that count is 0, as by a trigger
    */
-  record Write(List<Overwrite> overwrites, boolean isCounted) implements Act {
-    static final Write UNREADABLE = new Write(List.of(Overwrite.ANYTHING), false);
+  record Write(List<Overwrite> counted, List<Overwrite> uncounted) implements Act {
+    static final Write UNREADABLE = new Write(List.of(), List.of(Overwrite.ANYTHING));
+
+    Stream<Overwrite> overwrites() {
+      return Stream.concat(counted.stream(), uncounted.stream());
+    }
+
+    Write keeping(Predicate<Overwrite> isKept) {
+      return new Write(
+          counted.stream().filter(isKept).toList(), uncounted.stream().filter(isKept).toList());
+    }
+
+    /** What is left of it once PostgreSQL has answered. */
+    Write after(String tag) {
+      return tag.endsWith(" 0") ? new Write(List.of(), uncounted) : this;
+    }
   }
 
   record Savepoint(String name) implements Act {}

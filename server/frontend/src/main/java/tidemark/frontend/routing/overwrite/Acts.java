@@ -4,15 +4,12 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.frontend.routing.text.Harm;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.sql.catalog.Definitions;
 import tidemark.sql.imprint.Targets;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
@@ -62,7 +59,9 @@ final class Acts {
     List<Act> acts = new ArrayList<>(1);
     for (int i = 0; i < traits.statementEnds.size(); i++) {
       acts.add(
-          traits.onlyReads && traits.routines.isEmpty()
+          traits.onlyReads
+                  && traits.routines.isEmpty()
+                  && (targets == null || !targets.hasReactionsToReads())
               ? Act.Plain.NOTHING
               : of(traits.statement(text.sql, i), operands, targets));
     }
@@ -85,16 +84,31 @@ final class Acts {
       return Act.Write.UNREADABLE;
     } else if (!PLAIN.contains(verb)) {
       return verb.matches("create|drop|do") && !mayOverwrite(words, targets)
-          ? Act.Plain.NOTHING
+          ? new Act.Write(
+              List.of(), Aftermath.of(List.of(), programsIn(words), targets, setColumns))
           : Act.Write.UNREADABLE;
     }
-    List<Overwrite> overwrites = Mutations.in(words, targets, operands, setColumns);
+    Mutations own = Mutations.in(words, targets, operands, setColumns);
     if (callsWriter(words, targets)) {
       return Act.Write.UNREADABLE;
     }
-    return overwrites.isEmpty()
-        ? Act.Plain.NOTHING
-        : new Act.Write(overwrites, Mutations.isVerb(words.at(0)));
+    List<Overwrite> setOff = Aftermath.of(own.changes, List.of(), targets, setColumns);
+    return Mutations.isVerb(words.at(0))
+        ? new Act.Write(own.overwrites, setOff)
+        : new Act.Write(
+            List.of(), Stream.concat(own.overwrites.stream(), setOff.stream()).toList());
+  }
+
+  /**
+   * The site will not know a new function when it is called, so its definition counts as a call.
+   */
+  private static List<Program> programsIn(Lexemes statement) {
+    return statement.at(0).is("do") || statement.has("function")
+        ? statement.all().stream()
+            .filter(Lexeme::isString)
+            .map(body -> new Program(body.text()))
+            .toList()
+        : List.of();
   }
 
   /** Null unless it begins or ends a transaction, or a part of one. */
@@ -127,12 +141,6 @@ final class Acts {
 
   /** None of PostgreSQL's own functions writes to a user's table. */
   private static boolean callsWriter(Lexemes code, Targets targets) {
-    Definitions definitions = Layout.definitionsOf(targets);
-    return IntStream.range(0, code.size())
-        .filter(i -> code.at(i).isName() && code.at(i + 1).is("("))
-        .filter(i -> !code.at(i - 1).is("into"))
-        .mapToObj(i -> code.at(i).text())
-        .filter(name -> !Mutations.KEY_MAKERS.contains(name))
-        .anyMatch(name -> Harm.isLikelyOfOwn(name, definitions));
+    return Program.writersIn(code, targets).findAny().isPresent();
   }
 }

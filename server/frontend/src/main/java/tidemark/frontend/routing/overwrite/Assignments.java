@@ -9,7 +9,6 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import tidemark.core.SqlType;
-import tidemark.sql.Limits;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Lexer;
@@ -28,14 +27,11 @@ final class Assignments {
           "statement_timestamp",
           "transaction_timestamp");
 
+  private static final Pattern BESIDE_CLOCK =
+      Pattern.compile(
+          "pg_catalog|at|time|zone|timezone|date_trunc|cast|as|timestamp(tz)?|with(out)?");
+
   private static final Set<String> AFTER_BRANCH = Set.of("when", "else", "end");
-  private static final Set<String> OPERATORS = Set.of("+", "-", "*", "/", "%", "|", "&", "#", "||");
-
-  /** These keep what their column had, unless that is NULL. */
-  private static final Set<String> OF_FIRST_ARGUMENT =
-      Set.of("coalesce", "array_append", "array_cat", "array_remove", "concat");
-
-  private static final Set<String> OF_ANY_ARGUMENT = Set.of("greatest", "least", "array_prepend");
 
   /** Every column that is set. */
   final Set<String> all = new HashSet<>();
@@ -45,26 +41,49 @@ final class Assignments {
 
   final Map<String, Long> stamps = new HashMap<>();
 
+  /** Those among the overwritten that get no value from a sequence, nor a random one. */
+  final Set<String> mayRepeat = new HashSet<>();
+
   private final String alias;
+  private final boolean isReadAgain;
+  private final Operands operands;
   private final Map<String, List<Lexemes>> proposed;
 
+  /** A time that a trigger takes from a clock is a stamp, whatever its column is called. */
+  static Assignments ofTrigger(List<Lexemes> items, Layout table) {
+    Assignments set = new Assignments(items, table, Program.ROW, false, Operands.none(), Map.of());
+    set.overwritten.removeIf(
+        column ->
+            items.stream()
+                .filter(
+                    item ->
+                        item.at(0).text().equals(column)
+                            || !table.columns().containsKey(item.at(0).text()))
+                .allMatch(item -> isOfClock(Words.from(item, 2))));
+    return set;
+  }
+
   /**
+   * @param isReadAgain whether another alias may be of the same table
    * @param proposed by column, the expressions that an upsert lists for it
    */
   Assignments(
-      Lexemes items,
+      List<Lexemes> items,
       Layout table,
       String alias,
+      boolean isReadAgain,
       Operands operands,
       Map<String, List<Lexemes>> proposed) {
     this.proposed = proposed;
     this.alias = alias;
-    for (Lexemes item : items.splitAt(",")) {
+    this.isReadAgain = isReadAgain;
+    this.operands = operands;
+    for (Lexemes item : items) {
       Lexemes target = item.until(0, Set.of("="));
       Lexemes value = Words.from(item, target.size() + 1);
       Layout.Field column = table.columns().get(target.at(0).text());
       if (target.size() == 1 && column != null) {
-        take(column, value, operands);
+        take(column, value);
       } else {
         // A list of columns, or a part of one. A name that the table lacks may be a new one of any.
         Set<String> named =
@@ -72,24 +91,28 @@ final class Assignments {
                 .map(Lexeme::text)
                 .filter(table.columns()::containsKey)
                 .collect(Collectors.toSet());
-        overwritten.addAll(named.isEmpty() ? table.columns().keySet() : named);
+        mayRepeat.addAll(named.isEmpty() ? table.columns().keySet() : named);
       }
     }
+    overwritten.addAll(mayRepeat);
     all.addAll(overwritten);
   }
 
-  private void take(Layout.Field column, Lexemes value, Operands operands) {
+  boolean mayOverwrite() {
+    return !overwritten.isEmpty() || !stamps.isEmpty();
+  }
+
+  private void take(Layout.Field column, Lexemes value) {
     all.add(column.name());
     boolean isTime = column.type() == SqlType.TIMESTAMP || column.type() == SqlType.TIMESTAMPTZ;
     if (isTime && STAMP.matcher(column.name()).matches()) {
-      takeStamp(column, value, operands);
-    } else if (column.type().isJson() || !buildsOn(value, column.name(), 0)) {
-      // What is joined to JSON takes the place of its keys.
-      overwritten.add(column.name());
+      takeStamp(column, value);
+    } else if (!buildsOn(value, column)) {
+      (Mutations.makesKey(value) ? overwritten : mayRepeat).add(column.name());
     }
   }
 
-  private void takeStamp(Layout.Field column, Lexemes value, Operands operands) {
+  private void takeStamp(Layout.Field column, Lexemes value) {
     List<Lexemes> branches =
         IntStream.range(0, value.size())
             .filter(at -> value.at(at).is("then") || value.at(at).is("else"))
@@ -115,42 +138,24 @@ final class Assignments {
   }
 
   private boolean takesNothingFromRead(Lexemes time, Layout.Field column) {
-    boolean isOfClock =
-        time.all().stream().anyMatch(word -> CLOCKS.contains(word.keyword()))
-            && time.all().stream().noneMatch(Assignments::mayBeTime);
-    return isOfClock || time.at(0).is("default") || buildsOn(time, column.name(), 0);
+    return isOfClock(time) || time.at(0).is("default") || buildsOn(time, column);
+  }
+
+  private static boolean isOfClock(Lexemes time) {
+    return time.all().stream().anyMatch(word -> CLOCKS.contains(word.keyword()))
+        && time.all().stream().noneMatch(Assignments::mayBeTime);
   }
 
   /** The name of a zone is none. */
   private static boolean mayBeTime(Lexeme word) {
     return word.kind() == Lexer.Kind.PARAMETER
+        || (word.isName()
+            && !CLOCKS.contains(word.text())
+            && !BESIDE_CLOCK.matcher(word.text()).matches())
         || (word.isString() && !word.text().matches("[A-Za-z/_]+"));
   }
 
-  private boolean buildsOn(Lexemes written, String column, int depth) {
-    Lexemes value = Words.bare(written);
-    if (depth > Limits.NESTING || value.has("case") || value.at(0).is("select")) {
-      return false;
-    }
-    List<Lexemes> sources = sourcesOf(value);
-    return sources.isEmpty()
-        ? Words.columnOf(value, alias).equals(column)
-        : sources.stream().anyMatch(source -> buildsOn(source, column, depth + 1));
-  }
-
-  /** The parts of an expression, of which it keeps something. */
-  private static List<Lexemes> sourcesOf(Lexemes value) {
-    Lexemes left = value.until(0, OPERATORS);
-    Lexemes uncast = value.until(0, Set.of("::"));
-    if (left.size() < value.size()) {
-      return List.of(left, Words.from(value, left.size() + 1));
-    } else if (value.at(0).is("not")) {
-      return List.of(Words.from(value, 1));
-    } else if (uncast.size() < value.size()) {
-      return List.of(uncast);
-    } else if (value.isCallOf(OF_FIRST_ARGUMENT)) {
-      return value.argumentsOf(0).stream().limit(1).toList();
-    }
-    return value.isCallOf(OF_ANY_ARGUMENT) ? value.argumentsOf(0) : List.of();
+  private boolean buildsOn(Lexemes value, Layout.Field column) {
+    return new Increments(column, alias, isReadAgain, operands).isProved(value);
   }
 }

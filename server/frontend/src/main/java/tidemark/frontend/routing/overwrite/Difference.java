@@ -17,6 +17,11 @@ record Difference(Kind kind, Layout table, Set<String> columns, Map<String, Set<
     CHANGED,
     /** A row has left the result. */
     VANISHED,
+    /**
+     * It goes with another, of a row whose key the result lacks. Its values are only those by which
+     * that row would be known again.
+     */
+    MAYBE_DELETED,
     APPEARED,
     /** A value has changed that is computed from some rows. */
     COMPUTED,
@@ -26,7 +31,7 @@ record Difference(Kind kind, Layout table, Set<String> columns, Map<String, Set<
     UNSEEN;
 
     boolean mayBeDeletion() {
-      return this == VANISHED || this == UNSEEN;
+      return this == VANISHED || this == MAYBE_DELETED || this == UNSEEN;
     }
 
     boolean mayBeInsertion() {

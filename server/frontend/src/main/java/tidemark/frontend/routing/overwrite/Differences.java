@@ -43,6 +43,7 @@ final class Differences {
   private final Set<String> unshown;
 
   private final List<Difference> found = new ArrayList<>();
+  private final Set<Map<String, Set<Object>>> maybeDeleted = new HashSet<>();
 
   private Differences(Reading reading, List<Answer.Field> fields, Operands operands) {
     this.reading = reading;
@@ -98,6 +99,7 @@ final class Differences {
         gone.put(key, row);
       } else if (isLacking(after, row, before)) {
         add(Difference.Kind.VANISHED, reading.named(), valuesOf(row));
+        addMaybeDeleted(valuesOf(row), newer.rows().size() < old.rows().size());
       }
     }
     for (List<@Nullable ByteBuffer> row : after.keySet()) {
@@ -111,6 +113,18 @@ final class Differences {
       }
     }
     gone.keySet().forEach(key -> add(Difference.Kind.VANISHED, reading.named(), key));
+  }
+
+  /**
+   * A row is brought back even if its other values are new. But one that has no key, or that has
+   * more likely changed than gone, is known only by the conditions that found it.
+   */
+  private void addMaybeDeleted(Map<String, Set<Object>> values, boolean hasShrunk) {
+    boolean goesByKey = table.hasKey() && (hasShrunk || table.isIdentifiedByAny(reading.named()));
+    Map<String, Set<Object>> identity = goesByKey ? reading.keyOnly(values) : reading.selected();
+    if (maybeDeleted.add(identity)) {
+      add(Difference.Kind.MAYBE_DELETED, Set.of(), identity);
+    }
   }
 
   private boolean isLacking(
@@ -132,8 +146,16 @@ final class Differences {
             (row, values) -> {
               if (!values.equals(after.getOrDefault(row, values))) {
                 add(Difference.Kind.COMPUTED, unshown, row.key);
+                if (mayHoldRow(row)) {
+                  addMaybeDeleted(row.key, /* hasShrunk= */ false);
+                }
               }
             });
+  }
+
+  /** Whether a computed value may be a row's own, and no total of many. */
+  private boolean mayHoldRow(Identity row) {
+    return row.shown == null ? positions.isEmpty() && !unshown.isEmpty() : reading.gathersRows();
   }
 
   /**

@@ -12,6 +12,7 @@ import tidemark.sql.ColumnSource;
 import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
+import tidemark.sql.catalog.Reaction;
 import tidemark.sql.catalog.Table;
 import tidemark.sql.imprint.Targets;
 import tidemark.sql.syntax.Lexemes;
@@ -42,6 +43,15 @@ record Layout(int id, String name, Map<String, Field> columns, List<String> key)
                     && column.source().number() == field.number())
         .findAny()
         .orElse(null);
+  }
+
+  boolean hasKey() {
+    return key.stream().anyMatch(column -> !column.isEmpty());
+  }
+
+  /** Whether any of these columns has a part in telling its rows apart. */
+  boolean isIdentifiedByAny(Set<String> names) {
+    return hasKey() ? key.stream().anyMatch(names::contains) : !names.isEmpty();
   }
 
   /** Null if the catalog has lost it. */
@@ -78,6 +88,12 @@ record Layout(int id, String name, Map<String, Field> columns, List<String> key)
   static boolean mayHaveLeft(String name, Targets targets) {
     return entriesNamed(name, targets)
         .anyMatch(entry -> entry instanceof Definitions.PassedThrough);
+  }
+
+  /** Whether a view or a policy calls a volatile routine as the relation is read. */
+  static boolean reactsToReads(String name, Targets targets) {
+    return targets.hasReactionsToReads()
+        && definitionsOf(targets).reactionsOf(name, Reaction.class).anyMatch(Reaction::isToReads);
   }
 
   static Definitions definitionsOf(Targets targets) {

@@ -6,11 +6,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import tidemark.sql.catalog.Reaction;
 import tidemark.sql.imprint.Targets;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
 
-/** Finds the {@link Overwrite}s in the words of one statement. It errs wide. */
+/** Finds the {@link Overwrite}s and {@link Change}s in the words of one statement. It errs wide. */
 final class Mutations {
   /** Each call of one gives a value that no row has had, and writes to no table. */
   static final Set<String> KEY_MAKERS =
@@ -33,12 +35,16 @@ final class Mutations {
   private static final Set<String> AFTER_WHERE = Set.of("returning");
   private static final Set<String> AFTER_ROWS = Set.of("on", "returning");
 
-  private final List<Overwrite> found = new ArrayList<>(1);
+  final List<Overwrite> overwrites = new ArrayList<>(1);
+  final List<Change> changes = new ArrayList<>(1);
+
+  private final Lexemes statement;
   private final Targets targets;
   private final Operands operands;
   private final Set<String> setColumns;
 
-  private Mutations(Targets targets, Operands operands, Set<String> setColumns) {
+  private Mutations(Lexemes statement, Targets targets, Operands operands, Set<String> setColumns) {
+    this.statement = statement;
     this.targets = targets;
     this.operands = operands;
     this.setColumns = setColumns;
@@ -48,21 +54,25 @@ final class Mutations {
    * @param setColumns those that the transaction has set, and whose values therefore say nothing of
    *     which rows are meant. It adds the statement's own.
    */
-  static List<Overwrite> in(
+  static Mutations in(
       Lexemes statement, Targets targets, Operands operands, Set<String> setColumns) {
-    Mutations mutations = new Mutations(targets, operands, setColumns);
+    Mutations mutations = new Mutations(statement, targets, operands, setColumns);
     for (int i = 0; i < statement.size(); i++) {
       if (isVerb(statement.at(i)) && !BEFORE_OTHER_USES.contains(statement.at(i - 1).keyword())) {
         mutations.take(statement.until(i, Set.of()));
+      } else if (statement.at(i).isName()
+          && Layout.reactsToReads(statement.at(i).text(), targets)) {
+        mutations.changes.add(Change.anywhereIn(statement.at(i).text(), Reaction.READ));
       }
     }
     if (statement.at(0).is("copy") && Words.hasOutsideParentheses(statement, "from")) {
-      int name = statement.endOfName(1);
+      int name = statement.endOfName(statement.at(1).is("binary") ? 2 : 1);
+      mutations.changes.add(Change.anywhereIn(statement.at(name).text(), Reaction.INSERT));
       for (Layout table : Layout.named(statement.at(name).text(), targets)) {
         mutations.insert(Words.from(statement, name + 1), table, "");
       }
     }
-    return mutations.found;
+    return mutations;
   }
 
   static boolean isVerb(Lexeme word) {
@@ -77,16 +87,25 @@ final class Mutations {
     boolean isPlainInsert = verb.equals("insert") && conflictClause(mutation).size() == 0;
     if (!mutation.at(name).isName()
         || (!isPlainInsert && Layout.mayStandForAnother(mutation.at(name).text(), targets))) {
-      found.add(Overwrite.ANYTHING);
+      overwrites.add(Overwrite.ANYTHING);
       return;
     }
     if (Layout.mayStandForAnother(mutation.at(name).text(), targets)) {
-      found.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, Overwrite.ANY_TABLE, Map.of()));
+      overwrites.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, Overwrite.ANY_TABLE, Map.of()));
     }
     if (!isPlainInsert && Layout.mayHaveLeft(mutation.at(name).text(), targets)) {
-      found.add(Overwrite.wholeRows(Overwrite.Kind.REPLACE, mutation.at(name).text(), Map.of()));
+      overwrites.add(
+          Overwrite.wholeRows(Overwrite.Kind.REPLACE, mutation.at(name).text(), Map.of()));
     }
-    for (Layout table : Layout.named(mutation.at(name).text(), targets)) {
+    List<Layout> tables = Layout.named(mutation.at(name).text(), targets);
+    if (tables.isEmpty()
+        || Layout.mayHaveLeft(mutation.at(name).text(), targets)
+        || verb.equals("merge")) {
+      changes.add(Change.anywhereIn(mutation.at(name).text(), eventsOf(mutation)));
+    } else if (verb.equals("insert") || mutation.has("default")) {
+      changes.add(Change.anywhereIn(mutation.at(name).text(), Reaction.INSERT));
+    }
+    for (Layout table : tables) {
       switch (verb) {
         case "update" ->
             set(
@@ -103,6 +122,12 @@ final class Mutations {
     }
   }
 
+  private static int eventsOf(Lexemes mutation) {
+    return (mutation.has("insert") || mutation.has("default") ? Reaction.INSERT : 0)
+        | (mutation.has("update") ? Reaction.UPDATE : 0)
+        | (mutation.has("delete") ? Reaction.DELETE : 0);
+  }
+
   private Map<String, Set<Object>> selected(Lexemes mutation, Layout table, String alias) {
     Map<String, Set<Object>> rows =
         Conditions.of(Words.clause(mutation, "where", AFTER_WHERE), table, alias, operands);
@@ -111,7 +136,8 @@ final class Mutations {
   }
 
   private void replace(Layout table, Map<String, Set<Object>> rows) {
-    found.add(Overwrite.wholeRows(Overwrite.Kind.REPLACE, table.name(), rows));
+    overwrites.add(Overwrite.wholeRows(Overwrite.Kind.REPLACE, table.name(), rows));
+    changes.add(new Change(table.name(), Reaction.DELETE, Set.of(), rows));
   }
 
   private void set(
@@ -122,13 +148,29 @@ final class Mutations {
       Map<String, Set<Object>> rows,
       Map<String, List<Lexemes>> proposed) {
     Assignments set =
-        new Assignments(Words.clause(mutation, "set", AFTER_SET), table, alias, operands, proposed);
-    if (!set.overwritten.isEmpty() || !set.stamps.isEmpty()) {
+        new Assignments(
+            Words.clause(mutation, "set", AFTER_SET).splitAt(","),
+            table,
+            alias,
+            isReadAgain(table),
+            operands,
+            proposed);
+    if (set.mayOverwrite()) {
       // An upsert that only adds to a row, and stamps it, loses nothing if the row is new.
       Overwrite.Kind effect = set.overwritten.isEmpty() ? Overwrite.Kind.UPDATE : kind;
-      found.add(new Overwrite(effect, table.name(), set.overwritten, rows, set.stamps));
+      overwrites.add(new Overwrite(effect, table.name(), set.overwritten, rows, set.stamps));
     }
     setColumns.addAll(set.all);
+    int events = Reaction.UPDATE | (kind == Overwrite.Kind.UPSERT ? Reaction.INSERT : 0);
+    changes.add(new Change(table.name(), events, set.all, rows));
+  }
+
+  private boolean isReadAgain(Layout table) {
+    return IntStream.range(0, statement.size())
+            .filter(at -> statement.at(at).isName() && !statement.at(at + 1).is("."))
+            .filter(at -> statement.at(at).text().equals(table.name()))
+            .count()
+        > 1;
   }
 
   /** What follows {@code ON CONFLICT}, if that updates. */
@@ -148,11 +190,8 @@ final class Mutations {
     List<List<Lexemes>> listed = rowsOf(insert);
     Map<String, List<Lexemes>> proposed = byColumn(columns, listed);
     Map<String, Set<Object>> inserted = valuesIn(proposed, table);
-    if (table.key().stream().allMatch(key -> mayRepeat(columns.indexOf(key), listed))) {
-      // A row is brought back even if its other values are new.
-      Map<String, Set<Object>> keys = new HashMap<>(inserted);
-      keys.keySet().retainAll(table.key());
-      found.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, table.name(), keys));
+    if (table.key().stream().allMatch(key -> mayRepeat(table, key, columns, listed))) {
+      overwrites.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, table.name(), inserted));
     }
     Lexemes conflict = conflictClause(insert);
     if (conflict.size() > 0) {
@@ -169,18 +208,29 @@ final class Mutations {
     }
   }
 
-  /**
-   * Whether an insert may give a column a value that it has had, and not leave it to PostgreSQL.
-   */
-  private static boolean mayRepeat(int position, List<List<Lexemes>> rows) {
-    return position >= 0
-        && (rows.isEmpty()
-            || !rows.stream()
-                .allMatch(row -> position < row.size() && isMadeAnew(row.get(position))));
+  /** Whether an insert may give a column of the key a value that a row has had. */
+  private boolean mayRepeat(
+      Layout table, String key, List<String> columns, List<List<Lexemes>> rows) {
+    boolean byDefault =
+        key.isEmpty()
+            || Layout.definitionsOf(targets)
+                .reactionsOf(table.name(), Reaction.RepeatingDefault.class)
+                .anyMatch(each -> each.column().equals(key));
+    int position = key.isEmpty() ? -1 : columns.indexOf(key);
+    if (position < 0) {
+      return byDefault;
+    }
+    return rows.isEmpty()
+        || rows.stream().anyMatch(row -> position >= row.size())
+        || rows.stream()
+            .map(row -> row.get(position))
+            .anyMatch(value -> value.at(0).is("default") ? byDefault : !makesKey(value));
   }
 
-  private static boolean isMadeAnew(Lexemes value) {
-    return value.at(0).is("default") || value.isCallOf(KEY_MAKERS);
+  static boolean makesKey(Lexemes value) {
+    Lexemes call = value.until(0, Set.of("::"));
+    return Words.from(call, call.endOfName(0)).isCallOf(KEY_MAKERS)
+        && value.size() - call.size() <= 2;
   }
 
   private static List<String> columnsOf(Lexemes insert, Layout table) {
@@ -252,7 +302,7 @@ final class Mutations {
       } else if (action.at(0).is("update")) {
         set(Overwrite.Kind.UPSERT, action, table, alias, rows, Map.of());
       } else if (action.at(0).is("insert")) {
-        found.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, table.name(), rows));
+        overwrites.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, table.name(), rows));
       }
     }
   }

@@ -1,5 +1,6 @@
 package tidemark.frontend.routing.overwrite;
 
+import java.math.BigDecimal;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.HashSet;
@@ -19,6 +20,7 @@ import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
+import tidemark.sql.syntax.Lexer;
 
 /** Reads the literals and parameters of one run of a statement, where that leaves no doubt. */
 final class Operands {
@@ -39,6 +41,24 @@ final class Operands {
     this.types = types;
     this.bind = bind;
     this.zone = zone;
+  }
+
+  /** For code whose parameters are not known. */
+  static Operands none() {
+    return new Operands(List.of(), null, null);
+  }
+
+  /** The sign of a literal or a parameter that is a number; otherwise 0. */
+  int signOf(Lexemes written) {
+    Lexemes number = Words.bare(written);
+    if (valueOf(number, SqlType.BIGINT) instanceof Long integer) {
+      return Long.signum(integer);
+    }
+    Object decimal =
+        number.size() == 1 && number.at(0).kind() == Lexer.Kind.NUMBER
+            ? read(number.at(0).text(), SqlType.NUMERIC)
+            : valueOf(number, SqlType.NUMERIC);
+    return decimal instanceof BigDecimal value ? value.signum() : 0;
   }
 
   static boolean canRead(SqlType type) {
@@ -115,7 +135,7 @@ final class Operands {
     return terms.size() == 0 ? null : sum;
   }
 
-  private static boolean keepsValue(Lexemes cast, SqlType type) {
+  static boolean keepsValue(Lexemes cast, SqlType type) {
     String name =
         cast.all().stream().map(Lexeme::text).collect(Collectors.joining(" ")).replace(" [ ]", "");
     SqlType scalar = type.scalar();

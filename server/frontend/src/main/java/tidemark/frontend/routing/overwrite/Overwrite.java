@@ -28,7 +28,7 @@ record Overwrite(
     UPSERT,
     /** It may remove or change all of a row. */
     REPLACE,
-    /** It overwrites nothing but the deletion of a row whose key was read. */
+    /** It overwrites nothing but the deletion of a row that was read. */
     INSERT
   }
 
@@ -47,10 +47,8 @@ record Overwrite(
       return false;
     }
     return switch (kind) {
-      case REPLACE -> true;
-      case INSERT ->
-          missed.kind().mayBeDeletion()
-              && missed.table().key().stream().anyMatch(missed.columns()::contains);
+      case REPLACE -> missed.kind() != Difference.Kind.MAYBE_DELETED;
+      case INSERT -> missed.kind().mayBeDeletion();
       case UPSERT -> missed.kind().mayBeInsertion() || setsAny(missed);
       case UPDATE -> setsAny(missed);
     };

@@ -77,8 +77,8 @@ public final class OverwriteGuard {
     private void onRun(Act act, String tag) {
       if (act == Act.Plain.COMMIT || act == Act.Plain.ROLLBACK) {
         forgetTransaction();
-      } else if (!(act instanceof Act.Write write && write.isCounted() && tag.endsWith(" 0"))) {
-        ledger.take(act, loadsBefore);
+      } else {
+        ledger.take(act instanceof Act.Write write ? write.after(tag) : act, loadsBefore);
       }
     }
   }
@@ -210,12 +210,10 @@ public final class OverwriteGuard {
 
   /** Leaves out what can undo nothing, and marks the loads that the rest depends on. */
   private Act narrow(Act act) {
-    List<Overwrite> all =
-        act instanceof Act.Write write
-            ? write.overwrites()
-            : act == Act.Plain.ANYTHING ? List.of(Overwrite.ANYTHING) : List.of();
-    List<Overwrite> kept = all.stream().filter(loads::want).toList();
-    return act instanceof Act.Write write ? new Act.Write(kept, write.isCounted()) : act;
+    if (act == Act.Plain.ANYTHING) {
+      loads.want(Overwrite.ANYTHING);
+    }
+    return act instanceof Act.Write write ? write.keeping(loads::want) : act;
   }
 
   /**

@@ -17,6 +17,7 @@ import tidemark.sql.syntax.Lexemes;
  *
  * @param tellsRows whether the table's columns in one row of the result are all of the same row
  * @param isSorted whether the order of the result's rows means something
+ * @param gathersRows whether one value may list many rows, as that of {@code json_agg} does
  * @param selected the values to which its {@code WHERE} confines the table's rows
  * @param named the columns that it may read
  */
@@ -24,6 +25,7 @@ record Reading(
     Layout table,
     boolean tellsRows,
     boolean isSorted,
+    boolean gathersRows,
     Map<String, Set<Object>> selected,
     Set<String> named) {
 
@@ -36,7 +38,8 @@ record Reading(
     Set<String> all = table.columns().keySet();
     boolean isSorted = query.has("order");
     if (hidesReads(query, targets)) {
-      return new Reading(table, false, /* isSorted= */ true, Map.of(), all);
+      return new Reading(
+          table, false, /* isSorted= */ true, /* gathersRows= */ true, Map.of(), all);
     }
     int[] mentions =
         IntStream.range(0, query.size()).filter(at -> isMention(query, at, table)).toArray();
@@ -62,7 +65,8 @@ record Reading(
                 operands)
             : Map.of();
     Set<String> named = renames ? all : columnsIn(query, table, aliases);
-    return new Reading(table, tellsRows, isSorted, selected, named);
+    boolean gathersRows = query.routineNames().stream().anyMatch(name -> name.contains("agg"));
+    return new Reading(table, tellsRows, isSorted, gathersRows, selected, named);
   }
 
   /** Whatever it may have missed, before anything is known. */

@@ -46,6 +46,58 @@ class LostUpdatesTest {
         AS $$ BEGIN UPDATE @ SET total = NEW.total WHERE id = 1; RETURN NEW; END $$;
       CREATE TRIGGER obey AFTER INSERT ON @_order FOR EACH ROW EXECUTE FUNCTION @_obey();
       """;
+
+  /** Only the stories that name a table with two underscores get these. */
+  private static final String REACTIONS =
+      """
+      CREATE TABLE @__parent (id int PRIMARY KEY, note text);
+      CREATE TABLE @__child (id int PRIMARY KEY, total int,
+        parent int REFERENCES @__parent ON DELETE CASCADE ON UPDATE CASCADE);
+      CREATE TABLE @__toy (id int PRIMARY KEY, total int, child int REFERENCES @__child ON DELETE SET NULL);
+      CREATE TABLE @__bag (owner text, total int);
+      ALTER TABLE @__bag REPLICA IDENTITY FULL;
+      CREATE TABLE @__setting (tenant int DEFAULT 1, name text, total int, PRIMARY KEY (tenant, name));
+      CREATE TABLE @__serial (id serial, tenant int DEFAULT 1, total int, PRIMARY KEY (tenant, id));
+      CREATE TABLE @__random (id text PRIMARY KEY DEFAULT gen_random_uuid(), total int);
+      CREATE TABLE @__sale (total int) PARTITION BY RANGE (total);
+      CREATE TABLE @__small PARTITION OF @__sale FOR VALUES FROM (0) TO (100);
+      CREATE TRIGGER obey AFTER INSERT ON @__small FOR EACH ROW EXECUTE FUNCTION @_obey();
+      CREATE VIEW @__sales AS TABLE @__sale;
+      CREATE VIEW @__saving AS SELECT @_set(1, 1);
+      CREATE TABLE @__ticket (id int DEFAULT @_set(1, 1));
+      CREATE TABLE @__item (id int PRIMARY KEY, total int, gross int, note text, version int, seen timestamptz);
+      CREATE FUNCTION @__count() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        UPDATE @ SET total = total + NEW.total - OLD.total WHERE id = NEW.id;
+        INSERT INTO @__serial (total) VALUES (NEW.total);
+        PERFORM @_log(nextval('ids')::int);
+        NEW.version := OLD.version + 1; NEW.seen = now(); RETURN NEW; END $$;
+      CREATE TRIGGER count BEFORE UPDATE ON @__item FOR EACH ROW EXECUTE FUNCTION @__count();
+      CREATE FUNCTION @__copy() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN NEW.total := NEW.gross; RETURN NEW; END $$;
+      CREATE TRIGGER copy BEFORE UPDATE OF gross ON @__item FOR EACH ROW EXECUTE FUNCTION @__copy();
+      CREATE FUNCTION @__parse() RETURNS trigger LANGUAGE plpgsql
+        AS $$ DECLARE n int; BEGIN SELECT 1, length(NEW.note) INTO n, NEW.total; RETURN NEW; END $$;
+      CREATE TRIGGER parse BEFORE UPDATE OF note ON @__item FOR EACH ROW EXECUTE FUNCTION @__parse();
+      CREATE FUNCTION @__spare() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN PERFORM @_set(1, 1); RETURN NULL; END $$;
+      CREATE TRIGGER spare BEFORE DELETE ON @__item FOR EACH ROW EXECUTE FUNCTION @__spare();
+      CREATE FUNCTION @__compute() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN EXECUTE format('UPDATE %I SET total = 1', '@'); RETURN NULL; END $$;
+      CREATE TRIGGER compute AFTER INSERT ON @__toy EXECUTE FUNCTION @__compute();
+      """;
+
+  private static final String RESET_REACTIONS =
+      """
+      DELETE FROM @__parent; DELETE FROM @__toy; DELETE FROM @__bag; DELETE FROM @__setting;
+      INSERT INTO @__item VALUES (1, 0, 0, '', 0) ON CONFLICT DO NOTHING;
+      INSERT INTO @__parent VALUES (1), (2);
+      INSERT INTO @__child VALUES (1, 0, 1), (2, 0, 2);
+      INSERT INTO @__toy VALUES (1, 0, 2);
+      INSERT INTO @__bag VALUES ('o1', 0);
+      INSERT INTO @__setting VALUES (1, 'a', 0);
+      INSERT INTO @__serial (total) VALUES (0);
+      INSERT INTO @__random (total) VALUES (0);
+      """;
   private static final String RESET =
       """
       DELETE FROM @; DELETE FROM @_line; DELETE FROM @_lot;
@@ -82,8 +134,45 @@ class LostUpdatesTest {
   private static final String UPSERT =
       "INSERT INTO @ AS c (id, total) VALUES (%d, 1) ON CONFLICT (id) DO UPDATE SET total = %s";
 
+  private static final String BY_OWNER = "SELECT total FROM @ WHERE owner = 'o1'";
+  private static final String CHILD = "SELECT * FROM @__child WHERE id = 1";
+  private static final String ADD_TO_CHILD = "UPDATE @__child SET total = 10 WHERE id = 1";
+  private static final String TOY = "SELECT * FROM @__toy";
+  private static final String ITEM = "SELECT * FROM @__item";
+  private static final String ADD_TO_ITEM = "UPDATE @__item SET total = total + 10";
+  private static final String BAG = "SELECT total FROM @__bag WHERE owner = 'o1'";
+  private static final String REMOVE_PARENT = "DELETE FROM @__parent WHERE id = 1";
+
   private static final List<Story> LOSING =
       List.of(
+          story(TOTAL, ADD, "INSERT INTO @_order VALUES (nextval('ids'))"),
+          story(TOTAL, ADD, "INSERT INTO @__sales VALUES (1)"),
+          story(TOTAL, ADD, "INSERT INTO @__ticket DEFAULT VALUES"),
+          story(TOTAL, ADD, "SELECT * FROM @__saving"),
+          story(TOTAL, ADD, "DELETE FROM @__item"),
+          story(TOTAL, ADD, "INSERT INTO @__toy SELECT 5 WHERE false"),
+          story(ITEM, ADD_TO_ITEM, "UPDATE @__item SET gross = 1"),
+          story(ITEM, ADD_TO_ITEM, "UPDATE @__item SET note = 'x'"),
+          story(CHILD, ADD_TO_CHILD, REMOVE_PARENT),
+          story(TOY, "UPDATE @__toy SET child = 1", REMOVE_PARENT),
+          story(BY_OWNER, REMOVE, "INSERT INTO @ VALUES (1, 'o1', 0)"),
+          story(BY_OWNER, REMOVE, "INSERT INTO @ VALUES (1, 'o7', 1)"),
+          story("SELECT max(total) FROM @ WHERE id = 1", REMOVE, "INSERT INTO @ VALUES (1)"),
+          story(
+              "SELECT array_agg(id ORDER BY id) AS words FROM @",
+              REMOVE,
+              "INSERT INTO @ VALUES (1)"),
+          story(BAG, "DELETE FROM @__bag", "INSERT INTO @__bag VALUES ('o1', 1)"),
+          story(
+              "SELECT * FROM @__setting",
+              "DELETE FROM @__setting",
+              "INSERT INTO @__setting (name) VALUES ('a')"),
+          story(
+              "SELECT * FROM @__setting",
+              "DELETE FROM @__setting",
+              "INSERT INTO @__setting VALUES (DEFAULT, 'a')"),
+          story(TOTAL, ADD, "UPDATE @ SET total = total * 0 + 1 WHERE id = 1"),
+          story(ROW, ADD, "UPDATE @ SET updated_at = least(now(), to_timestamp(1)) WHERE id = 1"),
           story(ROW, ADD, "UPDATE @ SET updated_at = NULL WHERE id = 1"),
           story(ROW, ADD, "UPDATE @ SET updated_at = '2020-01-01'::timestamp WHERE id = 1"),
           story(ROW, ADD, "UPDATE @ SET updated_at = coalesce('2020-01-01', now()) WHERE id = 1"),
@@ -177,6 +266,21 @@ class LostUpdatesTest {
 
   private static final List<Story> HARMLESS =
       List.of(
+          story(TOTAL, ADD, ADD_TO_ITEM),
+          story(ITEM, ADD_TO_ITEM, ADD_TO_ITEM),
+          story(CHILD, ADD_TO_CHILD, "DELETE FROM @__parent WHERE id = 2"),
+          story(CHILD, ADD_TO_CHILD, "UPDATE @__parent SET id = 5 WHERE id = 1"),
+          story(TOY, "UPDATE @__toy SET total = 1", "DELETE FROM @__parent"),
+          story(BY_OWNER, ADD, "INSERT INTO @ VALUES (7, 'o7', 0)"),
+          story(BAG, "DELETE FROM @__bag", "INSERT INTO @__bag VALUES ('o2', 0)"),
+          story(
+              "SELECT total FROM @__serial",
+              "DELETE FROM @__serial",
+              "INSERT INTO @__serial (total) VALUES (0)"),
+          story(
+              "SELECT total FROM @__random",
+              "DELETE FROM @__random",
+              "INSERT INTO @__random VALUES (DEFAULT, 0)"),
           story(TOTAL, ADD, "UPDATE @ SET total = total + 1 WHERE id = 1"),
           story(
               ROW,
@@ -231,15 +335,19 @@ class LostUpdatesTest {
           story(ROW, REMOVE, SAVE),
           story(TOTAL, ADD, "SELECT @_log(8)"));
 
-  private static final int OTHER_TABLES = 13;
-  private static final int TABLES =
-      LOSING.size() + HARMLESS.size() + HARMLESS_IN_TURN.size() + OTHER_TABLES;
+  private static final List<Story> STORIES =
+      Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN).flatMap(List::stream).toList();
+  private static final int TABLES = STORIES.size() + 13;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
-  private static final AtomicInteger tablesTaken = new AtomicInteger();
+  private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
   private static Fronted fronted;
 
-  private record Story(String read, String change, List<String> writes) {}
+  private record Story(String read, String change, List<String> writes) {
+    boolean hasReactions() {
+      return toString().contains("@__");
+    }
+  }
 
   /** How a client sends what follows its read. */
   private enum Form {
@@ -259,11 +367,15 @@ class LostUpdatesTest {
     return new Story(read, change, List.of(writes));
   }
 
+  private static boolean hasReactions(int shop) {
+    return shop < STORIES.size() && STORIES.get(shop).hasReactions();
+  }
+
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
     String schema =
         IntStream.range(0, TABLES)
-            .mapToObj(i -> SCHEMA.replace("@", "cart" + i))
+            .mapToObj(i -> (SCHEMA + (hasReactions(i) ? REACTIONS : "")).replace("@", "cart" + i))
             .collect(Collectors.joining());
     fronted = Fronted.start(dir, 200, 40, schema + "CREATE SEQUENCE ids START 100;");
     fronted.trustEveryone();
@@ -299,7 +411,7 @@ class LostUpdatesTest {
   /** Gives what has gone wrong, if anything. */
   private static String play(Story story, List<Form> forms, String error) throws Exception {
     Map<Form, String> errors = new TreeMap<>();
-    try (Shop shop = new Shop()) {
+    try (Shop shop = new Shop(STORIES.indexOf(story))) {
       for (Form form : forms) {
         shop.readStale(story.read, story.change, form);
         String before = shop.rows();
@@ -348,27 +460,6 @@ class LostUpdatesTest {
           errorsIn(shop.far.exchange(extended(List.of(shop.sql(SAVE)), FramedMessage.SYNC))));
       assertEquals('I', shop.far.status);
       assertEquals("10", fronted.direct(shop.sql(TOTAL)));
-    }
-  }
-
-  @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
-  void itHoldsForWhatATriggerOverwrites() throws Exception {
-    try (Shop shop = new Shop()) {
-      shop.readStale(TOTAL, ADD, Form.QUERIES);
-      assertEquals(
-          "40001", errorsIn(shop.finish(List.of("INSERT INTO @_order VALUES (1)"), Form.QUERIES)));
-    }
-  }
-
-  @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
-  void itHoldsForARowThatIsBroughtBackThoughItsKeyWasNotRead() throws Exception {
-    try (Shop shop = new Shop()) {
-      shop.readStale("SELECT total FROM @ WHERE owner = 'o1'", REMOVE, Form.QUERIES);
-      assertEquals(
-          "40001",
-          errorsIn(shop.finish(List.of("INSERT INTO @ VALUES (1, 'o1', 0)"), Form.QUERIES)));
     }
   }
 
@@ -513,10 +604,18 @@ class LostUpdatesTest {
   private static final class Shop implements AutoCloseable {
     final RawClient home = new RawClient(fronted.server().port(), "app");
     final RawClient far = far();
-    private final String table = "cart" + tablesTaken.getAndIncrement();
+    private final String table;
+    private final String reset;
     private int reads;
 
-    Shop() throws IOException {}
+    Shop() throws IOException {
+      this(tablesTaken.getAndIncrement());
+    }
+
+    Shop(int number) throws IOException {
+      table = "cart" + number;
+      reset = (hasReactions(number) ? RESET_REACTIONS : "") + RESET;
+    }
 
     String sql(String template) {
       return template.replace("@", table);
@@ -537,7 +636,7 @@ class LostUpdatesTest {
           sql(read)
               .replaceFirst("FROM", "FROM" + " ".repeat(++reads))
               .replace("words", "words" + reads);
-      assertEquals("", errorsIn(home.run(sql(RESET))));
+      assertEquals("", errorsIn(home.run(sql(reset))));
       awaitLocal(sql, form);
       return sql;
     }
