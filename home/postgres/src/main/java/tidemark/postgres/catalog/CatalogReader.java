@@ -66,6 +66,9 @@ public final class CatalogReader {
           JOIN pg_class c ON c.oid = indexrelid
           WHERE indrelid >= 16384 AND relnamespace <> 'pg_toast'::regnamespace
         UNION ALL SELECT polrelid, xmin FROM pg_policy
+        UNION ALL SELECT tgrelid, xmin FROM pg_trigger
+        UNION ALL SELECT adrelid, xmin FROM pg_attrdef
+        UNION ALL SELECT ev_class, xmin FROM pg_rewrite WHERE ev_class >= 16384
         UNION ALL SELECT unnest(ARRAY[inhrelid, inhparent]), xmin FROM pg_inherits
         UNION ALL SELECT conrelid, xmin FROM pg_constraint WHERE contype = 'n' AND NOT convalidated
         UNION ALL SELECT unnest(objid || ARRAY(SELECT oid FROM pg_class
@@ -114,7 +117,11 @@ public final class CatalogReader {
 
   /** What the last reading found, by relation. */
   private record Known(
-      Map<Long, Long> versions, Map<Long, List<Attribute>> columns, Map<Long, Relation> tables) {}
+      Map<Long, Long> versions,
+      Map<Long, List<Attribute>> columns,
+      Map<Long, Relation> tables,
+      String codeVersion,
+      @Nullable ReactionReader reactions) {}
 
   final Link link;
   final RoleTraces roleTraces = new RoleTraces();
@@ -131,7 +138,7 @@ public final class CatalogReader {
 
   private boolean lacksTexts;
   private long retryNanos;
-  private Known known = new Known(Map.of(), Map.of(), Map.of());
+  private Known known = new Known(Map.of(), Map.of(), Map.of(), "", null);
 
   public CatalogReader(Link link, TableFilter filter, @Nullable Definitions sealed) {
     this.sealed = sealed;
@@ -220,16 +227,21 @@ public final class CatalogReader {
     Map<Long, Relation> tables = new TreeMap<>(known.tables);
     tables.keySet().removeIf(isOutdated);
 
+    String codeVersion = RoutineReader.withoutTables(code.version());
+    ReactionReader lastReactions = codeVersion.equals(known.codeVersion) ? known.reactions : null;
+
     Batch batch = new Batch();
     String describedIds = arrayOf(described.stream());
     Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch, describedIds);
     batch.execute(
         """
         SELECT set_config('tidemark.changed', ?, true) IS NULL,
-          set_config('tidemark.redescribed', ?, true) IS NULL
+          set_config('tidemark.redescribed', ?, true) IS NULL,
+          set_config('tidemark.reacting', ?, true) IS NULL
         """,
         arrayOf(changed.stream()),
-        arrayOf(changed.stream().filter(described::contains)));
+        arrayOf(changed.stream().filter(described::contains)),
+        arrayOf((lastReactions == null ? versions.keySet() : changed).stream()));
     CollationReader collations =
         new CollationReader(batch, usedIn("attcollation"), usedIn(columns, Attribute::collation));
     Map<Long, DataType> types = types(batch, usedIn(columns, Attribute::type));
@@ -248,7 +260,7 @@ public final class CatalogReader {
         names.list(batch, ordered.formatted("NOT IN"), row -> name(row, 1));
     Supplier<List<Name>> indexes = names.list(batch, ordered.formatted("IN"), row -> name(row, 1));
     RoutineReader routines = new RoutineReader(batch, code);
-    ReactionReader reactions = new ReactionReader(batch, code);
+    ReactionReader reactions = new ReactionReader(batch, code, lastReactions, isOutdated);
     List<String> typeNames =
         batch.list(
             "SELECT DISTINCT typname FROM " + Fingerprint.OWN_TYPES + " ORDER BY 1",
@@ -259,7 +271,7 @@ public final class CatalogReader {
     batch.run(link);
 
     tables.putAll(changedTables);
-    known = new Known(versions, columns, tables);
+    known = new Known(versions, columns, tables, codeVersion, reactions);
     names.onRead();
     code.onRead();
     ownTypeNames = List.copyOf(typeNames);
@@ -289,11 +301,7 @@ public final class CatalogReader {
             roleChanges.get()
                 + TableTraces.between(tracesBefore, tracesAfter)
                 + sighting.get().hash()),
-        roleTraces.mightyChanges()
-            + " "
-            + ground.get()
-            + " "
-            + RoutineReader.withoutTables(code.version()),
+        roleTraces.mightyChanges() + " " + ground.get() + " " + codeVersion,
         sighting.get().snapshot(),
         StoredQueries.NONE);
   }

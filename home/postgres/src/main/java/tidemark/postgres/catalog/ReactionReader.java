@@ -4,6 +4,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -12,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -19,12 +21,19 @@ import tidemark.postgres.connect.Batch;
 import tidemark.sql.catalog.Reaction;
 import tidemark.sql.syntax.Lexemes;
 
-/** Reads the {@link Reaction}s of all relations, and the bodies of the routines that they reach. */
+/**
+ * Reads the {@link Reaction}s of relations, and the bodies of the routines that they reach. Of the
+ * relations that have not changed it keeps those of the last reading.
+ */
 final class ReactionReader {
   private static final int MAX_SOURCE_CHARS = 32_000;
 
   /** Beyond this in all, the rest count as unreadable, since every site gets them. */
   private static final int MAX_CHARS = 1_000_000;
+
+  /** The relations that are read again. Foreign tables have no version. */
+  private static final String DUE =
+      "(SELECT unnest(current_setting('tidemark.reacting')::oid[]) UNION ALL SELECT ftrelid FROM pg_foreign_table)";
 
   /**
    * Compiled code writes nothing if it is not volatile, or is one of the few that are known. Those
@@ -46,7 +55,7 @@ final class ReactionReader {
   /** An update that moves a row to another partition deletes and inserts it. */
   private static final String CALLS =
       """
-      SELECT relname, CASE WHEN relispartition AND events & 12 <> 0 THEN events | 16 ELSE events END,
+      SELECT c.oid, c.oid, relname, CASE WHEN relispartition AND events & 12 <> 0 THEN events | 16 ELSE events END,
         ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid
           AND attnum = ANY (columns) AND NOT relispartition ORDER BY attnum), routine
       FROM (
@@ -65,19 +74,19 @@ final class ReactionReader {
           JOIN pg_proc p ON p.oid = refobjid
           WHERE provolatile = 'v' AND prorettype <> 'trigger'::regtype
       ) calls (relation, events, columns, routine)
-      JOIN pg_class c ON c.oid = relation WHERE relpersistence <> 't' ORDER BY 1, 2, 3, 4
-      """;
+      JOIN pg_class c ON c.oid = relation WHERE c.oid IN %s
+      """
+          .formatted(DUE);
 
   private static final String CASCADES =
       """
-      SELECT parent.relname, event, %s, child.relname, %s, event = 8 AND action = 'c'
+      SELECT confrelid, conrelid, parent.relname, event, %s, child.relname, %s, event = 8 AND action = 'c'
       FROM pg_constraint k JOIN pg_class parent ON parent.oid = confrelid
       JOIN pg_class child ON child.oid = conrelid,
         LATERAL (VALUES (8, confdeltype), (16, confupdtype)) actions (event, action)
-      WHERE contype = 'f' AND action IN ('c', 'n', 'd') AND child.relpersistence <> 't'
-      ORDER BY k.oid, event
+      WHERE action IN ('c', 'n', 'd') AND k.oid IN (SELECT tgconstraint FROM pg_trigger WHERE tgrelid IN %s)
       """
-          .formatted(namesOf("confrelid", "confkey"), namesOf("conrelid", "conkey"));
+          .formatted(namesOf("confrelid", "confkey"), namesOf("conrelid", "conkey"), DUE);
 
   /**
    * A default gives new values if it calls a sequence, a generator of random values or a clock. A
@@ -85,20 +94,19 @@ final class ReactionReader {
    */
   private static final String REPEATING_DEFAULTS =
       """
-      SELECT relname, attname FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
+      SELECT c.oid, c.oid, relname, attname FROM pg_class c JOIN pg_attribute ON attrelid = c.oid
       JOIN pg_type t ON t.oid = atttypid LEFT JOIN pg_attrdef ON adrelid = c.oid AND adnum = attnum
       WHERE (c.oid, attnum) IN (
-          SELECT indrelid, unnest(indkey) FROM pg_index WHERE indisunique AND indrelid >= 16384)
-        AND relkind IN ('r', 'p') AND relpersistence <> 't'
+          SELECT indrelid, unnest(indkey) FROM pg_index WHERE indisunique AND indrelid IN %2$s)
         AND NOT coalesce(adbin, typdefaultbin)::text LIKE ANY (ARRAY(
           SELECT '%%:funcid ' || oid || ' %%' FROM pg_proc WHERE proname ~ '^%1$s$'
             OR oid >= 16384 AND provolatile = 'v' AND oid IN (
               SELECT refobjid FROM pg_depend WHERE classid = 'pg_attrdef'::regclass)
               AND prosrc ~* '\\m%1$s *[(]' ORDER BY proname <> 'nextval'))
-      ORDER BY 1, 2
       """
           .formatted(
-              "(nextval|random|gen_random_(uuid|bytes)|uuidv[47]|uuid_generate_v(1|1mc|4|7)|clock_timestamp)");
+              "(nextval|random|gen_random_(uuid|bytes)|uuidv[47]|uuid_generate_v(1|1mc|4|7)|clock_timestamp)",
+              DUE);
 
   /** A relation, one through which its rows can be reached, and whether that is a view. */
   private static final String WAYS =
@@ -115,6 +123,14 @@ final class ReactionReader {
 
   private record Named(String name, Reaction reaction) {}
 
+  /** It holds for as long as neither relation changes. */
+  private record Found(long relation, long other, Named named) {}
+
+  private static final Comparator<Found> ORDER =
+      Comparator.comparingLong(Found::relation)
+          .thenComparingLong(Found::other)
+          .thenComparing(found -> found.named.reaction.toString());
+
   private record Way(String inside, String outside, boolean isView) {}
 
   /**
@@ -123,31 +139,41 @@ final class ReactionReader {
   private record Body(String name, @Nullable String source) {}
 
   private final Supplier<List<Body>> bodies;
-  private final List<Named> ofRelations = new ArrayList<>();
+  private final List<Found> ofRelations = new ArrayList<>();
   private final List<Way> ways;
 
-  /** The section goes by {@link RoutineReader#VERSION}. */
-  ReactionReader(Batch batch, Section code) {
+  /**
+   * The batch must have named the outdated relations in {@code tidemark.reacting}.
+   *
+   * @param code it goes by {@link RoutineReader#VERSION}
+   * @param last null if nothing of the last reading holds
+   */
+  ReactionReader(
+      Batch batch, Section code, @Nullable ReactionReader last, Predicate<Long> isOutdated) {
+    if (last != null) {
+      ofRelations.addAll(last.ofRelations);
+      ofRelations.removeIf(each -> isOutdated.test(each.relation) || isOutdated.test(each.other));
+    }
     bodies = code.list(batch, BODIES, row -> new Body(row.getString(1), row.getString(2)));
     batch.each(
         CALLS,
         row ->
             add(
                 row,
-                new Reaction.Call(row.getInt(2), RoutineReader.texts(row, 3), row.getString(4))));
+                new Reaction.Call(row.getInt(4), RoutineReader.texts(row, 5), row.getString(6))));
     batch.each(
         CASCADES,
         row ->
             add(
                 row,
                 new Reaction.Cascade(
-                    row.getInt(2),
-                    RoutineReader.texts(row, 3),
-                    row.getString(4),
+                    row.getInt(4),
                     RoutineReader.texts(row, 5),
-                    row.getBoolean(6))));
+                    row.getString(6),
+                    RoutineReader.texts(row, 7),
+                    row.getBoolean(8))));
     batch.each(
-        REPEATING_DEFAULTS, row -> add(row, new Reaction.RepeatingDefault(row.getString(2))));
+        REPEATING_DEFAULTS, row -> add(row, new Reaction.RepeatingDefault(row.getString(4))));
     ways = batch.list(WAYS, row -> new Way(row.getString(1), row.getString(2), row.getBoolean(3)));
   }
 
@@ -160,14 +186,16 @@ final class ReactionReader {
   }
 
   private void add(ResultSet row, Reaction reaction) throws SQLException {
-    ofRelations.add(new Named(row.getString(1), reaction));
+    ofRelations.add(
+        new Found(row.getLong(1), row.getLong(2), new Named(row.getString(3), reaction)));
   }
 
   /** Gives what the batch has read, by name, in an order that only a migration changes. */
   Map<String, List<Reaction>> reactions() {
     Map<String, List<Way>> waysTo = ways.stream().collect(Collectors.groupingBy(Way::inside));
     Map<String, Set<Reaction>> all = new TreeMap<>();
-    ArrayDeque<Named> rest = new ArrayDeque<>(ofRelations);
+    ofRelations.sort(ORDER);
+    ArrayDeque<Named> rest = new ArrayDeque<>(ofRelations.stream().map(Found::named).toList());
     while (!rest.isEmpty()) {
       Named next = rest.remove();
       if (all.computeIfAbsent(next.name, _ -> new LinkedHashSet<>()).add(next.reaction)) {
@@ -186,8 +214,8 @@ final class ReactionReader {
     Map<String, List<Body>> byName =
         bodies.get().stream().collect(Collectors.groupingBy(Body::name));
     ArrayDeque<String> rest = new ArrayDeque<>();
-    for (Named each : ofRelations) {
-      if (each.reaction instanceof Reaction.Call call) {
+    for (Found each : ofRelations) {
+      if (each.named.reaction instanceof Reaction.Call call) {
         rest.add(call.routine());
       }
     }
