@@ -334,7 +334,7 @@ public final class CatalogGraph {
           consequences.written.add(name.name());
         }
       }
-      case INSERT, CHANGE -> {
+      case INSERT, CHANGE, UPDATE -> {
         // It is temporary, or one of PostgreSQL's own such as pg_settings.
         if (!isKnown || name.name().startsWith("pg_")) {
           consequences.effects.addAll(OF_UNKNOWN_TARGET);
@@ -342,7 +342,7 @@ public final class CatalogGraph {
       }
       case CALL, GIVE ->
           consequences.declared.addAll(declarations.getOrDefault(name.name(), Set.of()));
-      case DECLARE -> {}
+      case DECLARE, ASSIGN -> {}
     }
   }
 }

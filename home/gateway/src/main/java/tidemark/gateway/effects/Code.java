@@ -28,13 +28,21 @@ public final class Code {
     INSERT,
     /** An update, a delete or a truncation. */
     CHANGE,
+    /** An update whose columns are named too, each by a {@link #ASSIGN}. */
+    UPDATE,
+    /** Of a name from {@link #columnOf}. */
+    ASSIGN,
     /** What inserts and changes have in common. */
     WRITE,
     CALL,
     /** A call of a routine that runs its argument, which has been read. */
     GIVE,
     /** As the type of a routine's variable. */
-    DECLARE
+    DECLARE;
+
+    boolean changesRows() {
+      return this == CHANGE || this == UPDATE;
+    }
   }
 
   record Name(Use use, String name) {}
@@ -76,6 +84,11 @@ public final class Code {
     Code code = new Code();
     Collections.addAll(code.effects, effects);
     return code;
+  }
+
+  /** No relation has such a name, as none has a zero in it. */
+  static String columnOf(String table, String column) {
+    return table + '\0' + column;
   }
 
   /** Code of which nothing is known. */

@@ -67,7 +67,7 @@ public final class Encounters {
         rest.add(name.name());
       } else if (name.use() == Use.WRITE) {
         rest.addAll(referenced.getOrDefault(name.name(), Set.of()));
-      } else if (name.use() == Use.CHANGE) {
+      } else if (name.use().changesRows()) {
         rest.addAll(referencing.getOrDefault(name.name(), Set.of()));
       }
     }

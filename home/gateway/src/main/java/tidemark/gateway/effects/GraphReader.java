@@ -111,16 +111,20 @@ final class GraphReader {
 
   /**
    * A write to the first relation bears on the second, whether by a cascade, a stamp, whether the
-   * cascade sets defaults, and whether it is by a foreign key.
+   * cascade sets defaults, whether it is by a foreign key, and the columns whose update sets it
+   * off. An empty name among those stands for any.
    */
   private static final String SPREADS =
       """
-      SELECT source, target, cascades, hashtextextended(writer::text, 0), defaults, is_key FROM (
-        SELECT inhparent, inhrelid, false, xmin, false, false FROM pg_inherits
-        UNION ALL SELECT inhrelid, inhparent, false, xmin, false, false FROM pg_inherits
+      SELECT source, target, cascades, hashtextextended(concat(writer, keys), 0), defaults, is_key, keys FROM (
+        SELECT inhparent, inhrelid, false, xmin, false, false, '{}'::text[] FROM pg_inherits
+        UNION ALL SELECT inhrelid, inhparent, false, xmin, false, false, '{}' FROM pg_inherits
         UNION ALL SELECT confrelid, conrelid, confupdtype IN ('c', 'n', 'd') OR confdeltype IN ('c', 'n', 'd'),
-          xmin, 'd' IN (confupdtype, confdeltype), true FROM pg_constraint WHERE contype = 'f'
-      ) AS spreads (source, target, cascades, writer, defaults, is_key)
+          xmin, 'd' IN (confupdtype, confdeltype), true, ARRAY(
+            SELECT CASE attgenerated WHEN '' THEN attname::text ELSE '' END FROM pg_attribute
+            WHERE confupdtype IN ('c', 'n', 'd') AND attrelid = confrelid AND attnum = ANY (confkey) ORDER BY 1)
+          FROM pg_constraint WHERE contype = 'f'
+      ) AS spreads (source, target, cascades, writer, defaults, is_key, keys)
       """;
 
   /** The names that several types have. Every table has a type of its own name. */
@@ -193,6 +197,7 @@ final class GraphReader {
     }
     graph.node(Use.INSERT, name).use(Use.WRITE, name);
     graph.node(Use.CHANGE, name).use(Use.WRITE, name);
+    graph.node(Use.UPDATE, name).use(Use.WRITE, name);
     graph.node(Use.WRITE, name).use(Use.READ, name);
     if (kind.equals("f")) {
       // Its server may be this one.
@@ -248,7 +253,7 @@ final class GraphReader {
         code.set(set, true);
       }
     }
-    if (code.names.stream().anyMatch(it -> it.use() == Use.INSERT || it.use() == Use.CHANGE)) {
+    if (code.names.stream().anyMatch(it -> it.use() == Use.INSERT || it.use().changesRows())) {
       code.effects.add(Effect.WRITES_INDIRECTLY);
     }
     if (language.equals("internal")) {
@@ -307,6 +312,7 @@ final class GraphReader {
       case "default" -> graph.node(Use.INSERT, name).add(code);
       case "check" -> graph.node(Use.WRITE, name).add(code);
       default -> {
+        widenUpdates(name);
         code.effects.add(Effect.WRITES_INDIRECTLY);
         graph.node(Use.WRITE, name).add(code);
       }
@@ -328,16 +334,30 @@ final class GraphReader {
       spread(from, to);
     }
     if (row.getBoolean(3)) {
-      Code change = graph.node(Use.CHANGE, from);
-      change.effects.add(Effect.WRITES_INDIRECTLY);
-      change.use(Use.CHANGE, to);
+      Code cascade = Code.of(Effect.WRITES_INDIRECTLY);
+      cascade.use(Use.CHANGE, to);
       if (row.getBoolean(5)) {
-        change.use(Use.INSERT, to);
+        cascade.use(Use.INSERT, to);
+      }
+      graph.node(Use.CHANGE, from).add(cascade);
+      for (String key : (String[]) row.getArray(7).getArray()) {
+        graph.node(Use.ASSIGN, Code.columnOf(from, key)).add(cascade);
+        graph.node(Use.ASSIGN, Code.columnOf(from, "")).add(cascade);
+        if (key.isEmpty()) {
+          widenUpdates(from);
+        }
       }
     }
   }
 
+  /** A trigger or a generated column lets an update change a key that it does not name. */
+  private void widenUpdates(String table) {
+    graph.node(Use.UPDATE, table).use(Use.ASSIGN, Code.columnOf(table, ""));
+  }
+
+  /** A view renames columns, and a row that moves to another partition is deleted from its own. */
   private void spread(String from, String to) {
+    graph.node(Use.UPDATE, from).use(Use.CHANGE, from);
     for (Use use : List.of(Use.INSERT, Use.CHANGE)) {
       graph.node(use, from).use(use, to);
     }

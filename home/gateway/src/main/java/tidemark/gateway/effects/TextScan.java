@@ -346,14 +346,27 @@ final class TextScan {
     int target = targetFrom(at + 1);
     boolean isStatement = tokens.at(target).isName() && leadsTo(target, "set");
     if (isStatement) {
-      takeTarget(target, Use.CHANGE);
+      targets.add(tokens.at(target).text());
+      int set = target + 1;
+      while (!tokens.at(set).is("set")) {
+        set++;
+      }
+      takeAssignments(tokens.at(target).text(), set + 1);
     }
     if (tokens.at(at + 1).is("set") && (before.equals("do") || before.equals("then"))) {
-      targets.forEach(earlier -> code.use(Use.CHANGE, earlier));
+      targets.forEach(earlier -> takeAssignments(earlier, at + 2));
     } else if (BEFORE_LOCKING.contains(before)) {
       code.effects.add(Effect.LOCKS);
     } else if (!isStatement && !before.equals(".")) {
       define();
+    }
+  }
+
+  private void takeAssignments(String table, int start) {
+    Set<String> columns = AssignedColumns.in(tokens.until(start, Set.of(";")));
+    code.use(columns == null ? Use.CHANGE : Use.UPDATE, table);
+    if (columns != null) {
+      columns.forEach(column -> code.use(Use.ASSIGN, Code.columnOf(table, column)));
     }
   }
 

@@ -40,6 +40,11 @@ record CatalogGraphTest(Path programs) {
       CREATE TABLE log (what text);
       CREATE TABLE parent (id int PRIMARY KEY);
       CREATE TABLE child (id int REFERENCES parent ON DELETE CASCADE);
+      CREATE TABLE team (id int PRIMARY KEY, n int, m int, b bool, "where" int);
+      CREATE TABLE coded (n int, code int GENERATED ALWAYS AS (n) STORED UNIQUE);
+      CREATE TABLE renumbered (id int PRIMARY KEY, at timestamptz);
+      CREATE TABLE player (team int REFERENCES team ON UPDATE CASCADE,
+        code int REFERENCES coded (code) ON UPDATE SET NULL, number int REFERENCES renumbered ON UPDATE CASCADE);
       CREATE TABLE split (id int) PARTITION BY HASH (id);
       CREATE TABLE split_0 PARTITION OF split FOR VALUES WITH (MODULUS 1, REMAINDER 0);
       CREATE TABLE stamped (at timestamptz);
@@ -47,6 +52,7 @@ record CatalogGraphTest(Path programs) {
         DECLARE comment text; BEGIN comment := 'x'; NEW.at := now();
         SELECT what INTO comment FROM log FOR UPDATE; RETURN NEW; END $$;
       CREATE TRIGGER stamp BEFORE UPDATE ON stamped FOR EACH ROW EXECUTE FUNCTION stamp();
+      CREATE TRIGGER stamp BEFORE UPDATE ON renumbered FOR EACH ROW EXECUTE FUNCTION stamp();
       CREATE TABLE visit (tenant text);
       CREATE FUNCTION enter() RETURNS trigger LANGUAGE plpgsql AS $$
         BEGIN IF true THEN SET app.région = 'x'; END IF; INSERT INTO log VALUES ('in'); RETURN NEW; END $$;
@@ -185,7 +191,15 @@ record CatalogGraphTest(Path programs) {
           UPDATE plain SET id = DEFAULT | advances_sequences plain
           INSERT INTO counted DEFAULT VALUES | advances_sequences counted
           INSERT INTO parent VALUES (1) | parent
-          INSERT INTO parent VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 2 | child parent writes_indirectly
+          INSERT INTO parent VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 2 | parent
+          INSERT INTO team VALUES (1) ON CONFLICT (id) DO UPDATE SET id = 2 | player team writes_indirectly
+          INSERT INTO team VALUES (1) ON CONFLICT (id) DO UPDATE SET n = team.id | team
+          UPDATE team t SET n = greatest(1, id), (m) = ROW(id) WHERE id = 1 RETURNING n, id | team
+          UPDATE team SET n = (n IS DISTINCT FROM 1)::int, "id" = 2 | player team writes_indirectly
+          UPDATE team SET b = n IS DISTINCT FROM team.where, (m, id) = (1, 2) | player team writes_indirectly
+          UPDATE shelf SET id = 2 | shelf
+          UPDATE coded SET n = 1 | coded player writes_indirectly
+          UPDATE renumbered SET at = NULL | locks player renumbered writes_indirectly
           WITH d AS (DELETE FROM parent) SELECT 1 | child parent writes_indirectly
           COPY split_0 FROM STDIN | split
           COPY split TO STDOUT | ``
