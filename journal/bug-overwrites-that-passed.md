@@ -43,3 +43,11 @@ An insert also counts if the read named only a part of the key, which has no sto
 **What was left** was a row that is brought back though its table has no key, the read names no column of that, or the insert leaves one to a constant default, and whatever a trigger or a cascade overwrites.
 Both [needed more in the site's catalog](lost-updates.md#triggers-cascades-and-defaults). Nineteen new stories committed before that, in each of five ways of sending them. Their siblings were a function in a default or a view,
 a partition's own trigger, a row that was read through `max()` or `array_agg()`, and a stamp of `least(now(), to_timestamp(1))`.
+
+## Three that came from guesses
+
+The simulator found the first, and reading found the others.
+
+- The check shared its list of harmless calls with the guess of what only reads, which takes a user's function with a built-in's name, such as `reverse`, for the built-in. Home proves that guess, but nobody proved this one.
+- It also took a `STABLE` function for harmless, though that may call a volatile one.
+- An insert through a view was narrowed by the tables that home had named for an earlier write.

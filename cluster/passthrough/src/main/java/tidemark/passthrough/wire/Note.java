@@ -264,8 +264,22 @@ public sealed interface Note {
    */
   record Guard(String sql, long token) implements Note {}
 
-  /** The next message may commit the statements that were presumed. */
-  record Prove() implements Note {}
+  /**
+   * The next message may commit, so what the site has presumed has to be proved.
+   *
+   * @param catalogTs if not 0, the site has judged the writes by its catalog of this timestamp
+   * @param query the text of that message, if it is a Query that does more than commit
+   */
+  record Prove(long catalogTs, String query) implements Note {
+    public static final Prove ONLY_READS = new Prove(0, "");
+  }
+
+  /**
+   * That catalog may lack something that the writes set off. It waits as an {@link Objection} does.
+   *
+   * @param doings as they will be if the next message runs
+   */
+  record Doubt(Doings doings) implements Note {}
 
   /**
    * The statement may write. It waits, with all that follows it, for a {@link Heard}.
@@ -274,8 +288,12 @@ public sealed interface Note {
    */
   record Objection(String sql, boolean isLasting) implements Note {}
 
-  /** Overtakes the messages that wait, and takes back every {@link Presume} before it. */
-  record Heard() implements Note {}
+  /**
+   * Overtakes the messages that wait, and takes back every {@link Presume} before it.
+   *
+   * @param veto statements to run unseen, whose failure skips the message that waits
+   */
+  record Heard(List<String> veto) implements Note {}
 
   /** The first Sync that awaits its answer will have none. */
   record SyncIgnored() implements Note {}
@@ -376,10 +394,11 @@ public sealed interface Note {
       case Seen seen ->
           seen.collisions.writeTo(out.int8('V').varLong(seen.token).varLong(seen.floorTs));
       case Presume presume -> out.int8('P').string(presume.sql).bool(presume.opensTransaction);
-      case Prove _ -> out.int8('?');
+      case Prove ask -> out.int8('?').varLong(ask.catalogTs).string(ask.query);
+      case Doubt doubt -> doubt.doings.writeTo(out.int8('~'));
       case Guard guard -> out.int8('g').string(guard.sql).varLong(guard.token);
       case Objection objection -> out.int8('O').string(objection.sql).bool(objection.isLasting);
-      case Heard _ -> out.int8('H');
+      case Heard heard -> out.int8('H').list(heard.veto, (sql, to) -> to.string(sql));
       case SyncIgnored _ -> out.int8('i');
       case Refused refused -> out.int8('x').bytes(refused.error).varLong(refused.groupsRun);
       case Piece(FramedMessage part) ->
@@ -449,10 +468,11 @@ public sealed interface Note {
       case 'F' -> new Failed(in.varLong(), Collisions.readFrom(in));
       case 'V' -> new Seen(in.varLong(), in.varLong(), Collisions.readFrom(in));
       case 'P' -> new Presume(in.string(), in.bool());
-      case '?' -> new Prove();
+      case '?' -> new Prove(in.varLong(), in.string());
+      case '~' -> new Doubt(Doings.readFrom(in));
       case 'g' -> new Guard(in.string(), in.varLong());
       case 'O' -> new Objection(in.string(), in.bool());
-      case 'H' -> new Heard();
+      case 'H' -> new Heard(in.list(ByteReader::string));
       case 'i' -> new SyncIgnored();
       case 'x' -> new Refused(in.bytes(), in.varLong());
       case '+' -> new Piece(new FramedMessage((char) in.int8(), in.bytes(), in.bool(), in.bool()));

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import tidemark.gateway.effects.Code.Name;
 import tidemark.gateway.effects.Code.Use;
@@ -93,6 +94,7 @@ public final class CatalogGraph {
 
   public final Encounters encounters = new Encounters(this);
   final Stamps stamps;
+  Ages ages = new Ages("");
 
   /** A position of the WAL before which the catalog had come to this state; 0 if it is empty. */
   final long position;
@@ -238,6 +240,17 @@ public final class CatalogGraph {
         && !consequencesOf(code).has(Effect.NAMES_ANY_RELATION)
         && namesReachedBy(code).stream()
             .allMatch(name -> stamps.hasSameRelation(name.name(), earlier.stamps));
+  }
+
+  /**
+   * Whether a site's catalog may lack something that some code sets off.
+   *
+   * @param isKnown whether that catalog has all from before a position of the WAL
+   */
+  public boolean hasNewsFor(Code code, LongPredicate isKnown) {
+    return !isKnown.test(position)
+        && !isKnown.test(
+            namesReachedBy(code).stream().mapToLong(name -> ages.of(name.name())).max().orElse(0));
   }
 
   Set<Name> namesReachedBy(Code code) {

@@ -235,6 +235,10 @@ final class GraphReader {
     }
     if (!language.isEmpty()) {
       code.add(TreeScan.of(row.getString(6), relations));
+      if (!row.getString(11).startsWith("pg_temp_")) {
+        graph.stamps.addToRoutine(
+            name, Objects.hash(volatility, row.getString(5), row.getString(6)));
+      }
     }
     if (language.endsWith("sql")) {
       code.effects.add(Effect.RUNS_ROUTINES);

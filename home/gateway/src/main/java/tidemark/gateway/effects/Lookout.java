@@ -162,8 +162,10 @@ public final class Lookout implements AutoCloseable {
     if (newHash.equals(hash)) {
       open.execute("COMMIT");
     } else {
+      Ages ages = graph.ages;
       graph =
           GraphReader.read(open, new CatalogGraph(new Stamps(ground), hashes.position), stateless);
+      graph.ages = ages.next(server, graph.stamps.ofCode(), hashes.position);
       hash = newHash;
     }
   }

@@ -22,12 +22,26 @@ final class Stamps {
 
   private final Map<String, long[]> columns = new HashMap<>();
 
+  /** Of each name's lasting routines, by their sources. */
+  private final Map<String, Long> routines = new HashMap<>();
+
   Stamps(String ground) {
     this.ground = ground;
   }
 
   void addToRelation(String name, long hash) {
     relations.merge(name, hash, Long::sum);
+  }
+
+  void addToRoutine(String name, long hash) {
+    routines.merge(name, hash, Long::sum);
+  }
+
+  /** Of the relations and routines, without their columns. */
+  Map<String, Long> ofCode() {
+    Map<String, Long> all = new HashMap<>(relations);
+    routines.forEach((name, hash) -> all.merge(name, hash, Long::sum));
+    return all;
   }
 
   /** The hashes are in the order of the columns' numbers, with those of dropped ones. */

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.Reply;
 import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.effects.CatalogGraph;
 import tidemark.gateway.effects.Code;
 import tidemark.gateway.effects.Effect;
 import tidemark.gateway.effects.Lookout;
@@ -20,6 +21,7 @@ import tidemark.gateway.verdict.CollisionFinder;
 import tidemark.gateway.verdict.InterimProof;
 import tidemark.gateway.verdict.PresumedReads;
 import tidemark.gateway.verdict.Review;
+import tidemark.gateway.verdict.SiteCatalog;
 import tidemark.gateway.verdict.Transcript;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Doings;
@@ -118,6 +120,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** The last CommandComplete of a group and what follows, which its token is to precede. */
   private final List<FramedMessage> held = new ArrayList<>();
 
+  /** Whether a look at the catalog has begun since the last statement ran. */
+  private boolean hasLookedSinceRun;
+
   private long floorTs;
   private long closedTsAtStart;
   private long blindSpotsAtStart;
@@ -193,7 +198,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     return errands.has(Errands.Kind.OBJECTION);
   }
 
-  void onHeard() {
+  void onHeard(Note.Heard heard) {
+    heard.veto().forEach(clearances::runUnseen);
     presumed.forgetRuns();
     presumed.dropNext();
     errands.end(Errands.Kind.OBJECTION);
@@ -401,7 +407,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private void endOurBlock(boolean hasSucceeded) {
     group.leaveBlock();
     if (hasSucceeded) {
-      prove();
+      prove(Note.Prove.ONLY_READS);
     }
     errands.afterAll(
         () -> {
@@ -457,6 +463,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void send(FramedMessage message, Sent sent) {
+    hasLookedSinceRun &= "EQF".indexOf(message.type()) < 0;
     if (message.type() == 'E') {
       group.onExecute(FramedMessage.string(message.body()));
     }
@@ -476,8 +483,8 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       case Note.Replay replay -> replay(replay);
       case Note.Guard guard -> guard(guard);
       case Note.Presume presume -> weigh(presume);
-      case Note.Prove _ when presumed.isEmpty() || awaited.skips() -> {}
-      case Note.Prove _ when awaited.isEmpty() -> prove();
+      case Note.Prove ask when awaited.skips() || (presumed.isEmpty() && isCatalogProved(ask)) -> {}
+      case Note.Prove ask when awaited.isEmpty() -> prove(ask);
       case Note.Prove _ -> {
         group.awaitProof();
         drain();
@@ -521,8 +528,30 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
   }
 
-  private void prove() {
-    look(look -> presumed.review(look, transcript(), blindSpotsAtStart).ifPresent(this::object));
+  private void prove(Note.Prove ask) {
+    look(
+        look -> {
+          Note.Doubt doubt = doubt(ask, look == null ? null : look.graph());
+          if (doubt != null) {
+            // The site must not refuse a transaction that has just committed.
+            releaseCompletion();
+            object(doubt);
+          } else if (!presumed.isEmpty()) {
+            presumed.review(look, transcript(), blindSpotsAtStart).ifPresent(this::object);
+          }
+        });
+  }
+
+  /** Whether that takes no further look. */
+  private boolean isCatalogProved(Note.Prove ask) {
+    return ask.catalogTs() == 0
+        || (hasLookedSinceRun
+            && ask.query().isEmpty()
+            && doubt(ask, pool.watchOf(connection).graph()) == null);
+  }
+
+  private Note.@Nullable Doubt doubt(Note.Prove ask, @Nullable CatalogGraph graph) {
+    return SiteCatalog.doubt(ask, transcript(), graph, at -> pool.timestampOf(connection, at));
   }
 
   /** Nothing is sent meanwhile. It gives null unless the look was of the connection's server. */
@@ -553,7 +582,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         });
   }
 
-  private void object(Note.Objection objection) {
+  private void object(Note objection) {
     errands.begin(Errands.Kind.OBJECTION);
     owner.tell(objection.message());
   }
@@ -758,6 +787,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
       releaseCompletion();
       if (soFar != null && pool.watchOf(connection).blindSpots() == blindSpotsAtStart) {
+        hasLookedSinceRun = true;
         owner.tell(soFar.message());
         pool.hurry(site, false);
       }

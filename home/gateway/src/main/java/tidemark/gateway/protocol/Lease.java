@@ -184,10 +184,10 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     if (message == null) {
       return false;
     }
-    if (message.type() == Note.TYPE && Note.read(message) instanceof Note.Heard) {
+    if (message.type() == Note.TYPE && Note.read(message) instanceof Note.Heard heard) {
       // The site has taken them all back, so a pipeline pays for one objection only.
       taken.removeIf(it -> it.type() == Note.TYPE && Note.read(it) instanceof Note.Presume);
-      objector.onHeard();
+      objector.onHeard(heard);
     } else {
       taken.add(message);
     }

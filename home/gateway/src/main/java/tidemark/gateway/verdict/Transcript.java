@@ -261,6 +261,14 @@ public final class Transcript {
         && !consequences.has(Effect.ACTS);
   }
 
+  /** Its code with that of a text, which is not added. */
+  Code codeWith(String sql) {
+    Code all = new Code();
+    all.add(code);
+    all.add(read(sql).code());
+    return all;
+  }
+
   private Statement read(String sql) {
     // PostgreSQL reports a change only as the group ends.
     boolean isAsReported = Statement.readsAlikeAlways(sql) || !foresees(Effect.CHANGES_SYNTAX);

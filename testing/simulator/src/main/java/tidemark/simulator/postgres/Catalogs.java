@@ -22,6 +22,7 @@ import tidemark.postgres.catalog.ServerCatalog.Schema;
 import tidemark.postgres.catalog.StoredQueries;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.KeyForm;
+import tidemark.sql.catalog.Reaction;
 
 /** Gives what one reader of PostgreSQL's catalog would read. */
 final class Catalogs {
@@ -76,7 +77,7 @@ final class Catalogs {
         Routine.CALLABLE.stream().map(routine -> new Name("public", routine.name())).toList(),
         false,
         Routine.CALLABLE.stream().collect(Collectors.toMap(Routine::name, Catalogs::source)),
-        Map.of(),
+        reactions(contents),
         Map.of(
             (long) Answer.INTEGER,
             "int4",
@@ -90,6 +91,17 @@ final class Catalogs {
         contents.namesVersion() + " " + tables.keySet(),
         server.snapshot(),
         StoredQueries.NONE);
+  }
+
+  private static Map<String, List<Reaction>> reactions(Contents contents) {
+    Map<String, List<Reaction>> all = new HashMap<>();
+    all.put(Routine.ECHO.name(), List.of(new Reaction.Body(Routine.ECHO.source())));
+    Reaction echo =
+        new Reaction.Call(Reaction.INSERT | Reaction.UPDATE, List.of(), Routine.ECHO.name());
+    contents.tables().values().stream()
+        .filter(table -> table.trigger != 0)
+        .forEach(table -> all.put(table.name, List.of(echo)));
+    return all;
   }
 
   private static Definitions.Routine source(Routine routine) {

@@ -97,7 +97,10 @@ final class OwnStatements {
                       it.source(),
                       "",
                       new String[0],
-                      ""))
+                      "",
+                      null,
+                      false,
+                      "public"))
           .toList();
     } else if (sql.contains("AS trees")) {
       return tables

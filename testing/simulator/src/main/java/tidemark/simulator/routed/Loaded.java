@@ -63,8 +63,7 @@ final class Loaded {
   void requireNothingLost(List<Integer> writes) {
     for (Load load : loads) {
       for (int write : writes.subList(load.writesBefore, writes.size())) {
-        // Any further edit is a trigger's, which takes no value from the client's read.
-        for (Edit edit : history.editsOf(write).stream().limit(1).toList()) {
+        for (Edit edit : history.editsOf(write)) {
           Promise.NO_LOST_UPDATE.require(
               !hasMissed(load, edit),
               () ->

@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 sealed interface Act {
   default boolean mayWriteAnything() {
     return this == Plain.ANYTHING
-        || (this instanceof Write write && write.overwrites().anyMatch(Overwrite.ANYTHING::equals));
+        || (this instanceof Write write && write.overwrites().anyMatch(Overwrite::isOfAnyTable));
   }
 
   /**

@@ -58,12 +58,10 @@ final class Acts {
     }
     List<Act> acts = new ArrayList<>(1);
     for (int i = 0; i < traits.statementEnds.size(); i++) {
-      acts.add(
-          traits.onlyReads
-                  && traits.routines.isEmpty()
-                  && (targets == null || !targets.hasReactionsToReads())
-              ? Act.Plain.NOTHING
-              : of(traits.statement(text.sql, i), operands, targets));
+      String sql = traits.statement(text.sql, i);
+      boolean isLongRead =
+          sql.length() > MAX_CHARS && traits.onlyReads && traits.routines.isEmpty();
+      acts.add(isLongRead ? Act.Plain.NOTHING : of(sql, operands, targets));
     }
     return acts;
   }

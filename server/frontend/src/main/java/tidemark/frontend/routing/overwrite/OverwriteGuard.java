@@ -17,6 +17,8 @@ import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.uplink.Committed;
+import tidemark.origin.LogSight;
+import tidemark.origin.Read;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
@@ -56,6 +58,14 @@ public final class OverwriteGuard {
    * @param endsTransaction whether that is the {@code COMMIT} itself, which ends even if it fails
    */
   public record Refusal(WaitingMessage request, boolean endsTransaction) {}
+
+  /** What becomes of a commit that home holds back for a {@link Note.Doubt}. */
+  public enum Ruling {
+    /** There is none, or it has to wait on. */
+    NONE,
+    COMMIT,
+    REFUSE
+  }
 
   /** A Query or an Execute that has been sent. */
   private final class Sent implements Consumer<FramedMessage> {
@@ -101,6 +111,15 @@ public final class OverwriteGuard {
   /** The tables that a retry has to read afresh, while a refusal is on its way. */
   private Set<String> staleTables = Set.of();
 
+  /** That of the oldest catalog by which it has read the transaction's statements; or 0. */
+  private long catalogTs;
+
+  /** How many loads had been made before the last of those that may have written. */
+  private long loadsBeforeWrite;
+
+  /** When home doubted that catalog; 0 unless it awaits a {@link Ruling}. */
+  private long doubtedNanos;
+
   /** The {@link State#transactionsEnded} before the transaction that it follows. */
   private long transaction;
 
@@ -132,6 +151,8 @@ public final class OverwriteGuard {
     ledger.clear();
     reader.onTransactionEnd();
     written = null;
+    catalogTs = 0;
+    doubtedNanos = 0;
   }
 
   public void close() {
@@ -195,7 +216,8 @@ public final class OverwriteGuard {
     }
     foreseen.clear();
     group.forEach(request -> foreseen.put(request, List.of()));
-    Targets targets = client.routing.targetsAt(0);
+    LogSight sight = client.routing.backend.sight(0, Read.MAX_STALENESS_NANOS);
+    Targets targets = sight == null ? null : client.routing.targetsOf(sight.catalog());
     ZoneId zone = client.state.settings.view(client.routing.verdicts).zone;
     for (Runs.Run run : Runs.in(group, client.namespace, way::statementOf)) {
       Text text = run.text();
@@ -203,6 +225,10 @@ public final class OverwriteGuard {
           text == null
               ? List.of(Act.Plain.ANYTHING)
               : reader.of(text, new Operands(run.types(), run.bind(), zone), targets);
+      if (sight != null && acts.stream().anyMatch(act -> act instanceof Act.Write)) {
+        catalogTs = catalogTs == 0 ? sight.closedTs() : Math.min(catalogTs, sight.closedTs());
+        loadsBeforeWrite = loads.count();
+      }
       foreseen.put(run.request(), acts.stream().map(this::narrow).toList());
     }
     written = foreseesUnreadable() ? null : written;
@@ -292,14 +318,57 @@ public final class OverwriteGuard {
     Suspicion suspicion = mayCommit(group) ? suspect() : Suspicion.NONE;
     refusal = suspicion.refusal;
     if (refusal != null) {
-      client.routing.loadShapes.onRefused(
-          client.admission,
-          suspicion.loads.stream().map(load -> load.shape).collect(Collectors.toSet()),
-          client.routing.nowNanos());
-      staleTables =
-          loads.all().stream().flatMap(Load::layouts).map(Layout::name).collect(Collectors.toSet());
-      share(suspicion.loads.stream().mapToLong(load -> load.token).max().orElse(0));
+      prepareRetry(suspicion.loads);
     }
+  }
+
+  private void prepareRetry(List<Load> stale) {
+    client.routing.loadShapes.onRefused(
+        client.admission,
+        stale.stream().map(load -> load.shape).collect(Collectors.toSet()),
+        client.routing.nowNanos());
+    staleTables =
+        loads.all().stream().flatMap(Load::layouts).map(Layout::name).collect(Collectors.toSet());
+    share(stale.stream().mapToLong(load -> load.token).max().orElse(0));
+  }
+
+  /**
+   * The timestamp of the catalog by which the group that is being sent may commit, and which home
+   * has to find current; 0 if no catalog could make it lose anything.
+   */
+  public long reliedCatalogTs() {
+    boolean mayBeStale =
+        loads.all().stream().anyMatch(load -> load.number < loadsBeforeWrite && !load.isFresh());
+    return refusal == null && mayBeStale ? catalogTs : 0;
+  }
+
+  public void onDoubt(Note.Doubt doubt) {
+    written = doubt.doings().written();
+    doubtedNanos = client.routing.nowNanos() | 1;
+  }
+
+  /** The writes may have done anything to their tables, so no load of those may be stale. */
+  public Ruling ruleOnDoubt() {
+    if (doubtedNanos == 0) {
+      return Ruling.NONE;
+    }
+    loads.want(Overwrite.ANYTHING);
+    loads.look();
+    Ledger.Entry anything = new Ledger.Entry(Overwrite.ANYTHING, loadsBeforeWrite);
+    List<Load> exposed =
+        loads.all().stream().filter(load -> undoes(ledger, anything, load)).toList();
+    if (!exposed.isEmpty()
+        && exposed.stream().noneMatch(Load::isSettled)
+        && client.routing.nowNanos() - doubtedNanos < MAX_WAIT_NANOS) {
+      client.wakeSoon();
+      return Ruling.NONE;
+    }
+    doubtedNanos = 0;
+    if (exposed.isEmpty()) {
+      return Ruling.COMMIT;
+    }
+    prepareRetry(exposed);
+    return Ruling.REFUSE;
   }
 
   /** Null unless this message of the group that is being sent has to fail. */

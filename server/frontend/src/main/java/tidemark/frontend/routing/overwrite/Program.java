@@ -42,7 +42,7 @@ final class Program {
         .filter(i -> !code.at(i - 1).is("into"))
         .mapToObj(i -> code.at(i).text())
         .filter(name -> !Mutations.KEY_MAKERS.contains(name))
-        .filter(name -> Harm.isLikelyOfOwn(name, definitions));
+        .filter(name -> Harm.mayBeWriter(name, definitions));
   }
 
   /** False if it may write where its words do not show, or they may mean something else. */

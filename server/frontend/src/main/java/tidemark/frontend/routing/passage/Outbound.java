@@ -473,11 +473,13 @@ final class Outbound {
   private void refuseBefore(WaitingMessage request) {
     OverwriteGuard.Refusal refusal = overwrites.refusalOf(request);
     if (refusal != null) {
-      if (refusal.endsTransaction()) {
-        runUnseen("ROLLBACK");
-      }
-      runUnseen(Veto.STALE_OVERWRITE.sql());
+      refusing(refusal.endsTransaction()).forEach(this::runUnseen);
     }
+  }
+
+  static List<String> refusing(boolean endsTransaction) {
+    String veto = Veto.STALE_OVERWRITE.sql();
+    return endsTransaction ? List.of("ROLLBACK", veto) : List.of(veto);
   }
 
   @Nullable RoutedStatement statementOf(String portal) {

@@ -294,8 +294,8 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
         isInGroup = true;
       }
       outbound.handOverPortal(request, state);
-      if (outbound.mayCommitEarlier(request) && settlement.presumptions.hasAny()) {
-        outbound.note(new Note.Prove());
+      if (outbound.mayCommitEarlier(request)) {
+        maybeAskForProof(request);
       }
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
 
@@ -320,6 +320,16 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       }
     }
     pipe.write(outbound.take());
+  }
+
+  private void maybeAskForProof(WaitingMessage commit) {
+    long catalogTs = overwrites.reliedCatalogTs();
+    if (catalogTs != 0) {
+      boolean doesMore = commit.type == 'Q' && !commit.text().traits().isInert;
+      outbound.note(new Note.Prove(catalogTs, doesMore ? commit.text().sql : ""));
+    } else if (settlement.presumptions.hasAny()) {
+      outbound.note(Note.Prove.ONLY_READS);
+    }
   }
 
   private void takeOwnChanges(List<WaitingMessage> requests, State state) {
@@ -407,6 +417,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     if (current == null || settlement.holdsReplies()) {
       return false;
     }
+    maybeAnswerDoubt();
     if (catchUp != null
         && hasFallenBack
         && !catchUp.isOver(
@@ -591,10 +602,8 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
           hasToken = true;
         }
       }
-      case Note.Objection objection -> {
-        settlement.presumptions.onObjection(objection);
-        Objects.requireNonNull(pipe).write(new Note.Heard().message().bytes());
-      }
+      case Note.Objection objection -> answer(objection, List.of());
+      case Note.Doubt doubt -> overwrites.onDoubt(doubt);
       case Note.SyncIgnored _ -> {
         awaited.forgetFirstSync();
         isInGroup |= !owesReady();
@@ -607,6 +616,24 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       case Note.Lost _ -> onFailure(true, out);
       default -> throw ByteReader.malformed();
     }
+  }
+
+  private void answer(Note.Objection objection, List<String> veto) {
+    settlement.presumptions.onObjection(objection);
+    Objects.requireNonNull(pipe).write(new Note.Heard(veto).message().bytes());
+  }
+
+  private void maybeAnswerDoubt() {
+    OverwriteGuard.Ruling ruling = overwrites.ruleOnDoubt();
+    if (ruling == OverwriteGuard.Ruling.NONE) {
+      return;
+    }
+    Awaited.Request<Outbound.Sent> waiting = awaited.first();
+    Text text = waiting == null ? null : waiting.remark().text();
+    boolean isCommit = text != null && text.traits().beginsWithEnd;
+    answer(
+        new Note.Objection("", false),
+        ruling == OverwriteGuard.Ruling.COMMIT ? List.of() : Outbound.refusing(isCommit));
   }
 
   private void settle(Note.Settled settled, Output out) {

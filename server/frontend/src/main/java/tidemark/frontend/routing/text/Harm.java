@@ -3,6 +3,7 @@ package tidemark.frontend.routing.text;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.catalog.Definitions;
@@ -31,10 +32,25 @@ public final class Harm {
         : new Harm(origin.definitions()).seemsToRead(text.traits());
   }
 
-  /** Whether users have made a routine of this name that may write. */
-  public static boolean isLikelyOfOwn(String routine, Definitions definitions) {
-    return definitions.routines().containsKey(routine)
-        && !new Harm(definitions).seemsToRead(routine);
+  /** False only if no routine that users have made of this name can write, even by another. */
+  public static boolean mayBeWriter(String routine, Definitions definitions) {
+    return new Harm(definitions).mayWrite(routine);
+  }
+
+  private boolean mayWrite(String name) {
+    Definitions.Routine routine = definitions.routines().get(name);
+    if (routine == null || !seen.add(name)) {
+      return false;
+    }
+    return routine.isOpaque()
+        || routine.queries().stream().anyMatch(sql -> !traitsOf(sql).hasNoWrite)
+        || Stream.concat(routine.queries().stream(), routine.programs().stream())
+            .flatMap(source -> traitsOf(source).routines.stream())
+            .anyMatch(this::mayWrite);
+  }
+
+  private static Traits traitsOf(String source) {
+    return Traits.of(FramedMessage.fromText(source));
   }
 
   private boolean seemsToRead(Traits traits) {
@@ -50,7 +66,6 @@ public final class Harm {
     return Traits.isKnownToRead(name)
         || !seen.add(name)
         || (!routine.isOpaque()
-            && routine.queries().stream()
-                .allMatch(sql -> seemsToRead(Traits.of(FramedMessage.fromText(sql)))));
+            && routine.queries().stream().allMatch(sql -> seemsToRead(traitsOf(sql))));
   }
 }

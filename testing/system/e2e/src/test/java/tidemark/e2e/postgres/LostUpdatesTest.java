@@ -64,6 +64,8 @@ class LostUpdatesTest {
       CREATE TRIGGER obey AFTER INSERT ON @__small FOR EACH ROW EXECUTE FUNCTION @_obey();
       CREATE VIEW @__sales AS TABLE @__sale;
       CREATE VIEW @__saving AS SELECT @_set(1, 1);
+      CREATE FUNCTION reverse(@__bag) RETURNS int RETURN @_set(1, 1);
+      CREATE FUNCTION @__stable() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN @_set(1, 1); END';
       CREATE TABLE @__ticket (id int DEFAULT @_set(1, 1));
       CREATE TABLE @__item (id int PRIMARY KEY, total int, gross int, note text, version int, seen timestamptz);
       CREATE FUNCTION @__count() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
@@ -134,6 +136,8 @@ class LostUpdatesTest {
   private static final String UPSERT =
       "INSERT INTO @ AS c (id, total) VALUES (%d, 1) ON CONFLICT (id) DO UPDATE SET total = %s";
 
+  private static final String LATE_TRIGGER =
+      "CREATE OR REPLACE TRIGGER late AFTER UPDATE ON @_line FOR EACH ROW EXECUTE FUNCTION @_obey()";
   private static final String BY_OWNER = "SELECT total FROM @ WHERE owner = 'o1'";
   private static final String CHILD = "SELECT * FROM @__child WHERE id = 1";
   private static final String ADD_TO_CHILD = "UPDATE @__child SET total = 10 WHERE id = 1";
@@ -150,6 +154,8 @@ class LostUpdatesTest {
           story(TOTAL, ADD, "INSERT INTO @__ticket DEFAULT VALUES"),
           story(TOTAL, ADD, "SELECT * FROM @__saving"),
           story(TOTAL, ADD, "DELETE FROM @__item"),
+          story(TOTAL, ADD, "SELECT reverse(NULL::@__bag)"),
+          story(TOTAL, ADD, "SELECT @__stable()"),
           story(TOTAL, ADD, "INSERT INTO @__toy SELECT 5 WHERE false"),
           story(ITEM, ADD_TO_ITEM, "UPDATE @__item SET gross = 1"),
           story(ITEM, ADD_TO_ITEM, "UPDATE @__item SET note = 'x'"),
@@ -337,7 +343,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 13;
+  private static final int TABLES = STORIES.size() + 15;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -460,6 +466,49 @@ class LostUpdatesTest {
           errorsIn(shop.far.exchange(extended(List.of(shop.sql(SAVE)), FramedMessage.SYNC))));
       assertEquals('I', shop.far.status);
       assertEquals("10", fronted.direct(shop.sql(TOTAL)));
+    }
+  }
+
+  @Test
+  void itHoldsForATriggerOfWhichTheSiteHasNotHeard() throws Exception {
+    try (Shop shop = new Shop()) {
+      for (Form form : Form.values()) {
+        shop.readStale(TOTAL, ADD + "; " + LATE_TRIGGER, form);
+        assertEquals("40001", errorsIn(shop.finish(List.of("UPDATE @_line SET total = 1"), form)));
+        assertEquals(form == Form.ONE_QUERY ? 'E' : 'I', shop.far.status);
+        shop.far.run("ROLLBACK");
+        assertEquals("10", RawClient.valuesIn(shop.far.run(shop.sql(TOTAL))));
+      }
+      shop.readStale(TOTAL, "DROP TRIGGER late ON @_line; " + LATE_TRIGGER, Form.ONE_PIPELINE);
+      assertEquals(
+          "", errorsIn(shop.finish(List.of("UPDATE @_line SET total = 1"), Form.ONE_PIPELINE)));
+      assertEquals("1", fronted.direct(shop.sql(TOTAL)));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void itHoldsForATriggerThatIsMadeWhileOneQueryWritesAndCommits() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStale(TOTAL, ADD, Form.QUERIES);
+      shop.home.run(shop.sql("BEGIN; " + LATE_TRIGGER));
+      shop.far.send(RawClient.query(shop.sql("UPDATE @_line SET total = 1; COMMIT")));
+      Eventually.expect(
+          "the write to wait",
+          () -> !fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("0"));
+      shop.home.run("COMMIT");
+      assertEquals("40001", errorsIn(shop.far.until("Z")));
+    }
+  }
+
+  @Test
+  void itHoldsForAnInsertThroughAViewAfterHomeHasNamedOtherTables() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStale(ROW, REMOVE, Form.QUERIES);
+      shop.far.run(shop.sql("UPDATE @_line SET total = 1"));
+      assertEquals(
+          "40001",
+          errorsIn(shop.finish(List.of("INSERT INTO @_view VALUES (1, 1)"), Form.ONE_QUERY)));
     }
   }
 

@@ -1,0 +1,41 @@
+package tidemark.gateway.verdict;
+
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+import tidemark.gateway.effects.CatalogGraph;
+import tidemark.gateway.effects.Code;
+import tidemark.passthrough.wire.Doings;
+import tidemark.passthrough.wire.Note;
+
+/**
+ * A site judges what a transaction overwrites by its own catalog, which trails a migration. So home
+ * makes sure that nothing which the transaction sets off is newer than that.
+ */
+public final class SiteCatalog {
+  private SiteCatalog() {}
+
+  /**
+   * Null if the site's judgement stands.
+   *
+   * @param graph of a look since the transaction's last statement; null if none could be had
+   * @param tokenOf turns a position of the WAL into a timestamp
+   */
+  public static Note.@Nullable Doubt doubt(
+      Note.Prove ask,
+      Transcript transcript,
+      @Nullable CatalogGraph graph,
+      LongUnaryOperator tokenOf) {
+    if (ask.catalogTs() == 0) {
+      return null;
+    } else if (graph == null) {
+      return new Note.Doubt(Doings.ANYTHING);
+    }
+    Code code = transcript.codeWith(ask.query());
+    if (!graph.hasNewsFor(code, position -> tokenOf.applyAsLong(position) <= ask.catalogTs())) {
+      return null;
+    }
+    Doings doings = new Doings(graph.consequencesOf(code).written(), List.of(), false);
+    return doings.mayHaveWritten() ? new Note.Doubt(doings) : null;
+  }
+}
