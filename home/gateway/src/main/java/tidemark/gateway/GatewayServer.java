@@ -8,6 +8,7 @@ import tidemark.gateway.connection.GatewayLoop;
 import tidemark.gateway.lending.PoolSettings;
 import tidemark.gateway.tokens.Timeline;
 import tidemark.net.Network;
+import tidemark.postgres.accord.Accord;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.tls.Credentials;
@@ -32,6 +33,7 @@ public final class GatewayServer implements AutoCloseable {
       Function<EventLoopScheduler, Network> network,
       PostgresUrl url,
       Timeline timeline,
+      Accord accord,
       PoolSettings settings,
       Credentials credentials,
       Metrics metrics) {
@@ -43,6 +45,7 @@ public final class GatewayServer implements AutoCloseable {
                     network.apply(own),
                     url,
                     timeline,
+                    accord,
                     settings,
                     credentials,
                     metrics));

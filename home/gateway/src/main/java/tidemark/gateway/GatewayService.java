@@ -19,6 +19,8 @@ import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.HomeEnd;
 import tidemark.passthrough.tunnel.Stream;
+import tidemark.postgres.accord.Accord;
+import tidemark.postgres.connect.Failovers;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.tls.Credentials;
 
@@ -38,6 +40,7 @@ public final class GatewayService {
       Network network,
       PostgresUrl url,
       Timeline timeline,
+      Accord accord,
       PoolSettings settings,
       Credentials credentials,
       Metrics metrics) {
@@ -50,6 +53,7 @@ public final class GatewayService {
             dialler,
             new Tickets(credentials),
             timeline,
+            accord.offsets,
             readLimit,
             probe,
             url,
@@ -62,7 +66,7 @@ public final class GatewayService {
     BiFunction<Peer, Stream, Stream.Listener> accept =
         (peer, stream) -> new Lease(pool, profiles, convoys, checks, peer.site(), stream);
     tunnel = new HomeEnd(thread, network, url.machine().random(), pool.queue::grant, accept);
-    tunnel.startingWhile(() -> !timeline.canMakeTokens());
-    tunnel.reportIssuedTokens(pool.tokens::onIssued);
+    tunnel.speakFor(new Hearsay(pool, accord.offsets, new Failovers(url)));
+    accord.talkOver(thread, network);
   }
 }

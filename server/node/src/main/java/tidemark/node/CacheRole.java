@@ -124,7 +124,7 @@ final class CacheRole implements Role {
   public boolean canPassThrough() {
     Uplink way = uplink;
     return way != null
-        && way.isServed()
+        && way.isReachable()
         && (mode() == Uplink.Mode.POSTGRES || scheduler.nowNanos() - startNanos > JOINING_NANOS);
   }
 

@@ -1,23 +1,18 @@
 package tidemark.node;
 
-import java.net.InetSocketAddress;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.gateway.tokens.Timeline;
 import tidemark.log.Frame;
 import tidemark.origin.CommitLog;
 import tidemark.origin.Database;
-import tidemark.postgres.connect.Positions;
-import tidemark.postgres.connect.SharedOffset;
+import tidemark.postgres.accord.Offsets;
 import tidemark.postgres.mirror.Mirror;
-import tidemark.sql.catalog.Origin;
 
 /** Follows a mirror for the pool, which asks from a thread of its own. */
 public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
@@ -26,8 +21,7 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   private final Scheduler scheduler;
   private final Database database;
   private final Mirror mirror;
-  private final Positions positions;
-  private final SharedOffset shared;
+  private final Offsets offsets;
   private final Consumer<String> hurryFeed;
 
   /** The sites for which a seal is about to be asked. */
@@ -42,20 +36,17 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   private volatile long lastLagNanos;
   private volatile boolean leads;
   private volatile long closedTs;
-  private volatile @Nullable Origin origin;
 
   /** Call it on the scheduler's thread. */
   public MirrorTimeline(
-      Positions positions,
-      SharedOffset shared,
+      Offsets offsets,
       Scheduler scheduler,
       Database database,
       Mirror mirror,
       String self,
       Consumer<String> hurryFeed) {
     this.scheduler = scheduler;
-    this.positions = positions;
-    this.shared = shared;
+    this.offsets = offsets;
     this.database = database;
     this.mirror = mirror;
     this.hurryFeed = hurryFeed;
@@ -107,12 +98,8 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   }
 
   private void catchUp() {
-    Origin stored = database.catalog().origin();
-    if (stored != null) {
-      origin = stored;
-      shared.onStored(stored);
-    }
     closedTs = database.closedTs();
+    offsets.onTimestamp(closedTs);
   }
 
   @Override
@@ -121,44 +108,8 @@ public final class MirrorTimeline implements Timeline, CommitLog.LogListener {
   }
 
   @Override
-  public boolean canMakeTokens() {
-    return origin != null;
-  }
-
-  @Override
-  public long tokenOf(String serverStart, long position) {
-    Origin known = origin;
-    return known != null && known.definitions().serverStart().equals(serverStart)
-        ? known.token(position)
-        : 0;
-  }
-
-  @Override
-  public long foreseenToken(long position) {
-    // In this order, a timestamp that has leapt already comes with its own offset.
-    long closed = closedTs;
-    long foreseen = Objects.requireNonNull(origin).foreseenToken(position, closed);
-    return Math.max(Math.max(closed, position + shared.heard()) + 1, foreseen);
-  }
-
-  @Override
-  public void proveSilence(Reply<Long> reply) {
-    mirror.proveSilence(reply);
-  }
-
-  @Override
   public void setIdleRestores(Set<Integer> processes) {
     mirror.setIdleRestores(processes);
-  }
-
-  @Override
-  public void readPosition(InetSocketAddress server, Reply<Long> reply) {
-    positions.ask(server, reply);
-  }
-
-  @Override
-  public void padLog(String serverStart, long position) {
-    positions.padTo(serverStart, position);
   }
 
   @Override

@@ -1,8 +1,10 @@
 package tidemark.node;
 
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -25,10 +27,11 @@ import tidemark.node.status.RosterFile;
 import tidemark.origin.Backend;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
+import tidemark.postgres.accord.Accord;
+import tidemark.postgres.accord.OffsetFile;
 import tidemark.postgres.admin.StandbySlot;
 import tidemark.postgres.catalog.Survey;
 import tidemark.postgres.connect.HostWatch;
-import tidemark.postgres.connect.Positions;
 import tidemark.postgres.connect.TimelineFile;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.postgres.mirror.MirrorSettings;
@@ -61,6 +64,7 @@ public final class ReplicaRole {
   private final PoolSettings poolSettings;
   private @Nullable Mirror mirror;
   private @Nullable HostWatch hostWatch;
+  private @Nullable Accord accord;
   private boolean isFolderNew;
 
   /** Given PostgreSQL's settings, its store is a mirror of that. */
@@ -81,7 +85,16 @@ public final class ReplicaRole {
         postgres == null
             ? null
             : new HostWatch(postgres.url(), () -> new StandbySlot(System::nanoTime));
-    mirror = postgres == null ? null : new Mirror(postgres, wiring.metrics());
+    OffsetFile offsetFile = new OffsetFile(dataDir);
+    if (postgres != null) {
+      List<Peer> others =
+          wiring.settings().replicas().stream()
+              .filter(peer -> !peer.name().equals(wiring.settings().self().name()))
+              .toList();
+      Duration age = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
+      accord = new Accord(postgres.url(), () -> others, offsetFile.saved(), age);
+      mirror = new Mirror(postgres, accord.offsets, wiring.metrics());
+    }
     if (postgres != null) {
       Survey.readZonesAhead(postgres.url());
     }
@@ -102,8 +115,9 @@ public final class ReplicaRole {
                       + ", and so has founded a second database. Stop it, move its data folder aside, and start it with the same --db list"));
     }
     wiring.scheduler().execute(() -> opened.database().follow(_ -> listing.noteRunning()));
-    if (timelines != null) {
+    if (timelines != null && accord != null) {
       timelines.keep();
+      offsetFile.keep(accord.offsets, wiring.scheduler().newWorkers("offset", 1));
     }
     RosterFile roster = new RosterFile(dataDir, wiring.scheduler().newWorkers("roster", 1));
     Serving role = wiring.scheduler().call(() -> new Serving(wiring, opened, roster));
@@ -196,13 +210,13 @@ public final class ReplicaRole {
                   wiring.network()::on,
                   postgres.url(),
                   new MirrorTimeline(
-                      new Positions(postgres.url()),
-                      Objects.requireNonNull(hostWatch).offset(),
+                      Objects.requireNonNull(accord).offsets,
                       scheduler,
                       store.database(),
                       Objects.requireNonNull(mirror),
                       settings.self().name(),
                       feed::hurry),
+                  accord,
                   poolSettings,
                   wiring.network().credentials(),
                   wiring.metrics());
@@ -311,8 +325,9 @@ public final class ReplicaRole {
         pool.close();
       }
       store.close();
-      if (hostWatch != null) {
+      if (hostWatch != null && accord != null) {
         hostWatch.close();
+        accord.close();
       }
     }
   }

@@ -8,9 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import tidemark.core.ByteReader;
 import tidemark.core.Scheduler;
@@ -28,6 +26,19 @@ public final class HomeEnd implements Network.Receiver {
   /** Later than the site gives up, and soon enough to free a lost site's locks within 10 s. */
   private static final long GIVE_UP_NANOS = SiteEnd.GIVE_UP_NANOS + 2 * Scheduler.SECONDS;
 
+  /** What the pings and their answers say besides the streams. */
+  public interface Gateway {
+    /** Whether the sites should prefer any other. */
+    default boolean isHindered() {
+      return false;
+    }
+
+    /** Takes what a caller knows, before any of its streams, and gives what it is to keep. */
+    default Bearings compare(long highestTs, List<String> failovers) {
+      return Bearings.NONE;
+    }
+  }
+
   private final Scheduler scheduler;
   private final Network network;
   private final RandomGenerator random;
@@ -36,8 +47,7 @@ public final class HomeEnd implements Network.Receiver {
   private final Map<Long, Link> byCaller = new LinkedHashMap<>();
   private final Map<Long, Link> byEpoch = new HashMap<>();
   private boolean isLeaving;
-  private BooleanSupplier isStarting = () -> false;
-  private LongConsumer onIssued = _ -> {};
+  private Gateway gateway = new Gateway() {};
 
   public HomeEnd(
       Scheduler scheduler,
@@ -54,14 +64,8 @@ public final class HomeEnd implements Network.Receiver {
     scheduler.repeat(Stream.TICK_NANOS, () -> List.copyOf(byCaller.values()).forEach(Link::tick));
   }
 
-  /** Has the sites prefer any other replica for as long as this holds. */
-  public void startingWhile(BooleanSupplier condition) {
-    isStarting = condition;
-  }
-
-  /** Tells of the highest token that each caller has been given, before any of its streams. */
-  public void reportIssuedTokens(LongConsumer listener) {
-    onIssued = listener;
+  public void speakFor(Gateway served) {
+    gateway = served;
   }
 
   /** Has the sites open no more streams here, from their next ping on. */
@@ -114,7 +118,7 @@ public final class HomeEnd implements Network.Receiver {
       }
       pingNanos = ping.sentNanos();
       heardNanos = scheduler.nowNanos();
-      onIssued.accept(ping.issuedToken());
+      Bearings bearings = gateway.compare(ping.highestTs(), ping.failovers());
       nextStream = ping.nextStream();
       listed = Set.copyOf(ping.open());
       streams.keySet().stream().filter(this::isLeftOut).toList().forEach(this::end);
@@ -133,9 +137,10 @@ public final class HomeEnd implements Network.Receiver {
               ping.sentNanos(),
               epoch,
               isLeaving,
-              isStarting.getAsBoolean(),
+              gateway.isHindered(),
               stalled,
-              grants),
+              grants,
+              bearings),
           Lane.REQUEST);
     }
 

@@ -36,10 +36,11 @@ public final class SiteEnd implements Network.Receiver {
   /** Guarded by itself. */
   private final List<Ration> rations = List.of(new Ration(), new Ration());
 
-  private final LongAccumulator issuedToken = new LongAccumulator(Math::max, 0);
+  private final LongAccumulator highestTs = new LongAccumulator(Math::max, 0);
   private final Runnable onReachable;
   private long nextStream;
   private boolean isWanted;
+  private volatile Bearings bearings = Bearings.NONE;
 
   /**
    * Calls on nobody yet.
@@ -104,7 +105,12 @@ public final class SiteEnd implements Network.Receiver {
 
   /** From any thread. Every replica hears of it, since the one that made it may die. */
   public void onIssued(long token) {
-    issuedToken.accumulate(token);
+    highestTs.accumulate(token);
+  }
+
+  /** Those with the highest offset, of the gateways that answer. Any thread may ask. */
+  public Bearings bearings() {
+    return bearings;
   }
 
   /** Replicas are called on only while this is set. */
@@ -124,12 +130,6 @@ public final class SiteEnd implements Network.Receiver {
 
   public boolean isReachable() {
     return best() != null;
-  }
-
-  /** Whether a replica answers whose pool has started. */
-  public boolean isServed() {
-    Link link = best();
-    return link != null && !link.isStarting;
   }
 
   /** Whether its replica is in doubt, while another answers. */
@@ -152,14 +152,14 @@ public final class SiteEnd implements Network.Receiver {
 
   private @Nullable Link best() {
     Link preferred = links.get(leader.get().name());
-    if (preferred != null && preferred.isSound() && !preferred.isStarting) {
+    if (preferred != null && preferred.isSound() && !preferred.isHindered) {
       return preferred;
     }
     // One that is starting may wait for a third replica for as long as that is down.
     return links.values().stream()
         .filter(Link::isSound)
         .min(
-            Comparator.comparing((Link link) -> link.isStarting)
+            Comparator.comparing((Link link) -> link.isHindered)
                 .thenComparing(link -> !link.equals(preferred)))
         .orElse(null);
   }
@@ -188,7 +188,8 @@ public final class SiteEnd implements Network.Receiver {
     private long answeredPingNanos;
     private long heardNanos;
     private boolean isSuspect = true;
-    private boolean isStarting;
+    private boolean isHindered;
+    private Bearings told = Bearings.NONE;
 
     Link(Peer replica) {
       this.replica = replica;
@@ -210,9 +211,11 @@ public final class SiteEnd implements Network.Receiver {
               .filter(it -> it.isOverdueAt(pingNanos))
               .map(it -> it.id)
               .toList();
+      List<String> failovers =
+          links.values().stream().map(link -> link.told.failovers()).distinct().toList();
       send(
           new TunnelMessage.Ping(
-              caller, pingNanos, nextStream, open, overdue, wishes, issuedToken.get()),
+              caller, pingNanos, nextStream, open, overdue, wishes, highestTs.get(), failovers),
           Lane.REQUEST);
     }
 
@@ -243,7 +246,8 @@ public final class SiteEnd implements Network.Receiver {
         answeredPingNanos = pong.sentNanos();
         heardNanos = scheduler.nowNanos();
         isSuspect = pong.isLeaving();
-        isStarting = pong.isStarting();
+        isHindered = pong.isHindered();
+        keep(pong.bearings());
         if (epoch != pong.epoch()) {
           epoch = pong.epoch();
           endAll();
@@ -257,6 +261,17 @@ public final class SiteEnd implements Network.Receiver {
           stream.receive(segment);
         }
       }
+    }
+
+    private void keep(Bearings given) {
+      told = given;
+      highestTs.accumulate(given.highestTs());
+      bearings =
+          links.values().stream()
+              .filter(Link::isSound)
+              .map(link -> link.told)
+              .max(Comparator.comparingLong(Bearings::offset))
+              .orElse(given);
     }
 
     private void endAll() {

@@ -12,7 +12,8 @@ sealed interface TunnelMessage {
    *
    * @param caller differs at each start of the node
    * @param overdue the open streams that can wait no longer
-   * @param issuedToken the highest that any home node has given the caller
+   * @param highestTs the highest that any home node has given the caller
+   * @param failovers what each home node last told it, in its {@link Bearings}
    */
   record Ping(
       long caller,
@@ -21,7 +22,8 @@ sealed interface TunnelMessage {
       List<Long> open,
       List<Long> overdue,
       List<Long> wishes,
-      long issuedToken)
+      long highestTs,
+      List<String> failovers)
       implements TunnelMessage {}
 
   /**
@@ -29,7 +31,7 @@ sealed interface TunnelMessage {
    *
    * @param epoch names home's memory of the caller, and is never used again once that is lost
    * @param isLeaving whether it wants no more streams
-   * @param isStarting whether new streams would have to wait, so that any other replica is better
+   * @param isHindered whether new streams would have to wait, so that any other gateway is better
    * @param stalled those of the overdue streams for which PostgreSQL is running nothing
    */
   record Pong(
@@ -37,9 +39,10 @@ sealed interface TunnelMessage {
       long sentNanos,
       long epoch,
       boolean isLeaving,
-      boolean isStarting,
+      boolean isHindered,
       List<Long> stalled,
-      List<Long> grants)
+      List<Long> grants,
+      Bearings bearings)
       implements TunnelMessage {}
 
   /**
@@ -67,16 +70,18 @@ sealed interface TunnelMessage {
               .list(ping.open, (stream, to) -> to.varLong(stream))
               .list(ping.overdue, (stream, to) -> to.varLong(stream))
               .list(ping.wishes, (wish, to) -> to.varLong(wish))
-              .varLong(ping.issuedToken);
+              .varLong(ping.highestTs)
+              .list(ping.failovers, (text, to) -> to.string(text));
       case Pong pong ->
-          out.int8('o')
-              .int64(pong.caller)
-              .varLong(pong.sentNanos)
-              .int64(pong.epoch)
-              .bool(pong.isLeaving())
-              .bool(pong.isStarting())
-              .list(pong.stalled, (stream, to) -> to.varLong(stream))
-              .list(pong.grants, (grant, to) -> to.varLong(grant));
+          pong.bearings.writeTo(
+              out.int8('o')
+                  .int64(pong.caller)
+                  .varLong(pong.sentNanos)
+                  .int64(pong.epoch)
+                  .bool(pong.isLeaving())
+                  .bool(pong.isHindered())
+                  .list(pong.stalled, (stream, to) -> to.varLong(stream))
+                  .list(pong.grants, (grant, to) -> to.varLong(grant)));
       case Segment segment ->
           out.int8('s')
               .int64(segment.epoch)
@@ -101,7 +106,8 @@ sealed interface TunnelMessage {
               in.list(ByteReader::varLong),
               in.list(ByteReader::varLong),
               in.list(ByteReader::varLong),
-              in.varLong());
+              in.varLong(),
+              in.list(ByteReader::string));
       case 'o' ->
           new Pong(
               in.int64(),
@@ -110,7 +116,8 @@ sealed interface TunnelMessage {
               in.bool(),
               in.bool(),
               in.list(ByteReader::varLong),
-              in.list(ByteReader::varLong));
+              in.list(ByteReader::varLong),
+              Bearings.readFrom(in));
       case 's' ->
           new Segment(
               in.int64(), in.varLong(), in.varLong(), in.varLong(), in.varLong(), in.bytes());

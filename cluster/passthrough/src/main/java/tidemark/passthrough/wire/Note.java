@@ -28,7 +28,6 @@ public sealed interface Note {
   /**
    * It does.
    *
-   * @param walOffset what home adds to a position of the WAL to make a token; 0 if it cannot yet
    * @param ageNanos how long ago it did
    * @param neededPassword false if it took the login on trust, whatever password that has
    * @param mark where {@link RoleNews} stood by then
@@ -39,7 +38,6 @@ public sealed interface Note {
   record Admitted(
       Profile profile,
       TriggerRun run,
-      long walOffset,
       long ageNanos,
       boolean neededPassword,
       long mark,
@@ -344,7 +342,7 @@ public sealed interface Note {
       case Admitted admitted -> {
         admitted.profile.writeTo(out.int8('a'));
         admitted.run.writeTo(out);
-        out.varLong(admitted.walOffset).varLong(admitted.ageNanos).bool(admitted.neededPassword);
+        out.varLong(admitted.ageNanos).bool(admitted.neededPassword);
         out.int64(admitted.mark).int8(admitted.watch.ordinal()).string(admitted.verifier);
         out.varLong(admitted.role).bytes(admitted.ticket);
       }
@@ -422,7 +420,6 @@ public sealed interface Note {
           new Admitted(
               Profile.readFrom(in),
               TriggerRun.readFrom(in),
-              in.varLong(),
               in.varLong(),
               in.bool(),
               in.int64(),

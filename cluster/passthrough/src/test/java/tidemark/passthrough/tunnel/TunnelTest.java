@@ -114,7 +114,14 @@ class TunnelTest {
                 accepted.add(end);
                 return end;
               });
-      tunnel.reportIssuedTokens(issued::add);
+      tunnel.speakFor(
+          new HomeEnd.Gateway() {
+            @Override
+            public Bearings compare(long highestTs, List<String> failovers) {
+              issued.add(highestTs);
+              return Bearings.NONE;
+            }
+          });
       return node;
     }
 
@@ -394,7 +401,13 @@ class TunnelTest {
                 end.stream = stream;
                 return end;
               })
-          .startingWhile(() -> home.equals(starting));
+          .speakFor(
+              new HomeEnd.Gateway() {
+                @Override
+                public boolean isHindered() {
+                  return home.equals(starting);
+                }
+              });
     }
     SimNode node = world.start("eu-1", "eu");
     List<Peer> replicas = List.of(starting.self(), survivor.self());
@@ -402,7 +415,7 @@ class TunnelTest {
     site.setWanted(true);
     for (int i = 0; i < 2; i++) {
       world.runFor(2 * SECONDS);
-      assertEquals(i == 0, site.isServed());
+      assertTrue(site.isReachable());
       Objects.requireNonNull(site.open(new End())).write(new byte[1]);
       world.runFor(SECONDS);
       survivor.freeze();

@@ -45,7 +45,9 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
+import tidemark.postgres.accord.Offsets;
 import tidemark.postgres.admin.Restores;
+import tidemark.postgres.connect.Positions;
 import tidemark.postgres.connect.PostgresUrl;
 
 /** Lends a bounded number of connections, in the order that its {@link WaitQueue} decides. */
@@ -99,6 +101,7 @@ public final class Pool {
   public final RandomGenerator random;
   public final Dialler dialler;
   public final Timeline timeline;
+  public final Positions positions;
   public final Tokens tokens;
   public final CatalogWatches watches;
   public final ExternalLogins external = new ExternalLogins();
@@ -155,6 +158,7 @@ public final class Pool {
       Dialler dialler,
       Tickets tickets,
       Timeline timeline,
+      Offsets offsets,
       ReadLimit readLimit,
       DelayProbe probe,
       PostgresUrl url,
@@ -164,7 +168,8 @@ public final class Pool {
     this.dialler = dialler;
     this.tickets = tickets;
     this.timeline = timeline;
-    tokens = new Tokens(scheduler, timeline);
+    positions = new Positions(url);
+    tokens = new Tokens(scheduler, timeline, offsets, positions::padTo);
     this.readLimit = readLimit;
     database = url.database();
     random = url.machine().random();
@@ -231,7 +236,7 @@ public final class Pool {
 
   /** No catalog has the timestamp of a position that cannot be placed. */
   public long timestampOf(ServerConnection connection, long position) {
-    long ts = timeline.tokenOf(connection.residue().server, position);
+    long ts = tokens.exactly(connection.residue().server, position);
     return ts == 0 ? Long.MAX_VALUE : ts;
   }
 
@@ -604,9 +609,6 @@ public final class Pool {
 
   private void serve() {
     willServe = false;
-    if (!timeline.canMakeTokens()) {
-      return; // A commit would get a token that does not cover it.
-    }
     for (Borrower next; (next = queue.next()) != null; ) {
       ServerConnection free = freeFor(next);
       if (free != null) {
@@ -892,7 +894,7 @@ public final class Pool {
     if (lockWaits.count() > 0) {
       queue.all().forEach(this::heedLocks);
     }
-    if (pinned.size() > 0 && timeline.canMakeTokens()) {
+    if (pinned.size() > 0) {
       queue.oldest(MAX_DIALLING).stream().skip(pinned.leaving()).forEach(this::maybeMakeRoom);
     }
     queue.review().forEach(this::shed);
@@ -957,9 +959,7 @@ public final class Pool {
   }
 
   private String whyNotServed(Borrower borrower) {
-    if (!timeline.canMakeTokens()) {
-      return "the home node is still starting";
-    }
+
     if (borrower.topic() == WaitQueue.HURRIED || lockWaits.holdsBack(borrower.topic())) {
       return LOCKED_OUT;
     }

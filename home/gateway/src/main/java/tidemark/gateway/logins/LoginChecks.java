@@ -52,8 +52,7 @@ public final class LoginChecks {
    *
    * @param server differs after a failover
    */
-  private record Start(
-      Profile profile, FixedAtLogin fixedAtLogin, String server, TriggerRun run, long walOffset) {}
+  private record Start(Profile profile, FixedAtLogin fixedAtLogin, String server, TriggerRun run) {}
 
   /**
    * @param mark where the watch on roles stood when it was tried
@@ -173,7 +172,6 @@ public final class LoginChecks {
     return new Note.Admitted(
         check.start.profile,
         check.start.run,
-        check.start.walOffset,
         ageOf(check),
         check.neededPassword,
         check.mark,
@@ -265,12 +263,11 @@ public final class LoginChecks {
     private void onRead(ServerConnection connection, Profile profile, String address) {
       String server = connection.residue().server;
       FixedAtLogin fixedAtLogin = Objects.requireNonNull(connection.fixedAtLogin);
-      long offset = pool.tokens.offsetAt(server, connection.loginPosition);
-      Consumer<TriggerRun> admit =
-          run -> admit(new Start(profile, fixedAtLogin, address, run, offset));
+
+      Consumer<TriggerRun> admit = run -> admit(new Start(profile, fixedAtLogin, address, run));
       if (!profile.hasLoginTriggers() || !profile.isMirrored()) {
         admit.accept(TriggerRun.NONE);
-      } else if (pool.timeline.canMakeTokens()) {
+      } else {
         Doings doings =
             new Doings(
                 Profiles.consequencesOfLogin(pool.watches.mirrored.graph()).written(),
@@ -278,8 +275,6 @@ public final class LoginChecks {
                 false);
         pool.tokens.await(
             server, connection.loginPosition, token -> admit.accept(new TriggerRun(token, doings)));
-      } else {
-        fail(new SqlException("57P03", "the home node is still starting"));
       }
     }
 

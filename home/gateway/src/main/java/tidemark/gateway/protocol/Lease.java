@@ -241,7 +241,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   private boolean isHoldingAnswer() {
     return exchange == null
         ? replies.isHolding()
-        : exchange.isConcluding() && (exchange.isBusy() || replies.isHolding());
+        : exchange.isBusy() ? exchange.isConcluding() : replies.isHolding();
   }
 
   @Override

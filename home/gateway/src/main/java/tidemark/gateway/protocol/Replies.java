@@ -235,7 +235,7 @@ final class Replies {
   }
 
   private void askForPosition(Part part) {
-    pool.timeline.readPosition(
+    pool.positions.ask(
         Objects.requireNonNull(server),
         Reply.of(
             position -> pool.scheduler.execute(() -> release(part, position)),

@@ -1,10 +1,11 @@
 package tidemark.gateway.tokens;
 
-import java.net.InetSocketAddress;
 import java.util.Set;
-import tidemark.core.Reply;
 
-/** What the pool needs of the mirror. Called on the pool's thread. */
+/**
+ * What the gateway gains by a mirror, which may be far behind or missing. Called on the pool's
+ * thread.
+ */
 public interface Timeline {
   /** The newest timestamp that the sites have been sent. */
   long closedTs();
@@ -14,35 +15,6 @@ public interface Timeline {
 
   /** How long a commit now takes to get through the mirror, as far as is known. */
   long lagNanos();
-
-  /** False from a start until the store has said how positions become timestamps. */
-  boolean canMakeTokens();
-
-  /**
-   * The token that covers every commit before a position of a server's log, or 0 unless the last
-   * seal that this replica has stored was of that server.
-   *
-   * @param serverStart when it started, in seconds since 1970 with six decimals
-   */
-  long tokenOf(String serverStart, long position);
-
-  /**
-   * The token that a position will have if its server is the next that the mirror seals on, or has
-   * already by another home node's word.
-   */
-  long foreseenToken(long position);
-
-  /**
-   * Succeeds if any token beyond the closed timestamp covers every write so far, since this replica
-   * leads a mirror from which no site can read just now. The reply comes on any thread.
-   */
-  void proveSilence(Reply<Long> reply);
-
-  /** How far a server's log has come by now. Replies come in order, on any thread. */
-  void readPosition(InetSocketAddress server, Reply<Long> reply);
-
-  /** Has a server's log grow to a position, unless it is there already. */
-  void padLog(String serverStart, long position);
 
   /** Has the mirror catch up with PostgreSQL now, and tell this site at once. */
   void hurry(String site);

@@ -1,8 +1,9 @@
 package tidemark.gateway.tokens;
 
 import java.util.function.LongConsumer;
-import tidemark.core.Reply;
+import java.util.function.ObjLongConsumer;
 import tidemark.core.Scheduler;
+import tidemark.postgres.accord.Offsets;
 import tidemark.sql.catalog.Origin;
 
 /**
@@ -19,13 +20,12 @@ public final class Tokens {
   /** A position that is lower than one from this long ago has not just been overtaken. */
   private static final long OVERTAKEN_NANOS = Scheduler.SECONDS;
 
-  /** A server that lacks more of the log than this has been restored, and its tokens are void. */
-  private static final long MAX_LOST_BYTES = 16 << 20;
-
   private static final long RETRY_NANOS = 10 * Scheduler.MILLIS;
 
   private final Scheduler scheduler;
   private final Timeline timeline;
+  private final Offsets offsets;
+  private final ObjLongConsumer<String> padLog;
   private long highest;
 
   /** Of those that this node has foreseen, or that a cache has had from any. */
@@ -39,7 +39,13 @@ public final class Tokens {
   /** The end of the log while that is known to be short of the furthest, and otherwise 0. */
   private long shortAt;
 
-  public Tokens(Scheduler scheduler, Timeline timeline) {
+  /**
+   * @param padLog has a server's log grow to a position, unless it is there already
+   */
+  public Tokens(
+      Scheduler scheduler, Timeline timeline, Offsets offsets, ObjLongConsumer<String> padLog) {
+    this.offsets = offsets;
+    this.padLog = padLog;
     this.scheduler = scheduler;
     this.timeline = timeline;
   }
@@ -47,16 +53,28 @@ public final class Tokens {
   /** The next server's log is padded to it, if that is a little short. */
   public void onIssued(long token) {
     highestIssued = Math.max(highestIssued, token);
+    offsets.onTimestamp(token);
   }
 
-  /** Whether this replica has the server's offset. */
+  /** The highest timestamp that is known to have been made, by any home node. */
+  public long highestKnown() {
+    return Math.max(Math.max(highest, highestIssued), timeline.closedTs());
+  }
+
+  /** Whether the home nodes have agreed on the server's offset. */
   public boolean knows(String server) {
-    return timeline.tokenOf(server, 0) != 0;
+    return offsets.agreed(server) != 0;
+  }
+
+  /** What covers every commit before a position, and no more; 0 unless it knows the server. */
+  public long exactly(String server, long position) {
+    long offset = offsets.agreed(server);
+    return offset == 0 ? 0 : position + offset + 1;
   }
 
   /** 0 unless it {@link #knows} the server. */
   public long of(String server, long position) {
-    long token = timeline.tokenOf(server, position);
+    long token = exactly(server, position);
     if (token == 0) {
       return 0;
     }
@@ -66,23 +84,15 @@ public final class Tokens {
       turnTo(server, position, highestIssued - token);
     }
     highest = Math.max(token + furthest - position, timeline.closedTs() + 1);
+    offsets.onTimestamp(highest);
     return highest;
   }
 
-  /** What it adds to a position to make a token, or will once it has sealed there; or 0. */
-  public long offsetAt(String server, long position) {
-    if (position == 0 || !timeline.canMakeTokens()) {
-      return 0;
-    }
-    long token = timeline.tokenOf(server, position);
-    return (token != 0 ? token : timeline.foreseenToken(position)) - position;
-  }
-
-  /** A server that was replaced before any seal had the offset that its successor now has. */
+  /** It may have lost the end of its log before this node met it. */
   private void turnTo(String server, long position, long lostBytes) {
     furthestServer = server;
-    consequences(position);
-    if (lostBytes > 0 && lostBytes <= MAX_LOST_BYTES) {
+    advance(position);
+    if (lostBytes > 0 && lostBytes <= Offsets.MAX_PADDED_BYTES) {
       furthest += lostBytes;
       pad(position);
     }
@@ -94,7 +104,7 @@ public final class Tokens {
    */
   private void follow(long position) {
     if (position >= furthest) {
-      consequences(position);
+      advance(position);
       return;
     }
     if (shortAt != 0 && position > shortAt) {
@@ -107,7 +117,7 @@ public final class Tokens {
     }
   }
 
-  private void consequences(long position) {
+  private void advance(long position) {
     furthest = position;
     furthestNanos = scheduler.nowNanos();
     shortAt = 0;
@@ -116,13 +126,12 @@ public final class Tokens {
   private void pad(long position) {
     shortAt = Math.max(shortAt, position);
     furthestNanos = scheduler.nowNanos();
-    timeline.padLog(furthestServer, furthest);
+    padLog.accept(furthestServer, furthest);
   }
 
   /**
-   * Gives one at once if it can. Otherwise it waits until the mirror has sealed on that server or
-   * has proved that no site reads, or has sealed nothing for so long that no token is needed. It
-   * may give none.
+   * Gives one at once if it can. Otherwise it waits until the server's offset is agreed, or nothing
+   * has been sealed for so long that no token is needed. It may give none.
    */
   public void await(String server, long position, LongConsumer then) {
     long token = of(server, position);
@@ -138,18 +147,22 @@ public final class Tokens {
     return token > Math.max(highest, timeline.closedTs() + 1);
   }
 
-  /** On a new server, a token of the old one's may be ahead until the mirror has sealed there. */
+  /** On a new server, a token of the old one's may be ahead until its offset is agreed. */
   public boolean isAhead(long token, String server, long position) {
     long newest = of(server, position);
-    return newest != 0 && token > newest;
+    return newest != 0 && token > Math.max(newest, highestIssued);
   }
 
   /**
-   * Whether it has a higher offset than this replica can foresee. A snapshot that covers it would
-   * seem to cover later writes too.
+   * Whether it has a higher offset than this node can foresee. A snapshot that covers it would seem
+   * to cover later writes too.
    */
   public boolean isUnforeseen(long token, String server, long position) {
-    return !knows(server) && token - timeline.foreseenToken(position) > Origin.LEAP / 2;
+    return !knows(server) && token - foreseen(server, position) > Origin.LEAP / 2;
+  }
+
+  private long foreseen(String server, long position) {
+    return Math.max(position + offsets.propose(server, position), timeline.closedTs()) + 1;
   }
 
   private final class Wait {
@@ -159,8 +172,6 @@ public final class Tokens {
     private final long startNanos = scheduler.nowNanos();
     private long closedTs = timeline.closedTs();
     private long closedNanos = startNanos;
-    private boolean isAsking;
-    private boolean isOver;
 
     Wait(String server, long position, LongConsumer then) {
       this.server = server;
@@ -169,38 +180,22 @@ public final class Tokens {
     }
 
     void retry() {
+      long foreseen = foreseen(server, position);
       long nowNanos = scheduler.nowNanos();
       if (closedTs != timeline.closedTs()) {
         closedTs = timeline.closedTs();
         closedNanos = nowNanos;
       }
-      // While the mirror seals on another server, no token covers the write.
-      if (knows(server) || nowNanos - closedNanos > COVERED_NANOS) {
-        end();
-      } else if (!isOver && nowNanos - startNanos < HOPELESS_NANOS) {
-        if (!isAsking) {
-          isAsking = true;
-          timeline.proveSilence(
-              Reply.of(
-                  _ -> scheduler.execute(this::end),
-                  _ -> scheduler.execute(() -> isAsking = false)));
-        }
+      long token = of(server, position);
+      if (token != 0) {
+        then.accept(token);
+      } else if (nowNanos - closedNanos > COVERED_NANOS) {
+        // Any token covers the write by now, but only one that rises keeps it from an open
+        // snapshot.
+        onIssued(foreseen);
+        then.accept(foreseen);
+      } else if (nowNanos - startNanos < HOPELESS_NANOS) {
         scheduler.schedule(RETRY_NANOS, this::retry);
-      }
-    }
-
-    /**
-     * Any token covers the write by now, but only one that rises keeps it from an open snapshot.
-     */
-    private void end() {
-      if (!isOver) {
-        isOver = true;
-        long foreseen = timeline.foreseenToken(position);
-        long token = of(server, position);
-        if (token == 0) {
-          onIssued(foreseen);
-        }
-        then.accept(token != 0 ? token : foreseen);
       }
     }
   }

@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.SocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,8 @@ import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
+import tidemark.postgres.accord.Claim;
+import tidemark.postgres.accord.Offsets;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.tls.CertificateAuthority;
 import tidemark.transport.tls.Credentials;
@@ -179,6 +182,7 @@ class PoolTest {
         dialler,
         ticketsOf("db-1", NodeRole.REPLICA),
         timeline,
+        new Offsets(URL.machine(), List::of, Claim.NONE, Duration.ZERO),
         limit,
         probe,
         URL,

@@ -4,14 +4,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.net.InetSocketAddress;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import tidemark.core.Reply;
 import tidemark.core.Scheduler;
-import tidemark.core.SqlException;
-import tidemark.testkit.KnownBug;
+import tidemark.postgres.accord.Claim;
+import tidemark.postgres.accord.Offsets;
+import tidemark.postgres.connect.Machine;
+import tidemark.sql.catalog.Origin;
 import tidemark.testkit.World;
 
 /** In simulated time. */
@@ -19,43 +22,38 @@ class TokenMakingTest {
   private static final String SEALED = "sealed";
   private static final long OFFSET = 1_000;
   private static final String NEXT_SEALED = "next";
-  private static final long NEXT_OFFSET = 1_000_000;
+  private static final long NEXT_OFFSET = OFFSET + Origin.LEAP;
 
   private final World world = new World(1);
-  private final Tokens tokens = new Tokens(world.start("db-1", "home"), new Stalled());
+  private Instant wallClock = Instant.EPOCH;
+  private final List<String> silentMembers = new ArrayList<>();
+  private final Tokens tokens = startNode("db-1");
   private final List<Long> given = new ArrayList<>();
-  private boolean isSilent;
+
   private long closedTs = OFFSET;
   private long paddedTo;
 
   @Test
-  void aReplyWaitsOnlyUntilTheLeaderHasProvedThatNoSiteReads() {
+  void aReplyWaitsOnlyUntilTheOffsetIsAgreed() {
+    silentMembers.add("db-2");
     tokens.await("new", 16, given::add);
     world.runFor(Scheduler.SECONDS);
     assertEquals(List.of(), given);
-    isSilent = true;
+    silentMembers.clear();
+    world.runFor(20 * Scheduler.MILLIS);
     tokens.await("new", 64, given::add);
     world.runFor(20 * Scheduler.MILLIS);
-    assertEquals(List.of(NEXT_OFFSET + 16, NEXT_OFFSET + 64), given.stream().sorted().toList());
+    assertEquals(List.of(NEXT_OFFSET + 17, NEXT_OFFSET + 65), given.stream().sorted().toList());
   }
 
   @Test
-  void withNoLeaderItWaitsOutTheBoundOnStaleness() {
+  void withNoAgreementItWaitsOutTheBoundOnStaleness() {
+    silentMembers.add("db-2");
     tokens.await("new", 16, given::add);
     world.runFor(2 * Scheduler.SECONDS);
     assertEquals(List.of(), given);
     world.runFor(Scheduler.SECONDS);
-    assertEquals(List.of(NEXT_OFFSET + 16), given);
-  }
-
-  @Test
-  @KnownBug(failsWith = "the next reply waits too")
-  void withNoLeaderOnlyTheFirstReplyWaits() {
-    tokens.await("new", 16, given::add);
-    world.runFor(3 * Scheduler.SECONDS);
-    tokens.await("new", 64, given::add);
-    world.runFor(Scheduler.SECONDS);
-    assertEquals(2, given.size(), "the next reply waits too");
+    assertEquals(List.of(NEXT_OFFSET + 17), given);
   }
 
   @Test
@@ -80,15 +78,13 @@ class TokenMakingTest {
   }
 
   @Test
-  void aForeseenTokenStaysGoodIfItsServerIsReplacedBeforeAnySeal() {
-    isSilent = true;
+  void aTokenStaysGoodIfItsServerIsReplacedBeforeAnySeal() {
     tokens.await("new", 800, given::add);
-    world.runFor(20 * Scheduler.MILLIS);
-    long foreseen = given.getFirst();
-    assertFalse(tokens.isAhead(foreseen, NEXT_SEALED, 400));
-    assertTrue(tokens.isAhead(foreseen + 8, NEXT_SEALED, 400));
-    assertTrue(NEXT_OFFSET + paddedTo + 1 >= foreseen);
-    assertTrue(tokens.of(NEXT_SEALED, 480) > foreseen);
+    tokens.await(NEXT_SEALED, 400, given::add);
+
+    assertFalse(tokens.isAhead(given.getFirst(), NEXT_SEALED, 400));
+    assertTrue(tokens.isAhead(given.getLast() + 8, NEXT_SEALED, 400));
+    assertTrue(given.getLast() > given.getFirst());
   }
 
   @Test
@@ -96,6 +92,7 @@ class TokenMakingTest {
     long foreseen = NEXT_OFFSET + 800;
     tokens.onIssued(foreseen);
     tokens.onIssued(0);
+    tokens.await(NEXT_SEALED, 400, given::add);
     assertFalse(tokens.isAhead(foreseen, NEXT_SEALED, 400));
     assertTrue(tokens.isAhead(foreseen + 8, NEXT_SEALED, 400));
     assertEquals(foreseen, NEXT_OFFSET + paddedTo + 1);
@@ -103,17 +100,18 @@ class TokenMakingTest {
   }
 
   @Test
-  @KnownBug(failsWith = "another node refuses it")
-  void aForeseenTokenOutlastsItsServerAndItsHomeNode() {
-    isSilent = true;
+  void aTokenOutlastsItsServerAndItsHomeNode() {
     tokens.await("new", 800, given::add);
-    world.runFor(20 * Scheduler.MILLIS);
-    Tokens others = new Tokens(world.start("db-2", "home"), new Stalled());
+    wallClock = Instant.parse("2027-01-01T00:00:00Z");
+    Tokens others = startNode("db-2");
+    others.await(NEXT_SEALED, 400, given::add);
+
     assertFalse(others.isAhead(given.getFirst(), NEXT_SEALED, 400), "another node refuses it");
   }
 
   @Test
   void noneIsGivenWhileTheMirrorSealsOnAnotherServer() {
+    silentMembers.add("db-2");
     tokens.await("new", 16, given::add);
     for (int i = 0; i < 15; i++) {
       closedTs++;
@@ -122,33 +120,27 @@ class TokenMakingTest {
     assertEquals(List.of(), given);
   }
 
+  /** It cannot read the board, and has agreed on the first server with itself. */
+  private Tokens startNode(String name) {
+    Machine clock =
+        (Machine)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Machine.class},
+                (_, method, _) ->
+                    method.getName().equals("now") ? wallClock : (Object) world.nowNanos());
+    Offsets offsets =
+        new Offsets(clock, () -> silentMembers, new Claim(SEALED, OFFSET), Duration.ZERO);
+    world.runFor(3 * Scheduler.SECONDS);
+    offsets.propose(SEALED, 0);
+    return new Tokens(
+        world.start(name, "home"), new Stalled(), offsets, (_, position) -> paddedTo = position);
+  }
+
   private final class Stalled implements Timeline {
     @Override
     public long closedTs() {
       return closedTs;
-    }
-
-    @Override
-    public long tokenOf(String serverStart, long position) {
-      return switch (serverStart) {
-        case SEALED -> OFFSET + position + 1;
-        case NEXT_SEALED -> NEXT_OFFSET + position + 1;
-        default -> 0;
-      };
-    }
-
-    @Override
-    public long foreseenToken(long position) {
-      return NEXT_OFFSET + position;
-    }
-
-    @Override
-    public void proveSilence(Reply<Long> reply) {
-      if (isSilent) {
-        reply.succeed(OFFSET);
-      } else {
-        reply.fail(new SqlException("72000", "sites may be reading"));
-      }
     }
 
     @Override
@@ -162,20 +154,7 @@ class TokenMakingTest {
     }
 
     @Override
-    public boolean canMakeTokens() {
-      return true;
-    }
-
-    @Override
-    public void readPosition(InetSocketAddress server, Reply<Long> reply) {}
-
-    @Override
     public void hurry(String site) {}
-
-    @Override
-    public void padLog(String serverStart, long position) {
-      paddedTo = position;
-    }
 
     @Override
     public void expectWrites() {}

@@ -12,7 +12,8 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
-import tidemark.core.SqlState;
+import tidemark.postgres.accord.Claim;
+import tidemark.postgres.accord.Offsets;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Requirements.Lack;
 import tidemark.postgres.admin.Slot;
@@ -59,9 +60,7 @@ final class Following implements Upstream.Follower {
   private final String streamName;
   private final Demands demands;
 
-  /** Those who wait to hear that no site can read without what PostgreSQL has confirmed. */
-  private final Demands silences;
-
+  private final Offsets offsets;
   private final ScheduledExecutorService thread;
   private volatile @Nullable Link control;
   private volatile @Nullable Tables tables;
@@ -92,7 +91,12 @@ final class Following implements Upstream.Follower {
   private long wrongUntilNanos;
   private long confirmedNanos;
 
-  Following(MirrorSettings settings, Intake intake, Feed feed, Mirror.Counters counters) {
+  Following(
+      MirrorSettings settings,
+      Intake intake,
+      Feed feed,
+      Offsets offsets,
+      Mirror.Counters counters) {
     this.settings = settings;
     this.intake = intake;
     this.counters = counters;
@@ -100,7 +104,7 @@ final class Following implements Upstream.Follower {
     this.feed = feed;
     machine = settings.url().machine();
     demands = new Demands(machine::nowNanos);
-    silences = new Demands(machine::nowNanos);
+    this.offsets = offsets;
     thread = machine.newThreads("postgres-sealer", 1);
     wrongUntilNanos = machine.nowNanos();
     confirmedNanos = wrongUntilNanos;
@@ -119,24 +123,8 @@ final class Following implements Upstream.Follower {
     demands.add(isUrgent, reply);
   }
 
-  /** See {@link Mirror#proveSilence}. */
-  synchronized void proveSilence(Reply<Long> reply) {
-    if (isEmpty || demands.hasNoProofOut()) {
-      silences.restartClock();
-      silences.add(/* isUrgent= */ true, reply);
-    } else {
-      reply.fail(new SqlException(SqlState.READ_REFUSED, "sites may be reading"));
-    }
-  }
-
   @Override
   public synchronized void onTick(long nowNanos) {
-    if (silences.isHurried()) {
-      // Only a majority can show that no other replica has begun to lead.
-      long taken = silences.take();
-      intake.confirm(closedTs -> silences.answer(taken, closedTs));
-    }
-    silences.expire();
     if (isEmpty && nowNanos - confirmedNanos > EMPTY_PERIOD_NANOS) {
       confirmedNanos = nowNanos;
       long taken = demands.take();
@@ -149,7 +137,7 @@ final class Following implements Upstream.Follower {
   public void stop(SqlException why) {
     isStopped = true;
     demands.end(why);
-    silences.end(why);
+
     feed.close();
     thread.shutdownNow();
     Link link = control;
@@ -201,9 +189,9 @@ final class Following implements Upstream.Follower {
       followedDatabase = Kept.databaseOf(intake.sources());
       if (Kept.decode(intake.sources()).isEmpty()
           || ResumePoint.decode(intake.position()).anchor() == null) {
-        vouchForNothing();
+        vouchForNothing(sealedServer());
       } else {
-        // The pool needs the catalog, which a replica shows from its first batch, be that no seal.
+        // Sites join at the catalog, which a store shows from its first batch, be that no seal.
         intake.confirm(_ -> {});
       }
       while (!isStopped) {
@@ -256,6 +244,16 @@ final class Following implements Upstream.Follower {
       startOver("the stream keeps failing at one place: " + trouble);
       return;
     }
+    offsets.onSealed(new Claim(sealedServer(), place.walOffset()));
+    AgreedOffset offset =
+        AgreedOffset.await(offsets, machine, server.database().serverStart(), serverPosition(link));
+    if (offset.claim().offsetOn(sealedServer()) > place.walOffset()) {
+      // Sites turn this server's positions into tokens themselves, until they join a new history.
+      LOG.warn("Comparing every table, since another home node has raised the timestamps");
+      isNewest = false;
+      vouchForNothing("");
+      return;
+    }
     if (anchor == null) {
       if (server.publication() == null) {
         trouble = "waiting for the publication to be made";
@@ -287,10 +285,7 @@ final class Following implements Upstream.Follower {
       tables = current;
       setEmpty(false);
       Sealer sealer =
-          new Sealer(stream, new StoreTarget(stream, current, intake, counters), demands);
-      if (!sealedServer().isEmpty() && !sealedServer().equals(server.database().serverStart())) {
-        sealer.onNewServer();
-      }
+          new Sealer(stream, new StoreTarget(stream, current, intake, counters), demands, offset);
       fruitlessStreams++;
       if (sealer.rejoin()) {
         isNewest = true;
@@ -365,7 +360,7 @@ final class Following implements Upstream.Follower {
       dropFormerSlot(link, slot);
       takeOver(slot);
       slot.drop();
-      vouchForNothing();
+      vouchForNothing(sealedServer());
     }
   }
 
@@ -373,7 +368,7 @@ final class Following implements Upstream.Follower {
     LOG.warn("Making a new slot, and comparing every table: {}", why);
     fruitlessStreams = 0;
     counters.restarts().increment();
-    vouchForNothing();
+    vouchForNothing(sealedServer());
   }
 
   /** The one whose positions the offset is for; empty before the first seal. */
@@ -383,14 +378,10 @@ final class Following implements Upstream.Follower {
   }
 
   /** The rows stay, but no name leads to them. */
-  private void vouchForNothing() throws InterruptedException {
+  private void vouchForNothing(String server) throws InterruptedException {
     tables = null;
-    long walOffset =
-        intake.position().length == 0
-            ? ResumePoint.firstOffset(machine.now())
-            : ResumePoint.decode(intake.position()).walOffset();
-    Origin origin =
-        new Origin(settings.url().database(), walOffset, Definitions.noneOn(sealedServer()));
+    long walOffset = ResumePoint.decode(intake.position()).walOffset();
+    Origin origin = new Origin(settings.url().database(), walOffset, Definitions.noneOn(server));
     Catalog old = intake.catalog();
     byte[] sources = old.tables().isEmpty() ? Kept.encode(0, List.of()) : intake.sources();
     intake.startOver(

@@ -7,9 +7,7 @@ import java.util.function.DoubleSupplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
-import tidemark.core.Reply;
-import tidemark.core.SqlException;
-import tidemark.core.SqlState;
+import tidemark.postgres.accord.Offsets;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Restores;
 import tidemark.store.intake.Intake;
@@ -28,12 +26,14 @@ public final class Mirror implements Upstream {
       LongAdder drafts) {}
 
   private final MirrorSettings settings;
+  private final Offsets offsets;
   private final Counters counters;
   private volatile @Nullable Following following;
   private volatile Set<Integer> idleRestores = Set.of();
 
-  public Mirror(MirrorSettings settings, Metrics metrics) {
+  public Mirror(MirrorSettings settings, Offsets offsets, Metrics metrics) {
     this.settings = settings;
+    this.offsets = offsets;
     counters =
         new Counters(
             metrics.counter("tidemark_postgres_seals_total", "Heartbeats that closed a timestamp."),
@@ -92,7 +92,7 @@ public final class Mirror implements Upstream {
   }
 
   public Follower follow(Intake intake, Feed feed) {
-    Following started = new Following(settings, intake, feed, counters);
+    Following started = new Following(settings, intake, feed, offsets, counters);
     following = started;
     started.start();
     return started;
@@ -116,20 +116,6 @@ public final class Mirror implements Upstream {
   public @Nullable Verification verify() {
     Following current = following;
     return current == null ? null : current.verify();
-  }
-
-  /**
-   * Succeeds if this replica leads, and has an empty catalog or has proved nothing for too long for
-   * any site to read. A read whose token lies beyond the closed timestamp then reflects all that
-   * PostgreSQL had confirmed before this call. Any thread may call it.
-   */
-  public void proveSilence(Reply<Long> reply) {
-    Following current = following;
-    if (current == null) {
-      reply.fail(new SqlException(SqlState.READ_REFUSED, "this replica does not lead"));
-    } else {
-      current.proveSilence(reply);
-    }
   }
 
   /** Null unless this replica leads. Any thread may call it. */

@@ -20,9 +20,6 @@ public final class Demands {
   /** After a stall this long no site has a proof left, and a read is better refused at once. */
   private static final long HOPELESS_NANOS = 2 * Scheduler.SECONDS;
 
-  /** For how long a site may use a proof, by the slowest clock. */
-  private static final long PROOF_NANOS = 2_100 * Scheduler.MILLIS;
-
   private record Demand(long number, long askedNanos, boolean isUrgent, Reply<Long> reply) {}
 
   private final LongSupplier clock;
@@ -99,11 +96,6 @@ public final class Demands {
 
   public synchronized boolean isStalled() {
     return clock.getAsLong() - sealedNanos > HOPELESS_NANOS;
-  }
-
-  /** Whether every proof that was given has run out, and any other will take a later heartbeat. */
-  public synchronized boolean hasNoProofOut() {
-    return waiting.isEmpty() && clock.getAsLong() - sealedNanos > PROOF_NANOS;
   }
 
   public void expire() {

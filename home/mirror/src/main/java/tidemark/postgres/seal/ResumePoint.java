@@ -1,7 +1,5 @@
 package tidemark.postgres.seal;
 
-import java.time.Duration;
-import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -14,19 +12,6 @@ import tidemark.postgres.stream.Anchor;
  * @param anchor the last commit that was sealed; null if no slot has been followed up to here
  */
 public record ResumePoint(long walOffset, @Nullable Anchor anchor) {
-  private static final Instant EPOCH = Instant.parse("2025-01-01T00:00:00Z");
-
-  /** A gigabyte a second, which is more WAL than a mirror could follow, and lasts for 68 years. */
-  private static final long OFFSET_PER_MILLI = 1 << 20;
-
-  /**
-   * The offset of a home that starts with nothing. It cannot know how far the timestamps of an
-   * earlier one had come, on a server that has since been restored, so it goes by the clock.
-   */
-  public static long firstOffset(Instant now) {
-    return Math.max(0, Duration.between(EPOCH, now).toMillis()) * OFFSET_PER_MILLI;
-  }
-
   /** Whether the slot could still deliver the anchor, on a server whose WAL has that length. */
   public boolean isWithinReach(Slot.@Nullable State slot, long serverPosition) {
     return anchor != null

@@ -10,7 +10,6 @@ import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.seal.SealSource.Beat;
 import tidemark.postgres.stream.Anchor;
 import tidemark.postgres.stream.StreamedCommit;
-import tidemark.sql.catalog.Origin;
 
 /**
  * Closes timestamps. The stream alone cannot: it is silent about schema changes, it delivers
@@ -36,15 +35,20 @@ public final class Sealer {
 
   private static final long MAX_ATTEMPTS_NANOS = 300 * Scheduler.MILLIS;
 
+  /** How this server's positions become timestamps. */
+  public interface Offset {
+    /** One that puts a position after a timestamp. It fails if the connection cannot have one. */
+    long beyond(long position, long closedTs) throws SQLException;
+  }
+
   private final SealSource source;
   private final Target target;
   private final Demands demands;
+  private final Offset offset;
 
   /** The streamed transactions that no snapshot has shown yet. */
   private final List<Integer> unseen = new ArrayList<>();
 
-  private long walOffset;
-  private boolean isOnNewServer;
   private int commits;
 
   /** The end of the last commit that the stream has delivered. */
@@ -59,11 +63,11 @@ public final class Sealer {
   /** When the time spent on the catalog will have been matched by as much spent otherwise. */
   private long restedNanos;
 
-  public Sealer(SealSource source, Target target, Demands demands) {
+  public Sealer(SealSource source, Target target, Demands demands, Offset offset) {
     this.source = source;
     this.target = target;
     this.demands = demands;
-    walOffset = target.place().walOffset();
+    this.offset = offset;
     readNanos = source.nanos();
     restedNanos = readNanos;
   }
@@ -85,11 +89,6 @@ public final class Sealer {
       }
     }
     return first == null || first.anchor().equals(anchor);
-  }
-
-  /** The last seal was of another server, whose WAL may have gone further than this one's. */
-  public void onNewServer() {
-    isOnNewServer = true;
   }
 
   /** Seals until the connection fails. */
@@ -190,11 +189,9 @@ public final class Sealer {
     return sighting;
   }
 
-  private void close(StreamedCommit heartbeat, Beat beat) throws InterruptedException {
-    if (isOnNewServer || heartbeat.endPosition() + walOffset <= target.closedTs()) {
-      walOffset = Origin.nextOffset(walOffset, heartbeat.endPosition(), target.closedTs());
-      isOnNewServer = false;
-    }
+  private void close(StreamedCommit heartbeat, Beat beat)
+      throws SQLException, InterruptedException {
+    long walOffset = offset.beyond(heartbeat.endPosition(), target.closedTs());
     Anchor anchor = heartbeat.anchor();
     target.seal(
         heartbeat.endPosition() + walOffset,

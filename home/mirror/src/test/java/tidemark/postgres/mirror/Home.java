@@ -27,6 +27,8 @@ import tidemark.core.SqlException;
 import tidemark.origin.Database;
 import tidemark.origin.History;
 import tidemark.origin.LogMark;
+import tidemark.postgres.accord.Accord;
+import tidemark.postgres.accord.Claim;
 import tidemark.results.Fill;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
@@ -60,6 +62,7 @@ final class Home implements AutoCloseable {
   private final MirrorSettings settings;
   private final List<StoreSettings.Member> members = new ArrayList<>();
   private final Map<String, Running> running = new ConcurrentHashMap<>();
+  private final Map<String, Accord> accords = new ConcurrentHashMap<>();
 
   Home(Path root, int size, MirrorSettings settings) throws IOException {
     this.root = root;
@@ -83,7 +86,15 @@ final class Home implements AutoCloseable {
           @Override
           public void gauge(String metric, String help, DoubleSupplier value, String... labels) {}
         };
-    Mirror mirror = new Mirror(settings, metrics);
+    Accord last = accords.get(name);
+    Accord accord =
+        new Accord(
+            settings.url(),
+            List::of,
+            last == null ? Claim.NONE : last.offsets.used(),
+            Duration.ofMinutes(1));
+    accords.put(name, accord);
+    Mirror mirror = new Mirror(settings, accord.offsets, metrics);
     EventLoopScheduler thread = new EventLoopScheduler(name, Throwable::printStackTrace);
     StoreSettings store =
         new StoreSettings(
@@ -124,6 +135,7 @@ final class Home implements AutoCloseable {
     Running node = running.remove(name);
     node.store.close();
     node.thread.close();
+    accords.get(name).close();
   }
 
   long count(String metric) {
@@ -177,10 +189,6 @@ final class Home implements AutoCloseable {
   /** A timestamp that covers every write so far. */
   long prove() {
     return Wait.forValue("a seal", () -> this.<Long>ask(Database::prove));
-  }
-
-  long proveSilence() {
-    return ask((_, reply) -> running.get(leader()).mirror.proveSilence(reply));
   }
 
   /** Does not wait, and says nothing if there is no proof. */

@@ -213,18 +213,6 @@ class OutagesTest extends MirrorTest {
     assertThrows(SqlException.class, () -> home.<Long>ask((store, reply) -> store.prove(reply)));
   }
 
-  @Test
-  void onlyAHomeThatHasProvedNothingForLongProvesThatNoSiteReads() throws Exception {
-    discardServerAfterwards();
-    serveSmallTable();
-    long closedTs = home.prove();
-    assertThrows(SqlException.class, home::proveSilence);
-    home.stop("db-1");
-    administer("ALTER ROLE app NOREPLICATION");
-    home.start("db-1");
-    assertTrue(Wait.forValue("silence", home::proveSilence) >= closedTs);
-  }
-
   private void serveEvents() throws Exception {
     app.run(
         "CREATE TABLE event (id int PRIMARY KEY, payload jsonb)",

@@ -1,7 +1,6 @@
 package tidemark.postgres.seal;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -39,7 +38,7 @@ class DemandsTest {
     ask("probe", false);
     nowNanos += 1_100 * Scheduler.MILLIS;
     demands.expire();
-    assertTrue(demands.hasNoProofOut());
+    assertEquals(List.of("probe refused"), outcomes);
   }
 
   private void ask(String who, boolean isUrgent) {

@@ -26,7 +26,6 @@ final class AddressWatch implements AutoCloseable {
   private static final long AFTER_REFUSAL_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final PostgresUrl url;
-  private final SharedOffset offset;
 
   /** To the server that last let us in. */
   private @Nullable Link last;
@@ -36,16 +35,14 @@ final class AddressWatch implements AutoCloseable {
 
   private long seatDueNanos;
 
-  AddressWatch(PostgresUrl url, SharedOffset offset) {
+  AddressWatch(PostgresUrl url) {
     seatDueNanos = url.machine().nowNanos();
     this.url = url;
-    this.offset = offset;
   }
 
   void dial() {
     try {
       Link link = Link.open(url);
-      shareOffset(link);
       close();
       last = link;
       url.primaryChoice().onReached(link.primary());
@@ -89,20 +86,6 @@ final class AddressWatch implements AutoCloseable {
       if (HostWatch.isRefusal(e) && !Link.LOCKED.equals(e.getSQLState())) {
         seatDueNanos = url.machine().nowNanos() + AFTER_REFUSAL_NANOS;
       }
-    }
-  }
-
-  void shareOffset() {
-    if (last != null) {
-      shareOffset(last);
-    }
-  }
-
-  private void shareOffset(Link link) {
-    try {
-      offset.exchangeOver(link);
-    } catch (SQLException e) {
-      LOG.debug("Cannot share the offset at {}", url, e);
     }
   }
 

@@ -64,7 +64,6 @@ public final class HostWatch implements AutoCloseable {
   private final PostgresUrl url;
   private final ScheduledExecutorService threads;
   private final AtomicInteger unseen;
-  private final SharedOffset offset = new SharedOffset();
 
   /** The run of a server to which the newest connection to each host has led. */
   private final Map<Host, String> newest = new ConcurrentHashMap<>();
@@ -106,22 +105,15 @@ public final class HostWatch implements AutoCloseable {
     }
   }
 
-  public SharedOffset offset() {
-    return offset;
-  }
-
   private void redial(Purpose purpose) {
-    try (AddressWatch address = new AddressWatch(url, offset)) {
+    try (AddressWatch address = new AddressWatch(url)) {
       while (true) {
         address.dial();
         hasDialled.complete(true);
         if (purpose == Purpose.SERVE) {
           address.recordSeat();
         }
-        for (long i = REDIAL_PERIOD.dividedBy(PERIOD); i > 0; i--) {
-          url.machine().sleep(PERIOD);
-          address.shareOffset();
-        }
+        url.machine().sleep(REDIAL_PERIOD);
       }
     } catch (InterruptedException _) {
       // The watch is closed.
@@ -238,7 +230,7 @@ public final class HostWatch implements AutoCloseable {
   }
 
   /** Whether it is the word of a server that is neither starting nor stopping, or of its TLS. */
-  static boolean isRefusal(SQLException failure) {
+  public static boolean isRefusal(SQLException failure) {
     String state = failure.getSQLState();
     // The driver gives 08004 if it lacks the password that is asked for, or is refused TLS.
     return state != null

@@ -174,6 +174,11 @@ public final class PrimaryChoice {
     hasLearned = true;
   }
 
+  synchronized boolean isOutdatedBy(Map<Host, Past> pasts) {
+    List<Reign> own = reigns.keySet().stream().filter(this::isIncumbent).map(this::reign).toList();
+    return pasts.values().stream().anyMatch(past -> own.stream().allMatch(past.reign::follows));
+  }
+
   private boolean isNews(Host host, Reign reign) {
     Reign own = reigns.get(host);
     return own == null || reign.follows(own);

@@ -3,30 +3,21 @@ package tidemark.postgres.connect;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.DurableFiles;
 import tidemark.postgres.connect.PostgresUrl.Host;
 import tidemark.postgres.connect.PrimaryChoice.Past;
-import tidemark.postgres.connect.PrimaryChoice.Reign;
 
 /**
  * Keeps a URL's {@link PrimaryChoice} across restarts, so that a primary that was replaced is not
- * used again while its successor is down. Each line has a host, its system's id, its timeline with
- * any adoption, and the host that has replaced it if one has.
+ * used again while its successor is down.
  */
 public final class TimelineFile {
   private static final Logger LOG = LoggerFactory.getLogger(TimelineFile.class);
-  private static final Pattern LINE =
-      Pattern.compile("(\\S+) (-?\\d{1,19}) (\\d{1,10})(?:@(\\d{1,18}))?(?: (\\S+))?");
   private static final long RETRY_SECONDS = 5;
 
   private final Path file;
@@ -40,7 +31,7 @@ public final class TimelineFile {
     file = dataDir.resolve("TIMELINES");
     this.url = url;
     if (url.hosts().size() > 1 && Files.exists(file)) {
-      Map<Host, Past> pasts = parse(Files.readString(file));
+      Map<Host, Past> pasts = new Failovers(url).parse(Files.readString(file));
       if (pasts == null) {
         throw new IOException(
             file + " is damaged. Make sure that no former primary is running, and delete it");
@@ -51,34 +42,10 @@ public final class TimelineFile {
 
   /** Takes in the {@link #text} of another home node, which may have seen more. */
   public void learn(String text) {
-    Map<Host, Past> pasts = parse(text);
+    Map<Host, Past> pasts = new Failovers(url).parse(text);
     if (url.hosts().size() > 1 && pasts != null) {
       url.primaryChoice().learn(pasts);
     }
-  }
-
-  /** Null if it is damaged. */
-  private @Nullable Map<Host, Past> parse(String text) {
-    Map<Host, Past> pasts = new HashMap<>();
-    for (String each : text.lines().toList()) {
-      Matcher line = LINE.matcher(each);
-      if (!line.matches()) {
-        return null;
-      }
-      long adoption = line.group(4) == null ? 0 : Long.parseLong(line.group(4));
-      Reign reign =
-          new Reign(Long.parseLong(line.group(2)), Long.parseLong(line.group(3)), adoption);
-      Past past = new Past(reign, url.listed(line.group(5)).orElse(null));
-      url.listed(line.group(1)).ifPresent(host -> pasts.put(host, past));
-    }
-    return pasts;
-  }
-
-  private static String line(Host host, Past past) {
-    String successor = past.successor() == null ? "" : " " + past.successor();
-    Reign reign = past.reign();
-    String adoption = reign.adoption() == 0 ? "" : "@" + reign.adoption();
-    return "%s %s %s%s%s\n".formatted(host, reign.system(), reign.timeline(), adoption, successor);
   }
 
   /** Writes it now and at each change. The folder must be this process's by then. */
@@ -88,10 +55,7 @@ public final class TimelineFile {
   }
 
   public String text() {
-    return url.primaryChoice().pasts().entrySet().stream()
-        .map(each -> line(each.getKey(), each.getValue()))
-        .sorted()
-        .collect(Collectors.joining());
+    return new Failovers(url).text();
   }
 
   private synchronized void write() {

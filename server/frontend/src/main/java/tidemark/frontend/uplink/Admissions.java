@@ -258,7 +258,7 @@ final class Admissions {
     final PostgresLogin login;
     volatile @Nullable Profile profile;
     volatile TriggerRun run = TriggerRun.NONE;
-    volatile long walOffset;
+
     volatile byte[] ticket = {};
 
     /** Whether a login trigger has set something that it had not set in the try before. */
@@ -298,9 +298,6 @@ final class Admissions {
     private String verifier = "";
 
     private boolean isBeingChecked;
-
-    /** Whether home was still starting, and could not say how it makes tokens. */
-    private boolean lacksOffset;
 
     private Known(PostgresLogin login) {
       this.login = login;
@@ -380,7 +377,7 @@ final class Admissions {
         // Counted from the last try's start, so that slow ones do not let it lapse.
         return unconfirmedNanos > RECHECK_NANOS && nowNanos - triedNanos > 2 * URGENT_NANOS;
       }
-      if (standing.isInDoubt() || lacksOffset || unconfirmedNanos > LATE_NEWS_NANOS) {
+      if (standing.isInDoubt() || unconfirmedNanos > LATE_NEWS_NANOS) {
         return nowNanos - triedNanos > RECHECK_NANOS;
       }
       return watch == Note.Watch.BY_NEWS && nowNanos - triedNanos > VOUCH_NANOS;
@@ -563,8 +560,6 @@ final class Admissions {
       verifier = answer.verifier();
       ticket = answer.ticket();
       run = answer.run();
-      walOffset = Math.max(walOffset, answer.walOffset());
-      lacksOffset = walOffset == 0;
       takesNewSessions = true;
       standing = Standing.TRUSTED;
       Profile before = profile;

@@ -72,11 +72,6 @@ public final class LoginShare {
     return new Start(profile(), known.run);
   }
 
-  /** See {@link Note.Admitted#walOffset}. */
-  public long walOffset() {
-    return known.walOffset;
-  }
-
   /** Whether its shared token has a write, which the bound on staleness may not cover yet. */
   public boolean hasRoleJustWritten(long nowNanos) {
     return sharedToken.forAny(nowNanos) != 0;

@@ -13,6 +13,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.net.Network;
 import tidemark.net.Peer;
+import tidemark.passthrough.tunnel.Bearings;
 import tidemark.passthrough.tunnel.SiteEnd;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
@@ -45,7 +46,6 @@ public final class Uplink {
   private volatile int unopenedCount;
   private volatile Mode mode;
   private volatile boolean isReachable;
-  private volatile boolean isServed;
 
   /**
    * Call it on the scheduler's thread, where it also asks the suppliers.
@@ -75,6 +75,11 @@ public final class Uplink {
     tunnel.onIssued(token);
   }
 
+  /** How the gateways turn positions into tokens, as of their last word. */
+  public Bearings bearings() {
+    return tunnel.bearings();
+  }
+
   public long nowNanos() {
     return scheduler.nowNanos();
   }
@@ -86,11 +91,6 @@ public final class Uplink {
   /** Whether the pool has answered lately, whatever the log is doing. */
   public boolean isReachable() {
     return isReachable;
-  }
-
-  /** Whether it can also lend, which that of a home node that waits for the others cannot. */
-  public boolean isServed() {
-    return isServed;
   }
 
   /** Whether a read that would fall back now had better wait for its site. */
@@ -195,7 +195,6 @@ public final class Uplink {
 
   private void noteReach() {
     isReachable = tunnel.isReachable();
-    isServed = tunnel.isServed();
   }
 
   private void tick() {

@@ -138,6 +138,11 @@ final class OwnConnection implements Server.Worker {
   }
 
   @Override
+  public String name() {
+    return statements.applicationName();
+  }
+
+  @Override
   public SimNode client() {
     return client;
   }

@@ -30,9 +30,14 @@ final class OwnStatements {
   private @Nullable Commit snapshot;
 
   private long lockedTable;
+  private String applicationName = "";
 
   OwnStatements(Server server) {
     this.server = server;
+  }
+
+  String applicationName() {
+    return applicationName;
   }
 
   boolean locks(long table) {
@@ -52,6 +57,13 @@ final class OwnStatements {
       }
       lockedTable = server.visible().contents.leaf(sql).table().oid;
       return NONE;
+    } else if (sql.startsWith("SET application_name")) {
+      applicationName = sql.substring(sql.indexOf('\'') + 1, sql.lastIndexOf('\''));
+      return NONE;
+    } else if (sql.contains("'tidemark home %'")) {
+      return one(
+          server.position(),
+          server.processes.stream().map(Server.Worker::name).toArray(String[]::new));
     } else if (sql.startsWith("SET ") || sql.startsWith("RESET ")) {
       return NONE;
     } else if (sql.contains("'tidemark padding'")) {

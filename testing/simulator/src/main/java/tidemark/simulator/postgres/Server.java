@@ -30,6 +30,10 @@ final class Server {
   interface Worker {
     SimNode client();
 
+    default String name() {
+      return "";
+    }
+
     /** Whether a migration of the table would have to wait for it. */
     boolean locks(long table);
 

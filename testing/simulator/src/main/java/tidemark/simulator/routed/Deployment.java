@@ -2,6 +2,7 @@ package tidemark.simulator.routed;
 
 import static tidemark.core.Scheduler.MILLIS;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -36,10 +37,11 @@ import tidemark.home.HomeServer;
 import tidemark.net.Peer;
 import tidemark.node.MirrorTimeline;
 import tidemark.origin.HandedOverBackend;
+import tidemark.postgres.accord.Accord;
+import tidemark.postgres.accord.Claim;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.HostWatch;
-import tidemark.postgres.connect.Positions;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.connect.PrimaryChoice;
 import tidemark.postgres.mirror.Mirror;
@@ -99,6 +101,7 @@ final class Deployment {
   private final Consensus consensus;
   private final Map<Peer, SimNode> nodes = new HashMap<>();
   private final Map<Peer, Door> doors = new HashMap<>();
+  private final Map<Peer, Accord> accords = new HashMap<>();
 
   Deployment(World world, Setup setup, Postgres postgres, Baton baton, Diary diary) {
     this.world = world;
@@ -148,21 +151,24 @@ final class Deployment {
     PrimaryChoice choice = new PrimaryChoice();
     BooleanSupplier hasRoom = () -> consensus.unapplied(node) < MAX_UNAPPLIED;
     PostgresUrl url = url(node, choice, () -> true);
-    Mirror mirror =
-        new Mirror(
-            new MirrorSettings(url(node, choice, hasRoom), TableFilter.ALL, setup.streamLimits()),
-            metrics);
-    Upstream upstream =
-        intake ->
-            mirror.follow(
-                intake,
-                new ModelFeed(
-                    postgres,
-                    node,
-                    setup.streamLimits(),
-                    Requirements.streamName(intake.lineage())));
-    Consumer<HostWatch> serve =
-        watch -> {
+    Consumer<Accord> serve =
+        accord -> {
+          Mirror mirror =
+              new Mirror(
+                  new MirrorSettings(
+                      url(node, choice, hasRoom), TableFilter.ALL, setup.streamLimits()),
+                  accord.offsets,
+                  metrics);
+          Upstream upstream =
+              intake ->
+                  mirror.follow(
+                      intake,
+                      new ModelFeed(
+                          postgres,
+                          node,
+                          setup.streamLimits(),
+                          Requirements.streamName(intake.lineage())));
+
           Environment environment = Environment.on(node, node::wallMicros, world.newRandom());
           Replica replica = new Replica(node.self().name(), environment, STORE, metrics, upstream);
           consensus.join(node, replica, new MemoryStorage());
@@ -174,13 +180,8 @@ final class Deployment {
                   node,
                   url,
                   new MirrorTimeline(
-                      new Positions(url),
-                      watch.offset(),
-                      node,
-                      replica,
-                      mirror,
-                      node.self().name(),
-                      feed::hurry),
+                      accord.offsets, node, replica, mirror, node.self().name(), feed::hurry),
+                  accord,
                   PoolSettings.ofSize(setup.poolSize()),
                   Credentials.insecure(),
                   metrics);
@@ -189,9 +190,21 @@ final class Deployment {
         .start(
             "main",
             () -> {
-              HostWatch watch = new HostWatch(url);
-              node.execute(() -> serve.accept(watch));
+              var _ = new HostWatch(url);
+              Accord accord = newAccord(node.self(), url);
+              node.execute(() -> serve.accept(accord));
             });
+  }
+
+  /** Now and then a node has lost its file. */
+  private Accord newAccord(Peer self, PostgresUrl url) {
+    Accord last = accords.get(self);
+    Claim used =
+        last == null || world.newRandom().nextInt(4) == 0 ? Claim.NONE : last.offsets.used();
+    List<Peer> others = replicas.stream().filter(peer -> !peer.equals(self)).toList();
+    Accord accord = new Accord(url, () -> others, used, Duration.ZERO);
+    accords.put(self, accord);
+    return accord;
   }
 
   private PostgresUrl url(SimNode node, PrimaryChoice choice, BooleanSupplier mayRun) {

@@ -24,6 +24,7 @@ import tidemark.postgres.stream.StreamedCommit;
 import tidemark.simulator.Promise;
 import tidemark.simulator.sealing.ModelServer.Kind;
 import tidemark.simulator.sealing.ModelServer.Transaction;
+import tidemark.sql.catalog.Origin;
 
 /** One seed's run: clients and faults, and a home that follows through them all. */
 public final class Sealing {
@@ -103,7 +104,7 @@ public final class Sealing {
       startOver("new histories, by the slot");
       return;
     }
-    Sealer sealer = new Sealer(new Connection(place.anchor()), store, demands);
+    Sealer sealer = new Sealer(new Connection(place.anchor()), store, demands, this::offsetBeyond);
     if (!sealer.rejoin()) {
       startOver("new histories, by the anchor");
       return;
@@ -113,6 +114,11 @@ public final class Sealing {
       sealer.sealOnce();
       mayHaveLostPlace &= !store.durable.place().equals(store.place());
     }
+  }
+
+  private long offsetBeyond(long position, long closedTs) {
+    long offset = store.place().walOffset();
+    return position + offset > closedTs ? offset : offset + Origin.LEAP;
   }
 
   private void startOver(String how) {

@@ -3,11 +3,11 @@ package tidemark.frontend.routing.passage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Traits;
+import tidemark.passthrough.tunnel.Bearings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.catalog.Origin;
 
@@ -20,8 +20,7 @@ final class OwnSettings {
   /** Names an update's statement, portal and column. */
   static final String UPDATE = "tidemark settings";
 
-  private final Supplier<@Nullable Origin> origins;
-  private final LongSupplier homesOffset;
+  private final Supplier<Bearings> bearings;
 
   /** When the last position was handed in that a token of home's has covered. */
   private long coveredNanos;
@@ -45,12 +44,8 @@ final class OwnSettings {
   /** Whether a statement that was sent has set the staleness bound, which PostgreSQL then keeps. */
   boolean hasStaleness;
 
-  /**
-   * @param homesOffset stands in for the origin's until the node has joined the log
-   */
-  OwnSettings(Supplier<@Nullable Origin> origins, LongSupplier homesOffset) {
-    this.homesOffset = homesOffset;
-    this.origins = origins;
+  OwnSettings(Supplier<Bearings> bearings) {
+    this.bearings = bearings;
   }
 
   /**
@@ -184,8 +179,8 @@ final class OwnSettings {
   }
 
   /**
-   * The WAL's end covers every commit, and every token that is handed in. The query gives a row
-   * only if the site has had to foresee the server's offset, and the row has that token.
+   * The WAL's end covers every commit, and every token that is handed in. If the query needs that,
+   * it gives a row with the token, to be checked against home's.
    */
   private String update(State state) {
     boolean needsLog = hasRun || hasCommitted || wasHandedAny || isTokenShort(state);
@@ -205,15 +200,12 @@ final class OwnSettings {
               : hasEnded ? state.stalenessAfterRollback : state.staleness;
       calls.add(setting(State.STALENESS, "'" + staleness.text() + "'"));
     }
-    return "SELECT %s AS \"%s\" WHERE pg_catalog.concat(%s) IS NULL%s"
+    return "SELECT %s AS \"%s\" WHERE pg_catalog.concat(%s) IS %sNULL"
         .formatted(
-            needsLog ? endOfLog() : "1",
-            UPDATE,
-            String.join(", ", calls),
-            needsLog ? " OR NOT (" + isKnownServer() + ")" : "");
+            needsLog ? endOfLog() : "1", UPDATE, String.join(", ", calls), needsLog ? "NOT " : "");
   }
 
-  /** Whether a foreseen token, in an update's row, was made with a lower offset than home's. */
+  /** Whether the token in an update's row was made with a lower offset than home's. */
   static boolean isTooLow(FramedMessage row, long homesToken) {
     return homesToken - Long.parseLong(Objects.requireNonNull(row.values().getFirst()))
         > Origin.LEAP / 2;
@@ -224,20 +216,13 @@ final class OwnSettings {
    * this may be.
    */
   private String endOfLog() {
-    Origin origin = origins.get();
+    Bearings known = bearings.get();
     return """
         pg_catalog.pg_wal_lsn_diff(pg_catalog.pg_current_wal_insert_lsn(), '0/0') \
-        OPERATOR(pg_catalog.+) CASE WHEN %s THEN %d ELSE %d END"""
-        .formatted(
-            isKnownServer(),
-            origin == null ? 0 : origin.token(0),
-            origin == null ? homesOffset.getAsLong() : origin.foreseenToken(0, 0));
-  }
-
-  private String isKnownServer() {
-    Origin origin = origins.get();
-    return "extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text OPERATOR(pg_catalog.=) '%s'"
-        .formatted(origin == null ? "" : origin.definitions().serverStart());
+        OPERATOR(pg_catalog.+) CASE WHEN \
+        extract(epoch FROM pg_catalog.pg_postmaster_start_time())::pg_catalog.text \
+        OPERATOR(pg_catalog.=) '%s' THEN %d ELSE %d END"""
+        .formatted(known.server(), known.offset() + 1, known.offset() + Origin.LEAP + 1);
   }
 
   private static String setting(String name, String expression) {

@@ -105,7 +105,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
             client.reporter,
             awaited,
             settlement.ownChanges,
-            new OwnSettings(client.routing::origin, client.admission::walOffset),
+            new OwnSettings(client.routing.uplink::bearings),
             overwrites);
     outcomes = new Outcomes(awaited, outbound, settlement);
     descriptions = new Descriptions(client.routing);

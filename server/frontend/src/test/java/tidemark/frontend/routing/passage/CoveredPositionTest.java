@@ -7,6 +7,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.state.State;
+import tidemark.passthrough.tunnel.Bearings;
 import tidemark.passthrough.wire.Profile;
 
 /** A session is handed a position that only home can place, and home answers with a token. */
@@ -14,7 +15,7 @@ class CoveredPositionTest {
   private static final Profile PROFILE = new Profile(true, Map.of(), Map.of(), Map.of(), Map.of());
 
   private long nowNanos = 1;
-  private final OwnSettings settings = new OwnSettings(() -> null, () -> 0);
+  private final OwnSettings settings = new OwnSettings(() -> Bearings.NONE);
   private final State state =
       new State(new PostgresSettings(PROFILE, Map.of()), State.Staleness.DEFAULT, () -> nowNanos);
 

@@ -166,7 +166,7 @@ class FailoverTokensTest {
     assertEquals("2", last(far, "/* tidemark.token=%s */ %s".formatted(token, READ)));
   }
 
-  /** Each restart raises the offset once the mirror has sealed. */
+  /** Each restart raises the offset. */
   private void restartTwice(DevCluster cluster) throws Exception {
     for (int n = 1; n <= 2; n++) {
       primary.stop();
@@ -201,8 +201,7 @@ class FailoverTokensTest {
   }
 
   @Test
-  void oneThatOutlivesTheOthersUnawareTakesNoTokenThatItCannotOutdo(@TempDir Path dir)
-      throws Exception {
+  void oneThatOutlivesTheOthersUnawareOutdoesTheirTokens(@TempDir Path dir) throws Exception {
     DevCluster cluster = startCluster(dir, "--sites=eu=20", "--db-nodes=3");
     awaitLocal(cluster, "0");
     String survivor = cluster.metric("db-1", "tidemark_db_leader") == 0 ? "db-1" : "db-2";
@@ -219,10 +218,13 @@ class FailoverTokensTest {
     writeOncePossible(connect(cluster, survivor), 2);
     String begin = "BEGIN ISOLATION LEVEL REPEATABLE READ";
     String handed = "/* tidemark.token=%s */ %s".formatted(tokenOf(far), READ);
-    assertEquals("53000", last(connect(cluster, survivor), handed));
     RawClient reader = connect(cluster, survivor);
-    last(reader, begin + "; SET LOCAL work_mem = '5MB'; LOCK t IN ACCESS SHARE MODE");
-    assertEquals("08006", last(reader, handed));
+    last(reader, begin);
+    assertEquals("2", last(reader, handed));
+    RawClient writer = connect(cluster, survivor);
+    writeOncePossible(writer, 3);
+    assertEquals(
+        "40001", last(reader, "/* tidemark.token=%s */ %s".formatted(tokenOf(writer), READ)));
   }
 
   @Test
@@ -235,10 +237,9 @@ class FailoverTokensTest {
     restartTwice(cluster);
     writeOncePossible(connect(cluster, "ap-1"), 2);
 
-    assertEquals("08007", last(stalled, "BEGIN; UPDATE t SET n = 3; COMMIT; SHOW tidemark.token"));
-    cluster.fault("heal");
-    String write = "BEGIN; UPDATE t SET n = 4; COMMIT; SHOW tidemark.token";
-    Eventually.expect("a token", () -> last(connect(cluster, "ap-1"), write).matches("\\d{6,}"));
+    RawClient reader = openSnapshot(cluster);
+    String shown = last(stalled, "BEGIN; UPDATE t SET n = 3; COMMIT; SHOW tidemark.token");
+    assertEquals("40001", last(reader, "/* tidemark.token=%s */ %s".formatted(shown, READ)));
   }
 
   @Test

@@ -1,0 +1,26 @@
+package tidemark.passthrough.tunnel;
+
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+
+/**
+ * What a gateway knows of PostgreSQL's past. The caches keep it, and hand it to every gateway, so
+ * that one with an empty disk and no peers knows it too.
+ *
+ * @param server the run of the server that it uses
+ * @param offset what it adds to that server's positions; 0 while it has seen no server
+ * @param highestTs the highest timestamp that it knows to have been made
+ * @param failovers which hosts have replaced which, as only a gateway can read it
+ */
+public record Bearings(String server, long offset, long highestTs, String failovers) {
+
+  public static final Bearings NONE = new Bearings("", 0, 0, "");
+
+  void writeTo(ByteWriter out) {
+    out.string(server).varLong(offset).varLong(highestTs).string(failovers);
+  }
+
+  static Bearings readFrom(ByteReader in) {
+    return new Bearings(in.string(), in.varLong(), in.varLong(), in.string());
+  }
+}

@@ -1,0 +1,29 @@
+package tidemark.gateway;
+
+import java.util.List;
+import tidemark.gateway.lending.Pool;
+import tidemark.passthrough.tunnel.Bearings;
+import tidemark.passthrough.tunnel.HomeEnd;
+import tidemark.postgres.accord.Claim;
+import tidemark.postgres.accord.Offsets;
+import tidemark.postgres.connect.Failovers;
+
+/**
+ * Learns from the caches what other gateways have told them, and tells them what this one knows.
+ */
+record Hearsay(Pool pool, Offsets offsets, Failovers known) implements HomeEnd.Gateway {
+
+  @Override
+  public boolean isHindered() {
+    return !offsets.isCurrent();
+  }
+
+  @Override
+  public Bearings compare(long highestTs, List<String> failovers) {
+    pool.tokens.onIssued(highestTs);
+    String before = known.text();
+    failovers.stream().filter(text -> !text.isEmpty() && !text.equals(before)).forEach(known::add);
+    Claim claim = offsets.latest();
+    return new Bearings(claim.server(), claim.offset(), pool.tokens.highestKnown(), known.text());
+  }
+}

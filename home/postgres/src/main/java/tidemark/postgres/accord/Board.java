@@ -1,0 +1,139 @@
+package tidemark.postgres.accord;
+
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.postgres.connect.HostWatch;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.Machine;
+import tidemark.postgres.connect.PostgresUrl;
+
+/**
+ * Where home nodes that cannot reach each other still meet. Each posts its entry as the name of one
+ * connection to the primary, and reads the others'. That takes no right and writes nothing, and no
+ * restore or copy can bring an old entry back.
+ */
+final class Board implements AutoCloseable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(Board.class);
+
+  /** Only home's own role counts, which could drop the slot anyway. */
+  private static final String READ =
+      """
+      SELECT (pg_current_wal_insert_lsn() - '0/0')::int8, ARRAY(
+        SELECT application_name FROM pg_stat_activity
+        WHERE usename = session_user AND datname = current_database()
+          AND application_name LIKE 'tidemark home %')
+      """;
+
+  private static final Pattern ENTRY =
+      Pattern.compile("tidemark home (\\w+) ([0-9a-z]{1,12}) (\\S+)");
+
+  private static final Duration PERIOD = Duration.ofMillis(250);
+  private static final Duration LEAST_PERIOD = Duration.ofMillis(10);
+  private static final Duration REDIAL_PERIOD = Duration.ofMillis(100);
+
+  /** Each refusal leaves an error in PostgreSQL's log. */
+  private static final Duration AFTER_REFUSAL = Duration.ofSeconds(1);
+
+  private final PostgresUrl url;
+  private final Machine machine;
+  private final String process;
+  private final Offsets offsets;
+  private final Budget budget;
+  private final ScheduledExecutorService thread;
+  private volatile CompletableFuture<Boolean> news = new CompletableFuture<>();
+  private volatile @Nullable Link current;
+
+  Board(PostgresUrl url, String process, Offsets offsets, Budget budget) {
+    this.url = url;
+    this.process = process;
+    this.offsets = offsets;
+    this.budget = budget;
+    machine = url.machine();
+    offsets.onNews(() -> news.complete(true));
+    budget.onNews(() -> news.complete(true));
+    thread = machine.newThreads("postgres-board", 1);
+    thread.execute(this::run);
+  }
+
+  private void run() {
+    try {
+      while (true) {
+        try (Link link = Link.open(url)) {
+          current = link;
+          attend(link);
+        } catch (SQLException e) {
+          LOG.debug("Cannot read the other home nodes' entries at {}", url, e);
+          offsets.onBoardLost();
+          budget.onBoardLost();
+          machine.sleep(HostWatch.isRefusal(e) ? AFTER_REFUSAL : REDIAL_PERIOD);
+        }
+      }
+    } catch (InterruptedException _) {
+      // The board is closed.
+    }
+  }
+
+  private void attend(Link link) throws SQLException, InterruptedException {
+    String server = link.serverStart();
+    long offset = 0;
+    Holding holding = Holding.NONE;
+    long postedNanos = machine.nowNanos();
+    for (long lastNanos = postedNanos; ; ) {
+      news = new CompletableFuture<>();
+      long beganNanos = machine.nowNanos();
+      long floor = offsets.floor();
+      Map.Entry<Long, String[]> found =
+          link.one(READ, row -> Map.entry(row.getLong(1), (String[]) row.getArray(2).getArray()));
+      if (Offsets.isGap(machine.nowNanos() - lastNanos)) {
+        postedNanos = machine.nowNanos();
+      }
+      lastNanos = beganNanos;
+      List<Long> claims = new ArrayList<>();
+      Map<String, Holding> holdings = new HashMap<>();
+      for (String name : found.getValue()) {
+        Matcher entry = ENTRY.matcher(name);
+        if (entry.matches() && !entry.group(1).equals(process)) {
+          claims.add(Long.parseLong(entry.group(2), Character.MAX_RADIX));
+          holdings.put(entry.group(1), Holding.parse(entry.group(3)));
+        }
+      }
+      offsets.onReading(
+          new Offsets.Reading(
+              server, beganNanos, found.getKey(), floor, claims, offset, postedNanos));
+      budget.onReading(holdings, holding);
+      long claimed = offsets.latest().offsetOn(server);
+      if (claimed == offset && budget.own().equals(holding)) {
+        machine.sleep(LEAST_PERIOD);
+        machine.await(news, PERIOD);
+      } else {
+        holding = budget.own();
+        link.execute(
+            "SET application_name = 'tidemark home %s %s %s'"
+                .formatted(process, Long.toString(claimed, Character.MAX_RADIX), holding.text()));
+        postedNanos = claimed == offset ? postedNanos : machine.nowNanos();
+        offset = claimed;
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    Link link = current;
+    if (link != null) {
+      link.close();
+    }
+  }
+}

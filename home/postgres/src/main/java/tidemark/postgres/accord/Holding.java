@@ -1,0 +1,34 @@
+package tidemark.postgres.accord;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * What one gateway takes of the {@link Budget}.
+ *
+ * @param taken the connections that it has, or may open without a further word
+ * @param wanted how many it could use
+ * @param besides those that are pinned or wait for locks, which have room of their own
+ * @param isTurnedAway whether PostgreSQL has just refused it one for want of room
+ */
+public record Holding(int taken, int wanted, int besides, boolean isTurnedAway) {
+
+  static final Holding NONE = new Holding(0, 0, 0, false);
+
+  private static final Pattern TEXT = Pattern.compile("(\\d{1,6})/(\\d{1,6})\\+(\\d{1,6})(!?)");
+
+  static Holding parse(String text) {
+    Matcher parts = TEXT.matcher(text);
+    return parts.matches()
+        ? new Holding(
+            Integer.parseInt(parts.group(1)),
+            Integer.parseInt(parts.group(2)),
+            Integer.parseInt(parts.group(3)),
+            !parts.group(4).isEmpty())
+        : NONE;
+  }
+
+  String text() {
+    return taken + "/" + wanted + "+" + besides + (isTurnedAway ? "!" : "");
+  }
+}

@@ -1,0 +1,330 @@
+package tidemark.postgres.accord;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import tidemark.core.Scheduler;
+import tidemark.postgres.connect.Machine;
+import tidemark.sql.catalog.Origin;
+
+/**
+ * Agrees with the other home nodes on what is added to a server's positions to make timestamps. A
+ * token with a lower offset than some seal's would seem to be covered, though its write is not. So
+ * each node takes up the highest {@link Claim} that it hears of, and a claim goes through these
+ * states:
+ *
+ * <pre>
+ * PROPOSED -> AGREED     every member has answered with it,
+ *                        or it has stood on the board for longer than any lease or proof lasts,
+ *                        or another node has it agreed
+ * AGREED   -> PROPOSED   a higher one turns up, or its lease ends
+ * </pre>
+ *
+ * The lease is renewed whenever a higher claim would have been seen. See
+ * journal/agreeing-on-offsets.md. Thread-safe.
+ */
+public final class Offsets {
+
+  /** A server that has lost no more than this of its log has that padded, and keeps its offset. */
+  public static final long MAX_PADDED_BYTES = 16 << 20;
+
+  private static final long LEASE_NANOS = 2 * Scheduler.SECONDS;
+
+  /** Outlasts a lease, and a site's proof of freshness, by the slowest clock. */
+  private static final long NOTICE_NANOS = 2_100 * Scheduler.MILLIS;
+
+  /** A board that has not been read for so long will not name the server soon. */
+  private static final long STUCK_NANOS = Scheduler.SECONDS;
+
+  /** Statements wait for a restart that is shorter, and their sites foresee one leap. */
+  private static final long BRIEF_OUTAGE_NANOS = 10 * Scheduler.SECONDS;
+
+  private static final Instant EPOCH = Instant.parse("2025-01-01T00:00:00Z");
+
+  /** A gigabyte a second, which is more WAL than a mirror could follow, and lasts for 68 years. */
+  private static final long OFFSET_PER_MILLI = 1 << 20;
+
+  private static final int FORMER_SERVERS = 8;
+
+  /**
+   * A node's answer to another.
+   *
+   * @param leaseNanos what is left of its lease; 0 unless the claim is agreed
+   * @param isSeasoned whether all has run out that an earlier process of that node can have proved
+   */
+  record Word(Claim claim, long leaseNanos, boolean isSeasoned) {}
+
+  /**
+   * One look at the board.
+   *
+   * @param floor the {@link #floor} from before the position was read
+   * @param claims the other nodes' offsets
+   * @param posted what this node had there meanwhile, and since when
+   */
+  record Reading(
+      String server,
+      long beganNanos,
+      long position,
+      long floor,
+      List<Long> claims,
+      long posted,
+      long postedNanos) {}
+
+  private record Answer(Word word, long askedNanos) {}
+
+  private record Lease(Claim claim, long untilNanos) {}
+
+  private final Machine machine;
+  private final Supplier<? extends Collection<String>> otherMembers;
+  private final long seasonedNanos;
+  private final AtomicLong floor = new AtomicLong();
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private final Map<String, Answer> answers = new HashMap<>();
+  private final SequencedMap<String, Long> former = new LinkedHashMap<>();
+  private List<Long> boardClaims = List.of();
+  private long boardDueNanos;
+  private long triedBoardNanos;
+  private long readBoardNanos;
+
+  /** Whether servers can well have come and gone since its last lease, without its notice. */
+  private boolean wasAway = true;
+
+  /** The highest that has made a timestamp, here or in this node's earlier processes. */
+  private Claim used;
+
+  private volatile Claim claim = Claim.NONE;
+  private volatile Lease lease = new Lease(Claim.NONE, 0);
+
+  /**
+   * @param otherMembers the names of the other home nodes, for any thread
+   * @param age how long this process has run
+   */
+  public Offsets(
+      Machine machine,
+      Supplier<? extends Collection<String>> otherMembers,
+      Claim used,
+      Duration age) {
+    this.machine = machine;
+    this.otherMembers = otherMembers;
+    this.used = used;
+    seasonedNanos = machine.nowNanos() - age.toNanos() + NOTICE_NANOS;
+    boardDueNanos = machine.nowNanos() + STUCK_NANOS;
+  }
+
+  /** The server's offset; 0 while that is not agreed. */
+  public long agreed(String server) {
+    Lease current = lease;
+    if (current.untilNanos - machine.nowNanos() <= 0) {
+      synchronized (this) {
+        heedAnswers();
+      }
+      current = lease;
+    }
+    return current.untilNanos - machine.nowNanos() > 0 ? current.claim.offsetOn(server) : 0;
+  }
+
+  /** Its claim, agreed or not, or else what it last used. */
+  public synchronized Claim latest() {
+    return claim.equals(Claim.NONE) ? used : claim;
+  }
+
+  /** Whether it reaches a primary, and has agreed on its offset. */
+  public synchronized boolean isCurrent() {
+    return isAgreed() && machine.nowNanos() - boardDueNanos < 0;
+  }
+
+  public synchronized Claim used() {
+    return used;
+  }
+
+  /** The likeliest offset of a server that has shown a position. It starts to agree on that. */
+  public synchronized long propose(String server, long position) {
+    Long past = former.get(server);
+    if (claim.server().equals(server) || past != null) {
+      return past != null ? past : claim.offset();
+    }
+    // The floor may be later than the position, by more than a server loses.
+    long offset = reaching(knownOffset(server, 0), position, floor() - Origin.LEAP / 4);
+    if (machine.nowNanos() - boardDueNanos >= 0) {
+      take(new Claim(server, offset));
+      heedAnswers();
+    } else {
+      listeners.forEach(Runnable::run);
+    }
+    return offset;
+  }
+
+  /** Notes a timestamp that some home node has made. Later servers' will be above it. */
+  public void onTimestamp(long ts) {
+    if (ts > floor.get()) {
+      floor.accumulateAndGet(ts, Math::max);
+    }
+  }
+
+  long floor() {
+    return floor.get();
+  }
+
+  /** Notes an offset with which a store has been sealed. */
+  public synchronized void onSealed(Claim sealed) {
+    used = sealed.offset() > used.offset() && !sealed.server().isEmpty() ? sealed : used;
+    raise(sealed);
+  }
+
+  /** Raises a server's offset until one of its positions comes after a timestamp. */
+  public synchronized void outdo(String server, long position, long ts) {
+    raise(new Claim(server, reaching(claim.offset(), position, ts + 1)));
+  }
+
+  /** The listener is told when there is something new to say or to look for. It must not block. */
+  void onNews(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  synchronized Word word() {
+    long nowNanos = machine.nowNanos();
+    return new Word(
+        claim, isAgreed() ? lease.untilNanos - nowNanos : 0, nowNanos - seasonedNanos >= 0);
+  }
+
+  /** Takes up a higher offset for the server that it is on. */
+  synchronized void raise(Claim heard) {
+    if (heard.offsetOn(claim.server()) > claim.offset() && !claim.equals(Claim.NONE)) {
+      take(heard);
+    }
+  }
+
+  synchronized void onAnswer(String member, Word word, long askedNanos) {
+    raise(word.claim);
+    answers.keySet().retainAll(otherMembers.get());
+    answers.merge(
+        member,
+        new Answer(word, askedNanos),
+        (old, given) -> given.askedNanos - old.askedNanos > 0 ? given : old);
+    if (word.claim.equals(claim) && word.leaseNanos > 0) {
+      renew(askedNanos + word.leaseNanos);
+    }
+    heedAnswers();
+  }
+
+  synchronized void onReading(Reading reading) {
+    noteTry();
+    readBoardNanos = machine.nowNanos();
+    boardDueNanos = machine.nowNanos() + STUCK_NANOS;
+    long offset = knownOffset(reading.server, reading.claims.stream().reduce(0L, Math::max));
+    take(
+        new Claim(
+            reading.server, reaching(offset, reading.position, reading.floor - MAX_PADDED_BYTES)));
+    boardClaims = reading.claims;
+    boolean hasStood =
+        reading.posted == claim.offset()
+            && reading.beganNanos - reading.postedNanos >= NOTICE_NANOS;
+    if (isAgreed() || hasStood) {
+      renew(reading.beganNanos + LEASE_NANOS);
+      wasAway = false;
+    }
+    heedAnswers();
+  }
+
+  /** Whether a claim that came and went between two readings could have been agreed meanwhile. */
+  static boolean isGap(long nanos) {
+    return nanos >= LEASE_NANOS;
+  }
+
+  synchronized void onBoardLost() {
+    noteTry();
+    boardDueNanos = machine.nowNanos();
+    boardClaims = List.of();
+  }
+
+  private void noteTry() {
+    long nowNanos = machine.nowNanos();
+    wasAway |= isGap(nowNanos - triedBoardNanos) || nowNanos - readBoardNanos > BRIEF_OUTAGE_NANOS;
+    triedBoardNanos = nowNanos;
+  }
+
+  private long knownOffset(String server, long onBoard) {
+    long known = Math.max(onBoard, Math.max(claim.offsetOn(server), used.offsetOn(server)));
+    for (Answer answer : answers.values()) {
+      known = Math.max(known, answer.word.claim.offsetOn(server));
+    }
+    if (known == 0 && wasAway) {
+      known = offsetByClock();
+    }
+    return used.server().equals(server) || claim.server().equals(server)
+        ? known
+        : Math.max(known, used.offset() + Origin.LEAP);
+  }
+
+  /**
+   * Keeps timestamps rising if nobody is left to tell how far they had come. No token's truth rests
+   * on it.
+   */
+  private long offsetByClock() {
+    long byClock = Duration.between(EPOCH, machine.now()).toMillis() * OFFSET_PER_MILLI;
+    return reaching(Origin.LEAP, 0, byClock);
+  }
+
+  /** Offsets rise by whole leaps, so that nodes which know the same come to the same. */
+  private static long reaching(long offset, long position, long ts) {
+    return offset + Origin.LEAP * Math.max(0, Math.ceilDiv(ts - position - offset, Origin.LEAP));
+  }
+
+  private void take(Claim next) {
+    if (next.equals(claim)) {
+      return;
+    }
+    if (!next.server().equals(claim.server())) {
+      boardClaims = List.of();
+      former.remove(next.server());
+      former.put(claim.server(), claim.offset());
+      if (former.size() > FORMER_SERVERS) {
+        former.pollFirstEntry();
+      }
+    }
+    lease = new Lease(Claim.NONE, machine.nowNanos());
+    claim = next;
+    listeners.forEach(Runnable::run);
+  }
+
+  private void heedAnswers() {
+    long askedNanos = machine.nowNanos();
+    if (askedNanos - seasonedNanos < 0
+        || boardClaims.stream().anyMatch(offset -> offset != claim.offset())) {
+      return;
+    }
+    for (String member : otherMembers.get()) {
+      Answer answer = answers.get(member);
+      if (answer == null || !answer.word.isSeasoned || !answer.word.claim.equals(claim)) {
+        return;
+      }
+      askedNanos = answer.askedNanos - askedNanos < 0 ? answer.askedNanos : askedNanos;
+    }
+    renew(askedNanos + LEASE_NANOS);
+  }
+
+  private boolean isAgreed() {
+    return lease.claim.equals(claim)
+        && !claim.equals(Claim.NONE)
+        && lease.untilNanos - machine.nowNanos() > 0;
+  }
+
+  private void renew(long untilNanos) {
+    if (claim.equals(Claim.NONE) || (isAgreed() && untilNanos - lease.untilNanos <= 0)) {
+      return;
+    }
+    lease = new Lease(claim, untilNanos);
+    if (!used.equals(claim)) {
+      used = claim;
+      listeners.forEach(Runnable::run);
+    }
+  }
+}
