@@ -48,7 +48,7 @@ public final class FairRate {
   }
 
   private final long leastPerSite;
-  private final long mostPerSite;
+  private long mostPerSite;
   private final Map<String, Site> sites = new HashMap<>();
   private int served;
   private double servedPerSecond;
@@ -62,6 +62,10 @@ public final class FairRate {
   public FairRate(long leastPerSite, long mostPerSite) {
     this.leastPerSite = leastPerSite;
     this.mostPerSite = mostPerSite;
+  }
+
+  public void setMostPerSite(long most) {
+    mostPerSite = most;
   }
 
   /** Notes how many reads a second a node would like to send. */

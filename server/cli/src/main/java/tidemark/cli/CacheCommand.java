@@ -129,7 +129,7 @@ final class CacheCommand extends NodeCommand {
   }
 
   @Override
-  Node assemble(NodeSettings settings) throws IOException {
+  void check(NodeSettings settings) {
     if (threads < 1 || threads > MAX_THREADS) {
       throw new UserError("--threads must be from 1 to %d", MAX_THREADS);
     }
@@ -139,6 +139,13 @@ final class CacheCommand extends NodeCommand {
     if (settings.replicas().stream().anyMatch(peer -> peer.name().equals(settings.self().name()))) {
       throw new UserError("--name %s is a database replica's", settings.self().name());
     }
+    if (dataDir == null && diskBytes != null) {
+      throw new UserError("--disk needs --data-dir");
+    }
+  }
+
+  @Override
+  Node assemble(NodeSettings settings) throws IOException {
     ThreadPlacement.favourClients(threads);
     return Node.cache(
         settings,
@@ -150,9 +157,6 @@ final class CacheCommand extends NodeCommand {
 
   private @Nullable Disk disk() {
     if (dataDir == null) {
-      if (diskBytes != null) {
-        throw new UserError("--disk needs --data-dir");
-      }
       return null;
     }
     long budgetBytes = Objects.requireNonNullElse(diskBytes, FileDisk.HALF_OF_FREE);

@@ -1,5 +1,10 @@
 package tidemark.cli;
 
+import tidemark.postgres.catalog.TableFilter;
+import java.util.Set;
+import java.util.Optional;
+import java.util.Objects;
+import java.util.HashSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -76,6 +81,10 @@ final class DbCommand extends NodeCommand {
   @Mixin private TableOptions tables = new TableOptions();
   @Mixin private RoutineOptions routines = new RoutineOptions();
 
+  private @Nullable ReplicaRole running;
+  private volatile TableFilter filter = TableFilter.ALL;
+  private volatile @Nullable String newestPassword;
+
   DbCommand() {
     ContainerLimit.bytes().ifPresent(limit -> memoryBytes = JvmOptions.databaseMemoryWithin(limit));
   }
@@ -96,7 +105,7 @@ final class DbCommand extends NodeCommand {
   }
 
   @Override
-  Node assemble(NodeSettings settings) throws IOException {
+  void check(NodeSettings settings) {
     if (dataDir == null) {
       throw new UserError("--data-dir is required");
     }
@@ -108,6 +117,64 @@ final class DbCommand extends NodeCommand {
     if (readsPerSite < 1) {
       throw new UserError("--site-reads must be at least 1");
     }
+    var _ = url();
+  }
+
+  private @Nullable PostgresUrl url() {
+    return postgres == null ? null : PostgresUrl.parse(postgres);
+  }
+
+  private HomeLimits limits() {
+    return new HomeLimits(readsPerSite, fetchBytesPerSite, HomeLimits.DEFAULT.cacheBytes());
+  }
+
+  @Override
+  Set<String> takeUp(NodeCommand command) {
+    DbCommand fresh = (DbCommand) command;
+    Objects.requireNonNull(running).setLimits(fresh.limits());
+    filter = fresh.tables.filter();
+    Set<String> live = new HashSet<>(List.of("include", "exclude", "site-reads", "site-fetch"));
+    if (takeUpPassword(fresh)) {
+      live.add("postgres");
+    }
+    return live;
+  }
+
+  /** Unless it is meant for another role or server. */
+  private boolean takeUpPassword(DbCommand fresh) {
+    PostgresUrl own = url();
+    PostgresUrl given = fresh.url();
+    if (own == null || given == null || !own.equalsButForPassword(given)) {
+      return false;
+    }
+    newestPassword = given.password().text();
+    return true;
+  }
+
+  /** Nobody need send a signal for this, since a refused password would stop the service. */
+  private Optional<String> readPassword() {
+    try {
+      takeUpPassword((DbCommand) new Reload(spec()).read());
+    } catch (UserError | IllegalArgumentException _) {
+      // The file may be half written, and the next refusal has it read again.
+    }
+    return Optional.ofNullable(newestPassword);
+  }
+
+  private @Nullable MirrorSettings mirrorSettings() {
+    PostgresUrl url = url();
+    if (url == null) {
+      return null;
+    }
+    filter = tables.filter();
+    newestPassword = url.password().text();
+    url.password().renewFrom(this::readPassword);
+    return new MirrorSettings(url, () -> filter, StreamLimits.DEFAULT);
+  }
+
+  @Override
+  Node assemble(NodeSettings settings) throws IOException {
+    Path folder = Objects.requireNonNull(dataDir);
     // Raft's transport logs through java.util.logging.
     SLF4JBridgeHandler.removeHandlersForRootLogger();
     SLF4JBridgeHandler.install();
@@ -115,16 +182,12 @@ final class DbCommand extends NodeCommand {
     ThreadPlacement.favourClients(/* loops= */ 0);
     ReplicaRole replica =
         new ReplicaRole(
-            dataDir,
-            new HomeLimits(readsPerSite, fetchBytesPerSite, HomeLimits.DEFAULT.cacheBytes()),
-            postgres == null
-                ? null
-                : new MirrorSettings(
-                    PostgresUrl.parse(postgres), tables.filter(), StreamLimits.DEFAULT),
+folder, limits(), mirrorSettings(),
             new PoolSettings(poolSize, routines.stateless()));
     Node node = Node.replica(settings, replica);
+    running = replica;
     Control.serve(
-        dataDir,
+        folder,
         controlPort,
         request ->
             request.getFirst().equals(VerifyCommand.REQUEST)

@@ -115,11 +115,14 @@ public final class Main {
         .setExecutionExceptionHandler((error, command, _) -> reportFailure(error, command));
   }
 
+  static NodeCommand parseNode(String[] args) {
+    return commandLine(args).parseArgs(args).asCommandLineList().getLast().getCommand();
+  }
+
   /** For the launcher, which must know a node's heap before it starts the node's JVM. */
   private static void printJvmOptions(String[] args) {
     try {
-      CommandLine node = commandLine(args).parseArgs(args).asCommandLineList().getLast();
-      System.out.println(String.join(" ", node.<NodeCommand>getCommand().jvmOptions()));
+      System.out.println(String.join(" ", parseNode(args).jvmOptions()));
     } catch (CommandLine.PicocliException | UserError _) {
       // The real run meets the same mistake, and reports it.
     }

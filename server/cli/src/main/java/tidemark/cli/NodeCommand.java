@@ -1,5 +1,9 @@
 package tidemark.cli;
 
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Spec;
+import java.util.concurrent.CompletableFuture;
+import java.util.Set;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -29,7 +33,8 @@ import tidemark.node.Secrets;
       "",
       "A flag that is left out is taken from the environment (--sql-port is TIDEMARK_SQL_PORT), then"
           + " from the config file (sql-port = 5433). TIDEMARK_JAVA_OPTS adds JVM options. SIGTERM"
-          + " gives open transactions five seconds to finish before the node stops."
+          + " gives open transactions five seconds to finish before the node stops. SIGHUP reloads"
+ + " the config file."
     })
 abstract class NodeCommand implements Callable<Integer> {
   private static final Pattern REPLICA = Pattern.compile("([^=]+)=(\\S+):(\\d{1,5})");
@@ -136,9 +141,23 @@ abstract class NodeCommand implements Callable<Integer> {
   @Option(names = "--supervised", hidden = true)
   private boolean supervised;
 
+  @Spec private @Nullable CommandSpec spec;
+
+  final CommandSpec spec() {
+    return Objects.requireNonNull(spec);
+  }
+
   abstract List<String> jvmOptions();
 
   abstract String site();
+
+  /** Throws if the node could not start with its settings. It changes nothing. */
+  abstract void check(NodeSettings settings);
+
+  /** Has the running node take up what it can of checked settings, and gives the names of those. */
+  Set<String> takeUp(NodeCommand fresh) {
+    return Set.of();
+  }
 
   /** Makes the node, which does not listen yet. */
   abstract Node assemble(NodeSettings settings) throws IOException;
@@ -158,11 +177,16 @@ abstract class NodeCommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     HeadStart.awaitLogging();
     HeapClaim.begin();
-    Node node = assemble(settings());
+    CompletableFuture<Reload> reload = new CompletableFuture<>();
+    Hangups.handle(() -> reload.join().run());
+    NodeSettings settings = settings();
+    check(settings);
+    Node node = assemble(settings);
     if (supervised) {
       Supervision.begin(node);
     }
     node.start();
+    reload.complete(new Reload(spec()));
     Runtime.getRuntime()
         .addShutdownHook(new Thread(name == null ? node::leave : node::stop, "drain"));
     Thread.currentThread().join();

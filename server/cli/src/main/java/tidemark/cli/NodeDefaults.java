@@ -46,7 +46,7 @@ final class NodeDefaults implements IDefaultValueProvider {
     return environment.apply("TIDEMARK_" + key(flag).replace('-', '_').toUpperCase(Locale.ROOT));
   }
 
-  private static String key(String flag) {
+  static String key(String flag) {
     return flag.substring("--".length());
   }
 

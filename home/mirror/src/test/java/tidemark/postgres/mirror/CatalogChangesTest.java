@@ -72,7 +72,7 @@ class CatalogChangesTest extends MirrorTest {
     Client superuser = connect("tidemark");
     Link link = closing(Link.open(url()));
     LongAdder fullLooks = new LongAdder();
-    CatalogReader reader = new CatalogReader(link, TableFilter.ALL, Definitions.NONE);
+    CatalogReader reader = new CatalogReader(link, () -> TableFilter.ALL, Definitions.NONE);
     Tripwires tripwires = new Tripwires(reader, fullLooks::increment);
     ServerCatalog catalog = reader.read();
     long untouched = catalog.tables().keySet().iterator().next();
@@ -101,7 +101,7 @@ class CatalogChangesTest extends MirrorTest {
     }
     Link link = closing(Link.open(url()));
     LongAdder fullLooks = new LongAdder();
-    CatalogReader reader = new CatalogReader(link, TableFilter.ALL, Definitions.NONE);
+    CatalogReader reader = new CatalogReader(link, () -> TableFilter.ALL, Definitions.NONE);
     Tripwires tripwires = new Tripwires(reader, fullLooks::increment);
     Link lane = link.openSibling();
     Tripwires.Wires wires = tripwires.new Wires(lane);

@@ -1,5 +1,6 @@
 package tidemark.postgres.admin;
 
+import java.util.function.Supplier;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -31,7 +32,7 @@ public final class Keeper implements AutoCloseable {
   private static final long PERIOD_NANOS = Scheduler.SECONDS;
 
   private final PostgresUrl url;
-  private final TableFilter filter;
+  private final Supplier<TableFilter> filter;
   private final Thread thread =
       Thread.ofPlatform().name("postgres-keeper").daemon().unstarted(this::run);
   private final Judgements judgements = new Judgements();
@@ -53,7 +54,7 @@ public final class Keeper implements AutoCloseable {
 
   private record Denial(Step step, String reason) {}
 
-  public Keeper(PostgresUrl url, TableFilter filter, Restores restores) {
+  public Keeper(PostgresUrl url, Supplier<TableFilter> filter, Restores restores) {
     this.restores = restores;
     this.url = url;
     this.filter = filter;
@@ -109,7 +110,7 @@ public final class Keeper implements AutoCloseable {
 
   private void keep(Link link) throws SQLException, InterruptedException {
     Slot slot = Slot.of(link);
-    CatalogReader catalog = CatalogReader.withoutZones(link, filter);
+    CatalogReader catalog = new CatalogReader(link, filter, /* sealed= */ null);
     Tripwires tripwires = new Tripwires(catalog, () -> {});
     while (true) {
       watch(link, slot);

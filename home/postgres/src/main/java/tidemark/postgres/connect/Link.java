@@ -209,9 +209,6 @@ public final class Link implements AutoCloseable {
       PostgresUrl url, Host host, String name, List<String> settings, Properties properties)
       throws SQLException {
     properties.setProperty("user", url.user());
-    if (url.password() != null) {
-      properties.setProperty("password", url.password());
-    }
     properties.setProperty("ApplicationName", name);
     properties.setProperty("assumeMinServerVersion", "15");
     properties.setProperty("connectTimeout", "5");
@@ -228,7 +225,12 @@ public final class Link implements AutoCloseable {
     String address =
         "jdbc:postgresql://%s/%s"
             .formatted(host, URLEncoder.encode(url.database(), StandardCharsets.UTF_8));
-    Link link = new Link(url.machine().connect(address, properties), url);
+    Password.Login<Connection> login =
+        password -> {
+          properties.compute("password", (_, _) -> password);
+          return url.machine().connect(address, properties);
+        };
+    Link link = new Link(url.password().logIn(login), url);
     link.liftTransactionTimeout();
     return link;
   }

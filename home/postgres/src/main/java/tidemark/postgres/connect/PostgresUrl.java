@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
  * A connection URL in libpq's form. Neither {@link #toString} nor any error shows the password.
  *
  * @param hosts tried in turn until one is a primary
- * @param password null to look in the password file
  * @param parameters those after the question mark that the other fields do not hold
  * @param primaryChoice shared by all who connect through this URL
  * @param machine where they run
@@ -29,7 +28,7 @@ public record PostgresUrl(
     List<Host> hosts,
     String database,
     String user,
-    @Nullable String password,
+    Password password,
     Map<String, String> parameters,
     PrimaryChoice primaryChoice,
     Machine machine) {
@@ -67,6 +66,11 @@ public record PostgresUrl(
 
   /** Tidemark sets these for itself, but a URL that has them is still a good one. */
   private static final Set<String> OVERRIDDEN = Set.of("application_name", "target_session_attrs");
+
+  /** With a null password, the password file is used. */
+  public PostgresUrl(List<Host> hosts, String database, String user, @Nullable String password, Map<String, String> parameters, PrimaryChoice primaryChoice, Machine machine) {
+    this(hosts, database, user, new Password(password), parameters, primaryChoice, machine);
+  }
 
   public static PostgresUrl parse(String text) {
     return parse(text, System::getenv);
@@ -112,6 +116,10 @@ public record PostgresUrl(
   /** The same database, at only these hosts. */
   public PostgresUrl at(List<Host> others) {
     return new PostgresUrl(others, database, user, password, parameters, primaryChoice, machine);
+  }
+
+  public boolean equalsButForPassword(PostgresUrl other) {
+    return toString().equals(other.toString()) && parameters.equals(other.parameters);
   }
 
   Optional<Host> listed(@Nullable String name) {

@@ -18,7 +18,7 @@ class PostgresUrlTest {
   void readsEveryPart() {
     PostgresUrl url =
         parse("postgres://a%20b:se+c@r%2Fet@one,[::1]:6543/my%20db?sslmode=verify-full");
-    assertEquals("se+c@r/et", url.password());
+    assertEquals("se+c@r/et", url.password().text());
     assertEquals("verify-full", url.parameters().get("sslmode"));
     assertEquals("postgresql://a b@one:5432,[::1]:6543/my db", url.toString());
   }
@@ -26,7 +26,7 @@ class PostgresUrlTest {
   @Test
   void takesWhatIsLeftOutFromTheEnvironment() {
     PostgresUrl url = parse("postgresql://?port=7");
-    assertEquals("from environment", url.password());
+    assertEquals("from environment", url.password().text());
     assertEquals("postgresql://me@localhost:7/me", url.toString());
   }
 
