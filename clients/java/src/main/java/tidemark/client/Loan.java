@@ -54,13 +54,15 @@ final class Loan {
   /** Replaces the last borrower's token, and gives what the user is to hold. */
   static Connection begin(Connection pooled, UserToken token) throws SQLException {
     Loan loan = new Loan(pooled, token);
-    if (loan.driver.getParameterStatus(TOKEN) == null) {
-      throw new SQLException("the server is not Tidemark: it reports no " + TOKEN, "08004");
-    }
+    boolean isDirect = loan.driver.getParameterStatus(TOKEN) == null;
     // The borrower must get no open transaction, or it could not choose read-only or isolation.
     boolean autoCommit = pooled.getAutoCommit();
     pooled.setAutoCommit(true);
     try {
+      if (isDirect) {
+        requireStandIn(pooled);
+        return pooled;
+      }
       loan.handOver(token.positions(), token.timestamp());
     } finally {
       if (!loan.driver.isClosed()) {
@@ -70,6 +72,15 @@ final class Loan {
     loan.noted = loan.held();
     token.add(loan);
     return loan.lent;
+  }
+
+  /** An operator who lets applications bypass Tidemark has given PostgreSQL this function. */
+  private static void requireStandIn(Connection direct) throws SQLException {
+    try (Statement statement = direct.createStatement()) {
+      statement.execute("SELECT tidemark.use_token('')");
+    } catch (SQLException e) {
+      throw new SQLException("the server is not Tidemark: it reports no " + TOKEN, "08004", e);
+    }
   }
 
   /**

@@ -1,5 +1,8 @@
 package tidemark.frontend;
 
+import tidemark.frontend.clients.Bypass;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Executors;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -72,6 +75,7 @@ public final class Frontend {
 
   private static final long DRAIN_SECONDS = 5;
   private static final int ACCEPT_BACKLOG = 4096;
+  private static final long DOOR_LOOK_MILLIS = 20;
 
   /**
    * Event loops for SQL connections alone, and how sessions on each of them reach the backend.
@@ -100,6 +104,9 @@ public final class Frontend {
   private final Parsers parsers =
       new ParserThreads(Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
   private final Probes probes = new Probes();
+  private final Bypass bypass = new Bypass();
+  private final ScheduledExecutorService door =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("door").daemon().factory());
   private BooleanSupplier passesThrough = () -> false;
   private final List<Channel> sqlListeners = new CopyOnWriteArrayList<>();
   private final List<Channel> httpListeners = new CopyOnWriteArrayList<>();
@@ -144,6 +151,7 @@ public final class Frontend {
     }
     directReads = own == null ? (_, _) -> {} : own.directReads;
     sqlPorts.values().forEach(port -> port.parseOn(parsers));
+    sqlPorts.values().forEach(port -> port.giveWayDuring(bypass));
     sqlPorts.values().forEach(port -> port.readDirectlyThrough(directReads));
   }
 
@@ -210,6 +218,22 @@ public final class Frontend {
           }
         };
     return listenSql(address, port, sqlListeners);
+  }
+
+  /** For a cache whose SQL port listens at that address. See {@link Bypass}. */
+  public void giveWayWithoutHome(Uplink uplink, InetSocketAddress address) {
+    Doorkeeper keeper = new Doorkeeper(this, address, bypass, uplink);
+    var _ = door.scheduleWithFixedDelay(keeper::look, 0, DOOR_LOOK_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  boolean isListeningSql() {
+    return !sqlListeners.isEmpty();
+  }
+
+  void shutSql() {
+    sqlListeners.forEach(listener -> listener.close().awaitUninterruptibly());
+    sqlListeners.clear();
+    allClients.forEach((each, share) -> each.execute(share::closeIdle));
   }
 
   int listenSql(InetSocketAddress address, ChannelHandler port, List<Channel> listeners)
@@ -315,6 +339,7 @@ public final class Frontend {
    * between transactions. Those that are still busy after five seconds are closed anyway.
    */
   public CompletableFuture<Void> drain() {
+    door.close();
     sqlListeners.forEach(Sockets::close);
     return CompletableFuture.allOf(
             allClients.entrySet().stream()

@@ -188,8 +188,13 @@ public final class Clients {
   /** Closes each connection once it is idle, and reports when none is left. */
   public void drain(Runnable done) {
     onDrained = done;
-    List.copyOf(accounts).forEach(account -> account.client.closeWhenIdle());
+    closeIdle();
     reportIfDrained();
+  }
+
+  /** For a drain or a {@link Bypass} that has just begun. */
+  public void closeIdle() {
+    List.copyOf(accounts).forEach(account -> account.client.closeWhenIdle());
   }
 
   public void evictAll() {

@@ -41,6 +41,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
 
   private final Channel channel;
   private final Clients.Account account;
+  private final Bypass bypass;
   private final Turn turn;
   private final LongTurns.Taker longTurns;
   private final LongSupplier nanoTime;
@@ -65,6 +66,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
   Connection(SqlPort port, Channel channel, Clients.Account account) {
     this.channel = channel;
     this.account = account;
+    bypass = port.bypass;
     out = port.output;
     io = port.io;
     plainSocket = DirectIo.plainSocketOf(channel);
@@ -295,6 +297,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
       end();
     } else if (account.isDraining() && session.isIdle() && !isPutOff) {
       leave(SqlPort.fatal(Clients.shuttingDown()));
+    } else if (bypass.isOn() && session.isIdle() && !isPutOff) {
+      leave(SqlPort.fatal(Bypass.reason()));
     } else {
       // A client may send all before it reads anything, so it is read while its answers wait.
       if (reading == (session.isFull() || (session.isBehind() && channel.isWritable()))) {

@@ -295,6 +295,9 @@ final class Handshake extends ByteToMessageDecoder implements Client {
       session.close();
       return;
     }
+    if (port.bypass.isRecent(Objects.requireNonNull(port.routing).uplink().nowNanos())) {
+      session.state.demandProofFromNow();
+    }
     handOver(connection, session, port.cancelKeys.newProcessId());
     connection.wake();
   }

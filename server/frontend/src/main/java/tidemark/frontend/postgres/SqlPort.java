@@ -32,6 +32,7 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   final LongTurns longTurns = new LongTurns();
   BiConsumer<Channel, BooleanSupplier> directReads = (_, _) -> {};
   Parsers parsers = Parsers.INLINE;
+  Bypass bypass = new Bypass();
 
   /** Without security, anyone may connect in the clear under any name, and write. */
   public SqlPort(Sessions sessions, Clients clients, @Nullable Security security) {
@@ -70,6 +71,11 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   /** Moves the parsing of long texts off its thread. Call it before the first connection. */
   public void parseOn(Parsers given) {
     parsers = given;
+  }
+
+  /** Call it before the first connection. */
+  public void giveWayDuring(Bypass given) {
+    bypass = given;
   }
 
   @Override
