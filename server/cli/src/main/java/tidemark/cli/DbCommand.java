@@ -1,5 +1,6 @@
 package tidemark.cli;
 
+import tidemark.postgres.admin.PlannedStop;
 import tidemark.postgres.catalog.TableFilter;
 import java.util.Set;
 import java.util.Optional;
@@ -169,7 +170,7 @@ final class DbCommand extends NodeCommand {
     filter = tables.filter();
     newestPassword = url.password().text();
     url.password().renewFrom(this::readPassword);
-    return new MirrorSettings(url, () -> filter, StreamLimits.DEFAULT);
+    return new MirrorSettings(url, () -> filter, StreamLimits.DEFAULT, new PlannedStop());
   }
 
   @Override

@@ -1,5 +1,8 @@
 package tidemark.cli;
 
+import tidemark.postgres.admin.StandbyRisk;
+import tidemark.postgres.admin.StopNotice;
+import java.time.Duration;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,7 +60,7 @@ public final class PostgresCommand {
         "Say what the server and the role lack, and which tables the sites will serve.",
         "Changes nothing. Exits with 0 only if `setup` would work."
       })
-  int check(@Mixin Target target, @Mixin TableOptions tables, @Mixin RoutineOptions routines)
+  int check(@Mixin Target target, @Mixin TableOptions tables, @Mixin RoutineOptions routines, @Mixin PatroniCheck patroni)
       throws SQLException {
     PostgresUrl url = target.url();
     try (Link link = connect(url)) {
@@ -74,7 +77,10 @@ public final class PostgresCommand {
       if (lacks.isEmpty()) {
         routines.describePinning(url).forEach(line -> System.out.println("note: " + line));
       }
+      patroni.note(link, url.database()).ifPresent(note -> System.out.println("note: " + note));
+      patroni.lack(link, url.database()).ifPresent(lacks::add);
       url.hosts().forEach(host -> noteIfUnseen(url, host));
+      StandbyRisk.find(url).forEach(risk -> System.out.printf("note: %s %s%n", risk.what(), risk.advice()));
       System.out.println(lacks.isEmpty() ? "Nothing is lacking." : describe(lacks));
       return lacks.isEmpty() ? 0 : 1;
     }
@@ -136,6 +142,41 @@ public final class PostgresCommand {
       throw e;
     }
     System.out.printf("%s is adopted. Home nodes that list it now use it as the primary%n", host);
+  }
+
+  @Command(
+      description = {
+        "Announce a stop of PostgreSQL, so that statements wait for it and do not fail.",
+        "They go on when a primary has started, or the time is up. The URL must have home's role."
+      })
+  void pause(
+      @Mixin Target target,
+      @Option(
+              names = "--seconds",
+              paramLabel = "N",
+              defaultValue = "60",
+              description = "The longest wait. Default: ${DEFAULT-VALUE}.")
+          int seconds,
+      @Option(names = "--upgrade", description = "Also have home drop its slot, which pg_upgrade would refuse.")
+          boolean dropsSlot)
+      throws SQLException, InterruptedException {
+    if (seconds < 1 || seconds > StopNotice.LONGEST.toSeconds()) {
+      throw new UserError("--seconds must be from 1 to %d", StopNotice.LONGEST.toSeconds());
+    }
+    announce(target.url(), Duration.ofSeconds(seconds), dropsSlot);
+    System.out.printf("Statements that need PostgreSQL wait for up to %d s. Stop it now.%n", seconds);
+  }
+
+  @Command(description = "End a pause, although PostgreSQL has not restarted.")
+  void resume(@Mixin Target target) throws SQLException, InterruptedException {
+    announce(target.url(), Duration.ZERO, /* dropsSlot= */ false);
+    System.out.println("Statements go on.");
+  }
+
+  private static void announce(PostgresUrl url, Duration longest, boolean dropsSlot)
+      throws SQLException, InterruptedException {
+    connect(url).close();
+    new StopNotice(System.currentTimeMillis(), longest, dropsSlot).announce(url);
   }
 
   @Command(description = "Remove all that Tidemark has made there. Stop the home nodes first.")

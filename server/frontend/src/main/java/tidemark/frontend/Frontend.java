@@ -226,6 +226,11 @@ public final class Frontend {
     var _ = door.scheduleWithFixedDelay(keeper::look, 0, DOOR_LOOK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  /** Has statements that need PostgreSQL wait, or go on. */
+  public void setPaused(boolean isPaused) {
+    routings.forEach((each, routing) -> each.execute(() -> routing.pause.set(isPaused)));
+  }
+
   boolean isListeningSql() {
     return !sqlListeners.isEmpty();
   }

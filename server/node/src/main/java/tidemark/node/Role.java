@@ -38,6 +38,11 @@ interface Role extends Observed {
     return backend().obstacle();
   }
 
+  /** Whether an operator has told this node that PostgreSQL is about to stop. */
+  default boolean isStopPlanned() {
+    return false;
+  }
+
   /** Other nodes can now reach it. */
   default void onReachable() {}
 

@@ -1,5 +1,6 @@
 package tidemark.postgres.mirror;
 
+import tidemark.postgres.admin.PlannedStop;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
@@ -38,13 +39,17 @@ final class ServerFeed implements Feed {
     this.settings = settings;
     this.streamName = streamName;
     this.looks = looks;
-    keeper = new Keeper(settings.url(), settings.filter(), restores);
+    keeper = new Keeper(settings.url(), settings.filter(), restores, settings.plannedStop());
     keeper.start();
   }
 
   @Override
   public List<Lack> lacks(Link link) throws SQLException {
-    return Requirements.toFollow(link);
+    PlannedStop stop = settings.plannedStop();
+    if (stop.isOn() && !link.one("SELECT pg_is_in_recovery()", row -> row.getBoolean(1))) {
+      stop.onServer(link.serverStart());
+    }
+    return stop.forbidsSlot() ? List.of(PlannedStop.UPGRADE) : Requirements.toFollow(link);
   }
 
   @Override

@@ -37,6 +37,7 @@ public final class Keeper implements AutoCloseable {
       Thread.ofPlatform().name("postgres-keeper").daemon().unstarted(this::run);
   private final Judgements judgements = new Judgements();
   private final Restores restores;
+  private final PlannedStop plannedStop;
   private final Semaphore nudges = new Semaphore(0);
 
   /** The steps that failed when they were last tried, the one that has waited longest first. */
@@ -54,7 +55,8 @@ public final class Keeper implements AutoCloseable {
 
   private record Denial(Step step, String reason) {}
 
-  public Keeper(PostgresUrl url, Supplier<TableFilter> filter, Restores restores) {
+  public Keeper(PostgresUrl url, Supplier<TableFilter> filter, Restores restores, PlannedStop plannedStop) {
+ this.plannedStop = plannedStop;
     this.restores = restores;
     this.url = url;
     this.filter = filter;
@@ -133,6 +135,12 @@ public final class Keeper implements AutoCloseable {
   }
 
   private void watch(Link link, Slot slot) throws SQLException {
+    plannedStop.listen(link);
+    Slot.State forbidden = plannedStop.forbidsSlot() ? slot.state() : null;
+    if (forbidden != null && forbidden.holder() != 0) {
+      // The mirror drops it as it connects again.
+      slot.evict(forbidden.holder());
+    }
     holdup = new Holdups(link).current();
     Slot.Usage found = slot.usage();
     usage = found;

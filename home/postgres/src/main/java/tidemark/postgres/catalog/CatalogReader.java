@@ -129,21 +129,25 @@ public final class CatalogReader {
   /** As of the last reading, which the {@link Tripwires} watch for changes. */
   volatile List<String> ownTypeNames = List.of();
 
-  private final TableFilter filter;
+  private final Supplier<TableFilter> newestFilter;
   private final Section names = new Section();
   private final Section code = new Section();
 
   /** What the sites had as this reader was made; null if no site gets its readings. */
   private final @Nullable Definitions sealed;
 
+  /** That of the last reading. */
+  private TableFilter filter;
+
   private boolean lacksTexts;
   private long retryNanos;
   private Known known = new Known(Map.of(), Map.of(), Map.of(), "", null);
 
-  public CatalogReader(Link link, TableFilter filter, @Nullable Definitions sealed) {
+  public CatalogReader(Link link, Supplier<TableFilter> filter, @Nullable Definitions sealed) {
     this.sealed = sealed;
     this.link = link;
-    this.filter = filter;
+    newestFilter = filter;
+    this.filter = filter.get();
   }
 
   /** As {@link #withoutZones}. */
@@ -153,11 +157,12 @@ public final class CatalogReader {
 
   /** For readings that no site gets. Comparing the rules of time zones takes a second or two. */
   public static CatalogReader withoutZones(Link link, TableFilter filter) {
-    return new CatalogReader(link, filter, null);
+    return new CatalogReader(link, () -> filter, null);
   }
 
   public ServerCatalog read() throws SQLException {
     long startNanos = System.nanoTime();
+    filter = newestFilter.get();
     ServerCatalog catalog = readInSnapshot();
     boolean hasTexts =
         !catalog.views().isEmpty()
@@ -175,9 +180,9 @@ public final class CatalogReader {
     return catalog.with(texts);
   }
 
-  /** Whether it is time to try again for what a lock has kept from the last reading. */
+  /** Whether the filter has changed, or it is time to try again for what a lock has kept back. */
   public boolean isRetryDue() {
-    return lacksTexts && System.nanoTime() - retryNanos >= 0;
+    return !filter.equals(newestFilter.get()) || (lacksTexts && System.nanoTime() - retryNanos >= 0);
   }
 
   private ServerCatalog readInSnapshot() throws SQLException {

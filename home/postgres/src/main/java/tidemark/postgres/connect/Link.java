@@ -343,7 +343,7 @@ public final class Link implements AutoCloseable {
   }
 
   /** Says goodbye, so that the server logs no lost connection. Only its own thread may call it. */
-  void hangUp() throws SQLException {
+  public void hangUp() throws SQLException {
     connection.close();
   }
 

@@ -1,5 +1,6 @@
 package tidemark.frontend.postgres;
 
+import tidemark.frontend.clients.Bypass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;

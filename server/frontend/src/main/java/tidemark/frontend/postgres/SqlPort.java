@@ -1,5 +1,6 @@
 package tidemark.frontend.postgres;
 
+import tidemark.frontend.clients.Bypass;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import java.util.List;

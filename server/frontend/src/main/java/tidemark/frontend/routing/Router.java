@@ -86,6 +86,9 @@ public final class Router extends RoutedSession {
   private boolean awaitsOthers;
   private boolean isCancelled;
 
+  /** Whether the group at the front waits for the end of a planned stop, with its clock stopped. */
+  private boolean isPaused;
+
   /** When a respite last kept the group at the front from falling back; 0 if it has run since. */
   private long heldNanos;
 
@@ -108,6 +111,7 @@ public final class Router extends RoutedSession {
     return passage.isBusy()
         || isReplying()
         || waitingSinceNanos != 0
+        || isPaused
         || passage.overwrites.waitedNanos() != 0;
   }
 
@@ -181,6 +185,7 @@ public final class Router extends RoutedSession {
     passage.close();
     passage.overwrites.close();
     timeouts.stop();
+    routing.pause.forget(wake);
     admission.leave();
   }
 
@@ -238,6 +243,9 @@ public final class Router extends RoutedSession {
       return false;
     }
     List<WaitingMessage> group = requests.subList(0, length);
+    if (isPaused && maybePause()) {
+      return false;
+    }
     if (passage.awaitsLog(group)) {
       wakeSoon();
       return false;
@@ -320,6 +328,10 @@ public final class Router extends RoutedSession {
         return false;
       }
       LocalRun recalled = recall(run, group);
+      if (recalled == null && maybePause()) {
+        group.forEach(WaitingMessage::forgetFailures);
+        return false;
+      }
       if (recalled == null) {
         if (run.current != null) {
           run.current.wasPassedThrough = !run.reads.hasFallenBack;
@@ -356,6 +368,16 @@ public final class Router extends RoutedSession {
       passage.forgetConnection();
     }
     return true;
+  }
+
+  /** What PostgreSQL holds already goes on, so that it can end before the stop. */
+  private boolean maybePause() {
+    isPaused = routing.pause.isOn() && !passage.isOpen() && !isCancelled;
+    if (isPaused) {
+      waitingSinceNanos = 0;
+      routing.pause.wakeAtEnd(wake);
+    }
+    return isPaused;
   }
 
   /** A second try at a group whose query the site cannot run. Null if that fails too. */

@@ -1,5 +1,9 @@
 package tidemark.node.status;
 
+import tidemark.postgres.admin.StandbyRisk;
+import java.util.TreeMap;
+import java.util.HashMap;
+import java.util.Map;
 import static tidemark.node.status.Problem.Severity.CRITICAL;
 import static tidemark.node.status.Problem.Severity.NOTICE;
 import static tidemark.node.status.Problem.Severity.WARNING;
@@ -47,6 +51,27 @@ final class MirrorProblems {
     problems.findSlotTrouble(mirror.slot());
     problems.findTables(mirror.tables());
     return problems.found;
+  }
+
+  /** Each once, with the home nodes that have found it. */
+  static List<Problem> ofStandbys(List<Report> reports) {
+    Map<String, StandbyRisk> risks = new TreeMap<>();
+    Map<String, List<String>> finders = new HashMap<>();
+    for (Report report : reports) {
+      for (StandbyRisk risk : report.standbyRisks()) {
+        String id = "standby %s %s".formatted(risk.host(), risk.kind());
+        risks.putIfAbsent(id, risk);
+        finders.computeIfAbsent(id, _ -> new ArrayList<>()).add(report.node().name());
+      }
+    }
+    List<Problem> problems = new ArrayList<>();
+    risks.forEach(
+        (id, risk) -> {
+          Severity severity = risk.kind() == StandbyRisk.Kind.LACKS_SLOT ? NOTICE : WARNING;
+          List<String> nodes = finders.getOrDefault(id, List.of());
+          problems.add(new Problem(id, severity, risk.what(), risk.advice(), nodes));
+        });
+    return problems;
   }
 
   static boolean isBehind(MirrorStatus mirror) {

@@ -67,6 +67,7 @@ public record Overview(
         problems.add(NodeProblems.turnsAway(report.node().name(), report.refusal()));
       }
     }
+    problems.addAll(MirrorProblems.ofStandbys(reports));
     List<String> expired =
         reports.stream()
             .filter(Report::hasExpiredCertificate)

@@ -1,5 +1,6 @@
 package tidemark.node.status;
 
+import tidemark.postgres.admin.StandbyRisk;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -24,6 +25,7 @@ record Report(
     List<QueryReport> queries,
     boolean omitsQueries,
     @Nullable MirrorStatus postgres,
+    List<StandbyRisk> standbyRisks,
     boolean hasExpiredCertificate) {
 
   @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
@@ -39,6 +41,7 @@ record Report(
     perSecond.writeTo(out);
     out.list(queries, QueryReport::writeTo).bool(omitsQueries);
     optional(out, postgres, MirrorStatus::writeTo);
+    out.list(standbyRisks, StandbyRisk::writeTo);
     return out.bool(hasExpiredCertificate).toBytes();
   }
 
@@ -58,6 +61,7 @@ record Report(
         in.list(QueryReport::readFrom),
         in.bool(),
         optional(in, MirrorStatus::readFrom),
+ in.list(StandbyRisk::readFrom),
         in.bool());
   }
 

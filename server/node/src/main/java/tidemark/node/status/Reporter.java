@@ -76,6 +76,7 @@ final class Reporter {
             reported,
             reported.size() < busy.size(),
             node.mirrorStatus(),
+ node.standbyRisks(),
             meters.value("tidemark_certificates_expired") > 0);
     lastTraffic = traffic;
     lastNanos = nowNanos;

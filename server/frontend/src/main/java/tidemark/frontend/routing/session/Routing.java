@@ -39,6 +39,7 @@ public final class Routing extends LoopShare {
   public final Verdicts verdicts = new Verdicts(formats);
   public final Footprints footprints = new Footprints(verdicts);
   public final RandomGenerator random;
+  public final Pause pause = new Pause();
 
   private @Nullable Targets targets;
   private @Nullable Redefinition lastRedefinition;
