@@ -29,7 +29,7 @@ final class LiveStream {
   private static final long USUAL_INTERVAL_NANOS = 10 * Scheduler.MILLIS;
 
   /** Frames are joined up to this size, which can cross with spare packets. */
-  private static final int MAX_JOINED_BYTES = 240 << 10;
+  private static final int MAX_JOINED_BYTES = 212 << 10;
 
   /** A larger frame is not pushed. Relays see the gap, and fetch it at their own pace. */
   private static final int MAX_FRAME_BYTES = 2 << 20;

@@ -32,7 +32,7 @@ import tidemark.transport.wire.PeerConnection;
 
 /**
  * The real {@link Network}: TCP to the peers of this site, and QUIC between a cache and the
- * database replicas of another site. Unless a method says otherwise, call it on the node's thread.
+ * database replicas of another site, with {@link Detours} where that does not pass. Unless a method says otherwise, call it on the node's thread.
  */
 public final class ClusterNetwork implements Network, AutoCloseable {
 
@@ -47,6 +47,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
 
   private final NodeContext node;
   private final QuicEndpoint farSites;
+  private final Detours detours;
   private final Map<Service, Receiver> receivers = new ConcurrentHashMap<>();
   private final Map<Service, SideNetwork> sides = new ConcurrentHashMap<>();
   private final Map<String, PeerConnection> connections = new ConcurrentHashMap<>();
@@ -71,6 +72,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
             new NetworkCounters(metrics),
             new Complaints());
     farSites = new QuicEndpoint(node);
+    detours = new Detours(node);
     redials = new Redials(scheduler);
   }
 
@@ -139,7 +141,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
   /** From a side's thread. Only a first message, which may dial, goes by way of the node's. */
   void sendFar(EventLoopScheduler thread, Peer to, Envelope message) {
     PeerConnection connection = connections.get(to.name());
-    if (connection != null && connection.sendFrom(thread, message)) {
+    if (connection != null && !detours.leadTo(to) && connection.sendFrom(thread, message)) {
       node.traffic().sent(to, message);
     } else {
       node.scheduler().execute(() -> send(to, message.service(), message.lane(), message.body()));
@@ -188,7 +190,8 @@ public final class ClusterNetwork implements Network, AutoCloseable {
       node.traffic().dropped(Drop.CUT, 1);
       return;
     }
-    PeerConnection connection = connectionTo(to);
+    PeerConnection detour = detours.connectionFor(to, lane);
+    PeerConnection connection = detour != null ? detour : connectionTo(to);
     if (connection == null) {
       node.traffic().dropped(Drop.UNREACHABLE, 1);
       hintUnreachable(to);
@@ -311,14 +314,20 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     /** The newest connection wins: the peer may have restarted and left the last one dead. */
     @Override
     public void onAccepted(PeerConnection connection) {
-      connections.put(connection.peer().name(), connection);
+      if (connection instanceof TcpConnection tcp && !isInSite(tcp.peer())) {
+        detours.onAccepted(tcp);
+      } else {
+        connections.put(connection.peer().name(), connection);
+      }
     }
 
     @Override
     public void onMessage(PeerConnection connection, Envelope message) {
       Peer from = connection.peer();
+      detours.onMessage(connection, acceptsFarSites);
+      boolean isDetour = connection instanceof TcpConnection && !isInSite(from);
       // In case the newest has closed, and this one has outlived it.
-      if (node.scheduler().eventLoop().inEventLoop()) {
+      if (!isDetour && node.scheduler().eventLoop().inEventLoop()) {
         connections.putIfAbsent(from.name(), connection);
       }
       receive(from, message);
@@ -337,13 +346,25 @@ public final class ClusterNetwork implements Network, AutoCloseable {
 
     @Override
     public void onSilent(PeerConnection connection) {
-      hintUnreachable(connection.peer());
+      detours.onQuicSilent(connection.peer());
+      if (!detours.leadTo(connection.peer())) {
+        hintUnreachable(connection.peer());
+      }
+    }
+
+    @Override
+    public void onAnswering(PeerConnection connection) {
+      detours.onQuicAnswering(connection.peer());
     }
 
     @Override
     public void onClosed(PeerConnection connection) {
       String name = connection.peer().name();
-      if (connections.remove(name, connection) && !closed) {
+      if (connection instanceof TcpConnection tcp && !isInSite(tcp.peer())) {
+        if (!closed && detours.onClosed(tcp)) {
+          hintUnreachable(tcp.peer());
+        }
+      } else if (connections.remove(name, connection) && !closed && !detours.leadTo(connection.peer())) {
         redials.noteFailure(name);
         hintUnreachable(connection.peer());
       }

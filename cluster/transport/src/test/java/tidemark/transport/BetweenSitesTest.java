@@ -54,10 +54,44 @@ class BetweenSitesTest {
   }
 
   @Test
+  void tcpCarriesEveryLaneForAsLongAsUdpDoesNotPass() throws Exception {
+    connect(LinkConditions.of(10, 0));
+    try (TcpForwarder forwarder = new TcpForwarder(replica, db.address)) {
+      link.cut();
+      db.listen(Service.SITE, (from, message) -> db.received.add(new TestNode.Received(from, message)));
+      TestNode.await(
+          () -> {
+            cache.run(() -> cache.network.send(replica, Service.SITE, Lane.REQUEST, new byte[0]));
+            return !db.received.isEmpty();
+          });
+      db.listen(Service.SITE, (_, _) -> {});
+      db.received.clear();
+      for (Lane lane : Lane.values()) {
+        exchange(lane, randomBytes(300_000, 1));
+      }
+
+      link.heal();
+      for (int i = 0; forwarder.isInUse(); i++) {
+        assertTrue(i < 3000, "TCP is still in use");
+        exchange(Lane.REQUEST, randomBytes(100, i));
+        Thread.sleep(10);
+      }
+      exchange(Lane.BULK, randomBytes(300_000, 2));
+    }
+  }
+
+  private void exchange(Lane lane, byte[] message) throws InterruptedException {
+    cache.send(replica, lane, message);
+    assertArrayEquals(message, db.receive().message());
+    db.send(cache.peer, lane, message);
+    assertArrayEquals(message, cache.receive().message());
+  }
+
+  @Test
   void everyLaneCarriesEverySizeBothWays() throws Exception {
     connect(LinkConditions.of(10, 0));
     for (Lane lane : Lane.values()) {
-      for (int size : new int[] {0, 1, 1275, 1280, 4000, 65_000, 70_000, 300_000, 3_000_000}) {
+      for (int size : new int[] {0, 1, 1125, 1130, 1280, 4000, 65_000, 70_000, 300_000, 3_000_000}) {
         byte[] message = randomBytes(size, size);
         cache.send(replica, lane, message);
         TestNode.Received request = db.receive();

@@ -85,6 +85,7 @@ final class QuicDialler implements QuicSession.Owner {
       if (!silence.isSuspect()) {
         if (givenUp) {
           LOG.info("{} is reachable again", replica.name());
+          node.scheduler().execute(() -> node.events().onAnswering(connection));
         }
         givenUp = false;
         ticksDown = 0;
@@ -108,7 +109,7 @@ final class QuicDialler implements QuicSession.Owner {
 
   private void giveUp() {
     if (!givenUp) {
-      LOG.warn("{} at {} does not answer; dialling again", replica.name(), replica.address());
+      LOG.warn("{} at {} does not answer over UDP; dialling again", replica.name(), replica.address());
     }
     givenUp = true;
     node.scheduler().execute(() -> node.events().onSilent(connection));

@@ -35,8 +35,8 @@ import tidemark.transport.wire.PeerConnection;
  * A node's QUIC sockets and threads: several that listen on a replica, one that dials on a cache.
  */
 public final class QuicEndpoint implements AutoCloseable {
-  /** Fits a 1,500-byte packet with room for IPv6 and a tunnel. */
-  private static final int MAX_UDP_PAYLOAD_BYTES = 1350;
+  /** The least that QUIC allows. With its headers it fits the 1,280 bytes of a narrow tunnel. */
+  private static final int MAX_UDP_PAYLOAD_BYTES = 1200;
 
   /**
    * The library's BBR never shrinks below its initial window, so this takes it out of play. It

@@ -12,7 +12,7 @@ import tidemark.core.ByteWriter;
  */
 public record Shard(long parcelId, int parcelBytes, int index, byte[] payload) {
   /** With this header and QUIC's, it fits one packet. */
-  static final int MAX_PAYLOAD_BYTES = 1280;
+  static final int MAX_PAYLOAD_BYTES = 1130;
 
   static final int MAX_DATA_SHARDS = 200;
   static final int MAX_PARCEL_BYTES = MAX_DATA_SHARDS * MAX_PAYLOAD_BYTES;

@@ -34,7 +34,7 @@ import tidemark.transport.wire.NodeContext;
 import tidemark.transport.wire.PeerConnection;
 
 /**
- * A connection inside the site, on the thread of the node or of one service. Messages gather in a
+ * A connection inside the site, or to another that UDP does not reach. It is on the thread of the node or of one service. Messages gather in a
  * buffer that is written when the loop has handled its ready sockets, so one system call carries a
  * turn's worth.
  */
@@ -67,7 +67,9 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
   private @Nullable SSLEngine tlsEngine;
 
   /** Whether the other end has shown that it is the peer. Nothing passes before that. */
-  private boolean proven;
+  private volatile boolean proven;
+
+  private boolean isForBulk;
 
   private long queuedBytes;
   private boolean closed;
@@ -101,9 +103,19 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
    */
   public static TcpConnection dial(
       NodeContext node, Peer peer, @Nullable Service side, long delayNanos) {
+    return dialWith(side == null ? null : Envelope.side(side), node, peer, delayNanos);
+  }
+
+  /** A second connection to a peer, so that large messages hold up no others. */
+  public static TcpConnection dialForBulk(NodeContext node, Peer peer) {
+    return dialWith(new Envelope(Envelope.FOR_BULK, new byte[0]), node, peer, 0);
+  }
+
+  private static TcpConnection dialWith(
+      @Nullable Envelope purpose, NodeContext node, Peer peer, long delayNanos) {
     TcpConnection connection = new TcpConnection(node, peer);
-    if (side != null) {
-      connection.send(Envelope.side(side));
+    if (purpose != null) {
+      connection.send(purpose);
     }
     connection.send(Hello.write(node.self(), peer, node.listing()));
     node.scheduler()
@@ -154,6 +166,16 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
     return Objects.requireNonNull(peer);
   }
 
+  /** Any thread may ask. */
+  public boolean isProven() {
+    return proven;
+  }
+
+  /** Whether it was accepted from {@link #dialForBulk}. */
+  public boolean isForBulk() {
+    return isForBulk;
+  }
+
   @Override
   public boolean send(Envelope message) {
     if (queuedBytes > MAX_QUEUED_BYTES) {
@@ -192,7 +214,9 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
-    if (tlsEngine == null && peer != null) {
+    if (closed) {
+      var _ = channel.close();
+    } else if (tlsEngine == null && peer != null) {
       prove(peer);
     }
   }
@@ -218,6 +242,8 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
     while (!closed && (envelope = frames.next(in)) != null) {
       if (peer == null && side == null && envelope.tag() == Envelope.SIDE) {
         side = envelope.sideService();
+      } else if (peer == null && envelope.tag() == Envelope.FOR_BULK) {
+        isForBulk = true;
       } else if (peer == null) {
         Peer caller = Hello.read(envelope, node.self(), node.listing());
         prove(caller);
@@ -293,7 +319,7 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
   }
 
-  private void close() {
+  public void close() {
     if (closed) {
       return;
     }

@@ -17,6 +17,9 @@ public record Envelope(int tag, byte[] body) {
   /** Comes before the hello of a connection that is for one service's own thread. */
   public static final int SIDE = 0xFD;
 
+  /** Comes before the hello of a far cache's connection that is for large messages. */
+  public static final int FOR_BULK = 0xFC;
+
   private static final Service[] SERVICES = Service.values();
   private static final Lane[] LANES = Lane.values();
 

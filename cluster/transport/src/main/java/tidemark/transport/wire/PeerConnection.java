@@ -24,6 +24,9 @@ public interface PeerConnection {
     /** The peer is not answering, though the connection may yet recover. */
     void onSilent(PeerConnection connection);
 
+    /** A peer that was silent answers again. */
+    default void onAnswering(PeerConnection connection) {}
+
     void onClosed(PeerConnection connection);
   }
 

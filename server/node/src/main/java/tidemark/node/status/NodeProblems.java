@@ -71,6 +71,15 @@ final class NodeProblems {
         List.of(node));
   }
 
+  static Problem withoutUdp(List<String> nodes) {
+    return new Problem(
+        "no udp",
+        WARNING,
+        "UDP does not pass between home and %s, so TCP is in use.".formatted(Words.list(nodes)),
+        "Each lost packet then delays the log. Open the home nodes' node port for UDP.",
+        nodes);
+  }
+
   static Problem expiredCertificates(List<String> nodes) {
     return new Problem(
         "expired certificate",

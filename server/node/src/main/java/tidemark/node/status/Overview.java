@@ -1,5 +1,6 @@
 package tidemark.node.status;
 
+import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -68,12 +69,11 @@ public record Overview(
       }
     }
     problems.addAll(MirrorProblems.ofStandbys(reports));
-    List<String> expired =
-        reports.stream()
-            .filter(Report::hasExpiredCertificate)
-            .map(report -> report.node().name())
-            .sorted()
-            .toList();
+    List<String> withoutUdp = namesOf(reports, Report::lacksUdp);
+    if (!withoutUdp.isEmpty()) {
+      problems.add(NodeProblems.withoutUdp(withoutUdp));
+    }
+    List<String> expired = namesOf(reports, Report::hasExpiredCertificate);
     if (!expired.isEmpty()) {
       problems.add(NodeProblems.expiredCertificates(expired));
     }
@@ -94,6 +94,10 @@ public record Overview(
         nodes,
         QueryLoad.of(reports, BUSIEST_QUERIES),
         postgres);
+  }
+
+  private static List<String> namesOf(List<Report> reports, Predicate<Report> isMeant) {
+    return reports.stream().filter(isMeant).map(report -> report.node().name()).sorted().toList();
   }
 
   private static Site site(String name, List<NodeState> nodes, List<Report> reports) {

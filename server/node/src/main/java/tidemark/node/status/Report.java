@@ -26,6 +26,7 @@ record Report(
     boolean omitsQueries,
     @Nullable MirrorStatus postgres,
     List<StandbyRisk> standbyRisks,
+    boolean lacksUdp,
     boolean hasExpiredCertificate) {
 
   @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
@@ -42,7 +43,7 @@ record Report(
     out.list(queries, QueryReport::writeTo).bool(omitsQueries);
     optional(out, postgres, MirrorStatus::writeTo);
     out.list(standbyRisks, StandbyRisk::writeTo);
-    return out.bool(hasExpiredCertificate).toBytes();
+    return out.bool(lacksUdp).bool(hasExpiredCertificate).toBytes();
   }
 
   static Report decode(byte[] bytes) {
@@ -61,7 +62,7 @@ record Report(
         in.list(QueryReport::readFrom),
         in.bool(),
         optional(in, MirrorStatus::readFrom),
- in.list(StandbyRisk::readFrom),
+ in.list(StandbyRisk::readFrom), in.bool(),
         in.bool());
   }
 

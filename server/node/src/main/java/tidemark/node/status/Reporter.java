@@ -77,6 +77,7 @@ final class Reporter {
             reported.size() < busy.size(),
             node.mirrorStatus(),
  node.standbyRisks(),
+ !node.isReplica() && meters.value("tidemark_network_tcp_peers") > 0,
             meters.value("tidemark_certificates_expired") > 0);
     lastTraffic = traffic;
     lastNanos = nowNanos;
