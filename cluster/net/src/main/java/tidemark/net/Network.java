@@ -33,6 +33,8 @@ public interface Network {
     CANCELS,
     /** The names of the time zones that a node has used, for the home nodes. */
     ZONES,
+    /** A planned stop of PostgreSQL, between the leading home node and all others. */
+    PAUSE,
     /** Offsets and shares of connections, between home nodes. */
     ACCORD,
     /** A gateway's word that a site waits for the log. */

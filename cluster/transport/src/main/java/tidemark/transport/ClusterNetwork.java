@@ -32,7 +32,8 @@ import tidemark.transport.wire.PeerConnection;
 
 /**
  * The real {@link Network}: TCP to the peers of this site, and QUIC between a cache and the
- * database replicas of another site, with {@link Detours} where that does not pass. Unless a method says otherwise, call it on the node's thread.
+ * database replicas of another site, with {@link Detours} where that does not pass. Unless a method
+ * says otherwise, call it on the node's thread.
  */
 public final class ClusterNetwork implements Network, AutoCloseable {
 
@@ -364,7 +365,9 @@ public final class ClusterNetwork implements Network, AutoCloseable {
         if (!closed && detours.onClosed(tcp)) {
           hintUnreachable(tcp.peer());
         }
-      } else if (connections.remove(name, connection) && !closed && !detours.leadTo(connection.peer())) {
+      } else if (connections.remove(name, connection)
+          && !closed
+          && !detours.leadTo(connection.peer())) {
         redials.noteFailure(name);
         hintUnreachable(connection.peer());
       }

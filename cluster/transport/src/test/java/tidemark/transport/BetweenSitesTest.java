@@ -58,7 +58,8 @@ class BetweenSitesTest {
     connect(LinkConditions.of(10, 0));
     try (TcpForwarder forwarder = new TcpForwarder(replica, db.address)) {
       link.cut();
-      db.listen(Service.SITE, (from, message) -> db.received.add(new TestNode.Received(from, message)));
+      db.listen(
+          Service.SITE, (from, message) -> db.received.add(new TestNode.Received(from, message)));
       TestNode.await(
           () -> {
             cache.run(() -> cache.network.send(replica, Service.SITE, Lane.REQUEST, new byte[0]));
@@ -91,7 +92,8 @@ class BetweenSitesTest {
   void everyLaneCarriesEverySizeBothWays() throws Exception {
     connect(LinkConditions.of(10, 0));
     for (Lane lane : Lane.values()) {
-      for (int size : new int[] {0, 1, 1125, 1130, 1280, 4000, 65_000, 70_000, 300_000, 3_000_000}) {
+      for (int size :
+          new int[] {0, 1, 1125, 1130, 1280, 4000, 65_000, 70_000, 300_000, 3_000_000}) {
         byte[] message = randomBytes(size, size);
         cache.send(replica, lane, message);
         TestNode.Received request = db.receive();

@@ -100,7 +100,7 @@ public final class HomeServer {
   private final Network network;
   private final Database database;
   private final Metrics metrics;
-  private final HomeLimits limits;
+  private HomeLimits limits;
   private final Consumer<String> onAnswered;
   private final SharedFills fills;
   private final SharedSlices slices;
@@ -141,6 +141,12 @@ public final class HomeServer {
     this.cursors = new Cursors(scheduler, this.network, leaving, metrics);
     this.network.listen(Service.HOME, this::onRequest);
     scheduler.repeat(HomeProtocol.RUNNING_PERIOD_NANOS, this::reassure);
+  }
+
+  /** Changes the sites' rates, but not the memory for what they share. */
+  public void setLimits(HomeLimits changed) {
+    limits = changed;
+    siteRate.setMostPerSite(changed.readsPerSitePerSecond());
   }
 
   /** What this replica's own SQL port talks to. Call it once. */

@@ -1,14 +1,12 @@
 package tidemark.cli;
 
-import tidemark.postgres.admin.PlannedStop;
-import tidemark.postgres.catalog.TableFilter;
-import java.util.Set;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.HashSet;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine.Command;
@@ -20,6 +18,8 @@ import tidemark.net.Peer;
 import tidemark.node.Node;
 import tidemark.node.NodeSettings;
 import tidemark.node.ReplicaRole;
+import tidemark.postgres.admin.PlannedStop;
+import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.mirror.MirrorSettings;
 import tidemark.postgres.stream.StreamLimits;
@@ -183,8 +183,7 @@ final class DbCommand extends NodeCommand {
     ThreadPlacement.favourClients(/* loops= */ 0);
     ReplicaRole replica =
         new ReplicaRole(
-folder, limits(), mirrorSettings(),
-            new PoolSettings(poolSize, routines.stateless()));
+            folder, limits(), mirrorSettings(), new PoolSettings(poolSize, routines.stateless()));
     Node node = Node.replica(settings, replica);
     running = replica;
     Control.serve(

@@ -32,7 +32,8 @@ final class Hangups {
           .invoke(
               null,
               signal.getConstructor(String.class).newInstance("HUP"),
-              MethodHandleProxies.asInterfaceInstance(handler, MethodHandles.dropArguments(run, 0, signal)));
+              MethodHandleProxies.asInterfaceInstance(
+                  handler, MethodHandles.dropArguments(run, 0, signal)));
     } catch (Throwable e) {
       LoggerFactory.getLogger(Hangups.class).warn("SIGHUP will not reload the settings", e);
     }

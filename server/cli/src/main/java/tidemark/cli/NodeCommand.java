@@ -1,9 +1,5 @@
 package tidemark.cli;
 
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
-import java.util.concurrent.CompletableFuture;
-import java.util.Set;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -13,13 +9,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 import tidemark.net.Peer;
 import tidemark.node.HeadStart;
 import tidemark.node.Node;
@@ -34,7 +34,7 @@ import tidemark.node.Secrets;
       "A flag that is left out is taken from the environment (--sql-port is TIDEMARK_SQL_PORT), then"
           + " from the config file (sql-port = 5433). TIDEMARK_JAVA_OPTS adds JVM options. SIGTERM"
           + " gives open transactions five seconds to finish before the node stops. SIGHUP reloads"
- + " the config file."
+          + " the config file."
     })
 abstract class NodeCommand implements Callable<Integer> {
   private static final Pattern REPLICA = Pattern.compile("([^=]+)=(\\S+):(\\d{1,5})");

@@ -11,21 +11,24 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import tools.jackson.core.JacksonException;
-import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.json.JsonMapper;
 import tidemark.postgres.admin.Requirements.Lack;
 import tidemark.postgres.admin.Slot;
 import tidemark.postgres.connect.Link;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
-/** Finds whether Patroni would drop Tidemark's slot, as it does any idle one that it does not know. */
+/**
+ * Finds whether Patroni would drop Tidemark's slot, as it does any idle one that it does not know.
+ */
 final class PatroniCheck {
   private static final int TIMEOUT_MILLIS = 4_000;
 
   @Option(
       names = "--patroni",
       paramLabel = "URL",
-      description = "Patroni's REST API, as in --patroni=http://10.0.0.9:8008, to check that it will keep Tidemark's slot.")
+      description =
+          "Patroni's REST API, as in --patroni=http://10.0.0.9:8008, to check that it will keep Tidemark's slot.")
   private @Nullable URI api;
 
   /** PostgreSQL shows that Patroni runs it, but not what Patroni has been told. */
@@ -55,7 +58,12 @@ final class PatroniCheck {
     Map<String, String> ours =
         Map.of("name", slot, "type", "logical", "database", database, "plugin", "pgoutput");
     Predicate<JsonNode> matches =
-        entry -> ours.entrySet().stream().allMatch(each -> !entry.hasNonNull(each.getKey()) || each.getValue().equals(entry.get(each.getKey()).asString("")));
+        entry ->
+            ours.entrySet().stream()
+                .allMatch(
+                    each ->
+                        !entry.hasNonNull(each.getKey())
+                            || each.getValue().equals(entry.get(each.getKey()).asString("")));
     JsonNode permanent = configuration.path("slots").path(slot);
     // Patroni makes a permanent slot anew if it differs, whatever it has been told to ignore.
     return permanent.isMissingNode()
@@ -80,7 +88,9 @@ final class PatroniCheck {
         return JsonMapper.shared().readTree(body);
       }
     } catch (IOException | JacksonException e) {
-      throw new UserError("cannot read Patroni's configuration at %s: %s", api.getHost(), String.valueOf(e.getMessage()));
+      throw new UserError(
+          "cannot read Patroni's configuration at %s: %s",
+          api.getHost(), String.valueOf(e.getMessage()));
     }
   }
 }

@@ -1,9 +1,7 @@
 package tidemark.cli;
 
-import tidemark.postgres.admin.StandbyRisk;
-import tidemark.postgres.admin.StopNotice;
-import java.time.Duration;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +15,8 @@ import tidemark.postgres.admin.Holdups;
 import tidemark.postgres.admin.Installation;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Requirements.Lack;
+import tidemark.postgres.admin.StandbyRisk;
+import tidemark.postgres.admin.StopNotice;
 import tidemark.postgres.admin.VerifierFunction;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Followable;
@@ -60,7 +60,11 @@ public final class PostgresCommand {
         "Say what the server and the role lack, and which tables the sites will serve.",
         "Changes nothing. Exits with 0 only if `setup` would work."
       })
-  int check(@Mixin Target target, @Mixin TableOptions tables, @Mixin RoutineOptions routines, @Mixin PatroniCheck patroni)
+  int check(
+      @Mixin Target target,
+      @Mixin TableOptions tables,
+      @Mixin RoutineOptions routines,
+      @Mixin PatroniCheck patroni)
       throws SQLException {
     PostgresUrl url = target.url();
     try (Link link = connect(url)) {
@@ -80,7 +84,8 @@ public final class PostgresCommand {
       patroni.note(link, url.database()).ifPresent(note -> System.out.println("note: " + note));
       patroni.lack(link, url.database()).ifPresent(lacks::add);
       url.hosts().forEach(host -> noteIfUnseen(url, host));
-      StandbyRisk.find(url).forEach(risk -> System.out.printf("note: %s %s%n", risk.what(), risk.advice()));
+      StandbyRisk.find(url)
+          .forEach(risk -> System.out.printf("note: %s %s%n", risk.what(), risk.advice()));
       System.out.println(lacks.isEmpty() ? "Nothing is lacking." : describe(lacks));
       return lacks.isEmpty() ? 0 : 1;
     }
@@ -157,14 +162,17 @@ public final class PostgresCommand {
               defaultValue = "60",
               description = "The longest wait. Default: ${DEFAULT-VALUE}.")
           int seconds,
-      @Option(names = "--upgrade", description = "Also have home drop its slot, which pg_upgrade would refuse.")
+      @Option(
+              names = "--upgrade",
+              description = "Also have home drop its slot, which pg_upgrade would refuse.")
           boolean dropsSlot)
       throws SQLException, InterruptedException {
     if (seconds < 1 || seconds > StopNotice.LONGEST.toSeconds()) {
       throw new UserError("--seconds must be from 1 to %d", StopNotice.LONGEST.toSeconds());
     }
     announce(target.url(), Duration.ofSeconds(seconds), dropsSlot);
-    System.out.printf("Statements that need PostgreSQL wait for up to %d s. Stop it now.%n", seconds);
+    System.out.printf(
+        "Statements that need PostgreSQL wait for up to %d s. Stop it now.%n", seconds);
   }
 
   @Command(description = "End a pause, although PostgreSQL has not restarted.")

@@ -8,7 +8,10 @@ import tools.jackson.databind.json.JsonMapper;
 
 class PatroniCheckTest {
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       false | {"ttl": 30}
       true  | {"ignore_slots": [{"name": "other"}, {"plugin": "pgoutput"}]}
       false | {"ignore_slots": [{"plugin": "pgoutput", "database": "other"}]}
@@ -19,6 +22,8 @@ class PatroniCheckTest {
       false | {"slots": {"tidemark_5": null}, "ignore_slots": [{"name": "tidemark_5"}]}
       """)
   void theSlotIsKeptOnlyIfPatroniKnowsItAsItIs(boolean isKept, String configuration) {
-    assertEquals(isKept, PatroniCheck.keeps(JsonMapper.shared().readTree(configuration), "tidemark_5", "shop"));
+    assertEquals(
+        isKept,
+        PatroniCheck.keeps(JsonMapper.shared().readTree(configuration), "tidemark_5", "shop"));
   }
 }

@@ -1,8 +1,5 @@
 package tidemark.frontend;
 
-import tidemark.frontend.clients.Bypass;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.Executors;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -27,7 +24,9 @@ import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -37,6 +36,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
+import tidemark.frontend.clients.Bypass;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.ReceiveBuffers;
 import tidemark.frontend.clients.Sockets;
@@ -106,7 +106,8 @@ public final class Frontend {
   private final Probes probes = new Probes();
   private final Bypass bypass = new Bypass();
   private final ScheduledExecutorService door =
-      Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().name("door").daemon().factory());
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("door").daemon().factory());
   private BooleanSupplier passesThrough = () -> false;
   private final List<Channel> sqlListeners = new CopyOnWriteArrayList<>();
   private final List<Channel> httpListeners = new CopyOnWriteArrayList<>();

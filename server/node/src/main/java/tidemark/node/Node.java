@@ -53,6 +53,7 @@ public final class Node {
   private final Wiring wiring;
   private final Role role;
   private final Frontend frontend;
+  private final Uplink wayHome;
   private final StatusExchange status;
   private final CompletableFuture<?> warmedUp;
 
@@ -125,7 +126,7 @@ public final class Node {
     if (settings.memoryBytes() >= LEAST_REHEARSING_BYTES) {
       role.practiseOn(new PracticeStage(frontend, sharedTokens));
     }
-    Uplink wayHome = newUplink(uplink, beside, sharedTokens);
+    wayHome = newUplink(uplink, beside, sharedTokens);
     role.fallBackOn(wayHome);
     frontend.stayReadyWhile(role::canPassThrough);
     frontend.routeThrough(
@@ -134,6 +135,10 @@ public final class Node {
         new Audits(settings.auditedShare(), metrics),
         new KeptAnswers(settings.memoryBytes() / 16, metrics));
     scheduler.call(() -> new ZonesInUse(scheduler, network, role::replicas));
+    scheduler.call(
+        () ->
+            new PauseRelay(
+                scheduler, network, role::leader, role::isStopPlanned, frontend::setPaused));
     QueryStatistics queries = frontend.queries();
     queries.gatherWith(scheduler.call(() -> new SiteQueries(scheduler, network, role, queries)));
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics, queries));
@@ -186,6 +191,9 @@ public final class Node {
     wiring.scheduler().execute(() -> wiring.network().keepConnected(otherReplicas()));
     warmedUp.join();
     frontend.listenSql(address(settings.sqlPort()));
+    if (!role.isReplica()) {
+      frontend.giveWayWithoutHome(wayHome, address(settings.sqlPort()));
+    }
     frontend.listenHttp(
         address(settings.httpPort()),
         settings.httpNames(),

@@ -40,7 +40,12 @@ final class PauseRelay {
   /**
    * @param isStopPlanned whether this very node has been told of one
    */
-  PauseRelay(Scheduler scheduler, Network network, Supplier<Peer> leader, BooleanSupplier isStopPlanned, Consumer<Boolean> setPaused) {
+  PauseRelay(
+      Scheduler scheduler,
+      Network network,
+      Supplier<Peer> leader,
+      BooleanSupplier isStopPlanned,
+      Consumer<Boolean> setPaused) {
     this.scheduler = scheduler;
     this.network = network;
     this.isStopPlanned = isStopPlanned;

@@ -29,6 +29,8 @@ import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.postgres.accord.Accord;
 import tidemark.postgres.accord.OffsetFile;
+import tidemark.postgres.admin.StandbyChecks;
+import tidemark.postgres.admin.StandbyRisk;
 import tidemark.postgres.admin.StandbySlot;
 import tidemark.postgres.catalog.Survey;
 import tidemark.postgres.connect.HostWatch;
@@ -131,6 +133,12 @@ public final class ReplicaRole {
     return role.store.backup(role.provedTs());
   }
 
+  /** Changes what each site may ask for in a second. Any thread may call it. */
+  public void setLimits(HomeLimits changed) {
+    Serving role = Objects.requireNonNull(serving);
+    role.scheduler.execute(() -> role.server.setLimits(changed));
+  }
+
   /** Starts to compare the mirror with PostgreSQL. */
   public Verification verify() throws IOException {
     if (mirror == null) {
@@ -178,9 +186,12 @@ public final class ReplicaRole {
     private final EventLoopScheduler scheduler;
     private final DiskDatabase store;
     private final FeedServer feed;
+    private final HomeServer server;
     private final Backend backend;
     private final @Nullable GatewayServer pool;
     private final RosterFile roster;
+    private final @Nullable StandbyChecks standbyChecks =
+        postgres == null ? null : new StandbyChecks(postgres.url());
     private final Listing listing;
 
     Serving(Wiring wiring, DiskDatabase store, RosterFile roster) {
@@ -194,15 +205,15 @@ public final class ReplicaRole {
         feed.watchForSetBack(store::standAsideAsSetBack);
       }
       listing = wiring.network().listing();
-      backend =
+      server =
           new HomeServer(
-                  wiring.scheduler(),
-                  wiring.network(),
-                  store.database(),
-                  wiring.metrics(),
-                  limits,
-                  feed::hurry)
-              .backend(settings.replicas(), wiring.random());
+              wiring.scheduler(),
+              wiring.network(),
+              store.database(),
+              wiring.metrics(),
+              limits,
+              feed::hurry);
+      backend = server.backend(settings.replicas(), wiring.random());
       pool =
           postgres == null
               ? null
@@ -288,6 +299,16 @@ public final class ReplicaRole {
     }
 
     @Override
+    public boolean isStopPlanned() {
+      return postgres != null && postgres.plannedStop().isOn();
+    }
+
+    @Override
+    public List<StandbyRisk> standbyRisks() {
+      return standbyChecks == null ? List.of() : standbyChecks.latest();
+    }
+
+    @Override
     public @Nullable MirrorStatus mirrorStatus() {
       return mirror == null ? null : mirror.status();
     }
@@ -323,6 +344,9 @@ public final class ReplicaRole {
     public void close() {
       if (pool != null) {
         pool.close();
+      }
+      if (standbyChecks != null) {
+        standbyChecks.close();
       }
       store.close();
       if (hostWatch != null && accord != null) {

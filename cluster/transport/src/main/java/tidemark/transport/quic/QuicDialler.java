@@ -109,7 +109,8 @@ final class QuicDialler implements QuicSession.Owner {
 
   private void giveUp() {
     if (!givenUp) {
-      LOG.warn("{} at {} does not answer over UDP; dialling again", replica.name(), replica.address());
+      LOG.warn(
+          "{} at {} does not answer over UDP; dialling again", replica.name(), replica.address());
     }
     givenUp = true;
     node.scheduler().execute(() -> node.events().onSilent(connection));

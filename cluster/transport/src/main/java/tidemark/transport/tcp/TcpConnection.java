@@ -34,9 +34,9 @@ import tidemark.transport.wire.NodeContext;
 import tidemark.transport.wire.PeerConnection;
 
 /**
- * A connection inside the site, or to another that UDP does not reach. It is on the thread of the node or of one service. Messages gather in a
- * buffer that is written when the loop has handled its ready sockets, so one system call carries a
- * turn's worth.
+ * A connection inside the site, or to another that UDP does not reach. It is on the thread of the
+ * node or of one service. Messages gather in a buffer that is written when the loop has handled its
+ * ready sockets, so one system call carries a turn's worth.
  */
 public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
     implements PeerConnection {

@@ -1,6 +1,5 @@
 package tidemark.postgres.mirror;
 
-import tidemark.postgres.admin.PlannedStop;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
@@ -8,6 +7,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.admin.Keeper;
+import tidemark.postgres.admin.PlannedStop;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Requirements.Lack;
 import tidemark.postgres.admin.Restores;

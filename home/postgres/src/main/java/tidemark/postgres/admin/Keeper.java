@@ -1,6 +1,5 @@
 package tidemark.postgres.admin;
 
-import java.util.function.Supplier;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,8 +55,9 @@ public final class Keeper implements AutoCloseable {
 
   private record Denial(Step step, String reason) {}
 
-  public Keeper(PostgresUrl url, Supplier<TableFilter> filter, Restores restores, PlannedStop plannedStop) {
- this.plannedStop = plannedStop;
+  public Keeper(
+      PostgresUrl url, Supplier<TableFilter> filter, Restores restores, PlannedStop plannedStop) {
+    this.plannedStop = plannedStop;
     this.restores = restores;
     this.url = url;
     this.filter = filter;

@@ -1,12 +1,12 @@
 package tidemark.postgres.admin;
 
 import java.sql.SQLException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
-import tidemark.postgres.connect.Link;
 import tidemark.postgres.admin.Requirements.Lack;
+import tidemark.postgres.connect.Link;
 
 /**
  * The {@link StopNotice} that the leading home node obeys, until its time is up or another run of a
@@ -20,7 +20,9 @@ public final class PlannedStop {
 
   private static final Logger LOG = LoggerFactory.getLogger(PlannedStop.class);
 
-  /** The mirror resumes in about this long, if the statements that have waited stay out of its way. */
+  /**
+   * The mirror resumes in about this long, if the statements that have waited stay out of its way.
+   */
   private static final long HEAD_START_NANOS = 500 * Scheduler.MILLIS;
 
   private @Nullable StopNotice notice;

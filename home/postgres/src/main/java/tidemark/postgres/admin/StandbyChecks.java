@@ -14,7 +14,9 @@ public final class StandbyChecks implements AutoCloseable {
 
   public StandbyChecks(PostgresUrl url) {
     thread = url.machine().newThreads("postgres-standbys", 1);
-    var _ = thread.scheduleWithFixedDelay(() -> latest = StandbyRisk.find(url), 0, PERIOD_SECONDS, TimeUnit.SECONDS);
+    var _ =
+        thread.scheduleWithFixedDelay(
+            () -> latest = StandbyRisk.find(url), 0, PERIOD_SECONDS, TimeUnit.SECONDS);
   }
 
   /** Any thread may ask. */

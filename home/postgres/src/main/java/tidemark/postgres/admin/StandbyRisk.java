@@ -5,8 +5,8 @@ import java.util.ArrayList;
 import java.util.List;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
-import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.HostWatch;
+import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.connect.PostgresUrl.Host;
 
@@ -36,7 +36,9 @@ public record StandbyRisk(Kind kind, String host, String what, String advice) {
         link.hangUp();
       } catch (SQLException e) {
         if (HostWatch.isRefusal(e)) {
-          risks.add(refusal(host.toString(), "refuses home's new logins (%s)".formatted(Link.describe(e))));
+          risks.add(
+              refusal(
+                  host.toString(), "refuses home's new logins (%s)".formatted(Link.describe(e))));
         }
       }
     }
@@ -58,7 +60,8 @@ public record StandbyRisk(Kind kind, String host, String what, String advice) {
         """
         current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int
           - (SELECT count(*) FROM pg_stat_activity WHERE datid IS NOT NULL) < %d
-        """.formatted(FEW_CONNECTIONS))) {
+        """
+            .formatted(FEW_CONNECTIONS))) {
       risks.add(refusal(host, "has hardly a connection free"));
     }
     if (!standby.setting("wal_level").equals("logical")) {
@@ -75,7 +78,8 @@ public record StandbyRisk(Kind kind, String host, String what, String advice) {
               Kind.LACKS_SLOT,
               host,
               "The standby %s has no synchronised copy of Tidemark's slot.".formatted(host),
-              "After a failover to it, each table is passed through until it has been compared. " + toInheritSlot(standby)));
+              "After a failover to it, each table is passed through until it has been compared. "
+                  + toInheritSlot(standby)));
     }
     return risks;
   }
@@ -86,7 +90,10 @@ public record StandbyRisk(Kind kind, String host, String what, String advice) {
     Slot.State state = slot.state();
     return state != null
         && state.isUsable()
-        && holds(standby, "NOT bool_or(temporary) FROM pg_replication_slots WHERE slot_name = " + Link.literal(slot.name()));
+        && holds(
+            standby,
+            "NOT bool_or(temporary) FROM pg_replication_slots WHERE slot_name = "
+                + Link.literal(slot.name()));
   }
 
   private static String toInheritSlot(Link standby) throws SQLException {
@@ -94,7 +101,8 @@ public record StandbyRisk(Kind kind, String host, String what, String advice) {
       return "Before PostgreSQL 17 only a failover tool can copy a slot, as Patroni does for its permanent slots.";
     }
     List<String> unset = new ArrayList<>();
-    for (String name : List.of("sync_replication_slots", "hot_standby_feedback", "primary_slot_name")) {
+    for (String name :
+        List.of("sync_replication_slots", "hot_standby_feedback", "primary_slot_name")) {
       if (List.of("", "off").contains(standby.setting(name))) {
         unset.add(name);
       }

@@ -35,8 +35,9 @@ public record StopNotice(long id, Duration longest, boolean dropsSlot) {
     String name = "tidemark pause %d %d %b".formatted(id, longest.toSeconds(), dropsSlot);
     try (Link link = Link.openReplication(url, name, List.of())) {
       String isAnswered =
-          "EXISTS (SELECT FROM pg_stat_activity WHERE usename = current_user AND application_name = '%s')";
-      if (!await(link, isAnswered.formatted(answer()), ANSWER_PATIENCE)) {
+          "EXISTS (SELECT FROM pg_stat_activity WHERE usename = current_user AND application_name = '%s')"
+              .formatted(answer());
+      if (!await(link, isAnswered, ANSWER_PATIENCE)) {
         throw new SQLException("no home node has answered: one must be running, with this role");
       }
       if (longest.isZero()) {
@@ -45,9 +46,14 @@ public record StopNotice(long id, Duration longest, boolean dropsSlot) {
       Thread.sleep(SPREADING);
       String next =
           link.one("SELECT pg_snapshot_xmax(pg_current_snapshot())", row -> row.getString(1));
-      await(link, "pg_snapshot_xmin(pg_current_snapshot()) >= '%s'".formatted(next), WRITERS_PATIENCE);
-      String isDropped = "NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '%s')";
-      if (dropsSlot && !await(link, isDropped.formatted(Slot.of(link).name()), ANSWER_PATIENCE)) {
+      await(
+          link,
+          "pg_snapshot_xmin(pg_current_snapshot()) >= '%s'".formatted(next),
+          WRITERS_PATIENCE);
+      String isDropped =
+          "NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '%s')"
+              .formatted(Slot.of(link).name());
+      if (dropsSlot && !await(link, isDropped, ANSWER_PATIENCE)) {
         throw new SQLException("statements are paused, but home has not dropped its slot");
       }
     }

@@ -182,7 +182,8 @@ public final class CatalogReader {
 
   /** Whether the filter has changed, or it is time to try again for what a lock has kept back. */
   public boolean isRetryDue() {
-    return !filter.equals(newestFilter.get()) || (lacksTexts && System.nanoTime() - retryNanos >= 0);
+    return !filter.equals(newestFilter.get())
+        || (lacksTexts && System.nanoTime() - retryNanos >= 0);
   }
 
   private ServerCatalog readInSnapshot() throws SQLException {

@@ -68,7 +68,14 @@ public record PostgresUrl(
   private static final Set<String> OVERRIDDEN = Set.of("application_name", "target_session_attrs");
 
   /** With a null password, the password file is used. */
-  public PostgresUrl(List<Host> hosts, String database, String user, @Nullable String password, Map<String, String> parameters, PrimaryChoice primaryChoice, Machine machine) {
+  public PostgresUrl(
+      List<Host> hosts,
+      String database,
+      String user,
+      @Nullable String password,
+      Map<String, String> parameters,
+      PrimaryChoice primaryChoice,
+      Machine machine) {
     this(hosts, database, user, new Password(password), parameters, primaryChoice, machine);
   }
 

@@ -1,6 +1,5 @@
 package tidemark.frontend.postgres;
 
-import tidemark.frontend.clients.Bypass;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -18,6 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.frontend.clients.Bypass;
 import tidemark.frontend.clients.Client;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.clients.Sockets;

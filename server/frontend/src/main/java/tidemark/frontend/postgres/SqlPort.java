@@ -1,6 +1,5 @@
 package tidemark.frontend.postgres;
 
-import tidemark.frontend.clients.Bypass;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.frontend.clients.Bypass;
 import tidemark.frontend.clients.Clients;
 import tidemark.frontend.routing.builtin.Parsers;
 import tidemark.frontend.routing.builtin.Sessions;

@@ -1,9 +1,5 @@
 package tidemark.node.status;
 
-import tidemark.postgres.admin.StandbyRisk;
-import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
 import static tidemark.node.status.Problem.Severity.CRITICAL;
 import static tidemark.node.status.Problem.Severity.NOTICE;
 import static tidemark.node.status.Problem.Severity.WARNING;
@@ -11,10 +7,14 @@ import static tidemark.node.status.Words.agreeing;
 import static tidemark.node.status.Words.size;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import tidemark.node.status.Problem.Severity;
 import tidemark.postgres.admin.Slot;
+import tidemark.postgres.admin.StandbyRisk;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.mirror.MirrorStatus;
 import tidemark.postgres.mirror.MirrorStatus.State;

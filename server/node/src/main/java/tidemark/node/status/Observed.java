@@ -3,6 +3,7 @@ package tidemark.node.status;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.net.Peer;
+import tidemark.postgres.admin.StandbyRisk;
 import tidemark.postgres.mirror.MirrorStatus;
 
 /** What a node's role says of itself for the status page. All calls are on the scheduler thread. */
@@ -54,6 +55,11 @@ public interface Observed {
   /** Null unless it leads, in front of PostgreSQL. */
   default @Nullable MirrorStatus mirrorStatus() {
     return null;
+  }
+
+  /** What a home node has found at PostgreSQL's standbys. */
+  default List<StandbyRisk> standbyRisks() {
+    return List.of();
   }
 
   /** The other caches of its site. */

@@ -1,10 +1,10 @@
 package tidemark.node.status;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.node.status.NodeState.Lag;
 import tidemark.node.status.NodeState.State;

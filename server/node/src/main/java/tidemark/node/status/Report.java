@@ -1,6 +1,5 @@
 package tidemark.node.status;
 
-import tidemark.postgres.admin.StandbyRisk;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -8,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.net.Peer;
+import tidemark.postgres.admin.StandbyRisk;
 import tidemark.postgres.mirror.MirrorStatus;
 
 /** A node's last second. {@link NodeState} says what its parts mean. */
@@ -62,7 +62,8 @@ record Report(
         in.list(QueryReport::readFrom),
         in.bool(),
         optional(in, MirrorStatus::readFrom),
- in.list(StandbyRisk::readFrom), in.bool(),
+        in.list(StandbyRisk::readFrom),
+        in.bool(),
         in.bool());
   }
 

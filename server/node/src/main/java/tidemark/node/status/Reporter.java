@@ -76,8 +76,8 @@ final class Reporter {
             reported,
             reported.size() < busy.size(),
             node.mirrorStatus(),
- node.standbyRisks(),
- !node.isReplica() && meters.value("tidemark_network_tcp_peers") > 0,
+            node.standbyRisks(),
+            !node.isReplica() && meters.value("tidemark_network_tcp_peers") > 0,
             meters.value("tidemark_certificates_expired") > 0);
     lastTraffic = traffic;
     lastNanos = nowNanos;

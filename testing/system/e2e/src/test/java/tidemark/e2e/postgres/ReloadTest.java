@@ -2,23 +2,24 @@ package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+
 import java.io.IOException;
-import java.nio.file.Path;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
-import tidemark.harness.Session;
-import tidemark.harness.Programs;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.harness.Eventually;
-import tidemark.testkit.Postgres;
+import tidemark.harness.Programs;
+import tidemark.harness.Session;
 import tidemark.testkit.FreePorts;
+import tidemark.testkit.Postgres;
 
 /** A home node's file is changed while it runs. */
 class ReloadTest {
@@ -67,7 +68,11 @@ class ReloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"site-reads = 0, at least 1", "site-reads = many, is not an int", "sight = eu, not a setting"})
+  @CsvSource({
+    "site-reads = 0, at least 1",
+    "site-reads = many, is not an int",
+    "sight = eu, not a setting"
+  })
   void aBadFileChangesNothing(String line, String complaint) throws Exception {
     reload("exclude = kept\n" + line, complaint);
     assertEquals("0", awaitLocal("SELECT count(*) FROM kept"));
@@ -101,14 +106,16 @@ class ReloadTest {
         postgres = postgresql://app:%s@127.0.0.1:%d/postgres
         %s
         """
-            .formatted(port, port + 1, port + 2, dir.resolve("data"), password, server.port(), more));
+            .formatted(
+                port, port + 1, port + 2, dir.resolve("data"), password, server.port(), more));
   }
 
   private static void reload(String settings, String logged) throws Exception {
     int before = Files.readString(dir.resolve("log")).length();
     configure(settings);
     Programs.run(new ProcessBuilder("sh", "-c", "kill -HUP " + node.pid())).requireSuccess();
-    Eventually.expect(logged, () -> Files.readString(dir.resolve("log")).indexOf(logged, before) >= 0);
+    Eventually.expect(
+        logged, () -> Files.readString(dir.resolve("log")).indexOf(logged, before) >= 0);
   }
 
   private static void awaitPublished(String tables) throws Exception {

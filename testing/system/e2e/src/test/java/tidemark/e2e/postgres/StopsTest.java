@@ -2,14 +2,11 @@ package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.io.TempDir;
+
 import java.io.IOException;
-import java.net.Socket;
-import java.net.InetAddress;
 import java.net.ConnectException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -18,9 +15,13 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
-import tidemark.harness.Session;
-import tidemark.harness.Programs;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
+import tidemark.harness.Programs;
+import tidemark.harness.Session;
 
 /** PostgreSQL or home stops for longer than a statement's five seconds. */
 class StopsTest {
@@ -65,7 +66,8 @@ class StopsTest {
       open.write("INSERT INTO item VALUES (3, 0)");
       open.jdbc().commit();
 
-      Future<String> write = clients.submit(() -> writer.read("UPDATE item SET v = v + 1 WHERE id = 1 RETURNING v"));
+      Future<String> write =
+          clients.submit(() -> writer.read("UPDATE item SET v = v + 1 WHERE id = 1 RETURNING v"));
       fronted.server().stop();
       Future<String> read = clients.submit(() -> reader.read("SELECT id FROM item WHERE id = 3"));
       Thread.sleep(5_500);
@@ -84,10 +86,13 @@ class StopsTest {
     try (Session idle = fronted.far()) {
       fronted.cluster().fault("kill", "db-1");
       Eventually.expect("the SQL port to shut", () -> !isListening());
-      assertEquals("57P01", assertThrows(SQLException.class, () -> idle.read("SHOW tidemark.token")).getSQLState());
+      assertEquals(
+          "57P01",
+          assertThrows(SQLException.class, () -> idle.read("SHOW tidemark.token")).getSQLState());
     }
     try (Session direct = new Session(DriverManager.getConnection(both))) {
-      assertEquals(String.valueOf(fronted.server().port()), direct.read("SELECT inet_server_port()"));
+      assertEquals(
+          String.valueOf(fronted.server().port()), direct.read("SELECT inet_server_port()"));
       fronted.cluster().fault("start", "db-1");
       Eventually.expect("the SQL port to open", StopsTest::isListening);
       fronted.awaitLocal("SELECT v FROM item WHERE id = 2");
@@ -96,7 +101,8 @@ class StopsTest {
         direct.read("UPDATE item SET v = ? WHERE id = 2 RETURNING v", v);
         try (Session back = new Session(DriverManager.getConnection(both))) {
           assertEquals(String.valueOf(v), back.read("SELECT v FROM item WHERE id = 2"));
-          assertEquals("7", back.read("SELECT tidemark.use_token('7')"), "not PostgreSQL's stand-in");
+          assertEquals(
+              "7", back.read("SELECT tidemark.use_token('7')"), "not PostgreSQL's stand-in");
         }
       }
     }
