@@ -1,6 +1,7 @@
 package tidemark.node;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -11,8 +12,9 @@ import tidemark.net.Network;
 import tidemark.net.Peer;
 
 /**
- * Carries a planned stop of PostgreSQL from the leading home node to every node. The leader repeats
- * its word all the time, so a pause does not outlast it. It runs on the scheduler's thread.
+ * Carries a planned stop of PostgreSQL from the home node that has heard of it to every node. That
+ * one repeats its word all the time, so a pause does not outlast it. It runs on the scheduler's
+ * thread.
  */
 final class PauseRelay {
   private static final long TICK_NANOS = 100 * Scheduler.MILLIS;
@@ -43,7 +45,7 @@ final class PauseRelay {
   PauseRelay(
       Scheduler scheduler,
       Network network,
-      Supplier<Peer> leader,
+      Supplier<List<Peer>> homeNodes,
       BooleanSupplier isStopPlanned,
       Consumer<Boolean> setPaused) {
     this.scheduler = scheduler;
@@ -52,7 +54,7 @@ final class PauseRelay {
     this.setPaused = setPaused;
     plannedNanos = scheduler.nowNanos() - LEASE_NANOS;
     network.listen(Network.Service.PAUSE, this::onMessage);
-    scheduler.repeat(ASKING_NANOS, () -> send(leader.get(), ASK));
+    scheduler.repeat(ASKING_NANOS, () -> homeNodes.get().forEach(home -> send(home, ASK)));
     scheduler.repeat(TICK_NANOS, this::tick);
   }
 

@@ -300,7 +300,12 @@ public final class ReplicaRole {
 
     @Override
     public boolean isStopPlanned() {
-      return postgres != null && postgres.plannedStop().isOn();
+      if (postgres == null) {
+        return false;
+      }
+      // The mirror notices sooner, but another node may lead by now.
+      postgres.plannedStop().onServer(postgres.url().primaryChoice().reachedServer());
+      return postgres.plannedStop().isOn();
     }
 
     @Override

@@ -41,6 +41,11 @@ final class Following implements Upstream.Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Following.class);
   private static final long EMPTY_PERIOD_NANOS = 50 * Scheduler.MILLIS;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
+
+  /** For the first seconds after a stream has ended, in which the sites' proofs run out. */
+  private static final Duration EAGER_PAUSE = Duration.ofMillis(40);
+
+  private static final int EAGER_TRIES = 100;
   private static final Duration WRONG_SHOWN = Duration.ofHours(1);
 
   /**
@@ -87,6 +92,7 @@ final class Following implements Upstream.Follower {
   private @Nullable String reported;
 
   private int fruitlessStreams;
+  private int eagerTries;
   private long wrongRows;
   private long wrongUntilNanos;
   private long confirmedNanos;
@@ -200,10 +206,13 @@ final class Following implements Upstream.Follower {
           follow(link);
         } catch (SQLException e) {
           report(Link.describe(e), null);
+          // A stream that keeps failing is not hurried towards a new slot.
+          eagerTries = fruitlessStreams == 0 ? eagerTries : 0;
         } catch (RuntimeException | OutOfMemoryError e) {
           report(e.toString(), e);
         }
-        machine.sleep(RETRY_PAUSE);
+        machine.sleep(eagerTries > 0 ? EAGER_PAUSE : RETRY_PAUSE);
+        eagerTries = Math.max(0, eagerTries - 1);
       }
     } catch (InterruptedException | SqlException _) {
       // The tenure is over.
@@ -294,6 +303,7 @@ final class Following implements Upstream.Follower {
         LOG.info("Following {}", settings.url());
         trouble = null;
         reported = null;
+        eagerTries = EAGER_TRIES;
         sealer.run();
       } else {
         tables = null;

@@ -47,13 +47,16 @@ public final class PlannedStop {
     }
   }
 
-  /** A run of a primary has answered. */
+  /** A run of a primary has answered, unless that is empty. */
   public synchronized void onServer(String run) {
-    if (!run.equals(stoppingRun) && untilNanos - System.nanoTime() > HEAD_START_NANOS) {
+    if (run.isEmpty() || run.equals(stoppingRun)) {
+      return;
+    }
+    stoppingRun = "";
+    if (untilNanos - System.nanoTime() > HEAD_START_NANOS) {
       LOG.info("PostgreSQL is back, so statements go on");
       untilNanos = System.nanoTime() + HEAD_START_NANOS;
     }
-    stoppingRun = run.equals(stoppingRun) ? run : "";
   }
 
   public synchronized boolean isOn() {

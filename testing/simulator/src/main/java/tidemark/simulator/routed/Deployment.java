@@ -215,7 +215,7 @@ final class Deployment {
         postgres.hosts(),
         Postgres.DATABASE,
         Postgres.USER,
-        null,
+        /* password= */ "",
         Map.of("sslmode", "disable"),
         choice,
         new Strands(baton, node, world.newRandom(), dialler, mayRun));
