@@ -118,8 +118,8 @@ groups:
         labels:
           severity: critical
         annotations:
-          summary: No replica leads.
-          description: Reads and writes fail at every site. Each replica's /readyz says what it waits for.
+          summary: No home node leads.
+          description: No site answers reads by itself. Each home node's /readyz says what it waits for.
 
       - alert: TidemarkDatabaseDiskLow
         expr: tidemark_db_disk_free_bytes < 2 ^ 30

@@ -97,10 +97,15 @@ public final class FeedServer {
             scheduler, database, outbox, shaper, departures, large, this::fault, metrics, limits);
     metrics.gauge(
         "tidemark_log_relays",
-        "Relays to which this replica streams the log.",
+        "Relays to which this home node streams the log.",
         () -> leases.streaming().size());
     network.listen(Network.Service.FEED, this::onMessage);
     database.follow(this::onFrame);
+    database.atEachBreak(
+        () -> {
+          recentMarks.clear();
+          log.forget();
+        });
   }
 
   /**

@@ -94,6 +94,10 @@ final class LogServer {
     backlog.append(frame);
   }
 
+  void forget() {
+    backlog.clear();
+  }
+
   /** Saves a relay whose stream has just started the round trip for what it missed. */
   void pushIfSmall(Peer relay, History history, long positionTs) {
     long closedTs = database.closedTs();

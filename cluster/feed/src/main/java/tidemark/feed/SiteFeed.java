@@ -100,7 +100,7 @@ public final class SiteFeed implements Feed {
       FeedLimits limits) {
     this.scheduler = scheduler;
     this.network = network;
-    this.replicas = List.copyOf(replicas);
+    this.replicas = replicas;
     this.limits = limits;
     leader = replicas.getFirst();
     outbox = new Outbox(network);
@@ -340,13 +340,12 @@ public final class SiteFeed implements Feed {
       LOG.info("Home is heard from again");
     }
     roundTripNanos = proof.roundTripNanos();
-    if (wasSilent || !proof.leader().equals(leader.name())) {
+    if (wasSilent || !replicas.contains(leader) || !proof.leader().equals(leader.name())) {
       replicas.stream().filter(each -> each.name().equals(proof.leader())).forEach(this::setLeader);
     }
     if (!branch().equals(earlier)) {
       proofsApply = false;
-      wantJoin(
-          log == null ? "this node is new" : "the database has a new history, or has gone back");
+      wantJoin(log == null ? "this node is new" : "home has a new history, or has gone back");
     }
     return true;
   }

@@ -40,7 +40,9 @@ public interface Network {
     /** A gateway's word that a site waits for the log. */
     HURRY,
     /** The mirror's entries, between home nodes. */
-    MIRROR
+    MIRROR,
+    /** Which nodes are home's, and where they are. */
+    MEMBERS
   }
 
   /** How a message crosses between sites. Inside a site all lanes are alike. */

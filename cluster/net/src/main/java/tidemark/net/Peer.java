@@ -10,6 +10,18 @@ import tidemark.core.ByteWriter;
  * @param address the {@code host:port} at which it takes connections from other nodes
  */
 public record Peer(String name, String site, String address) {
+  /** No node's name begins with it. */
+  private static final String UNNAMED = "@";
+
+  /** Whichever home node is at an address. */
+  public static Peer unnamed(String site, String address) {
+    return new Peer(UNNAMED + address, site, address);
+  }
+
+  public static boolean isUnnamed(String name) {
+    return name.startsWith(UNNAMED);
+  }
+
   /** Nodes with the same host are taken to fail together. */
   public String host() {
     int colon = address.lastIndexOf(':');

@@ -109,9 +109,18 @@ public final class ClusterNetwork implements Network, AutoCloseable {
 
   /**
    * Keeps connections to these peers open, so that no message to them waits for a handshake. Their
-   * addresses are used whatever address a later {@link #send} gives for the same name.
+   * addresses are used whatever address a later {@link #send} gives for the same name. Those of an
+   * earlier call that are left out are no longer dialled.
    */
   public void keepConnected(List<Peer> peers) {
+    for (Peer kept : List.copyOf(keptConnected.values())) {
+      if (peers.stream().noneMatch(peer -> peer.name().equals(kept.name()))) {
+        keptConnected.remove(kept.name());
+        connections.remove(kept.name());
+        farSites.stopDialling(kept.name());
+        detours.end(kept);
+      }
+    }
     for (Peer peer : peers) {
       if (!peer.name().equals(self().name())) {
         keptConnected.put(peer.name(), peer);
@@ -346,6 +355,11 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     }
 
     @Override
+    public Peer addressed(Peer peer) {
+      return ClusterNetwork.this.addressed(peer);
+    }
+
+    @Override
     public void onSilent(PeerConnection connection) {
       detours.onQuicSilent(connection.peer());
       if (!detours.leadTo(connection.peer())) {
@@ -355,7 +369,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
 
     @Override
     public void onAnswering(PeerConnection connection) {
-      detours.onQuicAnswering(connection.peer());
+      detours.end(connection.peer());
     }
 
     @Override

@@ -92,12 +92,14 @@ final class Detours {
     Detour detour = byPeer.computeIfAbsent(home.name(), _ -> new Detour());
     detour.isChosen = true;
     if (detour.prompt == null) {
-      detour.prompt = TcpConnection.dial(node, home, /* side= */ null, 0);
-      detour.bulk = TcpConnection.dialForBulk(node, home);
+      Peer target = node.events().addressed(home);
+      detour.prompt = TcpConnection.dial(node, target, /* side= */ null, 0);
+      detour.bulk = TcpConnection.dialForBulk(node, target);
     }
   }
 
-  void onQuicAnswering(Peer home) {
+  /** QUIC answers again, or the node is no longer wanted. */
+  void end(Peer home) {
     silent.remove(home.name());
     Detour detour = byPeer.get(home.name());
     if (detour != null) {

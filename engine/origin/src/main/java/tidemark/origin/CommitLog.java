@@ -11,6 +11,23 @@ public interface CommitLog {
   interface LogListener {
     /** The next frame. It leaves a gap only when the replica has jumped ahead by a snapshot. */
     void onFrame(Frame frame);
+
+    /** Later frames may be of another log, in which the same timestamps mean other rows. */
+    default void onBreak() {}
+  }
+
+  /** Runs a task at each {@link LogListener#onBreak}. */
+  default void atEachBreak(Runnable task) {
+    follow(
+        new LogListener() {
+          @Override
+          public void onFrame(Frame frame) {}
+
+          @Override
+          public void onBreak() {
+            task.run();
+          }
+        });
   }
 
   /** Null until the replica has recovered far enough to answer. */

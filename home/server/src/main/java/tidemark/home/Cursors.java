@@ -200,6 +200,6 @@ final class Cursors {
   private static SqlException lost() {
     return new SqlException(
         SqlState.READ_REFUSED,
-        "the rest of this large result is gone: it was left unread for too long, or its replica restarted");
+        "the rest of this large result is gone: it was left unread for too long, or its home node restarted");
   }
 }

@@ -66,7 +66,7 @@ final class DirectBackend implements Backend, HomeRoute {
     this.scheduler = scheduler;
     this.probeClock = new ProbeClock(scheduler);
     this.database = database;
-    this.replicas = List.copyOf(replicas);
+    this.replicas = replicas;
     this.home = new HomeClient(scheduler, network, this, () -> 1, random);
     database.follow(
         _ -> applied = new Applied(database.closedTs(), database.catalog(), scheduler.nowNanos()));
@@ -184,8 +184,7 @@ final class DirectBackend implements Backend, HomeRoute {
 
   @Override
   public void explain(Call call, Reply<List<String>> reply) {
-    reply.succeed(
-        List.of("Runs on the leading database replica, uncached. Ask a cache for its ranges."));
+    reply.succeed(List.of("Runs on the leading home node, uncached. Ask a cache for its ranges."));
   }
 
   @Override

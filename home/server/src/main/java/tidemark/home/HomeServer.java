@@ -330,7 +330,7 @@ public final class HomeServer {
                 reply.fail(
                     new SqlException(
                         SqlState.INVALID_PARAMETER_VALUE,
-                        "token " + ts + " is above any timestamp that the database has issued"));
+                        "token " + ts + " is above any timestamp that home has issued"));
               }
             },
             reply::fail));

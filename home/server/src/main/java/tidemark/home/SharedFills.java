@@ -50,6 +50,7 @@ final class SharedFills {
     this.budgetBytes = budgetBytes;
     this.results = new ResultStore(budgetBytes / 2);
     database.follow(this::onFrame);
+    database.atEachBreak(() -> log = null);
   }
 
   private void onFrame(Frame frame) {
@@ -95,6 +96,7 @@ final class SharedFills {
     Run run = new Run(new ArrayList<>(List.of(waiter)), new Interest(reply::isWanted));
     running.put(key, run);
     long startedTs = database.closedTs();
+    LogView startedIn = log;
     database.read(
         call,
         0,
@@ -102,7 +104,9 @@ final class SharedFills {
         Reply.of(
             fill -> {
               running.remove(key, run);
-              keep(key, query, call, fill);
+              if (startedIn.equals(log)) {
+                keep(key, query, call, fill);
+              }
               settle(run.waiters, fill.throughTs(), to -> to.succeed(fill));
             },
             error -> {

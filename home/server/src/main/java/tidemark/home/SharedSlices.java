@@ -64,6 +64,7 @@ final class SharedSlices {
     this.database = database;
     this.budgetBytes = budgetBytes;
     this.recent = new RecentSlices(scheduler, budgetBytes);
+    database.atEachBreak(() -> history = null);
     this.shared =
         metrics.counter(
             "tidemark_home_shared_fetches_total", "Ranges that were already read for another site");

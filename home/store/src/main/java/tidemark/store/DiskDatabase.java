@@ -2,24 +2,11 @@ package tidemark.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,19 +26,17 @@ import tidemark.store.raft.RaftNode;
 import tidemark.store.raft.Seeds;
 import tidemark.store.raft.StoreSettings;
 import tidemark.store.rocks.RocksLibrary;
-import tidemark.store.rows.Environment;
 import tidemark.store.rows.StoreLimits;
-import tidemark.store.rows.Workers;
 
 /**
  * A replica on real threads, RocksDB and Ratis. If its disk fails it, as a full one does, it closes
  * both and opens them again, as after a crash, until they work.
  */
-public final class DiskDatabase implements AutoCloseable {
+public final class DiskDatabase implements HomeStore {
   private static final Logger LOG = LoggerFactory.getLogger(DiskDatabase.class);
   private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
   private static final Duration REOPEN_PERIOD = Duration.ofSeconds(1);
-  private static final Duration WARNING_PERIOD = Duration.ofSeconds(10);
+
   private static final Duration BACKUP_PATIENCE = Duration.ofSeconds(10);
   private static final String DISK_FULL = "the database's disk is full";
 
@@ -59,9 +44,9 @@ public final class DiskDatabase implements AutoCloseable {
   private final DataDirectory directory;
   private final DiskSpace space;
   private final Scheduler scheduler;
-  private final List<Runnable> poolClosers = new ArrayList<>();
-  private final ScheduledExecutorService watchers =
-      Executors.newScheduledThreadPool(2, threads("watcher"));
+  private final StoreThreads threads = new StoreThreads();
+  private final Executor marker = threads.pool("marker", 1);
+  private final LastingTrouble warnings = new LastingTrouble();
   private final Replica replica;
   private volatile Set<String> unreachable = Set.of();
   private volatile @Nullable RaftNode node;
@@ -72,7 +57,7 @@ public final class DiskDatabase implements AutoCloseable {
   private boolean isFromSeed;
   private boolean isFull;
   private long failedNanos;
-  private long warnedNanos = System.nanoTime();
+
   private boolean isClosed;
 
   private DiskDatabase(
@@ -84,45 +69,23 @@ public final class DiskDatabase implements AutoCloseable {
       throws IOException {
     this.settings = settings;
     this.directory = DataDirectory.open(settings.directory());
-    directory.claimFor(settings.upstream() != null);
+    directory.claimFor(/* isMirror= */ false);
     RocksLibrary.load(directory.root());
     this.scheduler = scheduler;
     this.space = new DiskSpace(directory.root(), usableBytes);
-    int cores = Runtime.getRuntime().availableProcessors();
-    Environment environment =
-        new Environment(
-            scheduler,
-            pool("sequencer", 1),
-            pool("speculator", Math.clamp(cores / 2, 1, 4)),
-            // Pools of their own, none with every core, so that no kind of work shuts out another.
-
-            slicer("writer", Math.max(4, cores / 2), cores / 2),
-            slicer("reader", Math.max(4, cores / 3), cores / 2),
-            slicer("copier", Math.max(2, cores / 2), cores / 3),
-            pool("folder", 1),
-            () -> ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()),
-            System::nanoTime,
-            new SecureRandom());
-    this.replica = new Replica(settings.self(), environment, limits, metrics, settings.upstream());
-    metrics.gauge(
-        "tidemark_db_disk_free_bytes",
-        "Room on the replica's disk.",
-        () -> (double) usableBytes.getAsLong());
+    this.replica = new Replica(settings.self(), threads.environment(scheduler), limits, metrics);
+    space.publish(metrics);
   }
 
   /** Opens or creates the replica. It blocks, but not until there is a leader. */
   public static DiskDatabase open(StoreSettings settings, Scheduler scheduler, Metrics metrics)
       throws IOException {
-    // The folder may not exist yet.
-    Path existing = settings.directory().toAbsolutePath();
-    while (!Files.exists(existing)) {
-      existing = Objects.requireNonNull(existing.getParent());
-    }
+
     return open(
         settings,
         scheduler,
         metrics,
-        StoreLimits.onDisk(existing.toFile().getUsableSpace()),
+        StoreLimits.onDisk(DiskSpace.usableAt(settings.directory())),
         settings.directory().toFile()::getUsableSpace);
   }
 
@@ -140,14 +103,12 @@ public final class DiskDatabase implements AutoCloseable {
       database.close();
       throw e;
     }
-    for (Runnable task : List.<Runnable>of(database::watchSpace, database::watchNode)) {
-      var _ =
-          database.watchers.scheduleWithFixedDelay(
-              task, 0, WATCH_PERIOD.toNanos(), TimeUnit.NANOSECONDS);
-    }
+    database.threads.repeat("space", WATCH_PERIOD, database::watchSpace);
+    database.threads.repeat("watcher", WATCH_PERIOD, database::watchNode);
     return database;
   }
 
+  @Override
   public Database database() {
     return replica;
   }
@@ -157,7 +118,7 @@ public final class DiskDatabase implements AutoCloseable {
     return isFromSeed;
   }
 
-  /** Stops serving for good, and says why from then on. Any thread may call it. */
+  @Override
   public void standAside(String why) {
     replica.listening().forGood();
     if (verdict == null) {
@@ -173,7 +134,7 @@ public final class DiskDatabase implements AutoCloseable {
           "%s has seen later commits than its folder holds, so that is an earlier copy. Put the newest folders back and move every other aside, or accept the loss with `tidemark rebuild`"
               .formatted(witness);
       standAside(why);
-      watchers.execute(() -> directory.markDiverged(why));
+      marker.execute(() -> directory.markDiverged(why));
     }
   }
 
@@ -191,9 +152,7 @@ public final class DiskDatabase implements AutoCloseable {
    * have every commit up to {@code neededTs}.
    */
   public Backup backup(long neededTs) throws IOException {
-    if (settings.upstream() != null) {
-      throw new IOException("this is a mirror, which holds nothing of its own: back up PostgreSQL");
-    }
+
     try {
       long deadline = System.nanoTime() + BACKUP_PATIENCE.toNanos();
       while (closedTs() < neededTs) {
@@ -250,8 +209,8 @@ public final class DiskDatabase implements AutoCloseable {
       standAside(divergence);
       return;
     }
-    // A mirror gets every commit again, and a lone replica has nobody to ask.
-    boolean hasPromises = settings.upstream() == null && settings.members().size() > 1;
+    // A lone replica has nobody to ask.
+    boolean hasPromises = settings.members().size() > 1;
     ClockLeap leap = new ClockLeap(scheduler);
     RaftNode started =
         RaftNode.start(
@@ -280,7 +239,7 @@ public final class DiskDatabase implements AutoCloseable {
       LOG.warn("Cannot keep the ballast file: {}", e.toString());
     }
     if (isFull != wasFull) {
-      LOG.warn(newsOfSpace());
+      LOG.warn(isFull ? "The disk is full: refusing writes" : "The disk has room: taking writes");
       replica.refuseWrites(isFull ? DISK_FULL : null);
       if (isFull) {
         handOver();
@@ -290,28 +249,10 @@ public final class DiskDatabase implements AutoCloseable {
     }
   }
 
-  private String newsOfSpace() {
-    if (settings.upstream() == null) {
-      return isFull ? "The disk is full: refusing writes" : "The disk has room: taking writes";
-    }
-    return isFull
-        ? "The disk is nearly full, and the mirror stops when it is. Make room before you restart this node, or start home on empty folders with more tables excluded"
-        : "The disk has room again";
-  }
-
   private void handOver() {
     RaftNode current = node;
     if (current != null) {
       current.handOver();
-    }
-  }
-
-  private void warnOf(@Nullable String trouble) {
-    if (trouble == null) {
-      warnedNanos = System.nanoTime();
-    } else if (System.nanoTime() - warnedNanos > WARNING_PERIOD.toNanos()) {
-      warnedNanos = System.nanoTime();
-      LOG.warn(trouble);
     }
   }
 
@@ -321,11 +262,11 @@ public final class DiskDatabase implements AutoCloseable {
       if (verdict != null) {
         closeNode();
         replica.setObstacle(verdict);
-        warnOf(verdict);
+        warnings.note(verdict);
       } else if (current != null) {
         current.maintain();
         replica.setObstacle(current.obstacle());
-        warnOf(current.trouble());
+        warnings.note(current.trouble());
       } else if (!isClosed && System.nanoTime() - failedNanos > REOPEN_PERIOD.toNanos()) {
         LOG.info("Opening the database again");
         startNode();
@@ -352,40 +293,9 @@ public final class DiskDatabase implements AutoCloseable {
   @Override
   public synchronized void close() {
     isClosed = true;
-    watchers.shutdown();
+
     handOver();
     closeNode();
-    poolClosers.forEach(Runnable::run);
-  }
-
-  /**
-   * The queue is bounded by what {@link Replica} admits. Tasks that come after closing are dropped.
-   */
-  private Executor pool(String name, int size) {
-    ThreadPoolExecutor pool =
-        new ThreadPoolExecutor(
-            size,
-            size,
-            0,
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            threads(name),
-            new ThreadPoolExecutor.DiscardPolicy());
-    poolClosers.add(pool::shutdown);
-    return pool;
-  }
-
-  private Workers slicer(String name, int quickCount, int slowCount) {
-    TimeSlicer slicer = new TimeSlicer(quickCount, Math.max(2, slowCount), threads(name));
-    poolClosers.add(slicer::close);
-    return slicer;
-  }
-
-  private static ThreadFactory threads(String name) {
-    return Thread.ofPlatform()
-        .name("db-" + name + "-", 1)
-        .daemon()
-        .uncaughtExceptionHandler((thread, e) -> LOG.error("{} failed", thread.getName(), e))
-        .factory();
+    threads.close();
   }
 }

@@ -3,7 +3,9 @@ package tidemark.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.function.LongSupplier;
+import tidemark.core.Metrics;
 
 /**
  * Watches the room on a replica's disk. A ballast file is given up when the room runs low, so that
@@ -28,6 +30,31 @@ final class DiskSpace {
   DiskSpace(Path directory, LongSupplier usableBytes) {
     this.ballast = directory.resolve("ballast");
     this.usableBytes = usableBytes;
+  }
+
+  /** The room where a folder is, or will be. */
+  static long usableAt(Path directory) {
+    Path existing = directory.toAbsolutePath();
+    while (!Files.exists(existing)) {
+      existing = Objects.requireNonNull(existing.getParent());
+    }
+    return existing.toFile().getUsableSpace();
+  }
+
+  void publish(Metrics metrics) {
+    metrics.gauge(
+        "tidemark_db_disk_free_bytes",
+        "Room on the home node's disk.",
+        () -> (double) usableBytes.getAsLong());
+  }
+
+  boolean isShort() {
+    return usableBytes.getAsLong() < LOW_BYTES;
+  }
+
+  /** Whether a node that had stopped for lack of room would go on. */
+  boolean isAmple() {
+    return usableBytes.getAsLong() + ballast.toFile().length() >= AMPLE_BYTES;
   }
 
   boolean hasRoomForRefusals() {

@@ -19,9 +19,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -42,7 +40,6 @@ import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.origin.Database;
@@ -52,9 +49,6 @@ import tidemark.origin.LogMark;
 import tidemark.origin.Write;
 import tidemark.store.files.Backups;
 import tidemark.store.files.DataDirectory;
-import tidemark.store.intake.Intake;
-import tidemark.store.intake.RemoteUpstream;
-import tidemark.store.intake.Upstream;
 import tidemark.store.raft.StoreSettings;
 import tidemark.store.rocks.RocksStorage;
 import tidemark.store.rows.Progress;
@@ -342,110 +336,6 @@ class ClusterIdentityTest {
     FileUtils.deleteFully(cluster.directory("db-2"));
     cluster.startAll();
     assertAllHave(cluster.run("INSERT INTO t VALUES (2, 'restored')"), "first;restored");
-  }
-
-  /** A PostgreSQL that never says anything. */
-  private record Silent(String database, List<String> hosts, String server, Set<String> known)
-      implements RemoteUpstream, Upstream.Follower {
-    Silent(String database, List<String> hosts, String server) {
-      this(database, hosts, server, new ConcurrentSkipListSet<>());
-    }
-
-    @Override
-    public String failovers() {
-      return String.join("", known);
-    }
-
-    @Override
-    public void learnMore(String failovers) {
-      if (!failovers.isEmpty()) {
-        known.add(failovers);
-      }
-    }
-
-    @Override
-    public Follower follow(Intake intake) {
-      return this;
-    }
-
-    @Override
-    public void prove(boolean isUrgent, Reply<Long> reply) {}
-
-    @Override
-    public void onTick(long nowNanos) {}
-
-    @Override
-    public void stop(SqlException why) {}
-  }
-
-  private void awaitAdmitted(String name) {
-    DiskCluster.eventually(() -> cluster.running.get(name).database().leader());
-  }
-
-  @Test
-  void aRunningMirrorHearsOfTheOthersFailovers() throws IOException {
-    List<Silent> mirrors = new ArrayList<>();
-    for (String name : ALL) {
-      mirrors.add(new Silent("shop", List.of("pg:5432", "standby:5432"), "1"));
-      cluster.upstreams.put(name, mirrors.getLast());
-    }
-    cluster.startAll();
-    ALL.forEach(this::awaitAdmitted);
-    mirrors.getFirst().known.add("a promotion");
-    DiskCluster.eventually(() -> mirrors.getLast().known.contains("a promotion") ? 1 : null);
-  }
-
-  @Test
-  void aReplacementWithAStrayUpstreamIsKeptOut() throws IOException {
-    startWithARow();
-    cluster.stop("db-3");
-    setAside("db-3");
-    cluster.upstreams.put("db-3", new Silent("shop", List.of("pg:5432"), "1"));
-    cluster.start("db-3");
-    assertWaiting(
-        "it is given pg:5432/shop (the server that started at 1) to mirror, but db-1 is given no PostgreSQL",
-        "db-3");
-  }
-
-  @Test
-  void mirrorsMustLeadToOneDatabaseEvenAfterAnOrderlyStop() throws IOException {
-    ALL.forEach(name -> cluster.upstreams.put(name, new Silent("shop", List.of("pg:5432"), "1")));
-    cluster.startAll();
-    ALL.forEach(this::awaitAdmitted);
-    for (Silent wrong :
-        List.of(
-            new Silent("test", List.of("pg:5432"), "1"),
-            new Silent("shop", List.of("pg:5432"), "2"),
-            new Silent("shop", List.of("staging:5432"), "2"))) {
-      cluster.stop("db-3");
-      cluster.upstreams.put("db-3", wrong);
-      cluster.start("db-3");
-      assertWaiting("the same --postgres", "db-3");
-    }
-    for (Silent right :
-        List.of(
-            new Silent("shop", List.of("alias:5432"), "1"),
-            new Silent("shop", List.of("pg:5432", "standby:5432"), ""))) {
-      cluster.stop("db-3");
-      cluster.upstreams.put("db-3", right);
-      cluster.start("db-3");
-      awaitAdmitted("db-3");
-    }
-  }
-
-  @Test
-  void aLeaderThatCannotReachPostgresPassesTheLeadToOneThatCan() throws IOException {
-    List<String> hosts = List.of("pg:5432");
-    ALL.forEach(name -> cluster.upstreams.put(name, new Silent("shop", hosts, "")));
-    cluster.startAll();
-    ALL.forEach(this::awaitAdmitted);
-    String connected =
-        allBut(DiskCluster.eventually(cluster.running.get("db-1").database()::leader)).getFirst();
-    cluster.stop(connected);
-    cluster.upstreams.put(connected, new Silent("shop", hosts, "1"));
-    cluster.start(connected);
-    Database database = cluster.running.get(connected).database();
-    DiskCluster.eventually(() -> connected.equals(database.leader()) ? 1 : null);
   }
 
   private Path backUpARow() throws IOException {

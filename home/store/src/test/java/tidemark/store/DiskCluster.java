@@ -10,7 +10,6 @@ import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +37,6 @@ import tidemark.origin.Database;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.results.Fill;
-import tidemark.store.intake.Upstream;
 import tidemark.store.raft.Backup;
 import tidemark.store.raft.StoreSettings;
 import tidemark.store.rows.StoreLimits;
@@ -53,7 +51,7 @@ public final class DiskCluster implements AutoCloseable, Scheduler {
 
   public final Map<String, DiskDatabase> running = new TreeMap<>();
   final List<StoreSettings.Member> members = new ArrayList<>();
-  final Map<String, Upstream> upstreams = new HashMap<>();
+
   final Map<String, Long> clockErrorsMicros = new ConcurrentHashMap<>();
   StoreLimits limits = StoreLimits.DEFAULT;
   StoreSettings.Tls tls;
@@ -80,8 +78,7 @@ public final class DiskCluster implements AutoCloseable, Scheduler {
 
   void start(String name) throws IOException {
     StoreSettings settings =
-        new StoreSettings(
-            directory(name), name, members, bind, tls, cacheBytes, upstreams.get(name));
+        new StoreSettings(directory(name), name, members, bind, tls, cacheBytes);
     running.put(
         name,
         DiskDatabase.open(

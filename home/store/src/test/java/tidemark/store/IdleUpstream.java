@@ -23,5 +23,7 @@ final class IdleUpstream implements Upstream, Upstream.Follower {
   public void onTick(long nowNanos) {}
 
   @Override
-  public void stop(SqlException why) {}
+  public void stop(SqlException why) {
+    intake = null;
+  }
 }

@@ -58,8 +58,13 @@ class ReleasedDataTest {
   }
 
   private void extract(String release, String folder) throws IOException {
+    unzip(release, folder, root);
+    cluster = new DiskCluster(root.resolve(folder.equals("backup") ? "new" : folder), 0);
+  }
+
+  static void unzip(String release, String folder, Path root) throws IOException {
     String archive = "/released/" + release + "/folders.zip";
-    try (var zip = new ZipInputStream(getClass().getResourceAsStream(archive))) {
+    try (var zip = new ZipInputStream(ReleasedDataTest.class.getResourceAsStream(archive))) {
       for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
         String name = entry.getName();
         if (name.startsWith(folder) || name.equals("answers")) {
@@ -71,7 +76,6 @@ class ReleasedDataTest {
         }
       }
     }
-    cluster = new DiskCluster(root.resolve(folder.equals("backup") ? "new" : folder), 0);
   }
 
   @Test

@@ -21,8 +21,8 @@ import tidemark.transport.loop.ThreadPlacement;
 /** Runs one cache node. */
 @Command(
     description = {
-      "Run one cache node. It answers reads in its site, and passes writes to the database.",
-      "It needs only the database's addresses: it finds its neighbours there. Run one on each machine.",
+      "Run one cache node. It answers reads in its site, and passes writes to home.",
+      "It needs only a home node's address: it finds its neighbours there. Run one on each machine.",
       "",
       "  tidemark cache --name eu-1 --site eu --host 10.1.0.1 --memory 4g \\",
       "      --db db-1=10.0.0.1:7400 --secrets /etc/tidemark/eu-1 --data-dir /var/cache/tidemark",
@@ -137,7 +137,7 @@ final class CacheCommand extends NodeCommand {
       throw new UserError("a table cannot be in both --pin and --exclude");
     }
     if (settings.replicas().stream().anyMatch(peer -> peer.name().equals(settings.self().name()))) {
-      throw new UserError("--name %s is a database replica's", settings.self().name());
+      throw new UserError("--name %s is a home node's", settings.self().name());
     }
     if (dataDir == null && diskBytes != null) {
       throw new UserError("--disk needs --data-dir");

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine.Command;
@@ -28,9 +29,9 @@ import tidemark.transport.loop.ThreadPlacement;
 /** Runs one database replica. */
 @Command(
     description = {
-      "Run one replica of the database, in the home site.",
-      "Alone it needs no --db. For three, give each the same --db list, itself included.",
-      "To grow from one to three, stop it, and start it and two empty ones with that list.",
+      "Run one home node, in front of PostgreSQL or as a replica of the built-in database.",
+      "Alone it needs no --db. For several, give each the same --db list, itself included.",
+      "To grow from one, restart it with that list, and start the others on empty folders.",
       "",
       "  tidemark db --name db-1 --host 10.0.0.1 --data-dir /var/lib/tidemark \\",
       "      --secrets /etc/tidemark/db-1",
@@ -47,7 +48,7 @@ final class DbCommand extends NodeCommand {
       names = "--site-reads",
       paramLabel = "N",
       description =
-          "The most reads that each site may forward in a second. A busy replica allows fewer by itself. Default: ${DEFAULT-VALUE}.")
+          "The most reads that each site may forward in a second. A busy home node allows fewer by itself. Default: ${DEFAULT-VALUE}.")
   private int readsPerSite = HomeLimits.DEFAULT.readsPerSitePerSecond();
 
   @Option(
@@ -103,6 +104,22 @@ final class DbCommand extends NodeCommand {
   @Override
   List<Peer> defaultReplicas(Peer self) {
     return List.of(self);
+  }
+
+  @Override
+  List<Peer> completed(List<Peer> listed, Peer self) {
+    if (postgres == null) {
+      if (listed.stream().anyMatch(peer -> Peer.isUnnamed(peer.name()))) {
+        throw new UserError("without --postgres, --db takes every replica as NAME=HOST:PORT");
+      }
+      return listed;
+    }
+    // A replacement may be given the list that still has its name at the old address.
+    return Stream.concat(
+            listed.stream().map(peer -> peer.name().equals(self.name()) ? self : peer),
+            Stream.of(self))
+        .distinct()
+        .toList();
   }
 
   @Override

@@ -46,7 +46,7 @@ final class InitCommand implements Callable<Integer> {
       paramLabel = "NAME",
       split = ",",
       description =
-          "The nodes that are database replicas; the rest are caches. Default: those named like db-1 or db1, and renewed replicas.")
+          "The nodes that are home nodes; the rest are caches. Default: those named like db-1 or db1, and renewed home nodes.")
   private @Nullable List<String> replicas;
 
   @Option(

@@ -37,7 +37,7 @@ import tidemark.node.Secrets;
           + " the config file."
     })
 abstract class NodeCommand implements Callable<Integer> {
-  private static final Pattern REPLICA = Pattern.compile("([^=]+)=(\\S+):(\\d{1,5})");
+  private static final Pattern REPLICA = Pattern.compile("(?:([^=]+)=)?([^\\s=]+):(\\d{1,5})");
 
   @SuppressWarnings("UnusedVariable") // NodeDefaults reads it.
   @Option(
@@ -55,15 +55,16 @@ abstract class NodeCommand implements Callable<Integer> {
 
   @Option(
       names = "--db",
-      paramLabel = "NAME=HOST:PORT",
+      paramLabel = "[NAME=]HOST:PORT",
       split = ",",
-      description = "Every database replica, with its node port.")
+      description =
+          "Home nodes, with their node ports. Any one leads to the rest, and so does a host name for all of them. A replica of the built-in database needs each by name.")
   private List<String> replicas = List.of();
 
   @Option(
       names = "--home-site",
       paramLabel = "SITE",
-      description = "The site of the database. Default: home.")
+      description = "The site of the home nodes. Default: home.")
   String homeSite = "home";
 
   @Option(
@@ -113,7 +114,8 @@ abstract class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--node-port",
       paramLabel = "PORT",
-      description = "For other nodes. A database replica also takes the next port. Default: 7400.")
+      description =
+          "For other nodes. A replica of the built-in database also takes the next port. Default: 7400.")
   private int nodePort = 7400;
 
   @Option(
@@ -167,10 +169,14 @@ abstract class NodeCommand implements Callable<Integer> {
     throw new UserError("--name is required");
   }
 
+  /** The home nodes when {@code --db} names these. */
+  List<Peer> completed(List<Peer> listed, Peer self) {
+    return listed;
+  }
+
   /** The replicas when {@code --db} names none. */
   List<Peer> defaultReplicas(Peer self) {
-    throw new UserError(
-        "--db is required: name each database replica, as in --db db-1=10.0.0.1:7400");
+    throw new UserError("--db is required: name a home node, as in --db db-1=10.0.0.1:7400");
   }
 
   @Override
@@ -216,7 +222,7 @@ abstract class NodeCommand implements Callable<Integer> {
     if (!(auditedShare >= 0 && auditedShare <= 1)) {
       throw new UserError("--audit takes a share from 0 to 1, such as 0.001");
     }
-    List<Peer> peers = replicas.isEmpty() ? defaultReplicas(self) : replicaPeers();
+    List<Peer> peers = replicas.isEmpty() ? defaultReplicas(self) : completed(replicaPeers(), self);
     List<String> names = Stream.concat(Stream.of(host), httpNames.stream()).toList();
     return new NodeSettings(
         self,
@@ -236,11 +242,14 @@ abstract class NodeCommand implements Callable<Integer> {
     for (String text : replicas) {
       Matcher replica = REPLICA.matcher(text.strip());
       if (!replica.matches()) {
-        throw new UserError("--db takes NAME=HOST:PORT, which '%s' is not", text);
+        throw new UserError("--db takes NAME=HOST:PORT or HOST:PORT, which '%s' is not", text);
       }
       int port = checkPort(Integer.parseInt(replica.group(3)));
+      String address = replica.group(2) + ":" + port;
       Peer peer =
-          new Peer(NodeNames.check(replica.group(1)), homeSite, replica.group(2) + ":" + port);
+          replica.group(1) == null
+              ? Peer.unnamed(homeSite, address)
+              : new Peer(NodeNames.check(replica.group(1)), homeSite, address);
       if (peers.put(peer.name(), peer) != null) {
         throw new UserError("--db names %s twice", peer.name());
       }

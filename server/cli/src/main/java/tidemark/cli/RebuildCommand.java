@@ -39,11 +39,13 @@ final class RebuildCommand implements Callable<Integer> {
       throw new UserError(
           "%s belongs to %s: run this as that user", dataDir, Files.getOwner(dataDir).getName());
     }
-    long keptTs = DiskDatabase.rebuild(dataDir, history.aboveTs);
+
     if (new DataDirectory(dataDir).isMirror()) {
-      System.out.printf("rebuilt %s; the mirror gets any later commits from PostgreSQL%n", dataDir);
+      System.out.printf(
+          "%s holds a mirror, which goes on with any one home node: just start it%n", dataDir);
       return 0;
     }
+    long keptTs = DiskDatabase.rebuild(dataDir, history.aboveTs);
     System.out.printf(
         "rebuilt %s with the commits up to timestamp %d (%s); new commits start above timestamp %d%n",
         dataDir, keptTs, Instant.EPOCH.plus(keptTs, ChronoUnit.MICROS), history.aboveTs);

@@ -202,7 +202,7 @@ class NodeSettingsTest {
         "--name=x --db=a=h:1 | --site is required",
         "--name=x --site=eu | --db is required",
         "--name=../x --site=eu --db=a=h:1 | is not a name",
-        "--name=x --site=eu --db=h:1 | NAME=HOST:PORT",
+        "--name=x --site=eu --db=a=h | NAME=HOST:PORT",
         "--name=x --site=eu --db=a=h:1,a=h:2 | names a twice",
         "--name=x --site=eu --db=a=h:70000 | is not a port",
         CACHE + " --memory=lots | is not a size",

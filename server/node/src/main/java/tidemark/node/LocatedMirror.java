@@ -1,11 +1,13 @@
 package tidemark.node;
 
 import java.util.List;
+import java.util.function.Consumer;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.connect.TimelineFile;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RemoteUpstream;
+import tidemark.store.intake.SlotSight;
 
 /** A mirror, and where this node was told to find its PostgreSQL. */
 record LocatedMirror(Mirror mirror, PostgresUrl url, TimelineFile timelines)
@@ -13,6 +15,11 @@ record LocatedMirror(Mirror mirror, PostgresUrl url, TimelineFile timelines)
   @Override
   public Follower follow(Intake intake) {
     return mirror.follow(intake);
+  }
+
+  @Override
+  public void lookAtSlot(Consumer<SlotSight> then) {
+    mirror.slot().look(then);
   }
 
   @Override

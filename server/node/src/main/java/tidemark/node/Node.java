@@ -5,7 +5,9 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -28,6 +30,8 @@ import tidemark.frontend.routing.session.Audits;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.uplink.SharedTokens;
 import tidemark.frontend.uplink.Uplink;
+import tidemark.net.HomeNodes;
+import tidemark.net.HomeNodesExchange;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.node.status.Forgetting;
@@ -50,6 +54,7 @@ public final class Node {
   private static final Duration LONGEST_REHEARSAL = Duration.ofMillis(1500);
 
   private final NodeSettings settings;
+  private final HomeSearch search;
   private final Wiring wiring;
   private final Role role;
   private final Frontend frontend;
@@ -67,29 +72,40 @@ public final class Node {
   }
 
   /** The warm-up runs beside the rest of the start, and ends before the clients' ports open. */
-  private Node(NodeSettings settings, RoleFactory roleFactory, Runnable warmUp) throws IOException {
-    this.settings = settings;
+  private Node(NodeSettings given, RoleFactory roleFactory, Runnable warmUp) throws IOException {
+    List<Peer> seeds =
+        given.replicas().stream().filter(peer -> Peer.isUnnamed(peer.name())).toList();
+    List<Peer> named = given.replicas().stream().filter(peer -> !seeds.contains(peer)).toList();
     warmedUp = HeadStart.afterParser(warmUp);
     PrometheusMetrics metrics = new PrometheusMetrics();
-    Secrets secrets = settings.secrets();
+    Secrets secrets = given.secrets();
     Credentials credentials = Credentials.insecure();
     Security security = null;
     if (secrets != null) {
-      Set<String> replicas =
-          settings.replicas().stream().map(Peer::name).collect(Collectors.toSet());
+      Set<String> replicas = named.stream().map(Peer::name).collect(Collectors.toSet());
       Certificates certificates =
-          new Certificates(secrets, settings.self().name(), replicas, InstantSource.system());
+          new Certificates(secrets, given.self().name(), replicas, InstantSource.system());
       certificates.publish(metrics);
       certificates.watch();
       credentials = certificates.credentials();
       security = certificates.security();
     }
+    search = new HomeSearch(given.self(), seeds, credentials);
+    HomeNodes homeNodes =
+        new HomeNodes(
+            given.self(),
+            named.isEmpty() ? search.await() : named,
+            credentials,
+            ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+    settings = given.withReplicas(homeNodes);
     EventLoopScheduler scheduler = new EventLoopScheduler(settings.self().name());
     ClusterNetwork network = new ClusterNetwork(scheduler, settings.self(), credentials, metrics);
     network.listing().set(settings.replicas().stream().map(Peer::name).toList());
     wiring =
         new Wiring(
             settings,
+            homeNodes,
+            given.replicas().equals(List.of(given.self())),
             scheduler,
             network,
             metrics,
@@ -186,9 +202,11 @@ public final class Node {
 
   /** Opens the node's ports. */
   public void start() throws IOException {
+    HomeNodesExchange exchange =
+        wiring.scheduler().call(() -> new HomeNodesExchange(wiring.network(), wiring.homeNodes()));
     wiring.network().start(address(settings.nodePort()), role.isReplica());
     wiring.scheduler().execute(role::onReachable);
-    wiring.scheduler().execute(() -> wiring.network().keepConnected(otherReplicas()));
+    wiring.scheduler().execute(() -> followHomeNodes(exchange));
     warmedUp.join();
     frontend.listenSql(address(settings.sqlPort()));
     if (!role.isReplica()) {
@@ -209,10 +227,25 @@ public final class Node {
         settings.secrets() == null ? "no TLS and no passwords" : "TLS and passwords are required");
   }
 
-  private List<Peer> otherReplicas() {
-    return settings.replicas().stream()
-        .filter(peer -> !peer.name().equals(settings.self().name()))
-        .toList();
+  private void followHomeNodes(HomeNodesExchange exchange) {
+    AtomicReference<List<Peer>> last = new AtomicReference<>(List.of());
+    Runnable connect =
+        () -> {
+          List<Peer> now = wiring.homeNodes().stream().toList();
+          if (!now.equals(last.getAndSet(now))) {
+            LOG.info(
+                "The home nodes are {}",
+                now.stream().map(peer -> peer.name() + "=" + peer.address()).toList());
+            wiring.network().keepConnected(now);
+          }
+        };
+    connect.run();
+    if (!role.hasFixedReplicas()) {
+      exchange.keepAsking(wiring.scheduler(), connect);
+    }
+    if (!search.seeds().isEmpty()) {
+      search.repeatWhileLost(wiring.scheduler(), exchange);
+    }
   }
 
   private InetSocketAddress address(int port) {

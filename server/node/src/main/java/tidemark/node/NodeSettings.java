@@ -10,7 +10,8 @@ import tidemark.net.Peer;
  *
  * @param bind the local address on which all of its ports listen
  * @param httpNames the host names to which the HTTP port answers without TLS
- * @param replicas the database replicas, at the addresses by which this node reaches them
+ * @param replicas the home nodes, at the addresses by which this node reaches them. In what a node
+ *     is started with, some may be {@link Peer#unnamed}.
  * @param secrets null to run without TLS and passwords
  * @param auditedShare of its own answers, how many it compares with PostgreSQL's
  */
@@ -24,4 +25,18 @@ public record NodeSettings(
     List<Peer> replicas,
     long memoryBytes,
     @Nullable Secrets secrets,
-    double auditedShare) {}
+    double auditedShare) {
+  NodeSettings withReplicas(List<Peer> found) {
+    return new NodeSettings(
+        self,
+        bind,
+        nodePort,
+        sqlPort,
+        httpPort,
+        httpNames,
+        found,
+        memoryBytes,
+        secrets,
+        auditedShare);
+  }
+}

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
@@ -21,6 +22,8 @@ import tidemark.gateway.GatewayServer;
 import tidemark.gateway.lending.PoolSettings;
 import tidemark.home.HomeLimits;
 import tidemark.home.HomeServer;
+import tidemark.net.HomeNodes;
+import tidemark.net.Members;
 import tidemark.net.Peer;
 import tidemark.node.status.Roster;
 import tidemark.node.status.RosterFile;
@@ -42,6 +45,9 @@ import tidemark.postgres.mirror.Verification;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
 import tidemark.store.DiskDatabase;
+import tidemark.store.DiskMirror;
+import tidemark.store.HomeStore;
+import tidemark.store.election.Election;
 import tidemark.store.files.DataDirectory;
 import tidemark.store.raft.Backup;
 import tidemark.store.raft.StoreSettings;
@@ -82,34 +88,10 @@ public final class ReplicaRole {
   }
 
   Role open(Wiring wiring) throws IOException {
-    TimelineFile timelines = postgres == null ? null : new TimelineFile(dataDir, postgres.url());
-    hostWatch =
-        postgres == null
-            ? null
-            : new HostWatch(postgres.url(), () -> new StandbySlot(System::nanoTime));
-    OffsetFile offsetFile = new OffsetFile(dataDir);
-    if (postgres != null) {
-      List<Peer> others =
-          wiring.settings().replicas().stream()
-              .filter(peer -> !peer.name().equals(wiring.settings().self().name()))
-              .toList();
-      Duration age = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
-      accord = new Accord(postgres.url(), () -> others, offsetFile.saved(), age);
-      mirror = new Mirror(postgres, accord.offsets, wiring.metrics());
-    }
-    if (postgres != null) {
-      Survey.readZonesAhead(postgres.url());
-    }
-    isFolderNew = !Files.exists(new DataDirectory(dataDir).raft());
-    DiskDatabase opened =
-        DiskDatabase.open(storeSettings(wiring, timelines), wiring.scheduler(), wiring.metrics());
-    // A mirror's commits are PostgreSQL's, so its folder can lose none.
-    if (postgres == null) {
-      opened.listening().begin();
-    }
+    HomeStore opened = postgres == null ? openDatabase(wiring) : openMirror(wiring, postgres);
     Listing listing = wiring.network().listing();
     // A restore or a rebuild may leave fewer replicas than the caches still list.
-    if (wiring.settings().replicas().size() == 1 && !opened.isFromSeed()) {
+    if (wiring.isAlone() && !(opened instanceof DiskDatabase database && database.isFromSeed())) {
       listing.guard(
           why ->
               opened.standAside(
@@ -117,20 +99,64 @@ public final class ReplicaRole {
                       + ", and so has founded a second database. Stop it, move its data folder aside, and start it with the same --db list"));
     }
     wiring.scheduler().execute(() -> opened.database().follow(_ -> listing.noteRunning()));
-    if (timelines != null && accord != null) {
-      timelines.keep();
-      offsetFile.keep(accord.offsets, wiring.scheduler().newWorkers("offset", 1));
-    }
     RosterFile roster = new RosterFile(dataDir, wiring.scheduler().newWorkers("roster", 1));
     Serving role = wiring.scheduler().call(() -> new Serving(wiring, opened, roster));
     serving = role;
     return role;
   }
 
+  private DiskDatabase openDatabase(Wiring wiring) throws IOException {
+    isFolderNew = !Files.exists(new DataDirectory(dataDir).raft());
+    DiskDatabase opened =
+        DiskDatabase.open(storeSettings(wiring), wiring.scheduler(), wiring.metrics());
+    opened.listening().begin();
+    Election.turnAway(wiring.network().on(wiring.scheduler()));
+    return opened;
+  }
+
+  private DiskMirror openMirror(Wiring wiring, MirrorSettings settings) throws IOException {
+    TimelineFile timelines = new TimelineFile(dataDir, settings.url());
+    hostWatch = new HostWatch(settings.url(), () -> new StandbySlot(System::nanoTime));
+    OffsetFile offsetFile = new OffsetFile(dataDir);
+    String self = wiring.settings().self().name();
+    Supplier<List<Peer>> others =
+        () -> wiring.homeNodes().stream().filter(peer -> !peer.name().equals(self)).toList();
+    Duration age = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
+    accord = new Accord(settings.url(), others, offsetFile.saved(), age);
+    mirror = new Mirror(settings, accord.offsets, wiring.metrics());
+    Survey.readZonesAhead(settings.url());
+    EventLoopScheduler thread = new EventLoopScheduler("election");
+    DiskMirror opened =
+        DiskMirror.open(
+            new DiskMirror.Settings(
+                dataDir,
+                wiring.settings().memoryBytes(),
+                new LocatedMirror(mirror, settings.url(), timelines)),
+            new DiskMirror.Links(
+                thread,
+                wiring.network().on(thread),
+                new Listed(wiring.homeNodes(), wiring.isAlone())),
+            wiring.scheduler(),
+            wiring.metrics());
+    timelines.keep();
+    offsetFile.keep(accord.offsets, wiring.scheduler().newWorkers("offset", 1));
+    return opened;
+  }
+
+  private record Listed(HomeNodes all, boolean isAlone) implements Members {
+    @Override
+    public boolean admit(Peer newcomer) {
+      return all.admit(newcomer);
+    }
+  }
+
   /** Sets aside a copy that holds every commit confirmed before this call, or fails. */
   public Backup backUp() throws IOException {
     Serving role = Objects.requireNonNull(serving);
-    return role.store.backup(role.provedTs());
+    if (role.store instanceof DiskDatabase database) {
+      return database.backup(role.provedTs());
+    }
+    throw new IOException("this is a mirror, which holds nothing of its own: back up PostgreSQL");
   }
 
   /** Changes what each site may ask for in a second. Any thread may call it. */
@@ -156,7 +182,7 @@ public final class ReplicaRole {
     }
   }
 
-  private StoreSettings storeSettings(Wiring wiring, @Nullable TimelineFile timelines) {
+  private StoreSettings storeSettings(Wiring wiring) {
     NodeSettings node = wiring.settings();
     Credentials credentials = wiring.network().credentials();
     return new StoreSettings(
@@ -167,10 +193,7 @@ public final class ReplicaRole {
         credentials.isSecure()
             ? new StoreSettings.Tls(credentials.keyManager(), credentials::replicaOf)
             : null,
-        node.memoryBytes(),
-        mirror == null || postgres == null || timelines == null
-            ? null
-            : new LocatedMirror(mirror, postgres.url(), timelines));
+        node.memoryBytes());
   }
 
   /** Raft takes the port after the node port. */
@@ -184,7 +207,7 @@ public final class ReplicaRole {
   private final class Serving implements Role {
     private final NodeSettings settings;
     private final EventLoopScheduler scheduler;
-    private final DiskDatabase store;
+    private final HomeStore store;
     private final FeedServer feed;
     private final HomeServer server;
     private final Backend backend;
@@ -193,16 +216,18 @@ public final class ReplicaRole {
     private final @Nullable StandbyChecks standbyChecks =
         postgres == null ? null : new StandbyChecks(postgres.url());
     private final Listing listing;
+    private final HomeNodes homeNodes;
 
-    Serving(Wiring wiring, DiskDatabase store, RosterFile roster) {
+    Serving(Wiring wiring, HomeStore store, RosterFile roster) {
       this.roster = roster;
       this.store = store;
+      homeNodes = wiring.homeNodes();
       settings = wiring.settings();
       scheduler = wiring.scheduler();
       feed =
           new FeedServer(wiring.scheduler(), wiring.network(), store.database(), wiring.metrics());
-      if (postgres == null) {
-        feed.watchForSetBack(store::standAsideAsSetBack);
+      if (store instanceof DiskDatabase database) {
+        feed.watchForSetBack(database::standAsideAsSetBack);
       }
       listing = wiring.network().listing();
       server =
@@ -235,9 +260,11 @@ public final class ReplicaRole {
 
     @Override
     public void onReachable() {
-      scheduler.schedule(
-          isFolderNew ? LISTENING_FOR_REPLICAS_NANOS : LISTENING_FOR_CACHES_NANOS,
-          store.listening()::onDialled);
+      if (store instanceof DiskDatabase database) {
+        scheduler.schedule(
+            isFolderNew ? LISTENING_FOR_REPLICAS_NANOS : LISTENING_FOR_CACHES_NANOS,
+            database.listening()::onDialled);
+      }
     }
 
     @Override
@@ -294,6 +321,16 @@ public final class ReplicaRole {
     }
 
     @Override
+    public boolean hasFixedReplicas() {
+      return postgres == null;
+    }
+
+    @Override
+    public void forgetHomeNode(String name) {
+      homeNodes.forget(name);
+    }
+
+    @Override
     public Roster.Store rosterStore() {
       return roster;
     }
@@ -336,8 +373,11 @@ public final class ReplicaRole {
     public void suffer(NodeFaults faults) {
       feed.heal();
       faults.feedBySite().forEach(feed::setFault);
+      if (!(store instanceof DiskDatabase database)) {
+        return;
+      }
       boolean isCut = faults.cutNodes().contains(settings.self().name());
-      store.setUnreachable(
+      database.setUnreachable(
           settings.replicas().stream()
               .map(Peer::name)
               .filter(name -> !name.equals(settings.self().name()))

@@ -1,12 +1,19 @@
 package tidemark.node;
 
 import java.util.random.RandomGenerator;
+import tidemark.net.HomeNodes;
 import tidemark.transport.ClusterNetwork;
 import tidemark.transport.loop.EventLoopScheduler;
 
-/** What a node hands to its role. */
+/**
+ * What a node hands to its role.
+ *
+ * @param isAlone whether it was told of no home node but itself
+ */
 record Wiring(
     NodeSettings settings,
+    HomeNodes homeNodes,
+    boolean isAlone,
     EventLoopScheduler scheduler,
     ClusterNetwork network,
     PrometheusMetrics metrics,

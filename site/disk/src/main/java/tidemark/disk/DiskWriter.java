@@ -107,9 +107,9 @@ final class DiskWriter {
   private @Nullable String objection(Contents found, Epochs epochs, long ts) {
     if (!epochs.has(found.epoch(), found.ts())
         || !found.marks().stream().allMatch(mark -> epochs.has(mark.epoch(), mark.ts()))) {
-      return "they are from another cluster or history, or the database has gone back";
+      return "they are from another cluster or history, or home has gone back";
     }
-    return found.ts() > ts ? "they are ahead of the database" : exclusion(found);
+    return found.ts() > ts ? "they are ahead of home" : exclusion(found);
   }
 
   /** Removing rows would leave their bytes in the file for a while. */

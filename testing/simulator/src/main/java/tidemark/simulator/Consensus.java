@@ -4,10 +4,7 @@ import static tidemark.core.Scheduler.MILLIS;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +37,7 @@ public final class Consensus {
     private final SimNode node;
     private final Replica replica;
     private final List<Runnable> doubts = new ArrayList<>();
-    private final Set<byte[]> unapplied = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private MemoryStorage storage;
     private long nextIndex;
     private long sentEnd;
@@ -60,7 +57,7 @@ public final class Consensus {
 
     @Override
     public void append(byte[] entry, Runnable onDoubt) {
-      unapplied.add(entry);
+
       if (equals(leader) && knownTerm == term) {
         long delayNanos = random.nextLong(random.nextInt(50) == 0 ? 100 * MILLIS : 3 * MILLIS);
         proposals.add(new Proposal(entry, world.nowNanos() + delayNanos, onDoubt));
@@ -74,7 +71,7 @@ public final class Consensus {
     private void receive(long ofTerm, String leaderName, long end) {
       boolean mustTell = ofTerm > knownTerm;
       if (mustTell) {
-        unapplied.clear();
+
         knownTerm = ofTerm;
         replica.onLeader(null);
       }
@@ -91,7 +88,7 @@ public final class Consensus {
       }
       for (; nextIndex < end; nextIndex++) {
         byte[] entry = entries.get((int) (nextIndex - firstIndex));
-        unapplied.remove(entry);
+
         replica.apply(nextIndex, entry, end - nextIndex < 64);
       }
       if (mustTell && ofTerm == knownTerm) {
@@ -145,14 +142,6 @@ public final class Consensus {
     Member member = new Member(node, replica, storage);
     members.add(member);
     return member;
-  }
-
-  /** How many entries a replica has appended in this term, and has yet to apply. */
-  public int unapplied(SimNode node) {
-    return members.stream()
-        .filter(each -> each.node.equals(node))
-        .mapToInt(each -> each.unapplied.size())
-        .sum();
   }
 
   /** The database as it is durable now. */

@@ -110,7 +110,9 @@ final class QuicDialler implements QuicSession.Owner {
   private void giveUp() {
     if (!givenUp) {
       LOG.warn(
-          "{} at {} does not answer over UDP; dialling again", replica.name(), replica.address());
+          "{} at {} does not answer over UDP; dialling again",
+          replica.name(),
+          node.events().addressed(replica).address());
     }
     givenUp = true;
     node.scheduler().execute(() -> node.events().onSilent(connection));
@@ -122,7 +124,7 @@ final class QuicDialler implements QuicSession.Owner {
     }
     resolving = true;
     Addresses.resolve(
-        replica,
+        node.events().addressed(replica),
         thread,
         address -> {
           resolving = false;

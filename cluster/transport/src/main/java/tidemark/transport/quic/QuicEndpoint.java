@@ -69,6 +69,7 @@ public final class QuicEndpoint implements AutoCloseable {
   private final EventLoopGroup loops;
   private final EventLoop diallingLoop;
   private @Nullable ChannelFuture diallingSocket;
+  private boolean isTicking;
   private volatile boolean closed;
 
   public QuicEndpoint(NodeContext node) {
@@ -113,16 +114,24 @@ public final class QuicEndpoint implements AutoCloseable {
     }
   }
 
-  /** A connection that dials again by itself for as long as the node runs. */
+  /** A connection that dials again by itself until it is stopped. */
   public PeerConnection dial(Peer replica) {
     QuicDialler dialler = new QuicDialler(node, this, diallingLoop, replica);
     node.scheduler().guarding(diallingLoop).execute(() -> startTicking(dialler));
     return dialler.connection();
   }
 
+  public void stopDialling(String name) {
+    node.scheduler()
+        .guarding(diallingLoop)
+        .execute(
+            () -> diallers.removeIf(dialler -> dialler.connection().peer().name().equals(name)));
+  }
+
   /** The diallers share one timer, so that an idle thread wakes once for them all. */
   private void startTicking(QuicDialler dialler) {
-    if (diallers.isEmpty()) {
+    if (!isTicking) {
+      isTicking = true;
       var _ =
           diallingLoop.scheduleWithFixedDelay(
               () -> node.scheduler().guarded(() -> diallers.forEach(QuicDialler::tick)),

@@ -17,6 +17,12 @@ import tidemark.net.Peer;
  */
 record CertificateRoles(Set<String> replicas) {
   void requirePeer(X509Certificate certificate, Peer peer) throws CertificateException {
+    if (Peer.isUnnamed(peer.name())) {
+      if (!isOfHomeNode(certificate)) {
+        requireReplica(certificate);
+      }
+      return;
+    }
     requireNode(certificate, peer.name());
     if (isOfSite(certificate) && !holder(certificate).equals(peer.site())) {
       throw new CertificateException(
@@ -39,7 +45,7 @@ record CertificateRoles(Set<String> replicas) {
     String role = field(certificate, BCStyle.OU);
     if (replicas.contains(name) && role != null && !role.equals(NodeRole.REPLICA.toString())) {
       throw new CertificateException(
-          "%s is a replica, but its certificate is a %s's: make it with `tidemark init --renew --replicas %s`"
+          "%s is a home node, but its certificate is a %s's: make it with `tidemark init --renew --replicas %s`"
               .formatted(name, role, name));
     }
   }
@@ -48,10 +54,14 @@ record CertificateRoles(Set<String> replicas) {
   String requireReplica(X509Certificate certificate) throws CertificateException {
     String holder = holder(certificate);
     if (!replicas.contains(holder)) {
-      throw new CertificateException(holder + " is not one of the replicas");
+      throw new CertificateException(holder + " is not one of the home nodes");
     }
     requireNode(certificate, holder);
     return holder;
+  }
+
+  static boolean isOfHomeNode(X509Certificate certificate) {
+    return NodeRole.REPLICA.toString().equals(field(certificate, BCStyle.OU));
   }
 
   private static boolean isOfSite(X509Certificate certificate) {

@@ -20,6 +20,8 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -28,10 +30,11 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
+import tidemark.net.HomeNodes;
 import tidemark.net.Peer;
 
 /** How a node proves who it is, and checks who its peers are. Safe for any thread. */
-public final class Credentials {
+public final class Credentials implements HomeNodes.Trust {
   private static final String PROTOCOL = "tidemark";
 
   /** Begins nothing that TLS has the same key sign. */
@@ -45,6 +48,7 @@ public final class Credentials {
       SslContext tcpClient) {}
 
   private final CertificateRoles roster;
+  private final Set<String> certifiedHomeNodes = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Identity identity;
 
   // Made when first needed, since a node uses at most one of them.
@@ -52,7 +56,7 @@ public final class Credentials {
   private @Nullable QuicSslContext quicClient;
 
   private Credentials(Set<String> replicas) {
-    roster = new CertificateRoles(Set.copyOf(replicas));
+    roster = new CertificateRoles(new CopyOnWriteArraySet<>(replicas));
   }
 
   /** Anyone may connect. TCP is plain, and QUIC, which must encrypt, checks no certificate. */
@@ -178,12 +182,26 @@ public final class Credentials {
       return;
     }
     try {
-      roster.requirePeer(
-          (X509Certificate) Objects.requireNonNull(tls).getSession().getPeerCertificates()[0],
-          peer);
+      X509Certificate shown =
+          (X509Certificate) Objects.requireNonNull(tls).getSession().getPeerCertificates()[0];
+      roster.requirePeer(shown, peer);
+      if (CertificateRoles.isOfHomeNode(shown)) {
+        certifiedHomeNodes.add(peer.name());
+      }
     } catch (CertificateException | SSLPeerUnverifiedException e) {
       throw new SqlException("28000", String.valueOf(e.getMessage()).replaceAll("\\p{Cntrl}", "?"));
     }
+  }
+
+  @Override
+  public boolean isCertified(String name) {
+    return !Peer.isUnnamed(name)
+        && (!isSecure() || certifiedHomeNodes.contains(name) || roster.replicas().contains(name));
+  }
+
+  @Override
+  public void extendTo(String name) {
+    roster.replicas().add(name);
   }
 
   private Identity current() {

@@ -42,7 +42,11 @@ public final class Hello {
     }
     String wanted = in.string();
     Peer caller = Peer.readFrom(in);
-    if (!wanted.equals(self.name())) {
+    boolean isSought =
+        Peer.isUnnamed(wanted)
+            && listing.names().contains(self.name())
+            && !caller.name().equals(self.name());
+    if (!isSought && !wanted.equals(self.name())) {
       throw refusal(caller.name() + " wants " + wanted + ", but this node is " + self.name());
     }
     List<String> listed = in.list(ByteReader::string);

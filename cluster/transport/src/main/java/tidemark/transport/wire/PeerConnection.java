@@ -28,6 +28,11 @@ public interface PeerConnection {
     default void onAnswering(PeerConnection connection) {}
 
     void onClosed(PeerConnection connection);
+
+    /** With the address that it has now. Any thread may ask. */
+    default Peer addressed(Peer peer) {
+      return peer;
+    }
   }
 
   Peer peer();

@@ -14,7 +14,6 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.postgres.accord.Claim;
 import tidemark.postgres.accord.Offsets;
-import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Requirements.Lack;
 import tidemark.postgres.admin.Slot;
 import tidemark.postgres.catalog.ServerCatalog;
@@ -62,6 +61,7 @@ final class Following implements Upstream.Follower {
   private final Mirror.Counters counters;
   private final Machine machine;
   private final Feed feed;
+  private final SlotHold hold;
   private final String streamName;
   private final Demands demands;
 
@@ -101,6 +101,7 @@ final class Following implements Upstream.Follower {
       MirrorSettings settings,
       Intake intake,
       Feed feed,
+      SlotHold hold,
       Offsets offsets,
       Mirror.Counters counters) {
     this.settings = settings;
@@ -114,7 +115,8 @@ final class Following implements Upstream.Follower {
     thread = machine.newThreads("postgres-sealer", 1);
     wrongUntilNanos = machine.nowNanos();
     confirmedNanos = wrongUntilNanos;
-    streamName = Requirements.streamName(intake.lineage());
+    this.hold = hold;
+    streamName = hold.streamName(intake);
   }
 
   void start() {
@@ -233,10 +235,12 @@ final class Following implements Upstream.Follower {
       standAside(link);
       throw new SQLException(lacks.getFirst().toString());
     }
-    ServerCatalog server = feed.readCatalog(link);
     Slot slot = Slot.of(link);
+    // First of all, so that a leader that is cut off learns in time that it has been replaced.
+    hold.takeOver(slot, intake);
+    ServerCatalog server = feed.readCatalog(link);
     dropFormerSlot(link, slot);
-    Slot.State state = takeOver(slot);
+    Slot.State state = hold.takeOver(slot, intake);
     followedDatabase = server.database().oid();
     ResumePoint place = ResumePoint.decode(intake.position());
     Anchor anchor = place.anchor();
@@ -326,20 +330,6 @@ final class Following implements Upstream.Follower {
     isEmpty = value;
   }
 
-  /** A former leader of this cluster may still hold the slot. Another cluster is left alone. */
-  private Slot.@Nullable State takeOver(Slot slot) throws SQLException {
-    Slot.State state = slot.state();
-    if (state != null && state.holder() != 0) {
-      if (!state.holderName().equals(streamName)) {
-        throw new SQLException(
-            "the slot %s is in use by %s. A database can have only one Tidemark cluster"
-                .formatted(slot.name(), Link.quote(state.holderName())));
-      }
-      slot.evict(state.holder());
-    }
-    return state;
-  }
-
   /**
    * Another database may have taken the name, while the former one lives on with our slot. One that
    * has moved beyond our last seal, or is in use, has become somebody else's.
@@ -350,9 +340,9 @@ final class Following implements Upstream.Follower {
         followedDatabase == 0 || former.name().equals(current.name()) ? null : former.state();
     Anchor anchor = ResumePoint.decode(intake.position()).anchor();
     if (state != null
-        && (state.holder() == 0 || state.holderName().equals(streamName))
+        && (state.holder() == 0 || SlotHold.isOfCluster(state, intake))
         && (anchor == null || state.confirmedPosition() <= anchor.position())) {
-      takeOver(former);
+      hold.takeOver(former, intake);
       former.drop();
       LOG.info("Dropped the slot {}, of the database that had this name before", former.name());
     }
@@ -368,7 +358,7 @@ final class Following implements Upstream.Follower {
         && !link.one("SELECT pg_is_in_recovery()", row -> row.getBoolean(1))) {
       Slot slot = Slot.of(link);
       dropFormerSlot(link, slot);
-      takeOver(slot);
+      hold.takeOver(slot, intake);
       slot.drop();
       vouchForNothing(sealedServer());
     }

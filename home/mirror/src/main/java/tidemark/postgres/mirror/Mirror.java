@@ -8,7 +8,6 @@ import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.postgres.accord.Offsets;
-import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Restores;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.Upstream;
@@ -27,12 +26,18 @@ public final class Mirror implements Upstream {
 
   private final MirrorSettings settings;
   private final Offsets offsets;
+  private final SlotHold slot;
   private final Counters counters;
   private volatile @Nullable Following following;
   private volatile Set<Integer> idleRestores = Set.of();
 
   public Mirror(MirrorSettings settings, Offsets offsets, Metrics metrics) {
+    this(settings, offsets, new SlotHold(settings.url()), metrics);
+  }
+
+  public Mirror(MirrorSettings settings, Offsets offsets, SlotHold slot, Metrics metrics) {
     this.settings = settings;
+    this.slot = slot;
     this.offsets = offsets;
     counters =
         new Counters(
@@ -92,16 +97,20 @@ public final class Mirror implements Upstream {
   }
 
   public Follower follow(Intake intake, Feed feed) {
-    Following started = new Following(settings, intake, feed, offsets, counters);
+    Following started = new Following(settings, intake, feed, slot, offsets, counters);
     following = started;
     started.start();
     return started;
   }
 
+  public SlotHold slot() {
+    return slot;
+  }
+
   Feed feedFor(Intake intake) {
     return new ServerFeed(
         settings,
-        Requirements.streamName(intake.lineage()),
+        slot.streamName(intake),
         counters.fingerprints,
         new Restores(() -> idleRestores),
         intake::catalog);

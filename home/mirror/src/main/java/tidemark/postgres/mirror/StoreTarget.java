@@ -44,6 +44,11 @@ record StoreTarget(Feed.Stream source, Tables tables, Intake intake, Mirror.Coun
   }
 
   @Override
+  public void onceSynced(Runnable task) {
+    intake.replicas().onceDurable(task);
+  }
+
+  @Override
   public void seal(long ts, int commits, ResumePoint place, LongConsumer onDurable)
       throws InterruptedException {
     Tables.Batch batch =

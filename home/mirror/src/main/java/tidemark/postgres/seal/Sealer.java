@@ -198,7 +198,7 @@ public final class Sealer {
         commits,
         new ResumePoint(walOffset, anchor),
         closedTs -> {
-          source.confirm(anchor);
+          target.onceSynced(() -> source.confirm(anchor));
           demands.onProved(beat.sentNanos());
           demands.answer(beat.taken(), closedTs);
         });

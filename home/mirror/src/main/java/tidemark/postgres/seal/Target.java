@@ -25,6 +25,11 @@ public interface Target {
 
   ResumePoint place();
 
+  /** Runs a task once every seal that has been stored would outlast a loss of power. */
+  default void onceSynced(Runnable task) {
+    task.run();
+  }
+
   /** Stores all that was applied, and later gives the closed timestamp once it is durable. */
   void seal(long ts, int commits, ResumePoint place, LongConsumer onDurable)
       throws InterruptedException;

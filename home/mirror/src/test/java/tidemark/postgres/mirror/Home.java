@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
-import java.net.InetAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.stream.Collectors;
 import tidemark.core.ByteReader;
@@ -24,6 +24,7 @@ import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
+import tidemark.net.Peer;
 import tidemark.origin.Database;
 import tidemark.origin.History;
 import tidemark.origin.LogMark;
@@ -33,12 +34,16 @@ import tidemark.results.Fill;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
-import tidemark.store.DiskDatabase;
+import tidemark.store.DiskMirror;
 import tidemark.store.intake.Intake;
+import tidemark.store.intake.RemoteUpstream;
+import tidemark.store.intake.SlotSight;
 import tidemark.store.intake.Upstream;
-import tidemark.store.raft.StoreSettings;
 import tidemark.testkit.FreePorts;
+import tidemark.transport.ClusterNetwork;
+import tidemark.transport.loop.Addresses;
 import tidemark.transport.loop.EventLoopScheduler;
+import tidemark.transport.tls.Credentials;
 
 /** Real replicas in this process, which mirror one database. */
 final class Home implements AutoCloseable {
@@ -46,7 +51,8 @@ final class Home implements AutoCloseable {
     void before(String method) throws Exception;
   }
 
-  private record Running(DiskDatabase store, Mirror mirror, EventLoopScheduler thread) {}
+  private record Running(
+      DiskMirror store, Mirror mirror, EventLoopScheduler thread, EventLoopScheduler side) {}
 
   final Map<String, LongAdder> counters = new ConcurrentHashMap<>();
 
@@ -60,7 +66,7 @@ final class Home implements AutoCloseable {
 
   private final Path root;
   private final MirrorSettings settings;
-  private final List<StoreSettings.Member> members = new ArrayList<>();
+  private final List<Peer> members = new ArrayList<>();
   private final Map<String, Running> running = new ConcurrentHashMap<>();
   private final Map<String, Accord> accords = new ConcurrentHashMap<>();
 
@@ -68,9 +74,9 @@ final class Home implements AutoCloseable {
     this.root = root;
     this.settings = settings;
     for (int i = 1; i <= size; i++) {
-      members.add(new StoreSettings.Member("db-" + i, "127.0.0.1:" + FreePorts.one()));
+      members.add(new Peer("db-" + i, "home", "127.0.0.1:" + FreePorts.one()));
     }
-    for (StoreSettings.Member member : members) {
+    for (Peer member : members) {
       start(member.name());
     }
   }
@@ -96,21 +102,51 @@ final class Home implements AutoCloseable {
     accords.put(name, accord);
     Mirror mirror = new Mirror(settings, accord.offsets, metrics);
     EventLoopScheduler thread = new EventLoopScheduler(name, Throwable::printStackTrace);
-    StoreSettings store =
-        new StoreSettings(
-            folder(name),
-            name,
-            members,
-            InetAddress.getLoopbackAddress(),
-            null,
-            256 << 20,
-            given -> follow(mirror, given));
-    running.put(name, new Running(DiskDatabase.open(store, thread, metrics), mirror, thread));
+    EventLoopScheduler side = new EventLoopScheduler("election", Throwable::printStackTrace);
+    Peer self = members.stream().filter(peer -> peer.name().equals(name)).findAny().orElseThrow();
+    ClusterNetwork network = new ClusterNetwork(side, self, Credentials.insecure(), Metrics.NONE);
+    DiskMirror store =
+        DiskMirror.open(
+            new DiskMirror.Settings(folder(name), 256 << 20, new Hooked(mirror)),
+            new DiskMirror.Links(side, network, () -> members),
+            thread,
+            metrics);
+    network.start(Addresses.lookUp(self.address()), /* acceptFarSites= */ false);
+    running.put(name, new Running(store, mirror, thread, side));
   }
 
-  private Upstream.Follower follow(Mirror mirror, Intake given) {
-    intake = given;
-    return mirror.follow(given, hooked(Feed.class, mirror.feedFor(given)));
+  private final class Hooked implements RemoteUpstream {
+    private final Mirror mirror;
+
+    Hooked(Mirror mirror) {
+      this.mirror = mirror;
+    }
+
+    @Override
+    public Upstream.Follower follow(Intake given) {
+      intake = given;
+      return mirror.follow(given, hooked(Feed.class, mirror.feedFor(given)));
+    }
+
+    @Override
+    public void lookAtSlot(Consumer<SlotSight> then) {
+      mirror.slot().look(then);
+    }
+
+    @Override
+    public String database() {
+      return settings.url().database();
+    }
+
+    @Override
+    public List<String> hosts() {
+      return List.of("test");
+    }
+
+    @Override
+    public String server() {
+      return "test";
+    }
   }
 
   private <T> T hooked(Class<T> type, T real) {
@@ -134,6 +170,7 @@ final class Home implements AutoCloseable {
   void stop(String name) {
     Running node = running.remove(name);
     node.store.close();
+    node.side.close();
     node.thread.close();
     accords.get(name).close();
   }

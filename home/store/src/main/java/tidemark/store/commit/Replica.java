@@ -112,11 +112,11 @@ public final class Replica implements Database {
     this.toSequencer = new Gathering(scheduler, sequencer::execute);
     this.fromSequencer = new Gathering(environment.sequencer(), scheduler);
     this.commits =
-        metrics.counter("tidemark_db_commits_total", "Commits that this replica applied.");
+        metrics.counter("tidemark_db_commits_total", "Commits that this home node applied.");
     this.reads = metrics.counter("tidemark_db_reads_total", "Queries run and ranges fetched.");
     this.queries = new Reads(environment, limits.queryBytes(), this::doCopiesWait, reads, metrics);
     metrics.gauge(
-        "tidemark_db_leader", "1 while this replica leads.", () -> name.equals(leader) ? 1 : 0);
+        "tidemark_db_leader", "1 while this home node leads.", () -> name.equals(leader) ? 1 : 0);
     metrics.gauge("tidemark_db_closed_timestamp", "How far the log is applied.", () -> closedTs);
     metrics.gauge(
         "tidemark_db_unfolded_runs",
@@ -268,6 +268,7 @@ public final class Replica implements Database {
     if (view != null) {
       view.release();
       view = null;
+      List.copyOf(listeners).forEach(LogListener::onBreak);
     }
   }
 
@@ -424,6 +425,6 @@ public final class Replica implements Database {
   }
 
   private static SqlException recovering() {
-    return StoreErrors.unavailable("this database replica is catching up");
+    return StoreErrors.unavailable("this home node is catching up");
   }
 }

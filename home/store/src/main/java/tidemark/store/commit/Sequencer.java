@@ -152,7 +152,7 @@ final class Sequencer {
               .encode());
       forgetsEpochs = false;
       tenure = begin(tenureId, view);
-      LOG.info("Leading the database from timestamp {}", view.closedTs());
+      LOG.info("Leading from timestamp {}", view.closedTs());
       tenure.onTick(environment.nanos().getAsLong());
     }
   }
@@ -285,8 +285,8 @@ final class Sequencer {
   private void endTenure() {
     tenureId = Progress.NO_HISTORY;
     if (tenure != null) {
-      LOG.info("No longer leading the database");
-      tenure.end(StoreErrors.unavailable("the database's leader has changed"));
+      LOG.info("No longer leading");
+      tenure.end(StoreErrors.unavailable("the leading home node has changed"));
       tenure = null;
     }
   }

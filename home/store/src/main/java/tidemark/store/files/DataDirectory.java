@@ -2,9 +2,12 @@ package tidemark.store.files;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -23,11 +26,12 @@ import tidemark.store.rocks.OwnerOnly;
  * DIVERGED                        there once the data has proved not to be the leader's, or old
  * REFUSED                         there from a damaged snapshot's arrival until it is cleared away
  * JOINING                         there until a replica that began empty has caught up
- * MIRROR                          there if the tables are a mirror of PostgreSQL's
+ * MIRROR                          there if the tables are a mirror of PostgreSQL's; locked while in use
  * PASS                            left by the last orderly stop
  * ROSTER                          the nodes that have reported, for the status page; may be absent
  * SEEN                            how far the other replicas have been seen to get; may be absent
  * TIMELINES                       the timeline at which each of PostgreSQL's hosts was last a primary
+ * entries/                        a mirror's log, which takes the place of raft/
  * restored/                       a seed, which takes the place of all data at the next start
  * state/                          RocksDB
  * raft/GROUP/current/             the Raft log
@@ -42,12 +46,17 @@ public record DataDirectory(Path root) {
   /** To be raised when anything is stored that the last release would misread. */
   static final String FORMAT = "tidemark database 3";
 
-  /** Only a mirror has references in its indexes, and writes that it has yet to finish. */
-  private static final String MIRROR_FORMAT = "tidemark database 4";
+  /** Only a mirror has references in its indexes, and a log that is not Raft's. */
+  private static final String MIRROR_FORMAT = "tidemark database 5";
 
-  /** Each is a subset of the next, so it needs no conversion. */
+  /** Their tables need no conversion. */
   private static final List<String> READABLE_FORMATS =
-      List.of("tidemark database 1", "tidemark database 2", FORMAT, MIRROR_FORMAT);
+      List.of(
+          "tidemark database 1",
+          "tidemark database 2",
+          FORMAT,
+          "tidemark database 4",
+          MIRROR_FORMAT);
 
   /** Makes the directory, or checks that this program can read it. */
   public static DataDirectory open(Path root) throws IOException {
@@ -56,7 +65,9 @@ public record DataDirectory(Path root) {
         || Files.exists(directory.raft())
         || Files.exists(directory.restored())) {
       checkFormat(root);
-      directory.checkLog();
+      if (!directory.isMirror()) {
+        directory.checkLog();
+      }
       directory.raiseFormat();
     } else if (Files.exists(root.resolve("scratch"))) {
       throw new IOException(
@@ -82,6 +93,7 @@ public record DataDirectory(Path root) {
             root + " holds a database of its own: give the mirror another folder");
       }
       DurableFiles.replace(mark, "");
+      Files.deleteIfExists(joining());
     }
     raiseFormat();
   }
@@ -222,6 +234,44 @@ public record DataDirectory(Path root) {
       FileUtils.deleteFully(path);
     }
     DurableFiles.sync(root);
+  }
+
+  /** Keeps other processes out of a mirror's folder until the channel is closed. */
+  public FileChannel lock() throws IOException {
+    FileChannel channel = FileChannel.open(mirrorMark(), StandardOpenOption.WRITE);
+    try {
+      if (channel.tryLock() != null) {
+        return channel;
+      }
+    } catch (OverlappingFileLockException _) {
+      // This process has it.
+    }
+    channel.close();
+    throw new IOException("a home node is running in %s: stop it first".formatted(root));
+  }
+
+  /** Deletes a mirror's rows and log. What it knows of PostgreSQL's servers stays. */
+  public void discardMirror() throws IOException {
+    // RocksDB takes a folder without this file for an empty or a broken one, never for a whole one.
+    Files.deleteIfExists(state().resolve("CURRENT"));
+    for (Path path : List.of(entries(), restored())) {
+      delete(path);
+    }
+    clearScratch();
+    clearForSeed();
+  }
+
+  public static void delete(Path path) throws IOException {
+    FileUtils.deleteFully(path);
+  }
+
+  public Path entries() {
+    return root.resolve("entries");
+  }
+
+  /** Where a mirror's checkpoint arrives. */
+  public Path incoming() {
+    return root.resolve("scratch").resolve("incoming");
   }
 
   public Path restored() {

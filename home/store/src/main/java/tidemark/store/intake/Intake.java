@@ -171,6 +171,14 @@ public final class Intake {
     return lineage;
   }
 
+  public ReplicatedLog replicas() {
+    return replicas;
+  }
+
+  public synchronized int batchesInFlight() {
+    return isOver ? 0 : inFlight.size();
+  }
+
   public synchronized long closedTs() {
     return closedTs;
   }

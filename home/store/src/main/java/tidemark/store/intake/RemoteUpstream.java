@@ -1,6 +1,7 @@
 package tidemark.store.intake;
 
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * An upstream that each replica is told where to find, so that they must compare what they were
@@ -15,6 +16,9 @@ public interface RemoteUpstream extends Upstream {
 
   /** Which run of which server those led to a moment ago; empty if none answered. */
   String server();
+
+  /** Finds who holds the slot, without blocking. It answers once, on any thread. */
+  void lookAtSlot(Consumer<SlotSight> then);
 
   /** Whether it has no {@link #server} although it would use any that answered. */
   default boolean isCutOff() {

@@ -3,19 +3,15 @@ package tidemark.store.raft;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.CommitInfoProto;
 import org.apache.ratis.server.RaftServer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Passes the lead on from a replica that gets nothing done while others could. Raft never would,
- * since its heartbeats need neither a disk nor PostgreSQL. It runs on a thread that needs no disk.
+ * Passes the lead on from a replica whose disk has stalled. Raft never would, since its heartbeats
+ * need no disk. It runs on a thread that needs no disk.
  */
 final class Abdication implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(Abdication.class);
@@ -31,25 +27,14 @@ final class Abdication implements Runnable {
 
   private final Group group;
   private final LongSupplier closedTs;
-  private final Supplier<List<String>> betterConnected;
-  private final Consumer<List<String>> handOver;
+  private final Runnable handOver;
 
-  /**
-   * @param betterConnected those that reach the upstream if this replica does not; it may block
-   * @param handOver passes the lead to one of these
-   */
-  Abdication(
-      Group group,
-      LongSupplier closedTs,
-      Supplier<List<String>> betterConnected,
-      Consumer<List<String>> handOver) {
+  Abdication(Group group, LongSupplier closedTs, Runnable handOver) {
     this.group = group;
     this.closedTs = closedTs;
-    this.betterConnected = betterConnected;
+
     this.handOver = handOver;
   }
-
-  private record Remedy(String why, List<String> successors) {}
 
   @Override
   public void run() {
@@ -59,12 +44,12 @@ final class Abdication implements Runnable {
       while (true) {
         Thread.sleep(PERIOD);
         long ts = closedTs.getAsLong();
-        Remedy remedy = ts == lastTs ? remedy() : null;
+        boolean isStalled = ts == lastTs && isOutrun();
         lastTs = ts;
-        looks = remedy == null ? 0 : looks + 1;
-        if (remedy != null && looks % PATIENCE_LOOKS == 0) {
-          LOG.warn("Passing the lead on, since {}", remedy.why);
-          handOver.accept(remedy.successors);
+        looks = isStalled ? looks + 1 : 0;
+        if (isStalled && looks % PATIENCE_LOOKS == 0) {
+          LOG.warn("Passing the lead on, since this replica's disk has stalled");
+          handOver.run();
         }
       }
     } catch (InterruptedException _) {
@@ -72,24 +57,13 @@ final class Abdication implements Runnable {
     }
   }
 
-  private @Nullable Remedy remedy() {
+  private boolean isOutrun() {
     try {
       RaftServer.Division own = group.get();
-      if (!own.getInfo().isLeader()) {
-        return null;
-      }
-      if (isOutrun(own)) {
-        return new Remedy(
-            "this replica's disk has stalled",
-            own.getGroup().getPeers().stream().map(peer -> peer.getId().toString()).toList());
-      }
+      return own.getInfo().isLeader() && isOutrun(own);
     } catch (IOException closed) {
-      return null;
+      return false;
     }
-    List<String> better = betterConnected.get();
-    return better.isEmpty()
-        ? null
-        : new Remedy(better + " can reach PostgreSQL, and this replica cannot", better);
   }
 
   /** Whether all the others have stored more than this one, or applied more. */

@@ -39,7 +39,6 @@ import tidemark.store.files.Transfers;
 import tidemark.store.rocks.OwnerOnly;
 import tidemark.store.rocks.RocksCheck;
 import tidemark.store.rocks.RocksStorage;
-import tidemark.store.rocks.RocksStorage.Use;
 import tidemark.store.rows.Storage;
 import tidemark.store.state.DivergedException;
 import tidemark.store.state.Meta;
@@ -64,7 +63,7 @@ final class RaftMachine extends BaseStateMachine {
   private final DataDirectory directory;
   private final long cacheBytes;
   private final boolean hasOnlyCopy;
-  private final boolean isMirror;
+
   private final Replica replica;
   private final ReplicatedLog log;
   private final Predicate<TermIndex> catchesUpAt;
@@ -89,7 +88,7 @@ final class RaftMachine extends BaseStateMachine {
     this.directory = directory;
     this.cacheBytes = settings.blockCacheBytes();
     this.hasOnlyCopy = settings.hasOnlyCopy();
-    this.isMirror = settings.upstream() != null;
+
     this.replica = replica;
     this.log = log;
     this.transfers = new Transfers(directory);
@@ -138,7 +137,7 @@ final class RaftMachine extends BaseStateMachine {
   }
 
   private RocksStorage openState() throws IOException {
-    return new RocksStorage(directory.state(), cacheBytes, isMirror ? Use.MIRROR : Use.DATABASE);
+    return new RocksStorage(directory.state(), cacheBytes);
   }
 
   /** Nothing else checks what a leader sends. The state that it was to replace is left as it is. */
@@ -214,7 +213,7 @@ final class RaftMachine extends BaseStateMachine {
           isCaughtUp || (isNearLeader(entry) && catchesUpAt.test(TermIndex.valueOf(entry)));
       replica.apply(entry.getIndex(), bytes, isCaughtUp);
       // Replicas can differ on the epochs of entries that an earlier release wrote.
-      if (isCaughtUp && !isMirror) {
+      if (isCaughtUp) {
         applied.pass(replica.reached().last());
       }
     } catch (IOException e) {
@@ -290,7 +289,6 @@ final class RaftMachine extends BaseStateMachine {
     return getLastAppliedTermIndex().getIndex();
   }
 
-  /** A mirror has none, since it gets every commit again from PostgreSQL. */
   Milestone milestone() {
     AppliedMark current = mark;
     return current == null ? Milestone.NONE : current.milestone();

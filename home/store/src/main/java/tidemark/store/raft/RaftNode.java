@@ -43,7 +43,6 @@ import org.slf4j.LoggerFactory;
 import tidemark.store.commit.Listening;
 import tidemark.store.commit.Replica;
 import tidemark.store.files.DataDirectory;
-import tidemark.store.intake.RemoteUpstream;
 import tidemark.store.recovery.ClusterIdentity;
 import tidemark.store.recovery.OwnReplica;
 import tidemark.store.recovery.Question;
@@ -117,7 +116,6 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
             identity,
             settings.self(),
             settings.names(),
-            settings.upstream() instanceof RemoteUpstream remote ? remote : null,
             new Own(settings.self(), replica),
             this::ask);
     isFromSeed = identity.isSeeded();
@@ -153,8 +151,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
         new Abdication(
             () -> server.getDivision(GROUP),
             () -> replica.reached().last().closedTs(),
-            recovery::betterConnected,
-            names -> handOver(names::contains));
+            this::handOver);
     abdicator = Thread.ofPlatform().name("db-abdication").daemon().unstarted(abdication);
   }
 
@@ -421,14 +418,10 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
 
   /** Passes the lead, if this replica has it, to the follower that it heard from last. */
   public void handOver() {
-    handOver(_ -> true);
-  }
 
-  private void handOver(Predicate<String> isFit) {
     try {
       Optional<ServerRpcProto> successor =
           followers().stream()
-              .filter(follower -> isFit.test(follower.getId().getId().toStringUtf8()))
               .min(Comparator.comparingLong(ServerRpcProto::getLastRpcElapsedTimeMs));
       if (successor.isPresent()) {
         RaftPeerId id = RaftPeerId.valueOf(successor.get().getId().getId());

@@ -57,7 +57,7 @@ public final class Seeds {
       if (members.isEmpty() || members.equals(listed)) {
         VoteFile vote = new VoteFile(directory);
         if (vote.isLost()) {
-          whileLocked(directory, () -> vote.remake(listed.size() == 1 && !directory.isMirror()));
+          whileLocked(directory, () -> vote.remake(listed.size() == 1));
         }
         ClusterIdentity stored = ClusterIdentity.read(directory);
         return stored != null ? stored : unnamed(directory);
@@ -73,11 +73,7 @@ public final class Seeds {
       LOG.info("The lone database in {} becomes a cluster of {}", directory.root(), listed);
       whileLocked(
           directory,
-          () ->
-              sow(
-                  directory,
-                  /* hasOnlyCopy= */ !directory.isMirror(),
-                  (storage, _) -> restartLog(storage)));
+          () -> sow(directory, /* hasOnlyCopy= */ true, (storage, _) -> restartLog(storage)));
     }
     whileLocked(directory, directory::clearForSeed);
     ClusterIdentity identity = ClusterIdentity.ofSeed(read(directory, Seeds::fingerprint));
@@ -88,6 +84,7 @@ public final class Seeds {
   /** Gives the timestamp up to which the folder holds every commit. */
   public static long rebuild(DataDirectory directory, long aboveTs) throws IOException {
     DataDirectory.checkFormat(directory.root());
+
     if (Files.exists(directory.restored())) {
       throw new IOException(directory.root() + " is already restored or rebuilt: start it");
     }
@@ -101,14 +98,22 @@ public final class Seeds {
             throw new IllegalStateException("this replica has no data");
           }
           sureTs[0] = committedTs;
-          // A mirror gets every commit back from PostgreSQL.
-          if (!directory.isMirror()) {
-            doubtTokensAbove(storage, committedTs);
-          }
+          doubtTokensAbove(storage, committedTs);
           Backups.beginNewHistory(storage, aboveTs);
         };
     whileLocked(directory, () -> sow(directory, /* hasOnlyCopy= */ false, newHistory));
     return sureTs[0];
+  }
+
+  /** Applies the Raft log that an earlier release kept for a mirror, and deletes that log. */
+  public static void leaveRaft(DataDirectory directory) throws IOException {
+    if (Files.exists(directory.log()) && !Files.exists(directory.restored())) {
+      whileLocked(directory, () -> sow(directory, /* hasOnlyCopy= */ false, (_, _) -> {}));
+    }
+    if (Files.exists(directory.restored())) {
+      directory.clearForSeed();
+      DurableFiles.move(directory.restored(), directory.state());
+    }
   }
 
   /** Another leader may have overruled the last entries, and given their timestamps to others. */

@@ -7,7 +7,6 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import javax.net.ssl.KeyManager;
 import org.jspecify.annotations.Nullable;
-import tidemark.store.intake.Upstream;
 
 /**
  * Where a replica keeps its data, and who the others are.
@@ -16,7 +15,6 @@ import tidemark.store.intake.Upstream;
  * @param members every replica, the same on all of them
  * @param bind the local address on which it takes the others' connections
  * @param tls null to replicate in the clear
- * @param upstream the database to mirror, or null to be the database
  */
 public record StoreSettings(
     Path directory,
@@ -24,8 +22,7 @@ public record StoreSettings(
     List<Member> members,
     InetAddress bind,
     @Nullable Tls tls,
-    long blockCacheBytes,
-    @Nullable Upstream upstream) {
+    long blockCacheBytes) {
 
   /** A replica, and the {@code host:port} at which it takes the others' connections. */
   public record Member(String name, String address) {}
@@ -47,7 +44,7 @@ public record StoreSettings(
 
   /** Whether a commit that this replica loses is lost for good. */
   boolean hasOnlyCopy() {
-    return members.size() == 1 && upstream == null;
+    return members.size() == 1;
   }
 
   /** The members' names, sorted. */

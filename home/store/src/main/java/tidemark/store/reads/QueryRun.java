@@ -119,7 +119,7 @@ final class QueryRun implements Watcher, AutoCloseable {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw StoreErrors.unavailable("this database replica is stopping");
+      throw StoreErrors.unavailable("this home node is stopping");
     }
   }
 

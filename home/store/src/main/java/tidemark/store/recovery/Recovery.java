@@ -19,7 +19,6 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.DurableFiles;
 import tidemark.store.files.DataDirectory;
-import tidemark.store.intake.RemoteUpstream;
 import tidemark.store.recovery.Question.Answer;
 import tidemark.store.recovery.Question.Purpose;
 import tidemark.store.recovery.Roll.Gap;
@@ -47,7 +46,7 @@ public final class Recovery {
   private final String self;
   private final List<String> members;
   private final Answerer others;
-  private final @Nullable RemoteUpstream upstream;
+
   private final OwnReplica replica;
   private final Sightings sightings;
   private final Passes passes = new Passes();
@@ -69,7 +68,6 @@ public final class Recovery {
       ClusterIdentity identity,
       String self,
       List<String> members,
-      @Nullable RemoteUpstream upstream,
       OwnReplica replica,
       Answerer others)
       throws IOException {
@@ -80,7 +78,7 @@ public final class Recovery {
     this.others = others;
     this.replica = replica;
     sightings = new Sightings(directory);
-    this.upstream = upstream;
+
     this.isJoining = directory.isJoining();
     if (members.size() == 1) {
       // It elects itself at once, and has nobody to ask.
@@ -95,7 +93,6 @@ public final class Recovery {
         isJoining,
         reach,
         promised,
-        Source.of(upstream),
         replica.aboveTs(),
         replica.appliedIndex(),
         sightings.all(),
@@ -160,12 +157,8 @@ public final class Recovery {
         if (isStarting && replica.lacks(answer.standing().milestone())) {
           gaps.add(new Gap(self, name));
         }
-        Source source = answer.standing().source();
-        boolean agrees = source.agreesWith(Source.of(upstream));
-        if (isStarting && agrees && upstream != null) {
-          upstream.learn(source.failovers());
-        }
-        if (answer.vouches() && agrees) {
+
+        if (answer.vouches()) {
           limit(answer.standing().reach());
         }
       } catch (IOException e) {
@@ -199,49 +192,20 @@ public final class Recovery {
     promised = earlier == null ? bound : earlier.min(bound);
   }
 
-  /**
-   * Notes how far the others have got, so that it can tell if they both go back. A mirror gets
-   * every commit again from PostgreSQL, and notes instead which failovers they have seen.
-   */
+  /** Notes how far the others have got, so that it can tell if they both go back. */
   public void witness() {
-    boolean hasQuestions = upstream == null || upstream.hosts().size() > 1;
-    for (String name : isCaughtUp && hasQuestions ? otherNames() : List.<String>of()) {
+
+    for (String name : isCaughtUp ? otherNames() : List.<String>of()) {
       try {
         Standing other = ask(name, Purpose.SIGHTING).standing();
-        if (!Objects.equals(other.identity().cluster(), identity.cluster())) {
-          continue;
-        }
-        if (upstream == null) {
+        if (Objects.equals(other.identity().cluster(), identity.cluster())) {
           sightings.note(name, other.appliedIndex());
-        } else if (other.promised() != null) {
-          upstream.learnMore(other.source().failovers());
         }
       } catch (IOException e) {
         LOG.debug("Could not ask {} how far it has got", name, e);
       }
     }
     sightings.save();
-  }
-
-  /**
-   * The others that reach the upstream, if this replica is cut off from it. One that knows of other
-   * failovers may be reaching a former primary. It blocks.
-   */
-  public List<String> betterConnected() {
-    List<String> better = new ArrayList<>();
-    for (String name : upstream != null && upstream.isCutOff() ? otherNames() : List.<String>of()) {
-      try {
-        Standing other = ask(name, Purpose.SIGHTING).standing();
-        if (other.promised() != null
-            && !other.source().server().isEmpty()
-            && other.source().failovers().equals(Source.of(upstream).failovers())) {
-          better.add(name);
-        }
-      } catch (IOException e) {
-        LOG.debug("Could not ask {} what it reaches", name, e);
-      }
-    }
-    return better;
   }
 
   /** Leaves a pass with one other replica, if it can. Its Raft server must have stopped. */

@@ -36,16 +36,7 @@ record Roll(
       return "its --db lists %s, which differs from the list on %s. Give every replica the same list"
           .formatted(join(listed), join(otherwiseListed));
     }
-    Source source = own().source();
-    List<String> otherSources =
-        present.entrySet().stream()
-            .filter(entry -> !entry.getValue().source().agreesWith(source))
-            .map(entry -> entry.getKey() + " is given " + entry.getValue().source().describe())
-            .toList();
-    if (!otherSources.isEmpty()) {
-      return "it is given %s to mirror, but %s. Give every replica the same --postgres, or none"
-          .formatted(source.describe(), String.join(" and ", otherSources));
-    }
+
     if (isDivided()) {
       return ("the replicas hold different databases (%s). Stop those that hold the wrong one, move"
               + " their data folders aside and start them again")

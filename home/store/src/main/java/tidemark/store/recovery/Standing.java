@@ -25,7 +25,6 @@ record Standing(
     boolean isJoining,
     RaftPosition reach,
     @Nullable RaftPosition promised,
-    Source source,
     long aboveTs,
     long appliedIndex,
     Map<String, Long> seen,
@@ -54,7 +53,7 @@ record Standing(
     if (promised != null) {
       promised.writeTo(out);
     }
-    source.writeTo(out);
+
     out.int64(aboveTs).int64(appliedIndex);
     out.list(
         List.copyOf(seen.entrySet()),
@@ -69,7 +68,6 @@ record Standing(
         in.bool(),
         RaftPosition.readFrom(in),
         in.bool() ? RaftPosition.readFrom(in) : null,
-        Source.readFrom(in),
         in.int64(),
         in.int64(),
         in.list(from -> Map.entry(from.string(), from.int64())).stream()

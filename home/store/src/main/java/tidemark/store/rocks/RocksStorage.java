@@ -290,7 +290,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   }
 
   private static SqlException closed() {
-    return StoreErrors.unavailable("this database replica is restarting");
+    return StoreErrors.unavailable("this home node is restarting");
   }
 
   interface NativeCall {

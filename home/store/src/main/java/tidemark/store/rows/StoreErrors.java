@@ -13,11 +13,11 @@ public final class StoreErrors {
   }
 
   public static SqlException notLeading() {
-    return unavailable("this database replica is not the leader");
+    return unavailable("this home node is not the leader");
   }
 
   public static SqlException overloaded(String what) {
-    return new SqlException(SqlState.OVERLOADED, "the database has too many " + what);
+    return new SqlException(SqlState.OVERLOADED, "home has too many " + what);
   }
 
   public static SqlException conflict(String why) {
@@ -35,6 +35,6 @@ public final class StoreErrors {
   }
 
   public static SqlException timedOut() {
-    return new SqlException("57014", "canceling statement due to the database's time limit");
+    return new SqlException("57014", "canceling statement due to home's time limit");
   }
 }

@@ -137,6 +137,16 @@ public sealed interface LogEntry {
     }
   }
 
+  /** The timestamp that a batch closes, without decoding the rest; 0 for any other entry. */
+  static long closedTsOf(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    if (in.int8() != BATCH) {
+      return 0;
+    }
+    in.skip(Long.BYTES);
+    return in.varLong() + in.varLong();
+  }
+
   static LogEntry decode(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
     return switch (in.int8()) {

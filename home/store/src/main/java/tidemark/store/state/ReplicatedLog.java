@@ -1,10 +1,19 @@
 package tidemark.store.state;
 
 /**
- * The log that orders the replicas. Its owner hands each entry that is durable on a majority to
- * {@code Replica.apply}, and reports leaders to {@code Replica.onLeader}.
+ * The log that orders the home nodes. Its owner hands each entry that counts to {@code
+ * Replica.apply}, and reports leaders to {@code Replica.onLeader}.
  */
 public interface ReplicatedLog {
+  /** What a mirror's leader may do to get its upstream's slot. */
+  enum Claim {
+    /** Nothing, since it may have been replaced. */
+    NONE,
+    IF_FREE,
+    /** Take it from another home node. */
+    OUTRIGHT
+  }
+
   /**
    * Proposes an entry without blocking. It may be lost or overtaken, but not repeated.
    *
@@ -20,5 +29,17 @@ public interface ReplicatedLog {
   /** Whether every other replica has many entries yet to apply, so that bulk work should wait. */
   default boolean isBacklogged() {
     return false;
+  }
+
+  default Claim claim() {
+    return Claim.OUTRIGHT;
+  }
+
+  /**
+   * Runs a task on any thread, once all that has been applied would outlast a loss of power. A
+   * later task may take its place.
+   */
+  default void onceDurable(Runnable task) {
+    task.run();
   }
 }

@@ -42,7 +42,7 @@ class RecoveryTest {
     if (identity.cluster() != null && directory.isJoining()) {
       directory.endJoining();
     }
-    return new Recovery(directory, identity, "b", NAMES, null, new Idle(), this::ask);
+    return new Recovery(directory, identity, "b", NAMES, new Idle(), this::ask);
   }
 
   private static final class Idle implements OwnReplica {
@@ -103,7 +103,6 @@ class RecoveryTest {
         isJoining,
         reach,
         promised,
-        Source.BUILT_IN,
         0,
         reach.last().getIndex(),
         Map.of(),

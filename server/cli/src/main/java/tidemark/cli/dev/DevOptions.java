@@ -57,7 +57,7 @@ final class DevOptions {
   @Option(
       names = "--db-nodes",
       paramLabel = "N",
-      description = "Database replicas: 1 or 3. Default: ${DEFAULT-VALUE}.")
+      description = "Home nodes: 1 or 3. Default: ${DEFAULT-VALUE}.")
   int dbNodes = 1;
 
   @Option(
@@ -89,7 +89,7 @@ final class DevOptions {
       names = "--db-memory",
       paramLabel = "SIZE",
       converter = ByteSize.class,
-      description = "Each database replica's budget. Default: 1g.")
+      description = "Each home node's budget. Default: 1g.")
   long dbMemoryBytes = 1024 * ByteSize.MIB;
 
   @Option(
@@ -125,7 +125,7 @@ final class DevOptions {
       names = "--db-flag",
       paramLabel = "FLAG",
       parameterConsumer = Verbatim.class,
-      description = "Likewise, to every database replica.")
+      description = "Likewise, to every home node.")
   List<String> dbFlags = new ArrayList<>();
 
   @Option(

@@ -103,11 +103,12 @@ final class Attendance {
       return Forgetting.NO_LEADER;
     } else if (node == null) {
       return Forgetting.UNKNOWN;
-    } else if (isReplica(name)) {
+    } else if (isReplica(name) && self.hasFixedReplicas()) {
       return Forgetting.IS_A_REPLICA;
     } else if (received.containsKey(name)) {
       return Forgetting.STILL_REPORTS;
     }
+    self.forgetHomeNode(name);
     if (roster.forget(node, nowMillis())) {
       LOG.info("Forgetting {} of site {}, which is gone for good", name, node.site());
       hasChanged = true;

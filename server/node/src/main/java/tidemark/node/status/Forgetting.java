@@ -6,7 +6,7 @@ public enum Forgetting {
   UNKNOWN(404, "the cluster has never heard of a node named %s"),
   STILL_REPORTS(409, "%s still reports, and only a node that is missing can be forgotten"),
   IS_A_REPLICA(409, "%s is one of the replicas in --db, which cannot be forgotten"),
-  NO_LEADER(503, "no leading replica has answered, so %s may still be listed: try again");
+  NO_LEADER(503, "no leading home node has answered, so %s may still be listed: try again");
 
   private final int httpStatus;
   private final String sentence;

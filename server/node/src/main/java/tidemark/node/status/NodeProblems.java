@@ -57,8 +57,8 @@ final class NodeProblems {
     return new Problem(
         "no leader",
         CRITICAL,
-        node + " reaches no leading replica.",
-        "It is cut off or the database is down, so it cannot tell how the other nodes are.",
+        node + " reaches no leading home node.",
+        "It is cut off or home is down, so it cannot tell how the other nodes are.",
         List.of());
   }
 
@@ -136,7 +136,7 @@ final class NodeProblems {
         "%s %s not reported%s.".formatted(names(missing), agreeing(missing, "has", "have"), age);
     String lost =
         !areCaches
-            ? agreeing(missing, "A replica is", missing.size() + " replicas are")
+            ? agreeing(missing, "A home node is", missing.size() + " home nodes are")
             : missing.size() == group.size()
                 ? "Site " + site + " is"
                 : "%d of %d caches at %s %s"
@@ -145,7 +145,7 @@ final class NodeProblems {
         areCaches
             ? "A cache that is down or cut off from home serves no reads. If one is gone for good,"
                 + " run `tidemark status --forget NODE`."
-            : "The database stops if it loses a majority of its replicas.";
+            : "A mirror goes on with any one home node, but the built-in database needs a majority.";
     add("missing", severityOfLosing(), missing, lost + " missing: " + silence, advice);
   }
 
@@ -169,7 +169,7 @@ final class NodeProblems {
       String usual =
           areCaches
               ? "A cache does so while it has no word from home to prove its answers fresh."
-              : "A replica does so while it has no leader.";
+              : "A home node does so while it has no leader.";
       add(
           "not ready",
           CRITICAL,
@@ -281,7 +281,7 @@ final class NodeProblems {
                   names(full),
                   agreeing(full, "has", "have"),
                   Words.size(figures(full, free).min().orElseThrow())),
-          "A replica cannot commit without room.");
+          "A home node stores nothing more once its disk is full.");
     }
   }
 
@@ -325,7 +325,7 @@ final class NodeProblems {
 
   private void add(
       String kind, Severity severity, List<NodeState> nodes, String text, String advice) {
-    String id = kind + (areCaches ? " at " + site : " among the replicas");
+    String id = kind + (areCaches ? " at " + site : " among the home nodes");
     found.add(
         new Problem(id, severity, text, advice, nodes.stream().map(NodeState::name).toList()));
   }

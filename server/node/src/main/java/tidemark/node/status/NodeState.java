@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * One node. A figure that is not known, or that such a node does not have, is null.
  *
- * @param role {@code leader}, {@code follower}, {@code relay} or {@code cache}, or {@code replica}
- *     for one that does not report
+ * @param role {@code leader}, {@code follower}, {@code relay} or {@code cache}, or {@code home} for
+ *     one that does not report
  * @param obstacle what keeps it from being ready
  * @param lag null if it follows no log
  * @param warmPercent how much of its planned rows a cache has
@@ -81,7 +81,7 @@ public record NodeState(
   /** A node of which there are no figures. */
   public static NodeState absent(
       String name, String site, boolean isReplica, State state, @Nullable Long heardMillisAgo) {
-    String role = isReplica ? "replica" : "cache";
+    String role = isReplica ? "home" : "cache";
     return new NodeState(name, site, role, state, null, heardMillisAgo, null, null, null, null);
   }
 

@@ -40,6 +40,14 @@ public interface Observed {
     return List.of();
   }
 
+  /** True on a replica of the built-in database, whose commits rest on a majority of its list. */
+  default boolean hasFixedReplicas() {
+    return isReplica();
+  }
+
+  /** Takes a home node that is gone for good off the list. */
+  default void forgetHomeNode(String name) {}
+
   default Roster.Store rosterStore() {
     return Roster.Store.NONE;
   }

@@ -44,7 +44,7 @@ public final class RosterFile implements Roster.Store {
           .toList();
     } catch (IOException | JacksonException e) {
       LOG.warn(
-          "Cannot read {}, so a node that is down will show as missing only if another replica"
+          "Cannot read {}, so a node that is down will show as missing only if another home node"
               + " remembers it: {}",
           file,
           e.toString());

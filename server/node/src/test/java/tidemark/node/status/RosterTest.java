@@ -80,7 +80,8 @@ class RosterTest {
     List.of("db-1", "db-2").forEach(this::startEmpty);
     world.runFor(10 * SECOND);
 
-    assertEquals(List.of("A replica is missing: db-3 has not reported."), node("eu-1").problems());
+    assertEquals(
+        List.of("A home node is missing: db-3 has not reported."), node("eu-1").problems());
   }
 
   @Test

@@ -99,7 +99,8 @@ class StatusExchangeTest {
     Overview fromEu = eu.overview();
     assertFalse(fromEu.wholeCluster());
     assertEquals(List.of("eu-1"), fromEu.nodes().stream().map(NodeState::name).toList());
-    assertEquals(List.of("eu-1 refuses reads.", "eu-1 reaches no leading replica."), eu.problems());
+    assertEquals(
+        List.of("eu-1 refuses reads.", "eu-1 reaches no leading home node."), eu.problems());
   }
 
   @Test

@@ -20,6 +20,7 @@ public final class ModelFeed implements Feed {
   private final Postgres postgres;
   private final SimNode node;
   private final StreamLimits limits;
+  private final String streamName;
   private Catalogs catalogs = new Catalogs();
   private boolean isClosed;
 
@@ -27,7 +28,7 @@ public final class ModelFeed implements Feed {
     this.postgres = postgres;
     this.node = node;
     this.limits = limits;
-    postgres.streamName = streamName;
+    this.streamName = streamName;
     node.schedule(KEEPING_NANOS, this::publish);
   }
 
@@ -73,6 +74,7 @@ public final class ModelFeed implements Feed {
       throw new SQLException(
           "the slot cannot be had", server.slotHolder == null ? "42704" : "55006");
     }
+    postgres.streamName = streamName;
     return new ModelStream(link, catalogs, limits, Math.max(position, server.slotPosition));
   }
 

@@ -5,6 +5,7 @@ import static tidemark.core.Scheduler.MILLIS;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,14 +40,13 @@ import tidemark.node.MirrorTimeline;
 import tidemark.origin.HandedOverBackend;
 import tidemark.postgres.accord.Accord;
 import tidemark.postgres.accord.Claim;
-import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.connect.PrimaryChoice;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.postgres.mirror.MirrorSettings;
-import tidemark.simulator.Consensus;
+import tidemark.postgres.mirror.SlotHold;
 import tidemark.simulator.Diary;
 import tidemark.simulator.machine.Baton;
 import tidemark.simulator.machine.NodeChannel;
@@ -57,7 +57,6 @@ import tidemark.simulator.postgres.Postgres;
 import tidemark.store.commit.Replica;
 import tidemark.store.intake.Upstream;
 import tidemark.store.rows.Environment;
-import tidemark.store.rows.MemoryStorage;
 import tidemark.store.rows.StoreLimits;
 import tidemark.testkit.Links;
 import tidemark.testkit.RecordedMetrics;
@@ -68,9 +67,6 @@ import tidemark.transport.tls.Credentials;
 /** The home nodes and the caches of one far site, wired as a real node wires them. */
 final class Deployment {
   static final String FAR = "far";
-
-  /** The store's intake blocks at 16, on a monitor that the simulator cannot hand on. */
-  private static final int MAX_UNAPPLIED = 6;
 
   private static final StoreLimits STORE =
       new StoreLimits(600, 2_000, 256 << 10, 64 << 20, 300_000_000, 512 << 20);
@@ -94,11 +90,17 @@ final class Deployment {
   final List<Peer> replicas = new ArrayList<>();
   final List<Peer> caches = new ArrayList<>();
   final RecordedMetrics metrics = new RecordedMetrics();
+
+  final Mirrors mirrors;
+
+  /** The home nodes that never start again. */
+  final Set<Peer> lost = new HashSet<>();
+
   private final World world;
   private final Setup setup;
   private final Postgres postgres;
   private final Baton baton;
-  private final Consensus consensus;
+
   private final Map<Peer, SimNode> nodes = new HashMap<>();
   private final Map<Peer, Door> doors = new HashMap<>();
   private final Map<Peer, Accord> accords = new HashMap<>();
@@ -108,8 +110,7 @@ final class Deployment {
     this.setup = setup;
     this.postgres = postgres;
     this.baton = baton;
-    consensus =
-        new Consensus(world, diary, setup.replicas(), STORE, new MemoryStorage(), (_, _) -> {});
+    mirrors = new Mirrors(world, diary, replicas);
     world.links().setRoundTrip(FAR, setup.roundTripNanos());
     for (int i = 1; i <= setup.replicas(); i++) {
       replicas.add(new Peer("db-" + i, Links.HOME, "db-" + i));
@@ -131,12 +132,12 @@ final class Deployment {
   }
 
   Peer leader() {
-    return consensus.leaderAmong(replicas);
+    return mirrors.leader();
   }
 
   /** Does nothing if the machine has a process. */
   void start(Peer peer) {
-    if (!nodes.containsKey(peer) || !node(peer).isAlive()) {
+    if (!lost.contains(peer) && (!nodes.containsKey(peer) || !node(peer).isAlive())) {
       SimNode node = world.start(peer);
       nodes.put(peer, node);
       if (replicas.contains(peer)) {
@@ -149,7 +150,7 @@ final class Deployment {
 
   private void startReplica(SimNode node) {
     PrimaryChoice choice = new PrimaryChoice();
-    BooleanSupplier hasRoom = () -> consensus.unapplied(node) < MAX_UNAPPLIED;
+    BooleanSupplier hasRoom = () -> mirrors.hasRoom(node);
     PostgresUrl url = url(node, choice, () -> true);
     Consumer<Accord> serve =
         accord -> {
@@ -158,20 +159,22 @@ final class Deployment {
                   new MirrorSettings(
                       url(node, choice, hasRoom), TableFilter.ALL, setup.streamLimits()),
                   accord.offsets,
+                  new SlotHold(url),
                   metrics);
           Upstream upstream =
               intake ->
                   mirror.follow(
                       intake,
                       new ModelFeed(
-                          postgres,
-                          node,
-                          setup.streamLimits(),
-                          Requirements.streamName(intake.lineage())));
+                          postgres, node, setup.streamLimits(), mirror.slot().streamName(intake)));
 
           Environment environment = Environment.on(node, node::wallMicros, world.newRandom());
-          Replica replica = new Replica(node.self().name(), environment, STORE, metrics, upstream);
-          consensus.join(node, replica, new MemoryStorage());
+          Replica replica =
+              mirrors.start(
+                  node,
+                  mirror.slot(),
+                  upstream,
+                  located -> new Replica(node.self().name(), environment, STORE, metrics, located));
           FeedServer feed = new FeedServer(node, node, replica, metrics);
           var _ = new HomeServer(node, node, replica, metrics, HomeLimits.DEFAULT, feed::hurry);
           var _ =

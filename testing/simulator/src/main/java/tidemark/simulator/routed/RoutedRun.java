@@ -89,6 +89,10 @@ public final class RoutedRun {
     Promise.ANSWER_IN_TIME.require(
         world.runUntil(users::haveLeft, RECOVERY_NANOS), () -> "a client hangs");
     awaitService();
+    long closedTs = deployment.mirrors.closedTs(deployment.leader());
+    Promise.SERVICE_RETURNS.require(
+        world.runUntil(() -> deployment.mirrors.hindered(closedTs).isEmpty(), RECOVERY_NANOS),
+        () -> "not every home node catches up: " + deployment.mirrors.hindered(closedTs));
     Promise.RESULT_MATCHES_LABEL.require(
         deployment.metrics.counters().getOrDefault("tidemark_postgres_wrong_rows_total", 0L) == 0,
         () -> "the mirror has found wrong rows in a table that it was serving");

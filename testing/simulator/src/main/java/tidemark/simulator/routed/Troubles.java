@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import tidemark.net.Peer;
 import tidemark.simulator.Diary;
@@ -30,6 +31,12 @@ final class Troubles {
     STREAM_CANNOT_GO_ON,
     HOME_DIES,
     HOME_LOSES_POWER,
+    HOME_IS_LOST,
+    ALL_OF_HOME_LOSES_POWER,
+    DISK_IS_WIPED,
+    DISK_IS_SET_BACK,
+    DISK_STALLS,
+    HOME_NODES_PART,
     CACHE_DIES,
     NODE_PAUSES,
     SITE_IS_CUT,
@@ -125,6 +132,16 @@ final class Troubles {
       }
       case HOME_DIES -> kill(deployment.leader(), false);
       case HOME_LOSES_POWER -> kill(any(deployment.replicas), true);
+      case HOME_IS_LOST -> loseForGood(any(List.of(deployment.leader(), any(deployment.replicas))));
+      case ALL_OF_HOME_LOSES_POWER -> deployment.replicas.forEach(peer -> kill(peer, true));
+      case DISK_IS_WIPED -> killAnyAnd(deployment.mirrors::wipe);
+      case DISK_IS_SET_BACK -> killAnyAnd(deployment.mirrors::setBack);
+      case DISK_STALLS -> {
+        Peer peer = any(List.of(deployment.leader(), any(deployment.replicas)));
+        deployment.mirrors.stallDisk(peer, 8 * SECONDS);
+        undoLater(() -> deployment.mirrors.stallDisk(peer, 0));
+      }
+      case HOME_NODES_PART -> partHomeNodes();
       case CACHE_DIES -> kill(any(deployment.caches), false);
       case NODE_PAUSES -> {
         SimNode node =
@@ -140,10 +157,43 @@ final class Troubles {
         undoLater(world.links().cut((from, to) -> from.equals(leader) != to.equals(leader)));
       }
       case BAD_WEATHER -> {
-        world.links().setWeather(Weather.CALM, new Weather(0.05, 0.03, 0.03, 30 * MILLIS));
+        world
+            .links()
+            .setWeather(
+                any(List.of(Weather.CALM, new Weather(0.02, 0.02, 0.02, 5 * MILLIS))),
+                new Weather(0.05, 0.03, 0.03, 30 * MILLIS));
         undoLater(() -> world.links().setWeather(Weather.CALM, Weather.CALM));
       }
     }
+  }
+
+  /** The sites and PostgreSQL still reach both sides, so two may lead at once. */
+  private void partHomeNodes() {
+    Peer one = any(List.of(deployment.leader(), any(deployment.replicas)));
+    List<Peer> others =
+        random.nextInt(3) == 0 ? List.of(any(deployment.replicas)) : deployment.replicas;
+    boolean isBothWays = random.nextInt(3) > 0;
+    undoLater(
+        world
+            .links()
+            .cut(
+                (from, to) ->
+                    !from.equals(to)
+                        && ((to.equals(one) && others.contains(from))
+                            || (isBothWays && from.equals(one) && others.contains(to)))));
+  }
+
+  private void loseForGood(Peer peer) {
+    if (deployment.lost.size() + 1 < deployment.replicas.size()) {
+      deployment.lost.add(peer);
+      kill(peer, random.nextBoolean());
+    }
+  }
+
+  private void killAnyAnd(Consumer<Peer> harmDisk) {
+    Peer peer = any(deployment.replicas);
+    kill(peer, false);
+    harmDisk.accept(peer);
   }
 
   private void maybeStrikeAtCommit() {
@@ -188,6 +238,7 @@ final class Troubles {
       diary.note("nodes killed", peer::name);
       if (isSilent) {
         node.powerOff();
+        deployment.mirrors.losePower(peer);
       } else {
         node.kill();
       }

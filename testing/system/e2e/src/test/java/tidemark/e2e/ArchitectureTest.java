@@ -73,7 +73,7 @@ class ArchitectureTest {
     "transport, core net",
     "feed, core sql log origin net protocol",
     "home, core sql log results origin net protocol",
-    "store, core sql log results origin",
+    "store, core sql log results origin net",
     "postgres, core sql log origin store transport.tls",
     "postgres.connect, core sql transport.tls",
     "postgres.catalog, core sql postgres.connect",

@@ -32,6 +32,7 @@ import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
 import tidemark.testkit.FreePorts;
+import tidemark.testkit.Postgres;
 
 /** Nodes that are started one by one, as an operator does, with an old folder or a wrong list. */
 class OperatorSlipsTest {
@@ -67,7 +68,7 @@ class OperatorSlipsTest {
     return dir.resolve("data-" + node);
   }
 
-  private void start(int node, String homes) throws IOException {
+  private void start(int node, String homes, String... flags) throws IOException {
     List<String> arguments =
         new ArrayList<>(
             node == CACHE
@@ -81,6 +82,7 @@ class OperatorSlipsTest {
             "--db=" + homes,
             "--memory=64m",
             "--data-dir=" + folder(node)));
+    arguments.addAll(List.of(flags));
     processes.put(node, Programs.start(Programs.tidemark(arguments), dir.resolve(node + ".log")));
   }
 
@@ -195,6 +197,56 @@ class OperatorSlipsTest {
 
   private void awaitReason(String reason) throws InterruptedException {
     Eventually.within(DevCluster.READY_TIMEOUT, reason, () -> readiness(1).contains(reason));
+  }
+
+  @Test
+  void aMirrorMovesToNewNodesThatTheCacheWasNeverToldOf() throws Exception {
+    try (Postgres server = Postgres.startLogical(Postgres.versions().getLast())) {
+      String url = "postgresql://tidemark@127.0.0.1:" + server.port() + "/postgres";
+      try (Session direct = inFront(server.port())) {
+        direct
+            .jdbc()
+            .createStatement()
+            .execute("CREATE TABLE t (id int PRIMARY KEY, v text); INSERT INTO t VALUES (1, '')");
+      }
+      Programs.run(Programs.tidemark("postgres", "setup", url)).requireSuccess();
+      start(1, homes(2), "--postgres=" + url);
+      start(2, homes(2), "--postgres=" + url);
+      start(CACHE, "localhost:" + (sqlPort(1) + 2));
+      start(3, "127.0.0.1:" + (sqlPort(2) + 2), "--postgres=" + url);
+      awaitReady(1, 2, 3, CACHE);
+      Eventually.expect(
+          "the cache to learn of db-3",
+          () -> Files.readString(dir.resolve(CACHE + ".log")).contains("db-3="));
+      Programs.kill(processes.remove(1));
+      Programs.kill(processes.remove(2));
+      Eventually.within(
+          DevCluster.READY_TIMEOUT,
+          "a write, and the cache's own answer",
+          () -> {
+            try (Session far = inFront(sqlPort(CACHE))) {
+              far.write("UPDATE t SET v = 'moved'");
+              return far.read(READ).equals("moved") && far.source().equals("node");
+            }
+          });
+      Eventually.expect(
+          "db-1 to be forgotten",
+          () ->
+              Programs.run(
+                      Programs.tidemark(
+                          "status",
+                          "--url=http://127.0.0.1:" + (sqlPort(CACHE) + 1),
+                          "--forget=db-1"))
+                  .toString()
+                  .contains("db-1 is forgotten"));
+    }
+  }
+
+  private static Session inFront(int port) throws SQLException {
+    return new Session(
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/postgres?user=tidemark&socketTimeout=60"
+                .formatted(port)));
   }
 
   @ParameterizedTest

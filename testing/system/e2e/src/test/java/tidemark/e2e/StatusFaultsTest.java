@@ -33,7 +33,7 @@ class StatusFaultsTest {
       assertEquals(1, status(cluster, "--forget=eu-1").exitCode());
 
       cluster.fault("cut", "eu");
-      page.await("#problems", "^eu-1 refuses reads\\..*eu-1 reaches no leading replica");
+      page.await("#problems", "^eu-1 refuses reads\\..*eu-1 reaches no leading home node");
       cluster.fault("kill", "eu-1");
       page.await("#problems", "^eu-1 has not answered since \\d\\d:\\d\\d:\\d\\d");
       assertEquals(

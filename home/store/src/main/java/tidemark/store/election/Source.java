@@ -1,4 +1,4 @@
-package tidemark.store.recovery;
+package tidemark.store.election;
 
 import java.util.Collections;
 import java.util.List;
