@@ -17,9 +17,12 @@ public record Fetched(UUID history, List<Slice> slices, boolean isLinkFull) {
     return new Fetched(branch.epochOf(history), slices, isLinkFull);
   }
 
+  public long latestTs() {
+    return slices.stream().mapToLong(Slice::snapshotTs).max().orElse(0);
+  }
+
   public Fetched entering(Branch branch) {
-    long ts = slices.stream().mapToLong(Slice::snapshotTs).max().orElse(0);
-    return new Fetched(branch.historyOf(history, ts), slices, isLinkFull);
+    return new Fetched(branch.historyOf(history, latestTs()), slices, isLinkFull);
   }
 
   public void writeTo(ByteWriter out) {

@@ -265,10 +265,11 @@ public final class HomeClient {
         reply);
   }
 
-  public void layout(int indexId, Reply<Layout> reply) {
+  /** Gives it {@link Layout#coarsened} to blocks of about so many bytes. */
+  public void layout(int indexId, int leastBlockBytes, Reply<Layout> reply) {
     submit(
         HomeProtocol.LAYOUT,
-        out -> out.varLong(indexId),
+        out -> out.varLong(indexId).varLong(leastBlockBytes),
         Layout::readFrom,
         defaultDeadline(),
         reply);

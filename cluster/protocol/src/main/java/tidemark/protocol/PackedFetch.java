@@ -1,10 +1,15 @@
 package tidemark.protocol;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.net.Network;
+import tidemark.origin.Extract;
+import tidemark.origin.Slice;
 
 /** A {@link Fetched} as it travels, unless a read waits for it. */
 public record PackedFetch(UUID history, List<PackedSlice> slices, boolean isLinkFull) {
@@ -12,12 +17,30 @@ public record PackedFetch(UUID history, List<PackedSlice> slices, boolean isLink
     return slices.stream().mapToLong(PackedSlice::rowBytes).sum();
   }
 
-  /** Work for a worker thread. */
-  public Fetched unpack() {
+  /**
+   * Work for a worker thread.
+   *
+   * @param addRows completes a slice that has only keys. It is left out if that gives null.
+   */
+  public Fetched unpack(Function<Slice, @Nullable Slice> addRows) {
     if (rowBytes() > Network.MAX_MESSAGE_BYTES) {
       throw ByteReader.malformed();
     }
-    return new Fetched(history, slices.stream().map(PackedSlice::unpack).toList(), isLinkFull);
+    List<Slice> whole = new ArrayList<>();
+    for (PackedSlice packed : slices) {
+      Slice slice =
+          packed.content() == Extract.Content.KEYS
+              ? addRows.apply(packed.unpack())
+              : packed.unpack();
+      if (slice != null) {
+        whole.add(slice);
+      }
+    }
+    return new Fetched(history, whole, isLinkFull);
+  }
+
+  public long latestTs() {
+    return slices.stream().mapToLong(PackedSlice::snapshotTs).max().orElse(0);
   }
 
   public PackedFetch leaving(Branch branch) {
@@ -25,8 +48,7 @@ public record PackedFetch(UUID history, List<PackedSlice> slices, boolean isLink
   }
 
   public PackedFetch entering(Branch branch) {
-    long ts = slices.stream().mapToLong(PackedSlice::snapshotTs).max().orElse(0);
-    return new PackedFetch(branch.historyOf(history, ts), slices, isLinkFull);
+    return new PackedFetch(branch.historyOf(history, latestTs()), slices, isLinkFull);
   }
 
   public void writeTo(ByteWriter out) {

@@ -2,10 +2,12 @@ package tidemark.protocol;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
+import java.util.List;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.net.Network;
+import tidemark.origin.Extract;
 import tidemark.origin.Slice;
 
 /**
@@ -14,18 +16,37 @@ import tidemark.origin.Slice;
  *
  * @param rowBytes the size of its entries
  * @param plainBytes their size {@link ByColumns by columns}, before compression
+ * @param restCuts as in {@link Extract}
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record PackedSlice(
-    KeyRange range, long snapshotTs, int rowBytes, int plainBytes, byte[] compressed) {
+    KeyRange range,
+    long snapshotTs,
+    int rowBytes,
+    int plainBytes,
+    byte[] compressed,
+    Extract.Content content,
+    List<byte[]> restCuts) {
   private static final int COMPRESSION_LEVEL = 1;
 
   public static PackedSlice of(Slice slice) {
+    return of(new Extract(slice, Extract.Content.ROWS, List.of()));
+  }
+
+  public static PackedSlice of(Extract extract) {
+    Slice slice = extract.slice();
     int rowBytes = slice.entries().length;
     ByteWriter plain = new ByteWriter(rowBytes + 256);
     ByColumns.split(slice.entries(), plain);
     byte[] compressed = Zstd.compress(plain.toBytes(), COMPRESSION_LEVEL);
-    return new PackedSlice(slice.range(), slice.snapshotTs(), rowBytes, plain.size(), compressed);
+    return new PackedSlice(
+        slice.range(),
+        slice.snapshotTs(),
+        rowBytes,
+        plain.size(),
+        compressed,
+        extract.content(),
+        extract.restCuts());
   }
 
   Slice unpack() {
@@ -43,10 +64,18 @@ public record PackedSlice(
   public void writeTo(ByteWriter out) {
     range.writeTo(out);
     out.varLong(snapshotTs).varLong(rowBytes).varLong(plainBytes).bytes(compressed);
+    content.writeTo(out);
+    out.list(restCuts, (cut, to) -> to.bytes(cut));
   }
 
   public static PackedSlice readFrom(ByteReader in) {
     return new PackedSlice(
-        KeyRange.readFrom(in), in.varLong(), in.varInt(), in.varInt(), in.bytes());
+        KeyRange.readFrom(in),
+        in.varLong(),
+        in.varInt(),
+        in.varInt(),
+        in.bytes(),
+        Extract.Content.readFrom(in),
+        in.list(ByteReader::bytes));
   }
 }

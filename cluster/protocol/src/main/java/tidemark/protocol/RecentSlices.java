@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Scheduler;
+import tidemark.origin.Extract;
 
 /**
  * The slices of one history that have just been packed, for the next node that asks for the same
@@ -23,6 +24,7 @@ public final class RecentSlices {
       return (long) OVERHEAD_BYTES
           + range.low().length
           + range.high().length
+          + slice.restCuts().stream().mapToInt(cut -> cut.length).sum()
           + slice.compressed().length;
     }
   }
@@ -31,7 +33,7 @@ public final class RecentSlices {
   private final long budgetBytes;
 
   /** By where they start, the oldest first. */
-  private final LinkedHashMap<KeyRange, Kept> kept = new LinkedHashMap<>();
+  private final LinkedHashMap<Extract.Order, Kept> kept = new LinkedHashMap<>();
 
   private long bytes;
   private boolean isExpiryDue;
@@ -41,9 +43,17 @@ public final class RecentSlices {
     this.budgetBytes = budgetBytes;
   }
 
-  /** One that has the start of a range and nothing beyond it, as of a timestamp or later. */
-  public @Nullable PackedSlice find(KeyRange range, long oldestTs) {
-    Kept found = kept.get(start(range));
+  /**
+   * One that has the start of a range and nothing beyond it, as of a timestamp or later. Rows will
+   * do for keys.
+   */
+  public @Nullable PackedSlice find(Extract.Order order, long oldestTs) {
+    PackedSlice exact = find(order.range(), order.content(), oldestTs);
+    return exact != null ? exact : find(order.range(), Extract.Content.ROWS, oldestTs);
+  }
+
+  private @Nullable PackedSlice find(KeyRange range, Extract.Content content, long oldestTs) {
+    Kept found = kept.get(start(range, content));
     return found != null
             && found.slice.snapshotTs() >= oldestTs
             && Arrays.compareUnsigned(found.slice.range().high(), range.high()) <= 0
@@ -52,7 +62,7 @@ public final class RecentSlices {
   }
 
   public void add(PackedSlice slice) {
-    KeyRange start = start(slice.range());
+    Extract.Order start = start(slice.range(), slice.content());
     Kept fresh = new Kept(slice, scheduler.nowNanos() + MAX_AGE_NANOS);
     Kept replaced = kept.putLast(start, fresh);
     bytes += fresh.bytes() - (replaced == null ? 0 : replaced.bytes());
@@ -76,7 +86,7 @@ public final class RecentSlices {
     }
   }
 
-  private static KeyRange start(KeyRange range) {
-    return new KeyRange(range.indexId(), range.low(), range.low());
+  private static Extract.Order start(KeyRange range, Extract.Content content) {
+    return new Extract.Order(new KeyRange(range.indexId(), range.low(), range.low()), content);
   }
 }

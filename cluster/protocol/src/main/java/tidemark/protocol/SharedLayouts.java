@@ -13,6 +13,7 @@ import tidemark.origin.Layout;
 /** Gets each index's layout once for all the caches that ask at about the same time. */
 public final class SharedLayouts {
   private static final long MIN_AGE_NANOS = 2 * Scheduler.SECONDS;
+  private static final long SWEEP_NANOS = 100 * Scheduler.MILLIS;
 
   private static final class Entry {
     final List<Reply<Layout>> waiters = new ArrayList<>();
@@ -24,6 +25,7 @@ public final class SharedLayouts {
   private final BiConsumer<Integer, Reply<Layout>> source;
   private final int reuse;
   private final Map<Integer, Entry> entries = new HashMap<>();
+  private long sweepDueNanos = Long.MIN_VALUE;
 
   /** A layout is kept for {@code reuse} times as long as it took to get, and two seconds more. */
   public SharedLayouts(Scheduler scheduler, BiConsumer<Integer, Reply<Layout>> source, int reuse) {
@@ -34,7 +36,10 @@ public final class SharedLayouts {
 
   public void get(int indexId, Reply<Layout> reply) {
     long askedNanos = scheduler.nowNanos();
-    entries.values().removeIf(entry -> entry.expiresNanos <= askedNanos);
+    if (askedNanos >= sweepDueNanos) {
+      sweepDueNanos = askedNanos + SWEEP_NANOS;
+      entries.values().removeIf(entry -> entry.expiresNanos <= askedNanos);
+    }
     Entry known = entries.get(indexId);
     if (known != null && known.layout != null) {
       reply.succeed(known.layout);

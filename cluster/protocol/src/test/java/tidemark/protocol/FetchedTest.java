@@ -68,7 +68,7 @@ class FetchedTest {
 
       Fetched back =
           PackedFetch.readFrom(new ByteReader(packed(new Fetched(HISTORY, slices, trial % 2 == 0))))
-              .unpack();
+              .unpack(_ -> null);
 
       assertEquals(HISTORY, back.history());
       assertEquals(trial % 2 == 0, back.isLinkFull());

@@ -1,6 +1,8 @@
 package tidemark.core;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,18 @@ public record KeyRange(int indexId, byte[] low, byte[] high) {
     return indexId == other.indexId
         && Arrays.compareUnsigned(low, other.high) < 0
         && Arrays.compareUnsigned(other.low, high) < 0;
+  }
+
+  /** Its parts, between ascending keys that lie inside it. */
+  public List<KeyRange> cutAt(List<byte[]> cuts) {
+    List<KeyRange> parts = new ArrayList<>();
+    byte[] from = low;
+    for (byte[] cut : cuts) {
+      parts.add(new KeyRange(indexId, from, cut));
+      from = cut;
+    }
+    parts.add(new KeyRange(indexId, from, high));
+    return parts;
   }
 
   public void writeTo(ByteWriter out) {

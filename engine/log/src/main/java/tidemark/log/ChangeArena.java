@@ -43,8 +43,8 @@ final class ChangeArena {
   private static final byte[] NO_CHUNK = new byte[0];
 
   private final AtomicReferenceArray<byte[]> chunks = new AtomicReferenceArray<>(CHUNKS);
-  private final long budgetBytes;
-  private final int chunkBytes;
+  private long budgetBytes;
+  private int chunkBytes;
   private long heldBytes;
   private volatile long firstChunk;
   private long lastChunk;
@@ -52,9 +52,18 @@ final class ChangeArena {
   private int used;
 
   ChangeArena(long budgetBytes) {
+    chunks.set(0, NO_CHUNK);
+    setBudget(budgetBytes);
+  }
+
+  void setBudget(long budgetBytes) {
     this.budgetBytes = budgetBytes;
     this.chunkBytes = Math.toIntExact(Math.max(256, budgetBytes / CHUNKS));
-    chunks.set(0, NO_CHUNK);
+    forgetFor(0);
+  }
+
+  long heldBytes() {
+    return heldBytes;
   }
 
   /** Stores a change at the head of both its chains. */
@@ -113,9 +122,13 @@ final class ChangeArena {
         && range.contains(chunk, at + HEADER_BYTES, (int) INTS.get(chunk, at + KEY_LENGTH));
   }
 
+  static byte[] key(byte[] chunk, long position) {
+    return get(chunk, (int) position + KEY_LENGTH, (int) position + HEADER_BYTES);
+  }
+
   static KeyChange read(byte[] chunk, long position) {
     int at = (int) position;
-    byte[] key = get(chunk, at + KEY_LENGTH, at + HEADER_BYTES);
+    byte[] key = key(chunk, position);
     byte[] before = get(chunk, at + BEFORE_LENGTH, at + HEADER_BYTES + key.length);
     byte[] after = get(chunk, at + AFTER_LENGTH, at + HEADER_BYTES + key.length + before.length);
     byte[] patch =
@@ -152,17 +165,22 @@ final class ChangeArena {
     }
     int length = Math.max(size, chunkBytes);
     lastChunk++;
+    forgetFor(length);
+    used = 0;
+    heldBytes += length;
+    current = new byte[length];
+    chunks.set(slot(lastChunk), current);
+    return current;
+  }
+
+  /** Makes room for a last chunk of this length. */
+  private void forgetFor(int length) {
     for (long first = firstChunk;
         first < lastChunk && (lastChunk - first >= CHUNKS || heldBytes + length > budgetBytes);
         first++) {
       firstChunk = first + 1;
       heldBytes -= chunks.getAndSet(slot(first), NO_CHUNK).length;
     }
-    used = 0;
-    heldBytes += length;
-    current = new byte[length];
-    chunks.set(slot(lastChunk), current);
-    return current;
   }
 
   private static void link(byte[] chunk, int at, ChainHeads heads, int chain) {

@@ -79,10 +79,10 @@ public final class LogCheck {
    * chain. Returns whether it came to the last.
    */
   boolean walkMatches(Scanned one, ScanFilters filters, long afterTs, int maxSteps, Walker walker) {
-    stepsLeft = maxSteps;
     return walk(
         one.range(),
         afterTs,
+        maxSteps,
         change -> {
           if (change.commitTs() > point.closedTs() || !change.affects(filters, one.scan())) {
             return true;
@@ -90,6 +90,11 @@ public final class LogCheck {
           lastMatch = new Match(change.indexId(), change.changedColumns());
           return walker.visit(change);
         });
+  }
+
+  boolean walk(KeyRange range, long afterTs, int maxSteps, Walker walker) {
+    stepsLeft = maxSteps;
+    return walk(range, afterTs, walker);
   }
 
   /** What the last walk left of its steps. */

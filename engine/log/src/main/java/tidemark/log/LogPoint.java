@@ -172,8 +172,13 @@ public final class LogPoint {
    * and bulk changes left out. Null if some may be forgotten.
    */
   public @Nullable List<KeyChange> changesAfter(KeyRange range, long ts) {
+    return changesAfter(range, ts, Integer.MAX_VALUE);
+  }
+
+  /** The same, but null also if finding them takes more steps. */
+  @Nullable List<KeyChange> changesAfter(KeyRange range, long ts, int maxSteps) {
     List<KeyChange> changes = new ArrayList<>();
-    return new LogCheck(this).walk(range, ts, changes::add) && isKnownSince(ts)
+    return new LogCheck(this).walk(range, ts, maxSteps, changes::add) && isKnownSince(ts)
         ? changes.reversed()
         : null;
   }

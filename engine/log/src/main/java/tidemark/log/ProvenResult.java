@@ -260,7 +260,7 @@ public final class ProvenResult {
   public int weight() {
     return OBJECT_OVERHEAD_BYTES
         + arguments.length
-        + 4 * rows.bytes().length
+        + rows.weight()
         + ranges.weight()
         + (ranking == null ? 0 : ranking.weight());
   }

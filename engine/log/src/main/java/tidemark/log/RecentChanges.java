@@ -53,6 +53,7 @@ public final class RecentChanges {
   final ChangeArena arena;
   final ChainHeads groups;
   final Suspects suspects;
+  private final long arenaBytes;
   private final Map<Integer, IndexLog> indexes = new ConcurrentHashMap<>();
 
   /** Nothing is known of the time before this: the start, or the last whole catalog. */
@@ -72,8 +73,18 @@ public final class RecentChanges {
     this.closedTs = startTs;
     int groupCount = Integer.highestOneBit(Math.clamp(budgetBytes / 128, 16, 1 << 20));
     this.groups = new ChainHeads(groupCount);
-    this.arena = new ChangeArena(budgetBytes - 16L * groupCount);
+    this.arenaBytes = budgetBytes - 16L * groupCount;
+    this.arena = new ChangeArena(arenaBytes);
     this.suspects = new Suspects(groups, arena, budgetBytes / 8);
+  }
+
+  /** Lets it reach further back, with so much beyond its budget, until this is called again. */
+  public void borrow(long extraBytes) {
+    arena.setBudget(arenaBytes + extraBytes);
+  }
+
+  public long borrowedBytes() {
+    return Math.max(0, arena.heldBytes() - arenaBytes);
   }
 
   /** The log as far as it has been added. Only the appending thread may ask. */

@@ -3,7 +3,6 @@ package tidemark.origin;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.KeyRange;
 import tidemark.core.Reply;
 import tidemark.core.SqlState;
 import tidemark.results.Fill;
@@ -45,16 +44,12 @@ public interface Snapshots {
   void readInPages(Call call, long pinnedTs, Asker asker, Reply<FirstPage> reply);
 
   /**
-   * Copies ranges at the newest snapshot, one slice each. A slice that reaches {@code maxBytes}
-   * ends early, after at least one row. A range of an index that does not exist gets no slice.
+   * Copies ranges at the newest snapshot, one extract each. A range of an index that does not exist
+   * gets none.
    *
-   * @param encode turns the slices into the reply, off the scheduler thread
+   * @param encode turns the extracts into the reply, off the scheduler thread
    */
-  void fetch(
-      List<KeyRange> ranges,
-      int maxBytes,
-      Function<List<Slice>, byte[]> encode,
-      Reply<byte[]> reply);
+  void fetch(Extract.Batch batch, Function<List<Extract>, byte[]> encode, Reply<byte[]> reply);
 
   void layout(int indexId, Reply<Layout> reply);
 }

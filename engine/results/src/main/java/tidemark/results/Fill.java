@@ -15,6 +15,11 @@ import tidemark.sql.Scanned;
 public record Fill(
     ResultRows rows, List<Scanned> scanned, long catalogVersion, long fromTs, long throughTs) {
 
+  /** See {@link ResultRows#compact}. */
+  public Fill compact() {
+    return new Fill(rows.compact(), scanned, catalogVersion, fromTs, throughTs);
+  }
+
   public void writeTo(ByteWriter out) {
     rows.writeTo(out);
     out.list(scanned, Scanned::writeTo).varLong(catalogVersion).varLong(fromTs).varLong(throughTs);

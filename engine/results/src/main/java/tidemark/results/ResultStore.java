@@ -207,6 +207,11 @@ public final class ResultStore {
     contents = new Contents();
   }
 
+  /** Whether room is better spent on more results than on making hits a little quicker. */
+  public boolean isFilling() {
+    return bytes() > budgetBytes / 16;
+  }
+
   public long bytes() {
     return contents.bytes.get();
   }

@@ -19,10 +19,26 @@ public final class ResultRows {
   private @Nullable Rendering rendering;
 
   private boolean sent;
+  private final boolean remembers;
 
   public ResultRows(int count, byte[] bytes) {
+    this(count, bytes, true);
+  }
+
+  private ResultRows(int count, byte[] bytes, boolean remembers) {
+    this.remembers = remembers;
     this.count = count;
     this.bytes = bytes;
+  }
+
+  /** The same rows, which will be rendered anew at each sending, and so stay small. */
+  public ResultRows compact() {
+    return new ResultRows(count, bytes, false);
+  }
+
+  /** About the most that they come to take in memory. */
+  public int weight() {
+    return (remembers ? 4 : 1) * bytes.length;
   }
 
   public int count() {
@@ -48,11 +64,11 @@ public final class ResultRows {
     return last != null && format.equals(last.format) ? last.bytes : null;
   }
 
-  /** Notes a sending, and tells whether it is the first. Most results are never sent again. */
-  public boolean sendsFirst() {
-    boolean first = !sent;
+  /** Notes a sending, and tells whether to remember it. Most results are sent only once. */
+  public boolean isWorthRemembering() {
+    boolean isAgain = sent;
     sent = true;
-    return first;
+    return isAgain && remembers;
   }
 
   /**

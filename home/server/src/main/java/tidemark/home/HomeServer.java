@@ -15,7 +15,6 @@ import java.util.random.RandomGenerator;
 import tidemark.core.Allowance;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
-import tidemark.core.KeyRange;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
@@ -32,8 +31,8 @@ import tidemark.net.ThreadDelay;
 import tidemark.origin.Backend;
 import tidemark.origin.Database;
 import tidemark.origin.Epochs;
+import tidemark.origin.Extract;
 import tidemark.origin.History;
-import tidemark.origin.Layout;
 import tidemark.origin.RowStream;
 import tidemark.origin.Snapshots.Asker;
 import tidemark.origin.Write;
@@ -74,6 +73,7 @@ public final class HomeServer {
     final Allowance fetchBytes = new Allowance();
     final LongAdder admitted;
     final LongAdder fetched;
+    final LongAdder fetchedBytes;
     final LongAdder shed;
     final LongAdder rationed;
     long coldUntilNanos = Long.MIN_VALUE;
@@ -84,6 +84,12 @@ public final class HomeServer {
       fetched =
           metrics.counter(
               "tidemark_home_fetches_total", "Ranges fetched for a site to hold", "site", site);
+      fetchedBytes =
+          metrics.counter(
+              "tidemark_home_fetched_bytes_total",
+              "Size of the ranges fetched for a site, before compression",
+              "site",
+              site);
       rationed =
           metrics.counter(
               "tidemark_home_rationed_total",
@@ -213,7 +219,10 @@ public final class HomeServer {
       }
       case HomeProtocol.LAYOUT -> {
         int indexId = in.varInt();
-        layouts.get(indexId, exchange.start().replyWith(Layout::writeTo));
+        int blockBytes = in.varInt();
+        layouts.get(
+            indexId,
+            exchange.start().replyWith((layout, out) -> layout.coarsened(blockBytes).writeTo(out)));
       }
       default -> throw ByteReader.malformed();
     }
@@ -337,7 +346,7 @@ public final class HomeServer {
   }
 
   private void fetch(Exchange exchange, History history, FetchRequest request) {
-    List<KeyRange> ranges = request.ranges();
+    List<Extract.Order> ranges = request.orders();
     if (ranges.isEmpty() || ranges.size() > MAX_FETCH_RANGES) {
       throw ByteReader.malformed();
     }
@@ -364,6 +373,7 @@ public final class HomeServer {
                 (packed, out) -> {
                   PackedFetch fetched = new PackedFetch(epochNow(history), packed, isLinkFull);
                   bytes.take((double) fetched.rowBytes());
+                  budget.fetchedBytes.add(fetched.rowBytes());
                   fetched.writeTo(out);
                 }));
   }

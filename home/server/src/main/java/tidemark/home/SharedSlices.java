@@ -9,12 +9,12 @@ import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
-import tidemark.core.KeyRange;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.origin.Database;
+import tidemark.origin.Extract;
 import tidemark.protocol.FetchRequest;
 import tidemark.protocol.PackedSlice;
 import tidemark.protocol.RecentSlices;
@@ -25,12 +25,12 @@ import tidemark.protocol.RecentSlices;
  */
 final class SharedSlices {
   /** One request, until all its ranges are there or one has failed. */
-  private static final class Order {
+  private static final class Waiter {
     final List<PackedSlice> slices = new ArrayList<>();
     final Reply<List<PackedSlice>> reply;
     int partsLeft = 1;
 
-    Order(Reply<List<PackedSlice>> reply) {
+    Waiter(Reply<List<PackedSlice>> reply) {
       this.reply = reply;
     }
 
@@ -49,13 +49,13 @@ final class SharedSlices {
   }
 
   /** A range that is being read at a timestamp, and those who wait for it. */
-  private record Reading(KeyRange range, long ts, List<Order> orders) {}
+  private record Reading(Extract.Order order, long ts, List<Waiter> waiters) {}
 
   private final Scheduler scheduler;
   private final Database database;
   private final long budgetBytes;
   private final LongAdder shared;
-  private final Map<KeyRange, Reading> underWay = new HashMap<>();
+  private final Map<Extract.Order, Reading> underWay = new HashMap<>();
   private RecentSlices recent;
   private @Nullable UUID history;
 
@@ -73,7 +73,7 @@ final class SharedSlices {
   /** Gives the slices in any order, and none for an index that has gone. */
   void fetch(UUID inHistory, FetchRequest request, int maxBytes, Reply<List<PackedSlice>> reply) {
     if (request.oldestTs() == FetchRequest.UNSHARED) {
-      read(request.ranges(), maxBytes, reply);
+      read(new Extract.Batch(request.orders(), maxBytes, /* wantsRest= */ false), reply);
       return;
     }
     if (!inHistory.equals(history)) {
@@ -81,29 +81,29 @@ final class SharedSlices {
       recent = new RecentSlices(scheduler, budgetBytes);
       underWay.clear();
     }
-    Order order = new Order(reply);
+    Waiter waiter = new Waiter(reply);
     List<Reading> own = new ArrayList<>();
-    for (KeyRange range : request.ranges()) {
-      PackedSlice ready = recent.find(range, request.oldestTs());
+    for (Extract.Order order : request.orders()) {
+      PackedSlice ready = recent.find(order, request.oldestTs());
       if (ready != null) {
-        order.slices.add(ready);
+        waiter.slices.add(ready);
         continue;
       }
-      Reading reading = underWay.get(range);
+      Reading reading = underWay.get(order);
       if (reading == null || reading.ts < request.oldestTs()) {
-        reading = new Reading(range, database.closedTs(), new ArrayList<>());
-        underWay.put(range, reading);
+        reading = new Reading(order, database.closedTs(), new ArrayList<>());
+        underWay.put(order, reading);
         own.add(reading);
       }
-      reading.orders.add(order);
-      order.partsLeft++;
+      reading.waiters.add(waiter);
+      waiter.partsLeft++;
     }
-    shared.add(request.ranges().size() - own.size());
+    shared.add(request.orders().size() - own.size());
     if (!own.isEmpty()) {
       RecentSlices keeper = recent;
       read(
-          own.stream().map(Reading::range).toList(),
-          maxBytes,
+          new Extract.Batch(
+              own.stream().map(Reading::order).toList(), maxBytes, /* wantsRest= */ true),
           Reply.of(
               slices -> {
                 slices.forEach(keeper::add);
@@ -111,30 +111,29 @@ final class SharedSlices {
               },
               error -> own.forEach(reading -> end(reading).forEach(it -> it.fail(error)))));
     }
-    order.onPart();
+    waiter.onPart();
   }
 
   private void deliver(Reading reading, List<PackedSlice> slices) {
-    for (Order order : end(reading)) {
+    for (Waiter waiter : end(reading)) {
       slices.stream()
-          .filter(slice -> slice.range().overlaps(reading.range))
-          .forEach(order.slices::add);
-      order.onPart();
+          .filter(slice -> slice.range().overlaps(reading.order.range()))
+          .forEach(waiter.slices::add);
+      waiter.onPart();
     }
   }
 
-  private List<Order> end(Reading reading) {
-    underWay.remove(reading.range, reading);
-    return reading.orders;
+  private List<Waiter> end(Reading reading) {
+    underWay.remove(reading.order, reading);
+    return reading.waiters;
   }
 
-  private void read(List<KeyRange> ranges, int maxBytes, Reply<List<PackedSlice>> reply) {
+  private void read(Extract.Batch batch, Reply<List<PackedSlice>> reply) {
     database.fetch(
-        ranges,
-        maxBytes,
-        slices ->
+        batch,
+        extracts ->
             new ByteWriter()
-                .list(slices, (slice, out) -> PackedSlice.of(slice).writeTo(out))
+                .list(extracts, (extract, out) -> PackedSlice.of(extract).writeTo(out))
                 .toBytes(),
         reply.after(packed -> reply.succeed(new ByteReader(packed).list(PackedSlice::readFrom))));
   }

@@ -20,8 +20,8 @@ import tidemark.core.Scheduler;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.origin.Database;
+import tidemark.origin.Extract;
 import tidemark.origin.Layout;
-import tidemark.origin.Slice;
 import tidemark.store.rows.StoreLimits;
 
 class ServingCachesTest {
@@ -119,14 +119,17 @@ class ServingCachesTest {
     int fetches = 0;
     for (byte[] low = all.low(); !Arrays.equals(low, all.high()); fetches++) {
       List<KeyRange> ranges = List.of(KeyRange.all(999), new KeyRange(indexId, low, all.high()));
-      List<Slice> slices = new ArrayList<>();
+      List<Extract> slices = new ArrayList<>();
       db.<byte[]>get(
           reply ->
               db.database()
-                  .fetch(ranges, 1_000, got -> new byte[slices.addAll(got) ? 1 : 0], reply));
+                  .fetch(
+                      Extract.Batch.ofRows(ranges, 1_000),
+                      got -> new byte[slices.addAll(got) ? 1 : 0],
+                      reply));
       assertEquals(1, slices.size());
-      joined.raw(slices.getFirst().entries());
-      low = slices.getFirst().range().high();
+      joined.raw(slices.getFirst().slice().entries());
+      low = slices.getFirst().slice().range().high();
     }
     assertTrue(fetches > 3);
     assertEquals(2 * fetches, db.leader.metrics.value("tidemark_db_reads_total"));

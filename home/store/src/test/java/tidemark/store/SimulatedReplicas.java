@@ -13,6 +13,7 @@ import tidemark.core.KeyRange;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.origin.Database;
+import tidemark.origin.Extract;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.results.Fill;
@@ -216,9 +217,8 @@ final class SimulatedReplicas {
     return get(
         reply ->
             database.fetch(
-                List.of(KeyRange.all(indexId)),
-                Integer.MAX_VALUE,
-                slices -> slices.getFirst().entries(),
+                Extract.Batch.ofRows(List.of(KeyRange.all(indexId)), Integer.MAX_VALUE),
+                extracts -> extracts.getFirst().slice().entries(),
                 reply));
   }
 }

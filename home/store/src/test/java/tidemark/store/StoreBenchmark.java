@@ -23,6 +23,7 @@ import tidemark.core.Reply;
 import tidemark.core.Rows;
 import tidemark.core.Scheduler;
 import tidemark.origin.Database;
+import tidemark.origin.Extract;
 import tidemark.origin.Layout;
 import tidemark.origin.Write;
 import tidemark.origin.Write.Ending;
@@ -228,7 +229,10 @@ final class StoreBenchmark {
           cluster.<byte[]>ask(
                   leader,
                   (db, reply) ->
-                      db.fetch(block, 1 << 20, slices -> slices.getFirst().entries(), reply))
+                      db.fetch(
+                          Extract.Batch.ofRows(block, 1 << 20),
+                          extracts -> extracts.getFirst().slice().entries(),
+                          reply))
               .length;
     }
     System.out.printf(

@@ -18,7 +18,7 @@ import tidemark.testkit.KnownBug;
 /** Sites that fetch the same table at about the same time. All times are simulated. */
 class ColdSitesTest {
   private static final CacheSettings PINNED =
-      new CacheSettings(64 << 20, Set.of("nights"), Set.of(), true);
+      new CacheSettings(16 << 20, Set.of("nights"), Set.of(), true);
   private static final String ALL = "SELECT count(*), sum(price), sum(rooms) FROM nights";
 
   private final Scene scene = Scene.withRows(0, 6, 64 << 20);

@@ -298,7 +298,7 @@ class DiskTest {
     }
     crash(0);
     scene.start(1);
-    for (int i = 0; i < 1_000 && scene.metrics(1).value("tidemark_warmth") < 0.85; i++) {
+    for (int i = 0; i < 1_000 && scene.metrics(1).value("tidemark_warmth") < 0.4; i++) {
       scene.pass(50);
     }
 
@@ -379,6 +379,9 @@ class DiskTest {
     scene.write("UPDATE nights SET price = price + 1 WHERE night = 40");
     scene.pass(3_000);
 
+    assertEquals(0, readAll(0, 40, 101));
+    // It finds out when it next saves.
+    scene.pass(15_000);
     assertEquals(0, readAll(0, 40, 101));
     assertTrue(metric("tidemark_disk_failures_total") > 0);
     disk().setFull(false);

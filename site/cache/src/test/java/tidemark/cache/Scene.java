@@ -193,6 +193,10 @@ final class Scene {
     return (long) dbMetrics.value("tidemark_home_fetches_total", "site", SITE);
   }
 
+  long fetchedBytes() {
+    return (long) dbMetrics.value("tidemark_home_fetched_bytes_total", "site", SITE);
+  }
+
   long summarizedTables() {
     return (long) dbMetrics.value("tidemark_log_summarized_tables", "site", SITE);
   }

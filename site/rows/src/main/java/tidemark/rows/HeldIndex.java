@@ -40,6 +40,15 @@ public final class HeldIndex {
     return id;
   }
 
+  public long bytes() {
+    return writer.bytes();
+  }
+
+  /** Whether it has a page for every key. */
+  public boolean isWhole() {
+    return pages.isWhole();
+  }
+
   void clear() {
     writer.release();
     writer = new PageWriter(id, log, owner);
@@ -47,7 +56,7 @@ public final class HeldIndex {
   }
 
   /** A query or a neighbour's request is one use, however many ranges it reads. */
-  void countUse() {
+  public void countUse() {
     uses.increment();
   }
 
@@ -101,7 +110,10 @@ public final class HeldIndex {
    * snapshot, and fills holes from it. Returns false if the log no longer reaches back that far.
    */
   boolean install(Slice slice, int plannedRound) {
-    List<KeyChange> since = log.now().changesAfter(slice.range(), slice.snapshotTs());
+    List<KeyChange> since =
+        plannedRound == HeldRows.UNPLANNED
+            ? log.now().changesAfter(slice.range(), slice.snapshotTs())
+            : owner.changesByKey.after(slice.range(), slice.snapshotTs());
     if (since == null) {
       return false;
     }

@@ -10,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import tidemark.core.KeyRange;
+import tidemark.log.ChangesByKey;
 import tidemark.log.KeyChange;
 import tidemark.log.LogPoint;
 import tidemark.log.RecentChanges;
@@ -30,6 +31,7 @@ public final class HeldRows {
   private static final int SCANS_PER_STALE_NOTE = 32;
 
   final PatchedRows patched = new PatchedRows();
+  final ChangesByKey changesByKey;
   private final RecentChanges log;
   private final Map<Integer, HeldIndex> indexes = new ConcurrentHashMap<>();
   private final NotedKeys holes = new NotedKeys(MAX_NOTED_HOLES);
@@ -44,6 +46,7 @@ public final class HeldRows {
 
   public HeldRows(RecentChanges log) {
     this.log = log;
+    this.changesByKey = new ChangesByKey(log);
   }
 
   public HeldIndex index(int id) {
@@ -139,6 +142,17 @@ public final class HeldRows {
   public boolean install(Slice slice, int plannedRound) {
     return slice.snapshotTs() <= log.closedTs()
         && index(slice.range().indexId()).install(slice, plannedRound);
+  }
+
+  /** A slice that has just been taken in, as it is now. Its range may be wider or end early. */
+  public Slice current(Slice slice) {
+    Slice now = index(slice.range().indexId()).copy(slice.range(), Integer.MAX_VALUE);
+    return now == null ? slice : now;
+  }
+
+  /** Call it every second or so. It lets go of what was kept for slices that no longer come. */
+  public void trim() {
+    changesByKey.trim();
   }
 
   /**

@@ -92,6 +92,12 @@ public final class HeldSnapshot implements RowSource {
     return this;
   }
 
+  /** For work that is no client's, and so says nothing of what is worth holding. */
+  HeldSnapshot uncounted() {
+    usedIndexes = -1;
+    return this;
+  }
+
   /** Whether every scan got all that it asked for. */
   public boolean isComplete() {
     return complete;

@@ -2,6 +2,7 @@ package tidemark.rows;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.KeyRange;
 
 /**
  * One index's pages, which never overlap, in key order: a tree, and a linked list.
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * reader began. A reader may also miss a page that is just being moved, which costs only time.
  */
 final class PageDirectory {
+  private static final KeyRange EVERY_KEY = KeyRange.all(0);
+
   final PageTree tree = new PageTree();
   final PageHints hints = new PageHints();
 
@@ -18,6 +21,14 @@ final class PageDirectory {
   final Coverage coverage = new Coverage();
 
   private @Nullable Page first;
+
+  /** The stretches of keys that no page holds. */
+  private int gaps = 1;
+
+  /** For the changing thread: whether every key is on some page. */
+  boolean isWhole() {
+    return gaps == 0;
+  }
 
   /** The page that holds a key, or null. */
   @Nullable Page holder(byte[] key) {
@@ -73,6 +84,7 @@ final class PageDirectory {
     Page before = tree.floor(page.low);
     coverage.add(page.low, page.high);
     link(before, page, before == null ? first : before.next);
+    gaps += gapsAddedBy(page);
     hints.add(page);
     tree.insert(page);
   }
@@ -80,6 +92,9 @@ final class PageDirectory {
   /** The successor starts at the same key, and ends no later. */
   void replace(Page page, Page successor) {
     link(page.previous, successor, page.next);
+    if (!Arrays.equals(page.high, successor.high)) {
+      gaps += gapsAddedBy(successor) - gapsAddedBy(page);
+    }
     hints.replace(page, successor);
     tree.replace(successor);
   }
@@ -87,10 +102,22 @@ final class PageDirectory {
   void remove(Page page) {
     Page before = page.previous;
     Page after = page.next;
+    gaps -= gapsAddedBy(page);
     hints.remove(page);
     join(before, after);
     coverage.clearBetween(before == null ? null : before.high, after == null ? null : after.low);
     tree.remove(page);
+  }
+
+  private static int gapsAddedBy(Page linked) {
+    return gapsBetween(linked.previous, linked)
+        + gapsBetween(linked, linked.next)
+        - gapsBetween(linked.previous, linked.next);
+  }
+
+  private static int gapsBetween(@Nullable Page before, @Nullable Page after) {
+    byte[] from = before == null ? EVERY_KEY.low() : before.high;
+    return Arrays.equals(from, after == null ? EVERY_KEY.high() : after.low) ? 0 : 1;
   }
 
   private void link(@Nullable Page before, Page page, @Nullable Page after) {

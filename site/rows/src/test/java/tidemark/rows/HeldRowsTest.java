@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.core.ByteWriter;
@@ -77,6 +78,26 @@ class HeldRowsTest {
     assertTrue(complete > STEPS / 3, "complete scans: " + complete);
     held.clear();
     assertEquals(0, held.bytes());
+  }
+
+  @Test
+  void anIndexIsWholeExactlyWhileItHasNoGap() {
+    random = new Random(1);
+    versions.add(table);
+    versions.add(table);
+    int whole = 0;
+    for (int step = 0; step < STEPS; step++) {
+      switch (random.nextInt(20)) {
+        case 0 -> held.evict(0, 1, 3);
+        case 1 -> install(KeyRange.all(INDEX));
+        case 2, 3 -> install(range(400));
+        default -> changeRows();
+      }
+      HeldIndex index = held.index(INDEX);
+      assertEquals(index.gaps(KeyRange.all(INDEX), 0).isEmpty(), index.isWhole());
+      whole += index.isWhole() ? 1 : 0;
+    }
+    assertTrue(whole > STEPS / 20 && whole < STEPS * 19 / 20, "whole at " + whole);
   }
 
   private long now() {
@@ -203,13 +224,19 @@ class HeldRowsTest {
       copied.forEach(slice -> assertTrue(held.install(slice, HeldRows.UNPLANNED)));
       return;
     }
+    install(range);
+  }
+
+  private void install(KeyRange range) {
     long ts = Math.max(1, now() - random.nextInt(60));
     ByteWriter entries = new ByteWriter();
     versions
         .get((int) ts)
         .subMap(range.low(), range.high())
         .forEach((key, row) -> entries.bytes(key).bytes(row));
-    assertTrue(held.install(new Slice(range, ts, entries.toBytes()), HeldRows.UNPLANNED));
+    assertTrue(
+        held.install(
+            new Slice(range, ts, entries.toBytes()), ts % 2 == 0 ? 0 : HeldRows.UNPLANNED));
   }
 
   private boolean checkScan() {

@@ -6,15 +6,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.KeyRange;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.log.Frame;
 import tidemark.origin.Database;
+import tidemark.origin.Extract;
 import tidemark.origin.History;
 import tidemark.origin.Layout;
 import tidemark.origin.LogMark;
-import tidemark.origin.Slice;
+import tidemark.origin.Snapshots.Asker;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.results.Fill;
@@ -109,11 +109,8 @@ record WatchedDatabase(Database replica, SimNode node, Consumer<UUID> onRunning)
 
   @Override
   public void fetch(
-      List<KeyRange> ranges,
-      int maxBytes,
-      Function<List<Slice>, byte[]> encode,
-      Reply<byte[]> reply) {
-    replica.fetch(ranges, maxBytes, encode, reply);
+      Extract.Batch batch, Function<List<Extract>, byte[]> encode, Reply<byte[]> reply) {
+    replica.fetch(batch, encode, reply);
   }
 
   @Override

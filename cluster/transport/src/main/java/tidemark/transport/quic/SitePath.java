@@ -249,6 +249,10 @@ public final class SitePath {
   }
 
   synchronized void hurry(long nowNanos) {
+    // Caches that die or start lose packets too, just before their site is known to be cold.
+    if (provenUntilNanos - overflowedNanos > hurriedProofNanos) {
+      provenUntilNanos = overflowedNanos + hurriedProofNanos;
+    }
     hurriedUntilNanos = nowNanos + HURRY_NANOS;
   }
 

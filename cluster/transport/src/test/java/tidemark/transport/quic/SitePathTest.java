@@ -229,6 +229,17 @@ class SitePathTest {
   }
 
   @Test
+  void soIsOneThatLostThemJustBeforeItWasInAHurry() {
+    hostDelayNanos = 30 * Scheduler.MILLIS;
+    connect(LinkConditions.of(250, 1).withBandwidth(24));
+    run(2, 1, true);
+    connect(LinkConditions.of(250, 1));
+    runInAHurry(6);
+    assertWithin(20, 300, pacedMegabytesPerSecond);
+    assertFalse(path.isFull(nowNanos));
+  }
+
+  @Test
   void aSiteInAHurrySoonStopsFloodingASmallLink() {
     connect(LinkConditions.of(250, 1).withBandwidth(80));
     runInAHurry(90);

@@ -19,6 +19,7 @@ import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.log.RowEdits;
+import tidemark.origin.Extract;
 import tidemark.origin.Slice;
 import tidemark.sql.RowRewrite;
 import tidemark.sql.catalog.Index;
@@ -106,7 +107,9 @@ final class HeldRows {
     for (byte[] low = all.low(); Arrays.compareUnsigned(low, all.high()) < 0; ) {
       List<KeyRange> rest = List.of(new KeyRange(index.id(), low, all.high()));
       byte[] encoded =
-          home.ask((database, reply) -> database.fetch(rest, 4 << 20, HeldRows::first, reply));
+          home.ask(
+              (database, reply) ->
+                  database.fetch(Extract.Batch.ofRows(rest, 4 << 20), HeldRows::first, reply));
       Slice slice = Slice.readFrom(new ByteReader(encoded));
       for (ByteReader in = new ByteReader(slice.entries()); in.remaining() > 0; ) {
         rows.put(in.bytes(), in.bytes());
@@ -116,9 +119,9 @@ final class HeldRows {
     return rows;
   }
 
-  private static byte[] first(List<Slice> slices) {
+  private static byte[] first(List<Extract> extracts) {
     ByteWriter out = new ByteWriter();
-    slices.getFirst().writeTo(out);
+    extracts.getFirst().slice().writeTo(out);
     return out.toBytes();
   }
 }

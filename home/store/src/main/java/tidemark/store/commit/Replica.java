@@ -10,7 +10,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Gathering;
-import tidemark.core.KeyRange;
 import tidemark.core.Metrics;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
@@ -18,10 +17,11 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.log.Frame;
 import tidemark.origin.Database;
+import tidemark.origin.Extract;
 import tidemark.origin.History;
 import tidemark.origin.Layout;
 import tidemark.origin.LogMark;
-import tidemark.origin.Slice;
+import tidemark.origin.Snapshots.Asker;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.results.Fill;
@@ -35,6 +35,7 @@ import tidemark.store.rows.StoreErrors;
 import tidemark.store.rows.StoreLimits;
 import tidemark.store.rows.View;
 import tidemark.store.state.Applier;
+import tidemark.store.state.Extraction;
 import tidemark.store.state.KeptLog;
 import tidemark.store.state.Layouts;
 import tidemark.store.state.LogEntry;
@@ -88,6 +89,9 @@ public final class Replica implements Database {
 
   /** Null until the replica has caught up. */
   private @Nullable View view;
+
+  /** The same, for workers. */
+  private volatile @Nullable View shared;
 
   private long closedTs;
   private Catalog catalog = Catalog.EMPTY;
@@ -253,6 +257,7 @@ public final class Replica implements Database {
     }
     pastViews.add(previous, newest, batch.micros(), batch.isLandmark());
     view = newest;
+    shared = newest;
     closedTs = newest.closedTs();
     catalog = newest.plans().catalog();
     if (previous != null) {
@@ -269,6 +274,7 @@ public final class Replica implements Database {
       view.release();
       view = null;
       List.copyOf(listeners).forEach(LogListener::onBreak);
+      shared = null;
     }
   }
 
@@ -367,16 +373,28 @@ public final class Replica implements Database {
 
   @Override
   public void fetch(
-      List<KeyRange> ranges,
-      int maxBytes,
-      Function<List<Slice>, byte[]> encode,
-      Reply<byte[]> reply) {
+      Extract.Batch batch, Function<List<Extract>, byte[]> encode, Reply<byte[]> reply) {
     onView(
         copyQueue,
         environment.copiers(),
-        ranges.size(),
-        newest -> encode.apply(Queries.fetch(newest, ranges, maxBytes)),
+        batch.orders().size(),
+        admitted -> encode.apply(extract(admitted, batch)),
         reply);
+  }
+
+  /** From the newest view that will do, since a cache has to replay the log from there. */
+  private List<Extract> extract(View admitted, Extract.Batch batch) {
+    View newest = shared;
+    if (newest == null
+        || !Objects.equals(newest.history(), admitted.history())
+        || !newest.tryRetain()) {
+      return Extraction.of(admitted, batch);
+    }
+    try {
+      return Extraction.of(newest, batch);
+    } finally {
+      newest.release();
+    }
   }
 
   @Override

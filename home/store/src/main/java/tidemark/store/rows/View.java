@@ -75,6 +75,11 @@ public final class View {
     return this;
   }
 
+  /** For a thread that has not retained it. Returns false if it is too late. */
+  public boolean tryRetain() {
+    return users.getAndUpdate(count -> count == 0 ? 0 : count + 1) > 0;
+  }
+
   public void release() {
     if (users.decrementAndGet() == 0) {
       stored.release();

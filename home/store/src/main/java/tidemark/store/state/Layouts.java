@@ -14,6 +14,7 @@ import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LayeredRows;
 import tidemark.store.rows.LeanRow;
+import tidemark.store.rows.MergedCursor;
 import tidemark.store.rows.References;
 import tidemark.store.rows.Storage;
 import tidemark.store.rows.Storage.Space;
@@ -28,6 +29,7 @@ import tidemark.store.rows.View;
  */
 public final class Layouts {
   private static final int SAMPLED_LEVEL = 8;
+  static final int ROWS_PER_SAMPLE = 1 << SAMPLED_LEVEL;
 
   /** Blocks of 2,048 rows, on average. */
   private static final int USUAL_LEVEL = 11;
@@ -40,6 +42,8 @@ public final class Layouts {
 
   /** That of a sample whose row is elsewhere, and may change without it. */
   private static final int UNKNOWN_LENGTH = 0;
+
+  private static final int REFERENCES_PER_WEIGHING = 16;
 
   private record Candidate(byte[] firstColumn, int level) {}
 
@@ -84,17 +88,26 @@ public final class Layouts {
   public static Layout of(View view, int indexId) {
     Layouts samples = samplesOf(view, indexId);
     if (samples.keys >= FEWEST_SAMPLES) {
-      return new Layout(
-          indexId, samples.estimateBytes(view, indexId) << SAMPLED_LEVEL, samples.splits());
+      return samples.layout(indexId, samples.estimateBytes(view, indexId) << SAMPLED_LEVEL);
     }
     Layouts all = new Layouts();
+    long referredBytes = 0;
     try (LayeredRows rows = new LayeredRows(view.layers());
-        Cursor cursor = rows.entries(KeyRange.all(indexId), false)) {
-      while (cursor.next()) {
-        all.add(cursor.key(), cursor.value().length);
+        MergedCursor cursor = rows.entries(KeyRange.all(indexId), false)) {
+      for (int weighedBytes = 0; cursor.next(); ) {
+        boolean isReference = References.isReference(cursor.stored());
+        if (isReference && all.unknownLengths % REFERENCES_PER_WEIGHING == 0) {
+          weighedBytes = cursor.value().length;
+        }
+        referredBytes += isReference ? weighedBytes : 0;
+        all.add(cursor.key(), isReference ? UNKNOWN_LENGTH : cursor.value().length);
       }
     }
-    return new Layout(indexId, all.bytes, all.splits());
+    return all.layout(indexId, all.bytes + referredBytes);
+  }
+
+  private Layout layout(int indexId, long wholeBytes) {
+    return new Layout(indexId, wholeBytes, splits(), unknownLengths > keys / 2);
   }
 
   private static Layouts samplesOf(View view, int indexId) {
@@ -121,26 +134,22 @@ public final class Layouts {
 
   /** Divides a range at every so many samples, each of which stands for some 256 rows. */
   public static List<KeyRange> cut(View view, KeyRange range, int samples) {
-    List<KeyRange> parts = new ArrayList<>();
-    int indexId = range.indexId();
-    byte[] low = range.low();
-    try (Cursor cursor =
-        view.stored()
-            .scan(
-                Space.SAMPLES,
-                StorageKeys.of(indexId, low),
-                StorageKeys.of(indexId, range.high()),
-                false)) {
-      for (int seen = 1; cursor.next(); seen++) {
+    return range.cutAt(cuts(view, range, samples, Integer.MAX_VALUE));
+  }
+
+  /** The first few keys at which {@link #cut} would divide it. */
+  static List<byte[]> cuts(View view, KeyRange range, int samples, int most) {
+    List<byte[]> cuts = new ArrayList<>();
+    byte[] low = StorageKeys.of(range.indexId(), range.low());
+    byte[] high = StorageKeys.of(range.indexId(), range.high());
+    try (Cursor cursor = view.stored().scan(Space.SAMPLES, low, high, false)) {
+      for (int seen = 1; cuts.size() < most && cursor.next(); seen++) {
         if (seen % samples == 0) {
-          byte[] split = StorageKeys.indexKey(cursor.key());
-          parts.add(new KeyRange(indexId, low, split));
-          low = split;
+          cuts.add(StorageKeys.indexKey(cursor.key()));
         }
       }
     }
-    parts.add(new KeyRange(indexId, low, range.high()));
-    return parts;
+    return cuts;
   }
 
   private static int level(byte[] key) {

@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
-import tidemark.core.ByteWriter;
-import tidemark.core.KeyRange;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.log.Clock;
@@ -14,7 +12,6 @@ import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.log.RowPatch;
 import tidemark.log.Touch;
-import tidemark.origin.Slice;
 import tidemark.results.Fill;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
@@ -22,7 +19,6 @@ import tidemark.sql.Scanned;
 import tidemark.sql.plan.Plan;
 import tidemark.sql.plan.Query;
 import tidemark.sql.planner.Plans;
-import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LayeredRows;
 import tidemark.store.rows.References;
@@ -112,36 +108,6 @@ public final class Queries {
         rows.put(StorageKeys.of(keys.indexId(), keys.newKey()), Objects.requireNonNull(newRow));
       }
     }
-  }
-
-  public static List<Slice> fetch(View view, List<KeyRange> ranges, int maxBytes) {
-    List<Slice> slices = new ArrayList<>();
-    ByteWriter entries = new ByteWriter();
-    try (LayeredRows rows = new LayeredRows(view.layers())) {
-      for (KeyRange range : ranges) {
-        if (view.plans().catalog().index(range.indexId()) != null) {
-          entries.clear();
-          KeyRange copied = copy(rows, range, maxBytes, entries);
-          slices.add(new Slice(copied, view.closedTs(), entries.toBytes()));
-        }
-      }
-    }
-    return slices;
-  }
-
-  /** Gives the part of the range that it copied. */
-  private static KeyRange copy(LayeredRows rows, KeyRange range, int maxBytes, ByteWriter out) {
-    try (Cursor cursor = rows.entries(range, false)) {
-      while (cursor.next()) {
-        byte[] key = cursor.key();
-        if (out.size() > 0 && out.size() >= maxBytes) {
-          return new KeyRange(range.indexId(), range.low(), StorageKeys.indexKey(key));
-        }
-        int length = key.length - StorageKeys.PREFIX;
-        out.varLong(length).raw(key, StorageKeys.PREFIX, length).bytes(cursor.value());
-      }
-    }
-    return range;
   }
 
   public static Frame readLog(View view, long afterTs, int maxBytes) {

@@ -104,7 +104,7 @@ public final class RowFormat {
     for (ByteReader rows = new ByteReader(result.bytes()); rows.remaining() > 0; ) {
       writeRow(rows, out);
     }
-    if (!result.sendsFirst() && out.size() - start <= MAX_REMEMBERED_BYTES) {
+    if (result.isWorthRemembering() && out.size() - start <= MAX_REMEMBERED_BYTES) {
       result.remember(this, out.since(start));
     }
     return true;

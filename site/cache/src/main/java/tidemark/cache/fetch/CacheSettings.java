@@ -18,6 +18,24 @@ public record CacheSettings(
     return Math.min(memoryBytes / 16, 64L << 20);
   }
 
+  /**
+   * A block is of no use once the log since its snapshot is forgotten. So while rows are coming,
+   * the log has a part of the room that they have yet to take.
+   */
+  long warmingLogBytes(long rowBytes) {
+    return Math.clamp((settledRowBytes() - rowBytes) / 2, 0, 512L << 20);
+  }
+
+  /** Smaller blocks would spread an index over more nodes, but each costs a fetch and memory. */
+  int leastFetchedBytes() {
+    return (int) Math.min(memoryBytes >> 15, 32 << 10);
+  }
+
+  /** A smaller secondary index comes sooner with its rows than by waiting for the primary one. */
+  long leastBytesByKeys() {
+    return Math.min(memoryBytes >> 8, 4 << 20);
+  }
+
   /** What held rows are planned to take, and are evicted down to. */
   long settledRowBytes() {
     return percent(72);
@@ -28,9 +46,13 @@ public record CacheSettings(
     return memoryBytes / 16;
   }
 
-  /** The disk's hot blocks have what held rows leave of the most that they may take. */
-  long blockBytes(long rowBytes) {
-    return Math.max(leastBlockBytes(), overgrownRowBytes() - rowBytes);
+  /**
+   * The disk's hot blocks have what held rows leave of the most that they may take. The less of the
+   * reads the disk covers, the more of that goes to results, which save a trip home.
+   */
+  long blockBytes(long rowBytes, double coveredPart) {
+    double part = coveredPart * coveredPart;
+    return Math.max(leastBlockBytes(), (long) (part * (double) (overgrownRowBytes() - rowBytes)));
   }
 
   /** Blocks hold more for their memory, so rows that were not planned keep out of their way. */

@@ -9,13 +9,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tidemark.cache.fetch.HoldingPlan.IndexPlan;
 import tidemark.core.Allowance;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.net.Peer;
 import tidemark.origin.Slice;
-import tidemark.rows.HeldRows;
 import tidemark.rows.HeldSnapshot.Gap;
 
 /**
@@ -45,6 +43,11 @@ public final class DemandFetch {
   /** Misses after which a range is worth holding: one read once is better kept as a result. */
   private static final int WORTH_HOLDING = 2;
 
+  /** If so many misses are of ended results, results do not last, and rows are held at once. */
+  private static final double MANY_ENDED = 0.02;
+
+  private static final int AVERAGED_MISSES = 4_000;
+
   private final CacheParts parts;
 
   private final HoldingPlan plan;
@@ -53,6 +56,7 @@ public final class DemandFetch {
   private final Allowance rangeAllowance = new Allowance();
   private final Allowance byteAllowance = new Allowance();
   private final Set<KeyRange> underWay = new HashSet<>();
+  private double endedPart;
   private double usualRangeBytes = MAX_RANGE_BYTES;
 
   DemandFetch(CacheParts parts, HoldingPlan plan, RowFetcher fetcher) {
@@ -108,7 +112,6 @@ public final class DemandFetch {
             fetcher.fromNeighbour(
                 holder,
                 List.copyOf(asked.keySet()),
-                HeldRows.UNPLANNED,
                 installed -> {
                   if (installed.size() < asked.size()) {
                     asked
@@ -126,8 +129,13 @@ public final class DemandFetch {
     return true;
   }
 
-  /** Fetches from home those gaps that keep being missed and that nothing else will bring. */
-  public void fetchForLater(List<Gap> gaps) {
+  /**
+   * Fetches from home those gaps that keep being missed and that nothing else will bring.
+   *
+   * @param wasKept whether the read had a result here, which the log has ended
+   */
+  public void fetchForLater(List<Gap> gaps, boolean wasKept) {
+    endedPart += ((wasKept ? 1 : 0) - endedPart) / AVERAGED_MISSES;
     long nowNanos = parts.scheduler().nowNanos();
     double bytesPerSecond = (double) parts.settings().maxRowBytes() / TURNOVER;
     if (!rangeAllowance.isOpen((double) SITE_RANGES_PER_SECOND / parts.placement().size(), nowNanos)
@@ -187,6 +195,6 @@ public final class DemandFetch {
     if (group > 0 && !index.hasLargeGroups) {
       range = KeyRange.prefix(range.indexId(), Arrays.copyOf(range.low(), group));
     }
-    return misses.sight(range.hashCode()) >= WORTH_HOLDING ? range : null;
+    return misses.sight(range.hashCode()) >= WORTH_HOLDING || endedPart > MANY_ENDED ? range : null;
   }
 }

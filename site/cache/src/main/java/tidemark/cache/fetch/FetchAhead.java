@@ -1,21 +1,13 @@
 package tidemark.cache.fetch;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
-import tidemark.cache.fetch.HoldingPlan.IndexPlan;
 import tidemark.cache.placement.Blocks;
 import tidemark.core.KeyRange;
 import tidemark.core.Scheduler;
 import tidemark.net.Peer;
-import tidemark.origin.Slice;
-import tidemark.protocol.ReplicaTurns;
 import tidemark.rows.HeldRows;
 
 /**
@@ -48,24 +40,15 @@ final class FetchAhead {
   /** A block from a neighbour counts as so many of those, since both nodes' threads work on it. */
   private static final int NEIGHBOUR_COPY_COST = 2;
 
-  /**
-   * The most ranges that a whole site keeps in flight to each replica, whatever its windows allow.
-   */
-  private static final int SITE_RANGES = 1024;
-
-  private static final int MAX_HOME_REQUESTS = 256;
-
-  private static final int RANGES_PER_REQUEST = 4;
-  private static final int MAX_RANGE_BYTES = 192 << 10;
   private static final int MAX_QUEUED = 128;
 
   /** A cold site's nodes go round side by side, and an owner has a block about this much later. */
-  private static final long OWNER_DELAY_NANOS = 600 * Scheduler.MILLIS;
+  private static final long OWNER_DELAY_NANOS = 400 * Scheduler.MILLIS;
 
   private static final int MAX_AWAITED = 16_384;
 
   /** A gap that its owner should have by some time. */
-  private record Awaited(KeyRange gap, long hash, long dueNanos) {}
+  private record Awaited(Errand errand, KeyRange gap, long dueNanos) {}
 
   private final CacheParts parts;
   private final HeldRows rows;
@@ -73,16 +56,16 @@ final class FetchAhead {
   private final HoldingPlan plan;
   private final RowFetcher fetcher;
   private final BooleanSupplier isInColdSite;
-  private final ReplicaTurns replicas;
-  private final ArrayDeque<KeyRange> forHome = new ArrayDeque<>();
+  private final HomeErrands fromHome;
 
   private final ArrayDeque<Awaited> awaited = new ArrayDeque<>();
 
-  /** Where the gaps that are queued or in flight end, so that none is asked for twice. */
-  private final Set<KeyRange> underWay = new HashSet<>();
-
   private List<IndexPlan> route = List.of();
   private int position;
+
+  /** Whether an index before that position waits for its primary one. */
+  private boolean hasPassedOver;
+
   private int lookedAtIndex;
   private int lookedAtBlock;
   private int round = 1;
@@ -90,7 +73,7 @@ final class FetchAhead {
   private int gapsSeenInRound;
   private int planVersion;
   private int neighbourRequests;
-  private int homeRequests;
+
   private int stride = 1;
   private int copiesLeft;
   private int workLeft;
@@ -108,11 +91,7 @@ final class FetchAhead {
     this.stock = stock;
     this.plan = plan;
     this.fetcher = fetcher;
-    this.replicas =
-        new ReplicaTurns(
-            parts.scheduler(),
-            parts.route().replicas(),
-            Long.hashCode(parts.scheduler().nowNanos()));
+    this.fromHome = new HomeErrands(parts, stock, fetcher, () -> round, this::wake);
   }
 
   /** Pages that were planned in this round or a later one are still wanted. */
@@ -162,9 +141,9 @@ final class FetchAhead {
     if (isInColdSite.getAsBoolean()) {
       lookBack();
     }
-    int roundBefore = round;
+
     advance(fetching ? Long.MAX_VALUE : parts.scheduler().nowNanos() + QUIET_STEP_NANOS);
-    sendHome(/* evenIfFew= */ homeRequests == 0 || round != roundBefore);
+    fromHome.send(/* evenIfFew= */ true);
     askOwners();
   }
 
@@ -178,10 +157,10 @@ final class FetchAhead {
         i++) {
       IndexPlan index = route.get(lookedAtIndex % Math.min(position, route.size()));
       Blocks blocks = Objects.requireNonNull(index.blocks);
-      if (lookedAtBlock >= blocks.count()) {
+      if (lookedAtBlock >= blocks.count() || index.held.isWhole() || awaitsPrimary(index)) {
         lookedAtIndex = (lookedAtIndex + 1) % position;
         lookedAtBlock = 0;
-      } else if (forHome.size() >= 2 * MAX_QUEUED) {
+      } else if (fromHome.queued() >= 2 * MAX_QUEUED) {
         return;
       } else if (!plan.isThere(index, blocks.range(lookedAtBlock++))) {
         visit(index, blocks, lookedAtBlock - 1);
@@ -208,7 +187,12 @@ final class FetchAhead {
 
   /** Whether the site is cold, so that this node's own blocks have to come from home. */
   private boolean isBringing(IndexPlan index) {
-    return homeRequests > 0 && index.backedUp.areBad();
+    return fromHome.awaitsReplies() && index.backedUp.areBad();
+  }
+
+  /** One that the disk has is loaded from there, and need not wait. */
+  private boolean awaitsPrimary(IndexPlan index) {
+    return !index.isOnDisk && index.awaitsPrimary(parts.scheduler().nowNanos());
   }
 
   @SuppressWarnings("ReferenceEquality") // The plan makes a new list each time that it sorts.
@@ -218,14 +202,20 @@ final class FetchAhead {
       route = plan.planned();
       position = 0;
     }
+    if (hasPassedOver) {
+      hasPassedOver = false;
+      position = 0;
+    }
     while (workLeft > 0
         && copiesLeft > 0
         && !stock.isBusy()
-        && forHome.size() < MAX_QUEUED
+        && fromHome.queued() < MAX_QUEUED
         && parts.scheduler().nowNanos() < untilNanos) {
       if (position >= route.size()) {
-        position = 0;
-        round++;
+        if (!hasPassedOver) {
+          position = 0;
+          round++;
+        }
         workLeft = 0;
         return;
       }
@@ -236,6 +226,11 @@ final class FetchAhead {
         index.nextBlock = 0;
       }
       if (index.nextBlock >= blocks.count()) {
+        position++;
+      } else if (awaitsPrimary(index)) {
+        gapsSeenInRound = round;
+        hasPassedOver = true;
+        Objects.requireNonNull(index.rowSource).maybeRevisit();
         position++;
       } else if (mayAskNeighbour() || isBringing(index)) {
         visit(index, blocks, index.nextBlock++);
@@ -253,17 +248,15 @@ final class FetchAhead {
       stock.release(blocks.range(number));
       return;
     }
-    List<KeyRange> gaps = stock.gaps(index, blocks.range(number), round);
-    if (gaps.isEmpty() || stock.isCrowded(index.held.id())) {
+    KeyRange gap = stock.gap(index, blocks.range(number), round);
+    if (gap == null || stock.isCrowded(index.held.id())) {
       return;
     }
     gapsSeenInRound = round;
-    // One range over all the gaps: a block is small, and each range is a read of the database.
-    KeyRange gap = new KeyRange(index.held.id(), gaps.getFirst().low(), gaps.getLast().high());
-    if (underWay.contains(end(gap))) {
+    if (index.underWay.contains(hash)) {
       return;
     }
-    if (stock.copyAcross(index, gap, round, this::wake)) {
+    if (stock.copyAcross(index, hash, gap, round, this::wake)) {
       copiesLeft--;
       return;
     }
@@ -275,134 +268,75 @@ final class FetchAhead {
     boolean mayAsk = mayAskNeighbour() && (owned || !isBringing(index));
     boolean isMoving = !Objects.equals(neighbour, parts.placement().bestNeighbour(hash));
     if (neighbour != null && mayAsk && (isMoving || odds.isWorthTrying())) {
-      underWay.add(end(gap));
-      askNeighbour(neighbour, gap, hash, odds);
+      askNeighbour(neighbour, new Errand(index, hash), gap, odds);
     } else if (owned) {
-      underWay.add(end(gap));
-      forHome.addLast(gap);
-    } else if (homeRequests > 0) {
-      await(gap, hash);
+      fromHome.add(new Errand(index, hash), gap);
+    } else if (areRowsComing()) {
+      await(new Errand(index, hash), gap);
     }
   }
 
-  private void await(KeyRange gap, long hash) {
-    if (awaited.size() < MAX_AWAITED) {
-      underWay.add(end(gap));
-      awaited.addLast(new Awaited(gap, hash, parts.scheduler().nowNanos() + OWNER_DELAY_NANOS));
+  /** Whether an owner that lacks a block is likely to be waiting for it. */
+  private boolean areRowsComing() {
+    return fromHome.awaitsReplies() || isInColdSite.getAsBoolean();
+  }
+
+  private void await(Errand errand, KeyRange gap) {
+    if (awaited.size() < MAX_AWAITED && plan.includes(errand.index, errand.blockHash)) {
+      awaited.addLast(new Awaited(errand, gap, parts.scheduler().nowNanos() + OWNER_DELAY_NANOS));
+    } else {
+      errand.onPiece(0);
     }
   }
 
-  private void askOwner(Awaited block) {
-    Peer owner = parts.placement().owner(block.hash);
-    if (owner == null || stock.isCrowded(block.gap.indexId())) {
-      underWay.remove(end(block.gap));
+  private void askOwner(Awaited piece) {
+    Peer owner = parts.placement().owner(piece.errand.blockHash);
+    if (owner == null || stock.isCrowded(piece.gap.indexId())) {
+      piece.errand.onPiece(0);
     } else {
       // This says nothing of the odds for a block that is asked for at once.
-      askNeighbour(owner, block.gap, block.hash, new Odds());
+      askNeighbour(owner, piece.errand, piece.gap, new Odds());
     }
   }
 
-  private void askNeighbour(Peer neighbour, KeyRange gap, long hash, Odds odds) {
+  private void askNeighbour(Peer neighbour, Errand errand, KeyRange gap, Odds odds) {
     neighbourRequests++;
     copiesLeft -= NEIGHBOUR_COPY_COST;
-    fetcher.fromNeighbour(
+    fetcher.aheadFromNeighbour(
         neighbour,
-        List.of(gap),
+        errand.index.order(gap),
         round,
-        installed -> {
+        outcome -> {
           neighbourRequests--;
-          odds.record(!installed.isEmpty());
-          if (installed.isEmpty()) {
-            onRefusal(neighbour, gap, hash);
+          errand.index.onOutcome(outcome);
+          List<KeyRange> rest = outcome.rest();
+          odds.record(rest != null);
+          if (rest == null) {
+            onRefusal(neighbour, errand, gap);
             return;
           }
           wake();
-          KeyRange rest = remainder(gap, installed.getFirst().range());
-          if (rest == null) {
-            underWay.remove(end(gap));
+          List<KeyRange> gaps = stock.gapsOf(errand.index, rest, round);
+          errand.onPiece(gaps.size());
+          if (gaps.size() == 1) {
+            askNeighbour(neighbour, errand, gaps.getFirst(), odds);
           } else {
-            askNeighbour(neighbour, rest, hash, odds);
+            // Home has cut these for the owner, which is fetching them side by side.
+            gaps.forEach(
+                piece ->
+                    awaited.addFirst(new Awaited(errand, piece, parts.scheduler().nowNanos())));
           }
         });
   }
 
-  private void onRefusal(Peer neighbour, KeyRange gap, long hash) {
-    Peer owner = parts.placement().owner(hash);
+  private void onRefusal(Peer neighbour, Errand errand, KeyRange gap) {
+    Peer owner = parts.placement().owner(errand.blockHash);
     if (owner == null) {
-      forHome.addLast(gap);
-      return;
+      fromHome.add(errand, gap);
+    } else if (!owner.equals(neighbour) || areRowsComing()) {
+      await(errand, gap);
+    } else {
+      errand.onPiece(0);
     }
-    underWay.remove(end(gap));
-    // While rows come from home, the owner is likely to be waiting for this block.
-    if (!owner.equals(neighbour) || homeRequests > 0) {
-      await(gap, hash);
-    }
-  }
-
-  private void sendHome(boolean evenIfFew) {
-    int ownRanges = Math.ceilDiv(SITE_RANGES * replicas.count(), parts.placement().size());
-    int perRequest = Math.min(RANGES_PER_REQUEST, Math.min(ownRanges, fetcher.planned.size()));
-    int window = Math.min(MAX_HOME_REQUESTS, ownRanges / perRequest);
-    while (homeRequests < window
-        && fetcher.planned.room() >= perRequest
-        && forHome.size() >= (evenIfFew ? 1 : perRequest)
-        && !parts.home().isLinkDown()) {
-      // Replicas that pace themselves apart leave much of a thin link idle, and crowd out reads.
-      // The leader's network is for commits and the log.
-      Peer replica =
-          fetcher.isLinkFull()
-              ? replicas.preferring(parts.home().reader())
-              : replicas.next(parts.route().leader());
-      if (replica == null) {
-        return;
-      }
-      List<KeyRange> ranges = new ArrayList<>();
-      while (ranges.size() < perRequest && !forHome.isEmpty()) {
-        ranges.add(forHome.removeFirst());
-      }
-      homeRequests++;
-      long askedNanos = parts.scheduler().nowNanos();
-      fetcher.fromReplica(
-          replica,
-          ranges,
-          MAX_RANGE_BYTES,
-          round,
-          installed -> {
-            if (installed.isEmpty()) {
-              replicas.rest(replica, askedNanos);
-            }
-            onHome(ranges, installed);
-          });
-    }
-  }
-
-  private void onHome(List<KeyRange> asked, List<Slice> installed) {
-    homeRequests--;
-    wake();
-    for (KeyRange gap : asked) {
-      KeyRange rest =
-          installed.stream()
-              .map(Slice::range)
-              .filter(got -> got.indexId() == gap.indexId() && Arrays.equals(got.low(), gap.low()))
-              .findFirst()
-              .map(got -> remainder(gap, got))
-              .orElse(null);
-      if (rest == null || stock.isCrowded(gap.indexId())) {
-        underWay.remove(end(gap));
-      } else {
-        forHome.addFirst(rest);
-      }
-    }
-    sendHome(/* evenIfFew= */ false);
-  }
-
-  private static @Nullable KeyRange remainder(KeyRange gap, KeyRange got) {
-    return Arrays.compareUnsigned(got.high(), gap.high()) < 0
-        ? new KeyRange(gap.indexId(), got.high(), gap.high())
-        : null;
-  }
-
-  private static KeyRange end(KeyRange gap) {
-    return new KeyRange(gap.indexId(), gap.high(), gap.high());
   }
 }

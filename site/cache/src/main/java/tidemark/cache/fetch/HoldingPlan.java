@@ -1,8 +1,11 @@
 package tidemark.cache.fetch;
 
+import static tidemark.cache.fetch.IndexPlan.MIN_USES;
+
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,9 +18,9 @@ import tidemark.cache.placement.Placement;
 import tidemark.cache.placement.Share;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
-import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.disk.DiskTier;
+import tidemark.log.LogPoint;
 import tidemark.net.Peer;
 import tidemark.origin.Layout;
 import tidemark.protocol.BusyIndex;
@@ -29,81 +32,34 @@ import tidemark.sql.catalog.Table;
 
 /** Watches which indexes are read, learns their layouts, and decides what to fetch ahead. */
 public final class HoldingPlan {
-  /** What a page takes in memory, for each byte of its rows. */
-  private static final double PAGE_OVERHEAD = 1.15;
-
-  /** Reads that a large index needs before it is fetched ahead, so that a one-off costs nothing. */
-  private static final int MIN_USES = 8;
-
-  /** The part of memory for whole indexes, when the rest is for hot rows from the disk. */
-  private static final double SMALL_PART = 0.25;
-
   private static final int SAMPLED_BLOCKS = 128;
-  private static final long SMALL_INDEX_BYTES = 1 << 20;
+  private static final double NEARLY_ALL = 0.97;
+
+  /** How far a layout's size may be above what its index takes. */
+  private static final double SIZE_ERROR = 1.15;
+
+  /**
+   * Once so many indexes have been read, the small ones that have not are expected to be, as where
+   * each tenant has tables of its own. Waiting for the first read of each would take minutes.
+   */
+  private static final int MANY_INDEXES = 64;
+
+  /** An index is small, in that sense, up to this part of the memory for rows. */
+  private static final int SMALL_PARTS = 256;
+
+  /** Keeps planning to a small part of the thread's time, however many indexes there are. */
+  private static final long PERIOD_PER_INDEX_NANOS = 50_000;
+
   private static final double HEAT_HALF_LIFE_NANOS = 60.0 * Scheduler.SECONDS;
 
   /** An index that is read steadily has the heat of so many seconds. */
   private static final double HEAT_SECONDS = HEAT_HALF_LIFE_NANOS / Scheduler.SECONDS / Math.log(2);
 
   private static final long FORMING_NANOS = Scheduler.SECONDS;
-  private static final long MIN_LAYOUT_AGE_NANOS = 5 * Scheduler.SECONDS;
-  private static final long LAYOUT_AGE_PER_BLOCK_NANOS = 10 * Scheduler.MILLIS;
 
-  /** What is known and decided about one index. */
-  static final class IndexPlan {
-    final HeldIndex held;
-    @Nullable Blocks blocks;
-    Share share = Share.NONE;
-    boolean excluded;
-
-    /** Whether its share belongs in memory. If not it is on the disk, and only hot rows come in. */
-    boolean inMemory = true;
-
-    /** Whether the rows of one first column have proved too many to fetch together. */
-    boolean hasLargeGroups;
-
-    /**
-     * Whether neighbours turn out to have the blocks that this node owns, and those that they own.
-     */
-    final Odds backedUp = new Odds();
-
-    final Odds atOwners = new Odds();
-
-    /**
-     * Whether neighbours turn out to have all the ranges that a query lacks, when those are many.
-     */
-    final Odds gathered = new Odds();
-
-    /** How far {@link FetchAhead} has come, and in which of its rounds. */
-    int nextBlock;
-
-    int round;
-
-    private boolean pinned;
-    private long uses;
-    private double heat;
-    private long layoutDueNanos;
-
-    IndexPlan(HeldIndex held) {
-      this.held = held;
-    }
-
-    private boolean awaitsLayout() {
-      return blocks == null && !excluded && (pinned || uses >= MIN_USES);
-    }
-
-    private long size() {
-      return blocks == null ? 0 : (long) (PAGE_OVERHEAD * blocks.layout().bytes()) + 1024;
-    }
-
-    /** What is being held counts double, so that two indexes of like worth do not take turns. */
-    private double worth() {
-      return pinned ? Double.MAX_VALUE : heat * (1 + share.fraction()) / size();
-    }
-  }
-
+  private final CacheParts parts;
   private final Scheduler scheduler;
-  private final SiteLayouts layouts;
+  private final LayoutRequests layouts;
   private final Placement placement;
   private final CacheSettings settings;
   private final @Nullable DiskTier disk;
@@ -111,7 +67,14 @@ public final class HoldingPlan {
   private final HeldRows rows;
   private final Map<Integer, IndexPlan> plans = new LinkedHashMap<>();
   private List<IndexPlan> planned = List.of();
+  private final Set<IndexPlan> awaitingLayouts = new HashSet<>();
+  private final DiskRoom diskRoom = new DiskRoom();
   private double measuredPart;
+  private double coveredPart = 1;
+  private long expectedVersion = -1;
+  private boolean expectsAll;
+  private boolean diskHasRows;
+  private boolean diskHasMore;
   private long updatedNanos;
   private long formedNanos;
   private int version;
@@ -120,7 +83,8 @@ public final class HoldingPlan {
 
   HoldingPlan(CacheParts parts, LogView log, HeldRows rows) {
     this.scheduler = parts.scheduler();
-    this.layouts = new SiteLayouts(parts);
+    this.parts = parts;
+    this.layouts = new LayoutRequests(parts, log, this::adopt);
     this.placement = parts.placement();
     this.settings = parts.settings();
     this.disk = parts.disk();
@@ -155,18 +119,36 @@ public final class HoldingPlan {
     double wanted = 0;
     double held = 0;
     for (IndexPlan index : planned) {
-      Blocks blocks = Objects.requireNonNull(index.blocks);
-      int stride = Math.ceilDiv(blocks.count(), SAMPLED_BLOCKS);
-      double bytesEach = (double) index.size() * stride / blocks.count();
-      for (int block = blocks.count() - 1; block >= 0; block -= stride) {
-        if (includes(index, blocks.hash(block))) {
-          wanted += bytesEach;
-          held += isThere(index, blocks.range(block)) ? bytesEach : 0;
-        }
-      }
+      double bytes = index.share.bytesOf(index.size(), placement.size());
+      wanted += bytes;
+      held += bytes * heldPart(index);
     }
     // An index of unknown size may be most of what is needed.
     return wanted == 0 || awaitsLayouts() ? 0 : held / wanted;
+  }
+
+  private double heldPart(IndexPlan index) {
+    if (index.inMemory && index.held.isWhole()) {
+      return 1;
+    }
+    Blocks blocks = Objects.requireNonNull(index.blocks);
+    int stride = Math.ceilDiv(blocks.count(), SAMPLED_BLOCKS);
+    int wanted = 0;
+    double held = 0;
+    for (int block = blocks.count() - 1; block >= 0; block -= stride) {
+      long hash = blocks.hash(block);
+      if (includes(index, hash)) {
+        wanted++;
+        held += isThere(index, blocks.range(block)) && !index.underWay.contains(hash) ? 1 : 0;
+      }
+    }
+    double ofBlocks = wanted == 0 ? 1 : held / wanted;
+    if (!index.inMemory || !index.share.equals(Share.ALL)) {
+      return ofBlocks;
+    }
+    // One block may be most of an index.
+    double ofBytes = Math.min(1, (double) index.held.bytes() / index.size());
+    return Math.clamp(ofBlocks, ofBytes / SIZE_ERROR, ofBytes * SIZE_ERROR);
   }
 
   /** Whether a block's start is where it belongs. */
@@ -177,7 +159,17 @@ public final class HoldingPlan {
   }
 
   boolean awaitsLayouts() {
-    return plans.values().stream().anyMatch(IndexPlan::awaitsLayout);
+    return !awaitingLayouts.isEmpty();
+  }
+
+  /** As of the last {@link #update}. */
+  boolean diskHasRows() {
+    return diskHasRows;
+  }
+
+  /** Whether it had rows, then, of an index that does not belong in memory. */
+  boolean diskHasMore() {
+    return diskHasMore;
   }
 
   /** Whether the first layouts are still coming. One would queue behind a lesser index's rows. */
@@ -203,6 +195,11 @@ public final class HoldingPlan {
   /** Whether it is to hold the same blocks whoever its neighbours are. */
   boolean holdsEveryBlock() {
     return planned.stream().allMatch(index -> index.share.equals(Share.ALL));
+  }
+
+  /** See {@link RoomDivision#coveredPart}. */
+  double coveredPart() {
+    return coveredPart;
   }
 
   boolean fitsInMemory() {
@@ -249,6 +246,15 @@ public final class HoldingPlan {
         .toList();
   }
 
+  /** Tells whether it was time to. */
+  boolean maybeUpdate() {
+    boolean isDue = scheduler.nowNanos() - updatedNanos >= PERIOD_PER_INDEX_NANOS * plans.size();
+    if (isDue) {
+      update();
+    }
+    return isDue;
+  }
+
   void update() {
     long nowNanos = scheduler.nowNanos();
     double decay = Math.pow(0.5, (nowNanos - updatedNanos) / HEAT_HALF_LIFE_NANOS);
@@ -260,52 +266,100 @@ public final class HoldingPlan {
         table.indexes().forEach(index -> rows.index(index.id()));
       }
     }
-    List<Integer> onDisk = disk == null ? List.of() : disk.indexes();
+    if (expectsAll && expectedVersion != catalog.version()) {
+      expectedVersion = catalog.version();
+      catalog.tables().forEach(table -> table.indexes().forEach(index -> rows.index(index.id())));
+    }
+    Set<Integer> onDisk = onDisk();
     onDisk.forEach(rows::index);
     rows.retainIndexes(id -> catalog.tableOfIndex(id) != null);
     plans.keySet().removeIf(id -> catalog.tableOfIndex(id) == null);
+    int used = 0;
     for (HeldIndex held : rows.indexes()) {
       Table table = catalog.tableOfIndex(held.id());
       if (table == null) {
         // A read under an earlier catalog has just asked for it again. It is empty.
         continue;
       }
-      IndexPlan plan = plans.computeIfAbsent(held.id(), _ -> new IndexPlan(held));
+      IndexPlan plan = planOf(held.id());
       plan.pinned = settings.pinnedTables().contains(table.name());
       plan.excluded = settings.excludedTables().contains(table.name());
       long uses = held.takeUses();
-      plan.uses = Math.max(plan.uses + uses, onDisk.contains(held.id()) ? MIN_USES : 0);
+      plan.isOnDisk = onDisk.contains(held.id());
+      // The disk also has what was fetched only for being expected.
+      plan.uses = Math.max(plan.uses + uses, plan.isOnDisk && plan.blocks == null ? MIN_USES : 0);
       plan.heat = plan.heat * decay + (double) uses;
-      if ((plan.pinned || plan.uses > 0) && !plan.excluded && nowNanos >= plan.layoutDueNanos) {
-        askLayout(plan);
-      }
+      plan.isExpected = expectsAll && plan.size() <= settings.settledRowBytes() / SMALL_PARTS;
+      plan.noteProgress(nowNanos);
+      used += plan.uses > 0 ? 1 : 0;
     }
+    expectsAll = used >= MANY_INDEXES;
+    expectRowSources(catalog);
+    askLayouts();
     divideRoom();
+    diskHasRows = !onDisk.isEmpty();
+    diskHasMore = !onDisk.stream().allMatch(this::isInMemory);
   }
 
-  private void askLayout(IndexPlan plan) {
-    plan.layoutDueNanos = scheduler.nowNanos() + MIN_LAYOUT_AGE_NANOS;
-    layouts.get(
-        plan.held.id(),
-        Reply.of(
-            layout -> adopt(plan, layout),
-            _ -> plan.layoutDueNanos = scheduler.nowNanos() + Scheduler.SECONDS));
+  private Set<Integer> onDisk() {
+    return disk == null ? Set.of() : new LinkedHashSet<>(disk.indexes());
+  }
+
+  /** Home sends a primary index and another's keys for a fraction of what looking up rows costs. */
+  private void expectRowSources(Catalog catalog) {
+    for (IndexPlan plan : List.copyOf(plans.values())) {
+      boolean needsSource =
+          plan.blocks != null
+              && plan.blocks.layout().isIndirect()
+              && plan.isWanted()
+              && plan.size() >= settings.leastBytesByKeys();
+      Table table =
+          needsSource || plan.awaitsLayout() ? catalog.tableOfIndex(plan.held.id()) : null;
+      if (table != null) {
+        IndexPlan primary = planOf(table.primaryKey().id());
+        primary.isExpected |= needsSource;
+        // In case it is needed, so that both layouts come together.
+        layouts.consider(primary, log.changes().now(), updatedNanos);
+      }
+    }
+  }
+
+  private IndexPlan planOf(int indexId) {
+    return plans.computeIfAbsent(indexId, id -> new IndexPlan(rows.index(id)));
+  }
+
+  private @Nullable IndexPlan primaryOf(IndexPlan plan) {
+    Table table = log.catalog().tableOfIndex(plan.held.id());
+    return table == null ? null : plans.get(table.primaryKey().id());
+  }
+
+  private void askLayouts() {
+    LogPoint now = log.changes().now();
+    awaitingLayouts.clear();
+    for (IndexPlan plan : plans.values()) {
+      if (plan.awaitsLayout()) {
+        awaitingLayouts.add(plan);
+      }
+      if ((plan.pinned || plan.uses > 0 || plan.isExpected) && !plan.excluded) {
+        layouts.consider(plan, now, updatedNanos);
+      }
+    }
+    layouts.send();
   }
 
   private void adopt(IndexPlan plan, Layout layout) {
     Blocks blocks = new Blocks(layout);
-    boolean isFirst = plan.blocks == null;
+
     // Other blocks change nothing for a node that holds them all, and a round visits every page.
     boolean mayMove =
         plan.blocks == null
             || (plan.blocks.count() != blocks.count() && !plan.share.equals(Share.ALL));
     version += mayMove ? 1 : 0;
     plan.blocks = blocks;
-    if (isFirst && !awaitsLayouts()) {
+    if (awaitingLayouts.remove(plan) && !awaitsLayouts() && plans.size() < MANY_INDEXES) {
+      expectRowSources(log.catalog());
       divideRoom();
     }
-    plan.layoutDueNanos =
-        scheduler.nowNanos() + MIN_LAYOUT_AGE_NANOS + LAYOUT_AGE_PER_BLOCK_NANOS * blocks.count();
   }
 
   /** The planned indexes that are still being read. */
@@ -322,7 +376,7 @@ public final class HoldingPlan {
    */
   void startWith(List<BusyIndex> busy) {
     formedNanos = scheduler.nowNanos() + FORMING_NANOS;
-    List<Integer> onDisk = disk == null ? List.of() : disk.indexes();
+    Set<Integer> onDisk = onDisk();
     hear(
         busy.stream()
             .filter(index -> onDisk.isEmpty() ? planned.isEmpty() : onDisk.contains(index.id()))
@@ -331,6 +385,7 @@ public final class HoldingPlan {
                     new PlanGossip.Rumour(
                         index.id(), MIN_USES, (double) index.usesPerSecond(), null))
             .toList());
+    update();
   }
 
   /** The indexes whose layout is known. */
@@ -357,64 +412,34 @@ public final class HoldingPlan {
   void hear(List<PlanGossip.Rumour> rumours) {
     for (PlanGossip.Rumour rumour : rumours) {
       if (log.catalog().tableOfIndex(rumour.indexId()) != null) {
-        IndexPlan plan =
-            plans.computeIfAbsent(rumour.indexId(), id -> new IndexPlan(rows.index(id)));
+        IndexPlan plan = planOf(rumour.indexId());
         plan.heat = plan.blocks == null ? rumour.heat() : (plan.heat + rumour.heat()) / 2;
         plan.uses = Math.max(plan.uses, rumour.uses());
         if (plan.blocks == null && rumour.layout() != null) {
-          adopt(plan, rumour.layout());
+          layouts.adopt(plan, rumour.layout());
         }
       }
     }
-    update();
+    if (plans.size() < MANY_INDEXES) {
+      update();
+    }
   }
 
   private void divideRoom() {
-    List<IndexPlan> wanted =
-        plans.values().stream()
-            .filter(plan -> plan.blocks != null && !plan.excluded)
-            .filter(plan -> plan.pinned || plan.uses >= MIN_USES || plan.size() < SMALL_INDEX_BYTES)
-            .sorted(Comparator.comparingDouble(IndexPlan::worth).reversed())
-            .toList();
-    List<Long> sizes = wanted.stream().map(IndexPlan::size).toList();
-    int nodes = placement.size();
     boolean counted = countsOnDisk;
     countsOnDisk = disk != null && disk.isDependable();
-    version += counted == countsOnDisk ? 0 : 1;
-    long diskBytes = disk != null && countsOnDisk ? disk.roomBytes() : 0;
-    List<Share> shares =
-        Share.divide(sizes, Math.max(diskBytes, settings.settledRowBytes()), nodes);
-    for (int i = 0; i < wanted.size(); i++) {
-      version += wanted.get(i).share.equals(shares.get(i)) ? 0 : 1;
-      wanted.get(i).share = shares.get(i);
-    }
-    planned = wanted.stream().filter(plan -> plan.share.fraction() > 0).toList();
-    divideMemory(diskBytes > settings.settledRowBytes(), nodes);
+    boolean wantsMore = coveredPart < 1 && (planned.isEmpty() || measuredPart > NEARLY_ALL);
+    long diskBytes =
+        disk != null && countsOnDisk ? diskRoom.estimate(disk, wantsMore, scheduler.nowNanos()) : 0;
+    RoomDivision division = new RoomDivision(plans.values(), this::primaryOf, parts, diskBytes);
+    version += counted != countsOnDisk || division.hasChanged() ? 1 : 0;
+    planned = division.planned;
+    fitsInMemory = division.fitsInMemory;
+    coveredPart = division.coveredPart;
     if (disk != null && countsOnDisk && disk.isFull()) {
       plans.values().stream()
           .filter(plan -> plan.blocks != null && plan.share.fraction() == 0)
           .forEach(plan -> disk.drop(KeyRange.all(plan.held.id())));
-    }
-  }
-
-  /** Memory takes all the shares if it can. If not, it takes pinned and small ones. */
-  private void divideMemory(boolean sharesAreOfDisk, int nodes) {
-    double room = (double) settings.settledRowBytes();
-    fitsInMemory =
-        !sharesAreOfDisk
-            || planned.stream().mapToDouble(plan -> plan.share.bytesOf(plan.size(), nodes)).sum()
-                <= room;
-    double small = room * SMALL_PART;
-    for (IndexPlan plan : planned) {
-      double bytes = plan.share.bytesOf(plan.size(), nodes);
-      boolean inMemory =
-          fitsInMemory || (plan.pinned && bytes <= room) || bytes <= Math.min(small, room);
-      if (inMemory) {
-        room -= bytes;
-        small -= plan.pinned ? 0 : bytes;
-      }
-      version += inMemory == plan.inMemory ? 0 : 1;
-      plan.inMemory = inMemory;
     }
   }
 }

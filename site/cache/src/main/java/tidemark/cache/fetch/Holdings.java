@@ -70,6 +70,7 @@ public final class Holdings {
   private final Preparation preparation;
   private long stepDueNanos;
   private long plannedNanos;
+  private long trimmedNanos;
   private long holesRefreshedNanos;
   private volatile boolean needsDisk = true;
   private boolean hadAll;
@@ -92,7 +93,7 @@ public final class Holdings {
     this.rows = new HeldRows(log.changes());
     this.plan = new HoldingPlan(parts, log, rows);
     this.stock = new Stock(parts, history, log, rows, plan);
-    RowFetcher fetcher = new RowFetcher(parts, history, log, stock, this::dropEverything);
+    RowFetcher fetcher = new RowFetcher(parts, history, log, rows, stock, this::dropEverything);
     this.demandFetch = new DemandFetch(parts, plan, fetcher);
     this.fetchAhead = new FetchAhead(parts, rows, stock, plan, fetcher, this::isInColdSite);
     this.hotBlocks = parts.disk() == null ? StoredRows.NONE : parts.disk().inMemory(history.id());
@@ -138,7 +139,8 @@ public final class Holdings {
   }
 
   private void keep(List<Slice> slices) {
-    if (!retired && !plan.fitsInMemory()) {
+    // If some reads go home, memory is better spent on those than on sparing the disk.
+    if (!retired && !plan.fitsInMemory() && plan.coveredPart() == 1) {
       slices.forEach(slice -> stock.putInMemory(slice, HeldRows.UNPLANNED));
     }
   }
@@ -266,9 +268,14 @@ public final class Holdings {
     rows.evict(pageBytes, fetchAhead.keptRound(), EVICTION_PAGES);
     rows.evict(settings.overgrownRowBytes(), Integer.MAX_VALUE, EVICTION_PAGES);
     if (disk != null) {
-      disk.setMemory(needsDisk ? settings.blockBytes(rows.bytes()) : settings.leastBlockBytes());
+      disk.setMemory(
+          needsDisk
+              ? settings.blockBytes(rows.bytes(), plan.coveredPart())
+              : settings.leastBlockBytes());
     }
-    results.setBudget(settings.resultBytes(rows.bytes() + blockBytes));
+    log.changes().borrow(isWarming ? settings.warmingLogBytes(rows.bytes() + blockBytes) : 0);
+    results.setBudget(
+        settings.resultBytes(rows.bytes() + blockBytes + log.changes().borrowedBytes()));
   }
 
   private void upkeep() {
@@ -279,9 +286,14 @@ public final class Holdings {
     CacheSettings settings = parts.settings();
     if (nowNanos - plannedNanos >= PLAN_PERIOD_NANOS) {
       plannedNanos = nowNanos;
-      plan.update();
-      watchWarmth();
+      if (plan.maybeUpdate()) {
+        watchWarmth();
+      }
       dropDeadResults();
+    }
+    if (nowNanos - trimmedNanos >= Scheduler.SECONDS) {
+      trimmedNanos = nowNanos;
+      rows.trim();
     }
     if (nowNanos - holesRefreshedNanos >= IDLE_STEP_NANOS) {
       holesRefreshedNanos = nowNanos;
@@ -290,16 +302,19 @@ public final class Holdings {
     gossip.maybeAsk();
     DiskTier disk = parts.disk();
     if (disk != null && disk.isCurrent()) {
-      foundRowsOnDisk |= !hasSeenDisk && !disk.indexes().isEmpty();
-      hasSeenDisk = true;
+      if (!hasSeenDisk) {
+        hasSeenDisk = true;
+        plan.update();
+        foundRowsOnDisk = plan.diskHasRows();
+      }
       // A disk that started empty is filled from memory, and has nothing that memory lacks.
       boolean trailsMemory =
           !foundRowsOnDisk && plan.measuredPart() < WARM_PART && plan.fitsInMemory();
       // A round that finds no gap must not turn it on: the loops' compiled code would be thrown
       // away.
       boolean hasAll = hadAll ? fetchAhead.isSettled() : fetchAhead.hasAll();
-      hadAll = hasAll && disk.indexes().stream().allMatch(plan::isInMemory);
-      needsDisk = !trailsMemory && !hadAll && !disk.indexes().isEmpty();
+      hadAll = hasAll && !plan.diskHasMore();
+      needsDisk = !trailsMemory && !hadAll && plan.diskHasRows();
     }
     long dueSteps = 1 + (nowNanos - stepDueNanos) / BUSY_STEP_NANOS;
     // Stale pages slow their readers, whose load is what makes this late.

@@ -101,9 +101,7 @@ final class HoleRefresh {
       }
     }
     forOwners.forEach(
-        (owner, keys) ->
-            fetcher.fromNeighbour(
-                owner, keys, HeldRows.UNPLANNED, slices -> onOwner(keys, slices)));
+        (owner, keys) -> fetcher.fromNeighbour(owner, keys, slices -> onOwner(keys, slices)));
     if (!forHome.isEmpty()) {
       fetcher.fromHome(forHome, MAX_ROW_BYTES, _ -> forHome.forEach(this::release));
     }

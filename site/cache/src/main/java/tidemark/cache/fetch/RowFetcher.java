@@ -2,8 +2,11 @@ package tidemark.cache.fetch;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tidemark.cache.placement.Neighbours;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -13,6 +16,7 @@ import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.log.LogPoint;
 import tidemark.net.Peer;
+import tidemark.origin.Extract;
 import tidemark.origin.History;
 import tidemark.origin.Slice;
 import tidemark.protocol.Branch;
@@ -21,8 +25,10 @@ import tidemark.protocol.Fetched;
 import tidemark.protocol.PackedFetch;
 import tidemark.protocol.PackedSlice;
 import tidemark.protocol.RecentSlices;
+import tidemark.results.Frontier;
 import tidemark.results.LogView;
 import tidemark.rows.HeldRows;
+import tidemark.rows.RowsByKey;
 
 /** Gets ranges from a neighbour or from home, and takes them in once the log has caught up. */
 final class RowFetcher {
@@ -38,6 +44,15 @@ final class RowFetcher {
   private static final int FIRST_PLANNED_RANGES = 128;
   private static final int FIRST_UNPLANNED_RANGES = 128;
 
+  /**
+   * What has become of an order.
+   *
+   * @param rest the pieces of its range that are still to be asked for; null if nothing was taken
+   *     in
+   * @param wasSent whether something came, even if it could not be used
+   */
+  record Outcome(Extract.Order order, @Nullable List<KeyRange> rest, boolean wasSent) {}
+
   /** The two have windows apart, since a planned range is many times the size of the others. */
   final FetchWindow planned;
 
@@ -45,6 +60,7 @@ final class RowFetcher {
   private final CacheParts parts;
   private final History history;
   private final LogView log;
+  private final HeldRows rows;
   private final Stock stock;
   private final Runnable onOtherHistory;
 
@@ -56,7 +72,14 @@ final class RowFetcher {
   /** Where the log stood when it last failed to reach back to a slice. */
   private long outrunTs;
 
-  RowFetcher(CacheParts parts, History history, LogView log, Stock stock, Runnable onOtherHistory) {
+  RowFetcher(
+      CacheParts parts,
+      History history,
+      LogView log,
+      HeldRows rows,
+      Stock stock,
+      Runnable onOtherHistory) {
+    this.rows = rows;
     this.parts = parts;
     this.history = history;
     this.log = log;
@@ -82,42 +105,59 @@ final class RowFetcher {
    *
    * @param done gets the slices that were taken in, none after a failure
    */
-  void fromNeighbour(Peer peer, List<KeyRange> ranges, int round, Consumer<List<Slice>> done) {
-    boolean forRead = round == HeldRows.UNPLANNED;
-    Reply<Fetched> reply = installing(round, done);
-    Consumer<ByteWriter> request =
-        out -> out.varLong(oldestUsableTs(round)).list(ranges, KeyRange::writeTo);
-    long timeoutNanos = forRead ? NEIGHBOUR_TIMEOUT_NANOS : PLANNED_WAIT_NANOS;
-    Neighbours neighbours = parts.neighbours();
-    if (!forRead) {
-      neighbours.ask(
-          peer,
-          Neighbours.Ask.ROWS,
-          request,
-          timeoutNanos,
-          in -> PackedFetch.readFrom(in).entering(branch()),
-          unpacking(reply));
-    } else {
-      neighbours.ask(
-          peer,
-          Neighbours.Ask.ROWS,
-          request,
-          timeoutNanos,
-          in -> Fetched.readFrom(in).entering(branch()),
-          reply);
-    }
+  void fromNeighbour(Peer peer, List<KeyRange> ranges, Consumer<List<Slice>> done) {
+    parts
+        .neighbours()
+        .ask(
+            peer,
+            Neighbours.Ask.ROWS,
+            request(FetchRequest.UNSHARED, Extract.Order.ofRows(ranges)),
+            NEIGHBOUR_TIMEOUT_NANOS,
+            in -> Fetched.readFrom(in).entering(branch()),
+            Reply.of(
+                fetched ->
+                    whenUsable(
+                        fetched.history(),
+                        fetched.latestTs(),
+                        HeldRows.UNPLANNED,
+                        done,
+                        () -> done.accept(install(fetched.slices(), HeldRows.UNPLANNED))),
+                _ -> done.accept(List.of())));
+  }
+
+  /** Asks a neighbour for a planned range. */
+  void aheadFromNeighbour(Peer peer, Extract.Order order, int round, Consumer<Outcome> done) {
+    List<Extract.Order> orders = List.of(order);
+    parts
+        .neighbours()
+        .ask(
+            peer,
+            Neighbours.Ask.ROWS,
+            request(oldestUsableTs(), orders),
+            PLANNED_WAIT_NANOS,
+            in -> PackedFetch.readFrom(in).entering(branch()),
+            settling(orders, round, outcomes -> done.accept(outcomes.getFirst())));
+  }
+
+  private static Consumer<ByteWriter> request(long oldestTs, List<Extract.Order> orders) {
+    return out -> out.varLong(oldestTs).list(orders, Extract.Order::writeTo);
   }
 
   /**
-   * Likewise from home, for rows that are not planned. Each range is a database read. It fails at
-   * once if their window is full.
+   * Asks home for rows that are not planned. Each range is a database read. It fails at once if
+   * their window is full.
    */
   void fromHome(List<KeyRange> ranges, int maxBytesEach, Consumer<List<Slice>> done) {
     if (unplanned.room() == 0) {
       done.accept(List.of());
-    } else {
-      fromReplica(parts.home().reader(), ranges, maxBytesEach, HeldRows.UNPLANNED, done);
+      return;
     }
+    Reply<PackedFetch> reply =
+        Reply.of(packed -> takeIn(packed, HeldRows.UNPLANNED, done), _ -> done.accept(List.of()));
+    FetchRequest request =
+        new FetchRequest(
+            Extract.Order.ofRows(ranges), maxBytesEach, FetchRequest.UNSHARED, stock.isCold());
+    parts.home().fetch(parts.home().reader(), request, unplanned.track(ranges.size(), reply));
   }
 
   /** Whether home has lately said that the link to this site is full. */
@@ -125,26 +165,24 @@ final class RowFetcher {
     return parts.scheduler().nowNanos() < linkFullUntilNanos;
   }
 
-  void fromReplica(
+  /** Asks home for planned ranges, and gives an outcome for each order, in their order. */
+  void aheadFromReplica(
       Peer replica,
-      List<KeyRange> ranges,
+      List<Extract.Order> orders,
       int maxBytesEach,
       int round,
-      Consumer<List<Slice>> done) {
-    FetchWindow window = round == HeldRows.UNPLANNED ? unplanned : planned;
-    Reply<PackedFetch> reply = unpacking(installing(round, done));
+      Consumer<List<Outcome>> done) {
+    Reply<PackedFetch> reply = settling(orders, round, done);
     parts
         .home()
         .fetch(
             replica,
-            new FetchRequest(ranges, maxBytesEach, oldestUsableTs(round), stock.isCold()),
-            window.track(
-                ranges.size(),
+            new FetchRequest(orders, maxBytesEach, oldestUsableTs(), stock.isCold()),
+            planned.track(
+                orders.size(),
                 reply.after(
                     packed -> {
-                      if (round != HeldRows.UNPLANNED
-                          && packed.history().equals(history.id())
-                          && parts.placement().size() > 1) {
+                      if (packed.history().equals(history.id()) && parts.placement().size() > 1) {
                         packed.slices().forEach(recent::add);
                       }
                       reply.succeed(packed);
@@ -152,27 +190,25 @@ final class RowFetcher {
   }
 
   /** The oldest snapshot that the recent log is likely to bring a slice forward from. */
-  private long oldestUsableTs(int round) {
+  private long oldestUsableTs() {
     LogPoint now = log.changes().now();
-    return round == HeldRows.UNPLANNED
-        ? FetchRequest.UNSHARED
-        : Math.max(outrunTs, Math.max(now.redefinedTs(), now.lastBulkTs()));
+    return Math.max(outrunTs, Math.max(now.redefinedTs(), now.lastBulkTs()));
   }
 
   private void serve(ByteReader in, Reply<Consumer<ByteWriter>> reply) {
     long oldestTs = in.varLong();
     boolean forRead = oldestTs == FetchRequest.UNSHARED;
-    List<KeyRange> ranges = in.list(KeyRange::readFrom);
-    ranges.removeIf(range -> log.catalog().tableOfIndex(range.indexId()) == null);
-    PackedSlice ready = ranges.size() == 1 ? recent.find(ranges.getFirst(), oldestTs) : null;
+    List<Extract.Order> orders = in.list(Extract.Order::readFrom);
+    orders.removeIf(order -> log.catalog().tableOfIndex(order.range().indexId()) == null);
+    PackedSlice ready = orders.size() == 1 ? recent.find(orders.getFirst(), oldestTs) : null;
     if (ready != null) {
       reply.succeed(
           new PackedFetch(history.id(), List.of(ready), false).leaving(branch())::writeTo);
       return;
     }
     stock.copy(
-        ranges,
-        MAX_NEIGHBOUR_BYTES / Math.max(1, ranges.size()),
+        orders.stream().map(Extract.Order::range).toList(),
+        MAX_NEIGHBOUR_BYTES / Math.max(1, orders.size()),
         forRead,
         slices -> {
           Fetched fetched = new Fetched(history.id(), slices, false);
@@ -194,8 +230,34 @@ final class RowFetcher {
     return parts.route().branch();
   }
 
-  private Reply<PackedFetch> unpacking(Reply<Fetched> reply) {
-    return reply.after(packed -> onWorker(packed::unpack, reply));
+  private Reply<PackedFetch> settling(
+      List<Extract.Order> orders, int round, Consumer<List<Outcome>> done) {
+    BiConsumer<List<PackedSlice>, List<Slice>> report =
+        (sent, installed) ->
+            done.accept(orders.stream().map(order -> outcome(order, sent, installed)).toList());
+    return Reply.of(
+        packed -> takeIn(packed, round, installed -> report.accept(packed.slices(), installed)),
+        _ -> report.accept(List.of(), List.of()));
+  }
+
+  private static Outcome outcome(
+      Extract.Order order, List<PackedSlice> sent, List<Slice> installed) {
+    KeyRange asked = order.range();
+    PackedSlice packed =
+        sent.stream()
+            .filter(one -> one.range().overlaps(asked) && one.range().contains(asked.low()))
+            .findFirst()
+            .orElse(null);
+    Slice got = installed.stream().filter(one -> one.holdsStartOf(asked)).findFirst().orElse(null);
+    if (packed == null || got == null) {
+      return new Outcome(order, null, packed != null);
+    }
+    KeyRange rest = new KeyRange(asked.indexId(), got.range().high(), asked.high());
+    List<KeyRange> pieces =
+        rest.cutAt(packed.restCuts().stream().filter(rest::contains).toList()).stream()
+            .filter(piece -> piece.contains(piece.low()))
+            .toList();
+    return new Outcome(order, pieces, true);
   }
 
   /** The scheduler's thread follows the log, which reads with a token wait for. */
@@ -213,24 +275,35 @@ final class RowFetcher {
             });
   }
 
-  private Reply<Fetched> installing(int round, Consumer<List<Slice>> done) {
-    return Reply.of(
-        fetched -> {
-          if (!fetched.history().equals(history.id())) {
-            onOtherHistory.run();
-            done.accept(List.of());
-            return;
-          }
-          if (fetched.isLinkFull()) {
-            linkFullUntilNanos = parts.scheduler().nowNanos() + LINK_FULL_NANOS;
-          }
-          long ts = fetched.slices().stream().mapToLong(Slice::snapshotTs).max().orElse(0);
-          Runnable install = () -> done.accept(install(fetched.slices(), round));
-          if (ts <= log.provenTs() || !awaitLog(ts, round, install)) {
-            install.run();
-          }
-        },
-        _ -> done.accept(List.of()));
+  private void takeIn(PackedFetch packed, int round, Consumer<List<Slice>> done) {
+    if (packed.isLinkFull()) {
+      linkFullUntilNanos = parts.scheduler().nowNanos() + LINK_FULL_NANOS;
+    }
+    Reply<Fetched> installing =
+        Reply.of(
+            fetched -> done.accept(install(fetched.slices(), round)), _ -> done.accept(List.of()));
+    whenUsable(
+        packed.history(),
+        packed.latestTs(),
+        round,
+        done,
+        () -> onWorker(() -> packed.unpack(this::addRows), installing));
+  }
+
+  private @Nullable Slice addRows(Slice keys) {
+    Frontier frontier = log.frontier();
+    return RowsByKey.fill(keys, rows, frontier.point(), frontier.catalog());
+  }
+
+  /** Goes on once the log has reached the rows, or gives none if they are of another history. */
+  private void whenUsable(
+      UUID ofHistory, long ts, int round, Consumer<List<Slice>> done, Runnable use) {
+    if (!ofHistory.equals(history.id())) {
+      onOtherHistory.run();
+      done.accept(List.of());
+    } else if (ts <= log.provenTs() || !awaitLog(ts, round, use)) {
+      use.run();
+    }
   }
 
   /** Nobody waits for planned rows, and dropping them would keep a node that is behind cold. */

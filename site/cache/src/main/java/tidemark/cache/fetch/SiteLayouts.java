@@ -15,7 +15,12 @@ final class SiteLayouts {
 
   SiteLayouts(CacheParts parts) {
     this.parts = parts;
-    this.fromHome = new SharedLayouts(parts.scheduler(), parts.home()::layout, /* reuse= */ 1);
+    this.fromHome =
+        new SharedLayouts(
+            parts.scheduler(),
+            (indexId, reply) ->
+                parts.home().layout(indexId, parts.settings().leastFetchedBytes(), reply),
+            /* reuse= */ 1);
     parts
         .neighbours()
         .handle(

@@ -2,9 +2,9 @@ package tidemark.cache.fetch;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import tidemark.cache.fetch.HoldingPlan.IndexPlan;
 import tidemark.core.KeyRange;
 import tidemark.disk.DiskTier;
 import tidemark.origin.History;
@@ -61,22 +61,36 @@ final class Stock {
         : disk.isFull();
   }
 
+  /** One range over all that a planned one lacks, since each is a read of the database; or null. */
+  @Nullable KeyRange gap(IndexPlan index, KeyRange range, int round) {
+    List<KeyRange> gaps = gaps(index, range, round);
+    return gaps.isEmpty()
+        ? null
+        : new KeyRange(range.indexId(), gaps.getFirst().low(), gaps.getLast().high());
+  }
+
+  /** The same for each of several ranges that lacks anything. */
+  List<KeyRange> gapsOf(IndexPlan index, List<KeyRange> ranges, int round) {
+    return ranges.stream().map(range -> gap(index, range, round)).filter(Objects::nonNull).toList();
+  }
+
   /** The parts of a planned block that memory lacks, or else those that the disk does. */
-  List<KeyRange> gaps(IndexPlan index, KeyRange block, int round) {
+  private List<KeyRange> gaps(IndexPlan index, KeyRange block, int round) {
     List<KeyRange> gaps = index.inMemory ? index.held.gaps(block, round) : List.of();
     DiskTier disk = plan.disk();
     return !gaps.isEmpty() || disk == null || disk.isFull() ? gaps : disk.gaps(block);
   }
 
   /** Starts to fill a gap from this node's other copy. Returns false if there is none. */
-  boolean copyAcross(IndexPlan index, KeyRange gap, int round, Runnable onProgress) {
+  boolean copyAcross(
+      IndexPlan index, long blockHash, KeyRange gap, int round, Runnable onProgress) {
     DiskTier disk = plan.disk();
     if (disk == null || !index.inMemory) {
       return false;
     }
     if (!rows.holdsStartOf(gap)) {
       if (disk.holdsStartOf(gap)) {
-        load(disk, gap, round, onProgress);
+        load(disk, new Errand(index, blockHash), gap, round, onProgress);
       }
       return disk.holdsStartOf(gap);
     }
@@ -87,7 +101,7 @@ final class Stock {
     return true;
   }
 
-  private void load(DiskTier disk, KeyRange gap, int round, Runnable onProgress) {
+  private void load(DiskTier disk, Errand errand, KeyRange gap, int round, Runnable onProgress) {
     loads++;
     disk.read(
         history.id(),
@@ -95,7 +109,15 @@ final class Stock {
         (stored, range) -> stored.read(range, false, MAX_COPY_BYTES),
         slices -> {
           loads--;
-          slices.forEach(slice -> putInMemory(slice, round));
+          KeyRange rest =
+              slices.isEmpty() || !putInMemory(slices.getFirst(), round)
+                  ? null
+                  : new KeyRange(gap.indexId(), slices.getFirst().range().high(), gap.high());
+          if (rest != null && rest.contains(rest.low()) && !isCrowded(gap.indexId())) {
+            load(disk, errand, rest, round, onProgress);
+          } else {
+            errand.onPiece(0);
+          }
           onProgress.run();
         });
   }
@@ -118,7 +140,8 @@ final class Stock {
     }
     boolean installed = putInMemory(slice, round);
     if (installed && !disk.isBacklogged() && !disk.isFull()) {
-      disk.keep(slice);
+      // As the rows are now, so that the disk need not search the log for their changes as well.
+      disk.keep(rows.current(slice));
     }
     return installed;
   }

@@ -20,6 +20,9 @@ public record Share(int copies, double fraction) {
   /** An index no larger than this part of the room is worth holding whole on every node. */
   private static final double SMALL_PART = 0.02;
 
+  private static final int MEMORY_STEPS = 16;
+  private static final int DISK_STEPS = 128;
+
   /**
    * Divides a node's memory between indexes. If all fit whole, no read needs a second node. If not,
    * the site first gets one copy of each; then a second, so that a machine can die unnoticed; then
@@ -28,6 +31,16 @@ public record Share(int copies, double fraction) {
    * @param sizes of the indexes, the one that repays a byte best first
    */
   public static List<Share> divide(List<Long> sizes, long budgetBytes, int nodes) {
+    return divideInSteps(sizes, budgetBytes, nodes, MEMORY_STEPS);
+  }
+
+  /** Likewise for a disk, which has no better use than even a small part of an index. */
+  public static List<Share> divideDisk(List<Long> sizes, long budgetBytes, int nodes) {
+    return divideInSteps(sizes, budgetBytes, nodes, DISK_STEPS);
+  }
+
+  private static List<Share> divideInSteps(
+      List<Long> sizes, long budgetBytes, int nodes, int steps) {
     if (sizes.stream().mapToLong(Long::longValue).sum() <= budgetBytes) {
       return Collections.nCopies(sizes.size(), ALL);
     }
@@ -38,7 +51,7 @@ public record Share(int copies, double fraction) {
       Share share =
           size <= Math.min(small, room) ? ALL : new Share(1, Math.min(1, room * nodes / size));
       // Coarse steps keep the choice of blocks steady while sizes drift.
-      share = new Share(share.copies, Math.floor(share.fraction * 16) / 16);
+      share = new Share(share.copies, Math.floor(share.fraction * steps) / steps);
       room = Math.max(0, room - share.bytesOf(size, nodes));
       shares.add(share.fraction == 0 ? NONE : share);
     }

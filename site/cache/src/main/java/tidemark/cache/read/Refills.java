@@ -24,6 +24,7 @@ import tidemark.results.ResultKey;
 import tidemark.results.Source;
 import tidemark.rows.HeldSnapshot.Gap;
 import tidemark.sql.Call;
+import tidemark.sql.Scanned;
 import tidemark.sql.plan.Query;
 
 /**
@@ -171,7 +172,7 @@ final class Refills {
               retryAll();
             } else {
               forwarder.toHome(sender, this);
-              held.demandFetch.fetchForLater(gaps);
+              held.demandFetch.fetchForLater(gaps, /* wasKept= */ held.results.get(key) != null);
             }
           };
       boolean mayGather = sender.gathers < MAX_GATHERS && timeLeft(sender) > NEIGHBOUR_RETRY_NANOS;
@@ -198,10 +199,14 @@ final class Refills {
       if (!sameHistory) {
         held.dropEverything();
       } else if (keeps) {
-        ProvenResult result = held.log.frontier().adopt(query, call, fill, source);
+        Fill kept = source == Source.HOME && held.results.isFilling() ? fill.compact() : fill;
+        ProvenResult result = held.log.frontier().adopt(query, call, kept, source);
         if (result != null) {
           held.results.put(key, result);
         }
+      }
+      if (sameHistory && owner == null) {
+        countLaterUses(fill.scanned());
       }
       for (Demand waiter : waiters) {
         waiter.waitedFor(source);
@@ -213,6 +218,19 @@ final class Refills {
           // Floors from another history mean nothing. Home proves each read afresh.
           forwarder.toHome(waiter, waiter.sink);
         }
+      }
+    }
+
+    /**
+     * A run here stops at the first rows that it lacks, and so never meets a join's other tables.
+     */
+    private void countLaterUses(List<Scanned> scanned) {
+      if (scanned.size() > 1 && parts.settings().holdRows()) {
+        scanned.stream()
+            .mapToInt(one -> one.range().indexId())
+            .distinct()
+            .skip(1)
+            .forEach(id -> held.rows.index(id).countUse());
       }
     }
 

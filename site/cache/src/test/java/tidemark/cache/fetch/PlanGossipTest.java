@@ -21,6 +21,6 @@ class PlanGossipTest {
 
   private static Rumour rumour(int indexId, int splits) {
     return new Rumour(
-        indexId, 1, 1, new Layout(indexId, 0, Collections.nCopies(splits, new byte[1_000])));
+        indexId, 1, 1, new Layout(indexId, 0, Collections.nCopies(splits, new byte[1_000]), false));
   }
 }
