@@ -63,6 +63,13 @@ class InformedWorkTest {
           500   | 510  | SELECT count(*) FROM customers a LEFT JOIN orders o ON o.id = a.id
           40    | 70   | SELECT sum(l.n) FROM customers c, LATERAL (SELECT 2 n FROM orders WHERE customer = c.id ORDER BY day DESC LIMIT 20) l WHERE c.id = 7
           1     | 1400 | SELECT id FROM orders WHERE customer = 1 ORDER BY day, id LIMIT 1
+          1     | 100  | SELECT count(*) FROM orders WHERE (customer, day) IN (SELECT customer, max(day) FROM orders WHERE customer = 7 GROUP BY customer)
+          1     | 20   | SELECT count(*) FROM orders WHERE id = 12 AND (id, day) IN (SELECT id, day FROM orders)
+          1     | 100  | SELECT count(*) FROM orders WHERE id IN (12, 19012) AND (customer, day) IN (SELECT customer, max(day) FROM orders GROUP BY customer)
+          20000 | 100  | SELECT id FROM orders UNION ALL SELECT id FROM customers ORDER BY id DESC LIMIT 1
+          51    | 400  | SELECT id FROM orders UNION ALL SELECT id FROM customers ORDER BY id LIMIT 1 OFFSET 100
+          100   | 400  | SELECT id FROM orders UNION SELECT id FROM customers UNION SELECT 0 ORDER BY 1 LIMIT 1 OFFSET 100
+          9     | 100  | SELECT id FROM (SELECT id, day FROM orders UNION ALL SELECT id, id FROM customers) u ORDER BY day, id DESC LIMIT 1
           19012 | 1400 | SELECT id FROM orders WHERE customer = 7 ORDER BY day DESC, id LIMIT 1
           """)
   void aQueryReadsLittle(String answer, long mostRows, String sql) {

@@ -14,6 +14,8 @@ import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Membership;
 import tidemark.sql.exec.Operation;
 import tidemark.sql.exec.Remembered;
+import tidemark.sql.exec.RowIn;
+import tidemark.sql.exec.RowProducer;
 import tidemark.sql.exec.Run;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.Selection;
@@ -47,7 +49,12 @@ final class Subqueries implements SubqueryCosts {
     }
   }
 
-  /** The values that a column of the enclosing query must have for an {@code EXISTS} to hold. */
+  /**
+   * The subquery of {@code (a, b) IN (SELECT ...)}, and the values that its rows are compared by.
+   */
+  private record Rows(DerivedQuery query, List<Expr> values, Derivation.Estimate estimate) {}
+
+  /** The values that a column of the enclosing query must have for a condition to hold. */
   private static final class KeySet implements Expr {
     private final SqlType type;
     private final Derivation.Estimate estimate;
@@ -78,6 +85,8 @@ final class Subqueries implements SubqueryCosts {
 
   private final Compilation compilation;
   private final IdentityHashMap<Selection, Known> known = new IdentityHashMap<>();
+  private final IdentityHashMap<Expr, Rows> knownRows = new IdentityHashMap<>();
+  private final IdentityHashMap<RowIn, List<Expr>> impliedByRows = new IdentityHashMap<>();
   private final List<KeySet> keySets = new ArrayList<>();
 
   Subqueries(Compilation compilation) {
@@ -86,6 +95,10 @@ final class Subqueries implements SubqueryCosts {
 
   void note(Selection selection, SelectPlanner planner, Derivation.Estimate estimate) {
     known.put(selection, new Known(planner, estimate));
+  }
+
+  void noteRows(Expr gathered, DerivedQuery query, List<Expr> values) {
+    knownRows.put(gathered, new Rows(query, values, query.estimate(List.of(), Goal.ALL)));
   }
 
   @Override
@@ -110,6 +123,9 @@ final class Subqueries implements SubqueryCosts {
 
   @Override
   public List<Expr> impliedBy(Expr condition) {
+    if (condition instanceof RowIn in) {
+      return impliedByRows.computeIfAbsent(in, this::implied);
+    }
     Expr inner = condition instanceof Remembered kept ? kept.subquery() : condition;
     Known exists =
         inner instanceof Scalar.Subquery each && each.use() == Use.EXISTS
@@ -122,6 +138,26 @@ final class Subqueries implements SubqueryCosts {
       exists.implied = implied(exists.planner, inner.operands());
     }
     return exists.implied;
+  }
+
+  private List<Expr> implied(RowIn in) {
+    Rows rows = knownRows.get(in.rows());
+    List<Expr> implied = new ArrayList<>();
+    for (int i = 0; rows != null && i < rows.values.size(); i++) {
+      Expr value = rows.values.get(i);
+      if (in.fields().get(i) instanceof Expr.Slot field && Equalities.isPlain(value.type())) {
+        Expr column = new RowIn.Column(in.rows(), i, value.type().array());
+        double count = compilation.estimator.groups(List.of(value), rows.estimate.rows());
+        KeySet keys =
+            new KeySet(
+                column.type(),
+                new Derivation.Estimate(rows.estimate.cost() + rows.estimate.rows(), count),
+                () -> compilation.hoist(Operation.Unary.TO_SET.of(column.type(), column)));
+        keySets.add(keys);
+        implied.add(new Condition.In(field, keys));
+      }
+    }
+    return implied;
   }
 
   private List<Expr> implied(SelectPlanner planner, List<Expr> outerColumns) {
@@ -178,6 +214,9 @@ final class Subqueries implements SubqueryCosts {
 
   @Override
   public Expr asFilter(Expr condition) {
+    if (condition instanceof RowIn in) {
+      return probing(in);
+    }
     if (!(condition instanceof Condition.In(Expr operand, Expr set))) {
       return condition;
     }
@@ -199,11 +238,38 @@ final class Subqueries implements SubqueryCosts {
         if (subquery.planner.estimate(probe, Goal.ONE_ROW).cost() < subquery.estimate.cost() / 10) {
           Selection rows = subquery.planner.build(probe, new BitSet(), Goal.ONE_ROW);
           subquery.asFilter =
-              new Membership(operand, set, rows, slot, (long) subquery.estimate.cost());
+              new Membership(
+                  condition,
+                  run -> !rows.forEach(run, _ -> false),
+                  slot,
+                  (long) subquery.estimate.cost());
         }
       }
     }
-    return subquery.asFilter instanceof Membership own ? own.of(operand) : condition;
+    return subquery.asFilter instanceof Membership own ? own.of(condition) : condition;
+  }
+
+  private Expr probing(RowIn in) {
+    Rows rows = knownRows.get(in.rows());
+    if (rows == null
+        || rows.estimate.cost() < COSTLY_SET
+        || !rows.values.stream().allMatch(value -> Equalities.isPlain(value.type()))) {
+      return in;
+    }
+    int slot = compilation.newSlots(rows.values.size() + 1);
+    List<Expr> equal = new ArrayList<>();
+    for (Expr value : rows.values) {
+      equal.add(
+          new Condition.Compare(
+              Comparison.EQUAL, value, new Expr.Slot(slot + equal.size(), value.type())));
+    }
+    if (rows.query.estimate(equal, Goal.ONE_ROW).cost() >= rows.estimate.cost() / 10) {
+      return in;
+    }
+    RowProducer matches =
+        rows.query.build(equal, Expr.slotsOf(rows.values), Goal.ONE_ROW).filtered(equal);
+    return new Membership(
+        in, run -> !matches.forEach(run, () -> false), slot, (long) rows.estimate.cost());
   }
 
   /** Lets go of the planners, which the plan would otherwise keep in memory. */

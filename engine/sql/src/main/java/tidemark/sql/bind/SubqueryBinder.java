@@ -25,6 +25,7 @@ record SubqueryBinder(Compilation compilation, Scope scope, Binder binder) {
   private static final double LEAST_READ = 0.05;
 
   Expr rowIn(Node.RowIn node) {
+    int chances = compilation.chances;
     int openRelations = compilation.openRelations;
     Scope inner = new Scope(scope);
     DerivedQuery query =
@@ -51,8 +52,11 @@ record SubqueryBinder(Compilation compilation, Scope scope, Binder binder) {
     int first = compilation.newSlots(values.size());
     RowProducer rows = query.build(Expr.slotsOf(values)).computing(values, first);
     SavedSlots columns = new SavedSlots(IntStream.range(first, first + values.size()).toArray());
-    return new RowIn(
-        fields, compilation.hoist(new RowIn.Gathered(rows, columns, inner.outerReferences())));
+    Expr gathered = compilation.hoist(new RowIn.Gathered(rows, columns, inner.outerReferences()));
+    if (inner.outerReferences().isEmpty() && compilation.chances == chances) {
+      compilation.subqueries.noteRows(gathered, query, values);
+    }
+    return new RowIn(fields, gathered);
   }
 
   Expr subquery(Node.Subquery node) {

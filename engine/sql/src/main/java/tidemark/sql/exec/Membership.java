@@ -1,42 +1,47 @@
 package tidemark.sql.exec;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * {@code IN} with a costly subquery, where null counts as false. It looks for each value by itself,
- * until that has cost as much as making the whole set would.
+ * {@code IN} with a costly subquery, where null counts as false. It looks for each value or row by
+ * itself, until that has cost as much as making the whole set would.
  *
- * @param probe the subquery's rows that have the value in {@code slot}
- * @param slot is followed by one that keeps count of the cost
+ * @param whole its operands are the values that are looked for, and then the set
+ * @param probe whether the subquery has a row with the values in the slots from {@code slot} on
+ * @param slot those are followed by one that keeps count of the cost
  */
-public record Membership(Expr operand, Expr set, Selection probe, int slot, long costOfSet)
+public record Membership(Expr whole, Predicate<Run> probe, int slot, long costOfSet)
     implements Condition {
   private static final int COST_OF_PROBE = 4;
 
   public Membership of(Expr other) {
-    return new Membership(other, set, probe, slot, costOfSet);
+    return new Membership(other, probe, slot, costOfSet);
   }
 
   @Override
   public @Nullable Object eval(Run run) {
-    Object value = operand.eval(run);
-    long[] spent = run.state(slot + 1, long[].class, () -> new long[1]);
-    if (value == null) {
-      return false;
-    }
+    List<Expr> operands = whole.operands();
+    int width = operands.size() - 1;
+    long[] spent = run.state(slot + width, long[].class, () -> new long[1]);
     if (spent[0] >= costOfSet) {
-      return set.eval(run) instanceof ValueSet values && values.search(value) >= 0;
+      return whole.holds(run);
+    }
+    for (int i = 0; i < width; i++) {
+      run.slots[slot + i] = operands.get(i).eval(run);
+      if (run.slots[slot + i] == null) {
+        return false;
+      }
     }
     long before = run.rowsVisited();
-    run.slots[slot] = value;
-    boolean isFound = !probe.forEach(run, _ -> false);
+    boolean isFound = probe.test(run);
     spent[0] += COST_OF_PROBE + run.rowsVisited() - before;
     return isFound;
   }
 
   @Override
   public List<Expr> operands() {
-    return List.of(operand, set);
+    return whole.operands();
   }
 }

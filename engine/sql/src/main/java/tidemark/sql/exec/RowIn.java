@@ -55,6 +55,20 @@ public record RowIn(List<Expr> fields, Expr rows) implements Condition {
     }
   }
 
+  /** One column of the {@link Gathered} rows, as an array. */
+  public record Column(Expr rows, int position, SqlType type) implements Expr {
+    @Override
+    public Object eval(Run run) {
+      RowSet set = (RowSet) Objects.requireNonNull(rows.eval(run));
+      return set.all.stream().<@Nullable Object>map(row -> row[position]).toList();
+    }
+
+    @Override
+    public List<Expr> operands() {
+      return List.of(rows);
+    }
+  }
+
   @Override
   public @Nullable Object eval(Run run) {
     RowSet set = (RowSet) Objects.requireNonNull(rows.eval(run));

@@ -25,6 +25,12 @@ public final class Pace {
 
   private static final int MAX_SLOW_CALLS = 32;
 
+  /** Time alone would give a whole try to every call of a shape that is seldom called. */
+  private static final int MAX_RESTING_TRIPS = 4 * REST_PER_TRY;
+
+  /** A few whole tries may begin together, and all run out. */
+  private static final int MAX_TRIES_AT_ONCE = 8;
+
   /** The hashes of the calls that have lately run out. */
   private final SequencedSet<Integer> slowCalls = new LinkedHashSet<>();
 
@@ -33,18 +39,39 @@ public final class Pace {
   /** The patience of the last whole try that ran out. */
   private long triedNanos;
 
+  /** How many trips a rest lasts at least, and how many it has had. */
+  private int restingTrips;
+
+  private int restedTrips;
+
+  /** Since the last one that ran out. */
+  private long wholeTries = MAX_TRIES_AT_ONCE;
+
   private long restNanos;
   private long restsSinceNanos;
 
+  /** For a call that is about to be tried. */
   public long patienceNanos(long nowNanos) {
-    long whole = Math.max(LEAST_PATIENCE_NANOS, tripNanos);
-    boolean hasHadItsChance = whole < triedNanos + triedNanos / 2;
-    return hasHadItsChance && nowNanos - restsSinceNanos < restNanos ? BRIEF_NANOS : whole;
+    if (isResting(nowNanos)) {
+      return BRIEF_NANOS;
+    }
+    wholeTries++;
+    return wholeNanos();
+  }
+
+  private long wholeNanos() {
+    return Math.max(LEAST_PATIENCE_NANOS, tripNanos);
+  }
+
+  private boolean isResting(long nowNanos) {
+    boolean hasHadItsChance = wholeNanos() < triedNanos + triedNanos / 2;
+    return hasHadItsChance
+        && (nowNanos - restsSinceNanos < restNanos || restedTrips < restingTrips);
   }
 
   /** Whether even a brief try would only delay a call, whose answer may well be kept. */
   public boolean isHopeless(Shape shape, byte[] arguments, long nowNanos) {
-    return patienceNanos(nowNanos) == BRIEF_NANOS && slowCalls.contains(hash(shape, arguments));
+    return isResting(nowNanos) && slowCalls.contains(hash(shape, arguments));
   }
 
   public void onTooSlow(Call call, long nowNanos) {
@@ -62,11 +89,18 @@ public final class Pace {
     }
     restNanos =
         Math.max(restNanos, Math.max(FIRST_REST_NANOS, REST_PER_TRY * call.patienceNanos()));
+    restingTrips =
+        wholeTries < MAX_TRIES_AT_ONCE
+            ? Math.clamp(2L * restingTrips, REST_PER_TRY, MAX_RESTING_TRIPS)
+            : 0;
+    restedTrips = 0;
+    wholeTries = 0;
     triedNanos = call.patienceNanos();
     restsSinceNanos = nowNanos;
   }
 
   void onTrip(long nanos) {
+    restedTrips = Math.min(restedTrips + 1, restingTrips);
     tripNanos = tripNanos == 0 ? nanos : (3 * tripNanos + nanos) / 4;
   }
 

@@ -57,6 +57,18 @@ class PaceTest {
     assertEquals(5 * SECONDS, pace.patienceNanos(90 * SECONDS));
   }
 
+  @Test
+  void norIsOneThatIsSeldomCalled() {
+    int wholeTries = 0;
+    for (long now = 0; now < 30_000 * SECONDS; now += 300 * SECONDS) {
+      long patience = pace.patienceNanos(now);
+      wholeTries += patience == Pace.BRIEF_NANOS ? 0 : 1;
+      runOut(patience, now);
+      pace.onTrip(150 * MILLIS);
+    }
+    assertEquals(4, wholeTries);
+  }
+
   private void runOut(long patienceNanos, long nowNanos) {
     pace.onTooSlow(new Call(SLOW, new byte[] {1}, "UTC", 0, patienceNanos), nowNanos);
   }

@@ -47,7 +47,23 @@ final class LargeScenario {
   }
 
   private String query() {
-    return switch (dice.between(0, 5)) {
+    return switch (dice.between(0, 8)) {
+      case 6, 7 ->
+          "select * from (select day, price, shop from offers where %s union %s select day, price, id from offers where %s) u where shop %% 3 > 0 order by %s limit %d"
+              .formatted(
+                  condition(),
+                  dice.pick("all", "", "all select null, 1, 2 union all"),
+                  condition(),
+                  dice.pick("1, 2, 3", "1 desc, 2 desc, 3", "1, 3 desc, 2", "3, 2 nulls first, 1"),
+                  dice.between(0, 300));
+      case 8 ->
+          "select count(*), sum(id) from offers where %s and (shop, price) %s (select shop, %s)"
+              .formatted(
+                  condition(),
+                  dice.pick("in", "in", "not in"),
+                  dice.pick(
+                      "max(price) from offers group by shop",
+                      "price from offers where " + condition()));
       case 0 -> "select count(*), sum(price), min(tag), max(day) from offers where " + condition();
       case 1 ->
           "select * from offers where " + condition() + " order by shop desc, id desc limit 20";

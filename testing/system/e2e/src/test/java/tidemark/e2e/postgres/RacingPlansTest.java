@@ -48,6 +48,8 @@ class RacingPlansTest {
           "SELECT id, price FROM item WHERE shop = %d ORDER BY day DESC, id LIMIT 3",
           "SELECT id, price, state FROM item WHERE shop = %d ORDER BY day, id LIMIT 5",
           "SELECT max(day) FROM item WHERE shop = %d",
+          "SELECT id, price FROM offer WHERE (item, price) IN (SELECT id, price FROM item WHERE shop = %d) ORDER BY id DESC LIMIT 4",
+          "SELECT day, id, price FROM item WHERE shop = %d UNION SELECT item, id, price FROM offer ORDER BY 1 DESC, 2, 3 LIMIT 150",
           "SELECT id, price FROM item WHERE shop = %d AND brand = 777 ORDER BY id",
           "SELECT sum(o.price) FROM item i JOIN offer o ON o.item = i.id WHERE i.shop = %d AND i.brand = 777",
           "SELECT sum(o.price) FROM item i JOIN offer o ON o.item = i.id WHERE i.shop = %d AND i.brand = 777 AND o.campaign = 0",
