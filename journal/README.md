@@ -100,8 +100,11 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [The parser, and keeping it off the hot path](parser.md)
 - [One executor, for the database and for the caches](executor.md)
 - [Planning by cost, and letting plans race](planning-by-cost.md)
+- [Pairs, limits over unions, and giving up once](poor-plans.md)
 - [Indexes on expressions](expression-indexes.md)
 - [Widening the executor for applications written for PostgreSQL](wider-sql.md)
+- [Generated columns, extensions' types, citext, ranges and JSON paths](ordinary-columns.md)
+- [Running the users' functions in a site](users-functions.md)
 - [How rows, keys and values are encoded](value-encodings.md)
 - [SQL that we do not know, or read in another way](unknown-sql.md)
 - [Answering catalog queries](catalog-queries.md)

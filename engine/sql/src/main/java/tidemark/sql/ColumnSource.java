@@ -12,18 +12,31 @@ import tidemark.core.opaque.ServerType;
  * @param collation the id of its collation, or 0 if it has none
  */
 public record ColumnSource(
-    long table, int number, ServerType type, long collation, boolean isDomain) {
+    long table,
+    int number,
+    ServerType type,
+    long collation,
+    boolean isDomain,
+    boolean isGenerated) {
+  private static final int DOMAIN = 1;
+  private static final int GENERATED = 2;
+
   public static ColumnSource computed(ServerType type) {
-    return new ColumnSource(0, 0, type, 0, false);
+    return new ColumnSource(0, 0, type, 0, false, false);
   }
 
   public void writeTo(ByteWriter out) {
     type.writeTo(out.varLong(table).varLong(number));
-    out.varLong(collation).bool(isDomain);
+    out.varLong(collation).int8((isDomain ? DOMAIN : 0) | (isGenerated ? GENERATED : 0));
   }
 
   public static ColumnSource readFrom(ByteReader in) {
+    long table = in.varLong();
+    int number = in.varInt();
+    ServerType type = ServerType.readFrom(in);
+    long collation = in.varLong();
+    int flags = in.int8();
     return new ColumnSource(
-        in.varLong(), in.varInt(), ServerType.readFrom(in), in.varLong(), in.bool());
+        table, number, type, collation, (flags & DOMAIN) != 0, (flags & GENERATED) != 0);
   }
 }

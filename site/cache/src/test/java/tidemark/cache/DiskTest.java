@@ -171,7 +171,8 @@ class DiskTest {
       int hotel, String rows, boolean waits) {
     restartWithNoBlockInMemory();
     String sql = "UPDATE nights SET price = 1 WHERE hotel = 77 AND night = 11";
-    Target nights = new Target(scene.cache(0).catalogAt(0).table("nights"), List.of(1, 2, 3));
+    Target nights =
+        new Target(scene.cache(0).catalogAt(0).table("nights"), List.of(1, 2, 3), List.of());
     Imprint imprint = Imprints.of(Scene.call(sql).shape(), List.of(), nights, 0).getFirst();
     long ts = scene.write(sql);
     PendingWrites writes = new PendingWrites(0, List.of(new Backlog(ts, imprint)));

@@ -1,25 +1,22 @@
 package tidemark.core.opaque;
 
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.HexFormat;
-import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 import java.util.StringJoiner;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import tidemark.core.BinaryFormat;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
 
 /** Prints a value from its binary form, as the type's output function in PostgreSQL does. */
 public final class OpaqueText {
-  private static final int RANGE_EMPTY = 1;
-  private static final int RANGE_HAS_LOWER = 2;
-  private static final int RANGE_HAS_UPPER = 4;
-  private static final int RANGE_FROM_INFINITY = 8;
-  private static final int RANGE_TO_INFINITY = 16;
-  private static final int POSITION_BITS = 14;
+  private static final Pattern NEEDS_QUOTES_AS_BOUND = Pattern.compile("^$|[\"\\\\()\\[\\],\\s]");
 
   private final ByteBuffer in;
   private final ZoneId zone;
@@ -37,17 +34,32 @@ public final class OpaqueText {
     return switch (type.form()) {
       case NONE -> throw new IllegalArgumentException("no text for type " + type.name());
       case COMPUTED -> computed(type.printedAs(), in.remaining());
-      case ENUM, TEXT -> text(in.remaining());
+      case ENUM, TEXT, CITEXT -> text(in.remaining());
       case VERSIONED_TEXT -> text(in.position(1).remaining());
       case OID -> Integer.toUnsignedString(in.getInt());
       case INET -> AddressText.format(in.array());
       case MACADDR -> HexFormat.ofDelimiter(":").formatHex(in.array());
       case BITS -> bits();
       case TIMETZ -> computed(SqlType.TIME, Long.BYTES) + TextFormat.offset(-in.getInt());
-      case POINT -> "(" + coordinate() + "," + coordinate() + ")";
-      case TSVECTOR -> joined(" ", in.getInt(), this::lexeme);
+      case POINT -> new ShapeText(in).point();
+      case LINE -> new ShapeText(in).line();
+      case SEGMENT -> new ShapeText(in).segment();
+      case BOX -> new ShapeText(in).box();
+      case PATH -> new ShapeText(in).path();
+      case POLYGON -> new ShapeText(in).polygon();
+      case CIRCLE -> new ShapeText(in).circle();
+      case VECTOR -> new VectorText(in).dense();
+      case HALF_VECTOR -> new VectorText(in).halved();
+      case SPARSE_VECTOR -> new VectorText(in).sparse();
+      case GEOMETRY -> HexFormat.of().withUpperCase().formatHex(in.array());
+      case MONEY -> money(in.getLong());
+      case WAL_POSITION -> "%X/%X".formatted(in.getInt(), in.getInt());
+      case TRANSACTION_ID -> Long.toUnsignedString(in.getLong());
+      case TSVECTOR -> new SearchText(in).vector();
       case HSTORE -> joined(", ", in.getInt(), () -> hstorePart() + "=>" + hstorePart());
       case RANGE -> range(Objects.requireNonNull(type.element()));
+      case MULTIRANGE ->
+          "{" + joined(",", in.getInt(), () -> part(Objects.requireNonNull(type.element()))) + "}";
       case ARRAY -> array(Objects.requireNonNull(type.element()));
     };
   }
@@ -56,8 +68,10 @@ public final class OpaqueText {
     return TextFormat.format(type, BinaryFormat.parse(type, take(length), 0, length), zone);
   }
 
-  private String coordinate() {
-    return computed(SqlType.DOUBLE, Double.BYTES);
+  /** As the locales C and en_US have it. */
+  private static String money(long cents) {
+    return String.format(
+        Locale.US, "%s$%,.2f", cents < 0 ? "-" : "", BigDecimal.valueOf(cents, 2).abs());
   }
 
   private String bits() {
@@ -70,22 +84,6 @@ public final class OpaqueText {
     return digits.toString();
   }
 
-  private String lexeme() {
-    int length = 0;
-    while (in.get(in.position() + length) != 0) {
-      length++;
-    }
-    String word = "'" + text(length).replace("\\", "\\\\").replace("'", "''") + "'";
-    in.get();
-    int count = in.getChar();
-    return count == 0 ? word : word + ":" + joined(",", count, this::weightedPosition);
-  }
-
-  private String weightedPosition() {
-    int packed = in.getChar();
-    return packed % (1 << POSITION_BITS) + List.of("", "C", "B", "A").get(packed >> POSITION_BITS);
-  }
-
   private String hstorePart() {
     int length = in.getInt();
     return length < 0
@@ -95,20 +93,25 @@ public final class OpaqueText {
 
   private String range(ServerType element) {
     int flags = in.get();
-    if ((flags & RANGE_EMPTY) != 0) {
+    if ((flags & Range.EMPTY) != 0) {
       return "empty";
     }
-    return ((flags & RANGE_HAS_LOWER) != 0 ? "[" : "(")
-        + ((flags & RANGE_FROM_INFINITY) != 0 ? "" : bound(element))
+    return ((flags & Range.HAS_LOWER) != 0 ? "[" : "(")
+        + ((flags & Range.FROM_INFINITY) != 0 ? "" : bound(element))
         + ","
-        + ((flags & RANGE_TO_INFINITY) != 0 ? "" : bound(element))
-        + ((flags & RANGE_HAS_UPPER) != 0 ? "]" : ")");
+        + ((flags & Range.TO_INFINITY) != 0 ? "" : bound(element))
+        + ((flags & Range.HAS_UPPER) != 0 ? "]" : ")");
   }
 
-  /** Only ranges of numbers and times are carried, so a space is all that calls for quotes. */
   private String bound(ServerType element) {
-    String text = format(element, take(in.getInt()), zone);
-    return text.contains(" ") ? '"' + text + '"' : text;
+    String text = part(element);
+    return NEEDS_QUOTES_AS_BOUND.matcher(text).find()
+        ? '"' + text.replace("\\", "\\\\").replace("\"", "\"\"") + '"'
+        : text;
+  }
+
+  private String part(ServerType type) {
+    return format(type, take(in.getInt()), zone);
   }
 
   private String array(ServerType element) {
@@ -127,13 +130,20 @@ public final class OpaqueText {
 
   private String slice(ServerType element, int[] sizes, int depth) {
     if (depth < sizes.length) {
-      return "{" + joined(",", sizes[depth], () -> slice(element, sizes, depth + 1)) + "}";
+      return "{"
+          + joined(element.separator(), sizes[depth], () -> slice(element, sizes, depth + 1))
+          + "}";
     }
     int length = in.getInt();
-    return length < 0 ? "NULL" : TextFormat.arrayItem(format(element, take(length), zone));
+    if (length < 0) {
+      return "NULL";
+    }
+    String text = format(element, take(length), zone);
+    // The types with a separator of their own print nothing else that needs quotes.
+    return element.separator().equals(",") ? TextFormat.arrayItem(text) : text;
   }
 
-  private static String joined(String separator, int count, Supplier<String> next) {
+  static String joined(String separator, int count, Supplier<String> next) {
     StringJoiner items = new StringJoiner(separator);
     for (int i = 0; i < count; i++) {
       items.add(next.get());

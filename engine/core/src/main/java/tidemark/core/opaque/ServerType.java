@@ -13,7 +13,7 @@ import tidemark.core.SqlType;
  *
  * @param length the size that a RowDescription gives
  * @param labels an enum's, in order
- * @param element an array's, or what a range is of
+ * @param element an array's, or what a range or a multirange is of
  */
 public record ServerType(
     int oid,
@@ -30,6 +30,8 @@ public record ServerType(
     COMPUTED,
     ENUM,
     TEXT,
+    /** The type of the extension citext, with just the equality and casts that it came with. */
+    CITEXT,
     /** A version's byte, and then text. */
     VERSIONED_TEXT,
     OID,
@@ -38,21 +40,50 @@ public record ServerType(
     BITS,
     TIMETZ,
     POINT,
+    LINE,
+    SEGMENT,
+    BOX,
+    PATH,
+    POLYGON,
+    CIRCLE,
+    MONEY,
+    WAL_POSITION,
+    TRANSACTION_ID,
     TSVECTOR,
     HSTORE,
+    VECTOR,
+    HALF_VECTOR,
+    SPARSE_VECTOR,
+    /** PostGIS's geometry and geography. */
+    GEOMETRY,
     RANGE,
+    MULTIRANGE,
     ARRAY
   }
 
-  private static final String GENERATED = "generated ";
-
-  /** As a generated column has it. The stream leaves that out, so the mirror cannot hold it. */
-  public ServerType ofGeneratedColumn() {
-    return new ServerType(oid, GENERATED + name, length, Form.NONE, List.of(), null);
+  /** As a generated column has it that the stream leaves out, so that the mirror cannot hold it. */
+  public ServerType ofUnstreamedColumn() {
+    return new ServerType(oid, "generated " + name, length, Form.NONE, List.of(), null);
   }
 
-  public boolean isOfGeneratedColumn() {
-    return name.startsWith(GENERATED);
+  /** One on which sites compute, and that is no array. */
+  public static ServerType of(SqlType type) {
+    return new ServerType(
+        type.oid(), type.catalogName(), type.length(), Form.COMPUTED, List.of(), null);
+  }
+
+  /** The form of its elements' elements, and so on, or else its own. */
+  public Form innermostForm() {
+    return element == null ? form : element.innermostForm();
+  }
+
+  /** What stands between its values in the text of an array. */
+  String separator() {
+    return switch (form) {
+      case BOX -> ";";
+      case GEOMETRY -> ":";
+      default -> ",";
+    };
   }
 
   /** The type whose rules for output apply to this one or to its elements. */
@@ -62,7 +93,7 @@ public record ServerType(
     }
     return switch (form) {
       case COMPUTED -> Objects.requireNonNull(SqlType.ofOid(oid));
-      case POINT -> SqlType.DOUBLE;
+      case POINT, LINE, SEGMENT, BOX, PATH, POLYGON, CIRCLE -> SqlType.DOUBLE;
       default -> SqlType.TEXT;
     };
   }

@@ -19,6 +19,7 @@ import tidemark.sql.catalog.DeclaredType;
 import tidemark.sql.exec.Aggregate;
 import tidemark.sql.exec.Condition;
 import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Inlined;
 import tidemark.sql.exec.Operation.Unary;
 import tidemark.sql.exec.Ordering;
 import tidemark.sql.exec.RowJson;
@@ -83,7 +84,8 @@ public final class Binder {
   Expr bindAsCarried(Node node) {
     compilation.countExpression();
     compilation.descend(1);
-    Expr value = resolve(node);
+    Expr ofMirror = compilation.catalog.origin() == null ? null : resolveInMirror(node);
+    Expr value = ofMirror != null ? ofMirror : resolve(node);
     compilation.descend(-1);
     return compilation.vetting.vet(compilation.hoist(value), scope);
   }
@@ -198,19 +200,38 @@ public final class Binder {
     };
   }
 
-  private static void addConjuncts(Expr condition, List<Expr> conjuncts) {
+  private void addConjuncts(Expr condition, List<Expr> conjuncts) {
     if (condition instanceof Condition.Junction junction && junction.and()) {
       junction.operands().forEach(operand -> addConjuncts(operand, conjuncts));
+    } else if (aggregates == null && condition instanceof Inlined call && call.isOnlyItsBody()) {
+      // So an index can serve it. In HAVING, its arguments must still be found to be grouped.
+      addConjuncts(call.body(), conjuncts);
     } else {
       conjuncts.add(condition);
     }
+  }
+
+  /** Null unless it is an operation that only a mirror of PostgreSQL has. */
+  private @Nullable Expr resolveInMirror(Node node) {
+    CarriedOperands operands = new CarriedOperands(compilation, scope, this);
+    Inlining inlining = new Inlining(compilation, scope, this);
+    Expr value =
+        switch (node) {
+          case Node.FunctionCall call -> inlining.call(call);
+          case Node.Subquery subquery -> inlining.rows(subquery);
+          default -> null;
+        };
+    value = value != null ? value : new RangeBinder(operands).bind(node);
+    value = value != null ? value : new JsonPathBinder(operands).bind(node);
+    return value != null ? value : new CitextBinder(operands).bind(node);
   }
 
   private Expr resolve(Node tree) {
     return switch (tree) {
       case Node.Literal(Object value) ->
           new Expr.Constant(value, value == null ? SqlType.UNKNOWN : Literals.typeOf(value));
-      case Node.Parameter(int index) -> compilation.parameter(index);
+      case Node.Parameter(int index) ->
+          Objects.requireNonNullElseGet(scope.argument(index), () -> compilation.parameter(index));
       case Node.ColumnName name -> scope.resolve(name);
       case Node.Star _ -> throw Errors.unsupported("* as the argument of anything but count");
       case Node.Default _ -> throw Errors.syntax("DEFAULT is not allowed in this context");
@@ -354,7 +375,7 @@ public final class Binder {
     return node.all() ? new Condition.Not(in) : in;
   }
 
-  private Expr set(Expr array) {
+  Expr set(Expr array) {
     return compilation.hoist(Unary.TO_SET.of(array.type(), array));
   }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.DifferingZones;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
+import tidemark.core.opaque.ServerType;
 import tidemark.sql.Errors;
 import tidemark.sql.Limits;
 import tidemark.sql.ResultColumn;
@@ -33,6 +34,7 @@ import tidemark.sql.join.JoinContext;
 import tidemark.sql.join.SubqueryCosts;
 import tidemark.sql.plan.Latitude;
 import tidemark.sql.plan.Plan;
+import tidemark.sql.plan.Refusal;
 import tidemark.sql.system.SystemFunctions;
 
 /** What is gathered while one statement is planned: its parameters, slots, scans and traits. */
@@ -79,6 +81,12 @@ public final class Compilation implements JoinContext {
 
   /** How many calls have been bound that give another value each time. */
   public int chances;
+
+  /** How many queries have been bound, with the subqueries. */
+  int queries;
+
+  /** Whether it has a {@code FROM}. Only then does a run prove that the catalog is fresh. */
+  public boolean readsTables;
 
   private final Shape shape;
   private final List<SqlType> parameterTypes;
@@ -166,7 +174,30 @@ public final class Compilation implements JoinContext {
     return Library.givesRows(function) || (system != null && SystemFunctions.givesRows(function));
   }
 
+  /** Whether the client has left its type to be found. */
+  boolean isUndeclared(int index) {
+    List<SqlType> declared = shape.parameterTypes();
+    return index >= declared.size() || declared.get(index) == SqlType.UNKNOWN;
+  }
+
+  /** The text of a parameter that has a carried type for PostgreSQL. It can have no other use. */
+  Expr carriedParameter(int index, ServerType type) {
+    if (!type.equals(vetting.carriedParameter(index))
+        && parameter(index).type() != SqlType.UNKNOWN) {
+      throw usedAsTwoTypes(index);
+    }
+    vetting.serverTypedParameters().put(index, type);
+    return inferParameter(index, SqlType.TEXT);
+  }
+
+  private static SqlException usedAsTwoTypes(int index) {
+    return Refusal.because("it uses its parameter $" + (index + 1) + " as values of two types");
+  }
+
   Expr parameter(int index) {
+    if (vetting.carriedParameter(index) != null) {
+      throw usedAsTwoTypes(index);
+    }
     while (parameterTypes.size() <= index) {
       parameterTypes.add(SqlType.UNKNOWN);
     }
@@ -229,6 +260,7 @@ public final class Compilation implements JoinContext {
 
   @Override
   public void countQuery() {
+    queries++;
     count(EXPRESSIONS_PER_QUERY);
   }
 

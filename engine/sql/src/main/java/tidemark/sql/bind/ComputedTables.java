@@ -13,6 +13,7 @@ import tidemark.sql.exec.Applied;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
 import tidemark.sql.exec.RowProducer;
+import tidemark.sql.exec.SideBySide;
 import tidemark.sql.join.Derivation;
 import tidemark.sql.join.JoinOrder;
 import tidemark.sql.plan.Refusal;
@@ -83,6 +84,11 @@ record ComputedTables(Compilation compilation, Scope scope) {
       List<Expr> bounds = series(given);
       columns.add(new ResultColumn(name, bounds.getFirst().type()));
       rows = slot -> RowProducer.series(bounds, slot);
+    } else if (function.name().equals("unnest")
+        && given.size() > 1
+        && given.stream().allMatch(each -> each.type().isArray() && !each.type().standsForMany())) {
+      given.forEach(array -> columns.add(new ResultColumn("unnest", array.type().element())));
+      rows = slot -> RowProducer.elements(new SideBySide(given), slot, given.size());
     } else if (compilation.givesRows(function.name())) {
       Applied call = new LibraryCalls(compilation).call(function.name(), given);
       compilation.vetting.vet(call, scope);

@@ -10,6 +10,7 @@ import tidemark.core.TypeModifier;
 import tidemark.sql.exec.Applied;
 import tidemark.sql.exec.Condition;
 import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Inlined;
 import tidemark.sql.exec.NotNull;
 import tidemark.sql.exec.Remembered;
 import tidemark.sql.exec.Scalar;
@@ -109,7 +110,8 @@ final class Folding {
     return switch (value) {
       case Scalar.Cast cast -> !cast.type().isText();
       case Condition.Match _, Condition.MatchAny _ -> true;
-      case Condition _, Scalar _, ServerText.Ordered _, Expr.Once _, Remembered _ -> false;
+      case Condition _, Scalar _, ServerText.Ordered _, Expr.Once _, Remembered _, Inlined _ ->
+          false;
       default -> !value.operands().isEmpty();
     };
   }
@@ -123,6 +125,7 @@ final class Folding {
   private static List<Expr> alternatives(Expr value) {
     List<Expr> operands = value.operands();
     return switch (value) {
+      case Inlined call -> List.of(call.body());
       case Scalar.Case choice -> ResultModifiers.results(choice);
       case Scalar.Coalesce _, Scalar.Extreme _, Scalar.ArrayOf _, Expr.Once _ -> operands;
       case Scalar.NullIf _, ServerText.Ordered _, ServerText.Uncollated _ -> operands.subList(0, 1);
@@ -149,6 +152,7 @@ final class Folding {
       List<Expr> operands = value.operands();
       boolean isSettled =
           switch (value) {
+            case Inlined _ -> true;
             case Scalar.Case _ -> conditions(operands).stream().anyMatch(this::folds);
             case Scalar.Coalesce _ ->
                 operands.subList(0, operands.size() - 1).stream().anyMatch(this::folds)
@@ -176,6 +180,7 @@ final class Folding {
         case Expr.Slot slot ->
             constantSlots.get(slot.index()) ? Outcome.VALUE_OR_NULL : Outcome.NOTHING;
         case Scalar.Subquery _, Remembered _ -> Outcome.NOTHING;
+        case Inlined call -> Outcome.of(of(call.body()).mayBeValue(), anyIsNull);
         case Expr _ when isConstant(value) -> anyIsNull ? withNulls.ofConstant : ofConstant;
         case Expr _ when operands.isEmpty() -> Outcome.NOTHING;
         case Scalar.Case _ ->

@@ -248,7 +248,7 @@ final class Functions {
   }
 
   /** The arguments, converted to a signature that they must fit. */
-  private List<Expr> taking(SqlType... signature) {
+  List<Expr> taking(SqlType... signature) {
     if (arguments.size() != signature.length) {
       throw noSuchFunction();
     }

@@ -1,6 +1,7 @@
 package tidemark.sql.bind;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
@@ -21,6 +24,7 @@ import tidemark.sql.Names;
 import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
 import tidemark.sql.Viewpoint;
+import tidemark.sql.catalog.DeclaredType;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Entry;
 import tidemark.sql.catalog.Definitions.Mirrored;
@@ -32,8 +36,10 @@ import tidemark.sql.catalog.Definitions.Schema;
 import tidemark.sql.catalog.Definitions.View;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.catalog.Table;
+import tidemark.sql.catalog.UserFunction;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
+import tidemark.sql.function.Library;
 import tidemark.sql.plan.Refusal;
 import tidemark.sql.syntax.Command.NamedTable;
 import tidemark.sql.syntax.Node;
@@ -47,7 +53,8 @@ public final class NameLookup {
   /** Marks a table within the query that applies its policies. No client's text can have it. */
   public static final String UNGUARDED = "\0";
 
-  private static final int MAX_NESTED_VIEWS = 16;
+  /** The body of a function, and the schemas in which PostgreSQL may look for its routines. */
+  public record Body(String sql, Collection<String> schemas) {}
 
   private final Compilation compilation;
   private final Shape shape;
@@ -59,13 +66,12 @@ public final class NameLookup {
   private final List<String> settings = new ArrayList<>();
   private final Map<String, Mirrored> tables = new HashMap<>();
   private final List<String> nestedTexts = new ArrayList<>();
+  private final Set<Body> bodies = new HashSet<>();
   private boolean usesRole;
+  private Frame frame = Frame.STATEMENT;
 
-  /** The owner of the view that is being bound, or empty for the viewer. */
-  private String reader = "";
-
-  /** How many views and policies lie around what is being bound. */
-  private int depth;
+  /** How often it has taken the role or a setting. */
+  int sessionValues;
 
   NameLookup(Compilation compilation, Shape shape) {
     this.compilation = compilation;
@@ -91,6 +97,11 @@ public final class NameLookup {
     return nestedTexts;
   }
 
+  /** Those that it has put in, but for the ones that are written as views are. */
+  public Set<Body> bodies() {
+    return bodies;
+  }
+
   public List<Integer> tableIds() {
     return tables.keySet().stream()
         .map(name -> compilation.catalog.requireTable(name).primaryKey().id())
@@ -99,7 +110,7 @@ public final class NameLookup {
 
   /** Whether what is being bound is part of a view or a policy. */
   boolean isNested() {
-    return depth > 0;
+    return frame.depth() > 0;
   }
 
   public boolean appliesPolicies() {
@@ -139,8 +150,8 @@ public final class NameLookup {
     if (named.schema() == null && name.startsWith("pg_")) {
       throw Refusal.because("it reads PostgreSQL's catalog");
     }
-    String schema = find(named.schema(), name, each -> each.relations().containsKey(name));
-    if (depth == 0) {
+    String schema = find(named.schema(), name, each -> schema(each).relations().containsKey(name));
+    if (!isNested()) {
       schemasOfTables.merge(name, schema, (one, other) -> one.equals(other) ? one : "");
     }
     Entry entry = Objects.requireNonNull(schema(schema).relations().get(name));
@@ -154,36 +165,56 @@ public final class NameLookup {
       case Mirrored table -> {
         requireGrant(table.readers(), name);
         String guard = guard(table, name);
-        yield guard == null ? table(table, alias) : nested(reader, guard, derive);
+        yield guard == null ? table(table, alias) : nested(frame.reader(), guard, derive);
       }
     };
   }
 
-  /** Null in the built-in store, which has no enums. */
-  @Nullable ServerType enumType(@Nullable String written, String name) {
+  /** Null unless it is an enum or citext, which the built-in store lacks. */
+  @Nullable ServerType namedType(@Nullable String written, String name) {
     if (definitions == null || (written == null && schema("pg_catalog").types().contains(name))) {
       return null;
     }
-    Predicate<Schema> has =
-        each -> each.types().contains(name) || each.relations().containsKey(name);
+    Predicate<String> has =
+        each -> schema(each).types().contains(name) || schema(each).relations().containsKey(name);
     return schema(find(written, name, has)).enums().get(name);
+  }
+
+  /** Whether an operator, perhaps written with a schema, leads to those of a {@link #namedType}. */
+  boolean findsOperatorsOf(ServerType type, @Nullable String written, String operator) {
+    String found = search(written, each -> type.equals(schema(each).enums().get(type.name())));
+    return found != null && !schema(found).routines().contains(operator);
+  }
+
+  /** Whether no function of the users' that has this name can take a value of the type. */
+  boolean isOnlyBuiltIn(String function, ServerType type) {
+    Definitions all = Objects.requireNonNull(definitions);
+    return !all.routines().containsKey(function)
+        && all.plainTypes().containsKey(Integer.toUnsignedLong(type.oid()));
   }
 
   /** What a function gives that is the same throughout a statement and known in a site, or null. */
   @Nullable Expr sessionValue(String function, List<Node> arguments) {
-    if (depth > 0 && arguments.isEmpty() && function.matches("current_user|current_role|user")) {
-      usesRole = true;
-      return new Expr.Constant(viewpoint.role(), SqlType.NAME);
-    }
-    if (depth == 0
-        || !function.equals("current_setting")
-        || arguments.isEmpty()
-        || !(arguments.getFirst() instanceof Node.Cast(Node.Literal(String written), _))
-        || !written.contains(".")
-        || (arguments.size() > 1 && !(arguments.getLast() instanceof Node.Literal(Boolean _)))) {
+    if (definitions == null || !compilation.readsTables) {
       return null;
     }
-    String name = Comparisons.lower(written);
+    if (arguments.isEmpty() && function.matches("current_user|current_role|user")) {
+      sessionValues++;
+      usesRole |= frame.user().isEmpty();
+      return new Expr.Constant(
+          frame.user().isEmpty() ? viewpoint.role() : frame.user(), SqlType.NAME);
+    }
+    boolean isPlainCall =
+        arguments.size() == 1
+            || (arguments.size() == 2 && arguments.getLast() instanceof Node.Literal(Boolean _));
+    String name =
+        function.equals("current_setting") && isPlainCall
+            ? settingNamedBy(arguments.getFirst())
+            : null;
+    if (name == null) {
+      return null;
+    }
+    sessionValues++;
     if (!settings.contains(name)) {
       settings.add(name);
     }
@@ -191,6 +222,82 @@ public final class NameLookup {
     scanner.next();
     int given = Math.max(shape.parameterTypes().size(), scanner.highestParameter());
     return compilation.coercion.resolved(compilation.parameter(given + settings.indexOf(name)));
+  }
+
+  /** Null unless it plainly names a custom one that is not Tidemark's. */
+  private static @Nullable String settingNamedBy(Node argument) {
+    return switch (argument) {
+      case Node.Cast(Node operand, DeclaredType type) when type.type() == SqlType.TEXT ->
+          settingNamedBy(operand);
+      case Node.Literal(String name) when name.matches("(?is)(?!tidemark\\.).*\\..*") ->
+          Comparisons.lower(name);
+      default -> null;
+    };
+  }
+
+  /**
+   * Null unless the call can only be to a function of the users'. Throws unless sites may run it.
+   */
+  @Nullable UserFunction function(Node.FunctionCall call) {
+    int dot = call.name().indexOf('.');
+    String name = call.name().substring(dot + 1);
+    if (definitions == null || !isInlined(name, definitions)) {
+      return null;
+    }
+    String written = dot < 0 ? null : call.name().substring(0, dot);
+    Collection<String> inReach = written == null ? schemasInReach() : List.of(written);
+    List<UserFunction> rivals =
+        definitions.functionsNamed(name).stream()
+            .filter(each -> inReach.contains(each.schema()) || each.schema().equals("pg_catalog"))
+            .filter(
+                each ->
+                    each.query().isEmpty()
+                        || each.parameterTypes().size() == call.arguments().size())
+            .toList();
+    if (!compilation.readsTables
+        || call.distinct()
+        || rivals.stream().anyMatch(each -> each.query().isEmpty())
+        || rivals.stream().map(UserFunction::parameterTypes).distinct().count() > 1) {
+      throw Refusal.because("sites cannot run this call of the database's own " + name);
+    }
+    Map<String, UserFunction> bySchema =
+        rivals.stream().collect(Collectors.toMap(UserFunction::schema, each -> each));
+    UserFunction function =
+        Objects.requireNonNull(bySchema.get(find(written, name, bySchema::containsKey)));
+    Role caller = role(frame.user());
+    if (caller != null && !caller.isAmong(function.callers())) {
+      throw Refusal.because("its role has no grant on the function " + name);
+    }
+    return function;
+  }
+
+  /** Whether a call by this name is either bound through {@link #function}, or fails. */
+  public static boolean isInlined(String name, Definitions definitions) {
+    return !definitions.functionsNamed(name).isEmpty()
+        && !name.contains(".")
+        && !Library.givesRows(name)
+        && !AggregateBinder.knows(name);
+  }
+
+  /** Binds a function's body as the role, and under the search path, that it runs with. */
+  Expr within(UserFunction function, Supplier<Expr> body) {
+    String runsAs =
+        function.definer() == 0
+            ? frame.user()
+            : Objects.requireNonNull(definitions).nameOfRole(function.definer());
+    if (runsAs == null) {
+      throw Refusal.because("the site does not know the owner of its function");
+    }
+    return within(frame.inFunction(function, runsAs), function.query(), body);
+  }
+
+  /** Null unless some column has this enum. */
+  @Nullable ServerType enumType(long id) {
+    return Objects.requireNonNull(definitions).schemas().values().stream()
+        .flatMap(schema -> schema.enums().values().stream())
+        .filter(type -> type.oid() == (int) id && type.form() == ServerType.Form.ENUM)
+        .findAny()
+        .orElse(null);
   }
 
   private Table ownTable(NamedTable named) {
@@ -205,23 +312,46 @@ public final class NameLookup {
   }
 
   /** The schema that has a name. Those in a view or a policy were found when it was made. */
-  private String find(@Nullable String written, String name, Predicate<Schema> has) {
+  private String find(@Nullable String written, String name, Predicate<String> has) {
     if (written != null && (written.startsWith("pg_") || written.equals("information_schema"))) {
       throw Refusal.because("it uses PostgreSQL's " + written + "." + name);
     }
-    List<String> searched =
-        written != null ? List.of(written) : depth == 0 ? viewpoint.schemas() : List.of();
-    for (String candidate : searched) {
-      if (has.test(schema(candidate))) {
-        if (written == null) {
-          foundIn.add(candidate);
-        } else if (depth == 0) {
-          requireGrant(schema(candidate).users(), "the schema " + candidate);
-        }
-        return candidate;
-      }
+    String found = search(written, has);
+    if (found == null) {
+      throw new SqlException("42P01", "the site knows of no " + name);
     }
-    throw new SqlException("42P01", "the site knows of no " + name);
+    return found;
+  }
+
+  private @Nullable String search(@Nullable String written, Predicate<String> has) {
+    List<String> path = Objects.requireNonNullElse(frame.path(), viewpoint.schemas());
+    List<String> searched =
+        written != null ? List.of(written) : frame.isStored() ? List.of() : path;
+    String found = searched.stream().filter(has).findFirst().orElse(null);
+    if (found == null || frame.isStored()) {
+      return found;
+    }
+    requireGrant(schema(found).users(), "the schema " + found);
+    if (written == null && frame.path() == null) {
+      foundIn.add(found);
+    }
+    // The path may have that schema as "$user", or have others that only the definer may use.
+    if (written == null
+        && frame.hasUnknownPath()
+        && (found.equals(viewpoint.role()) || schemasInReach().stream().filter(has).count() > 1)) {
+      throw Refusal.because("its SECURITY DEFINER function has no search path of its own");
+    }
+    return found;
+  }
+
+  /** All in which a bare name may be looked for, after PostgreSQL's own. */
+  private Collection<String> schemasInReach() {
+    if (frame.hasUnknownPath()) {
+      return Objects.requireNonNull(definitions).schemas().keySet();
+    }
+    return frame.isStored()
+        ? List.of()
+        : Objects.requireNonNullElse(frame.path(), viewpoint.schemas());
   }
 
   private Schema schema(String name) {
@@ -230,8 +360,8 @@ public final class NameLookup {
   }
 
   /** Null if the plan is for any viewer, whose grants {@code Proof} has checked. */
-  private @Nullable Role readingRole() {
-    String name = reader.isEmpty() ? viewpoint.role() : reader;
+  private @Nullable Role role(String ofFrame) {
+    String name = ofFrame.isEmpty() ? viewpoint.role() : ofFrame;
     Role role = Objects.requireNonNull(definitions).roles().get(name);
     if (role == null && !name.isEmpty()) {
       throw Refusal.because("the site does not know the role " + name);
@@ -240,7 +370,7 @@ public final class NameLookup {
   }
 
   private void requireGrant(Set<Long> grantees, String object) {
-    Role role = readingRole();
+    Role role = role(frame.reader());
     if (role != null && !role.isGranted(grantees)) {
       throw Refusal.because("its role has no grant on the whole of " + object);
     }
@@ -252,8 +382,8 @@ public final class NameLookup {
     if (security == null) {
       return null;
     }
-    usesRole |= reader.isEmpty();
-    Role role = readingRole();
+    usesRole |= frame.reader().isEmpty();
+    Role role = role(frame.reader());
     if (role == null) {
       throw Refusal.because(name + " has row-level security");
     }
@@ -275,16 +405,20 @@ public final class NameLookup {
   }
 
   private Relation nested(String role, String sql, Function<String, Relation> derive) {
-    if (++depth > MAX_NESTED_VIEWS) {
-      throw Refusal.because("its views or policies are nested too deeply");
+    return within(frame.inStoredText(role), sql, () -> derive.apply(sql));
+  }
+
+  private <T> T within(Frame inner, String sql, Supplier<T> bind) {
+    Frame outer = frame;
+    frame = inner;
+    if (inner.isStored()) {
+      nestedTexts.add(sql);
+    } else {
+      bodies.add(new Body(sql, schemasInReach()));
     }
-    String outer = reader;
-    reader = role;
-    nestedTexts.add(sql);
-    Relation relation = derive.apply(sql);
-    reader = outer;
-    depth--;
-    return relation;
+    T bound = bind.get();
+    frame = outer;
+    return bound;
   }
 
   /** A column that the mirror has added to tell rows apart comes last, and has no name here. */

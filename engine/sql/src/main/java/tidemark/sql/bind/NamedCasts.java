@@ -35,11 +35,15 @@ final class NamedCasts {
       }
       return compilation.coercion.explicit(operand, DeclaredType.of(builtIn));
     }
-    ServerType type = compilation.lookup.enumType(cast.schema(), cast.name());
-    if (type == null) {
+    ServerType type = compilation.lookup.namedType(cast.schema(), cast.name());
+    if (type == null || type.form() != ServerType.Form.ENUM) {
       throw Errors.unsupported(
           "type " + (cast.schema() == null ? "" : cast.schema() + ".") + cast.name());
     }
+    return toEnum(operand, type, compilation, scope);
+  }
+
+  static Expr toEnum(Expr operand, ServerType type, Compilation compilation, Scope scope) {
     if (operand.type() == SqlType.UNKNOWN) {
       Expr label = compilation.coercion.implicit(operand, SqlType.ENUM);
       compilation.vetting.assign(label, type);
@@ -66,6 +70,10 @@ final class NamedCasts {
     return value.type() == SqlType.REAL && other.type().isNumber()
         ? coercion.explicit(value, DeclaredType.of(SqlType.DOUBLE))
         : value;
+  }
+
+  static boolean isBuiltIn(Node.NamedCast cast) {
+    return builtIn(cast) != null;
   }
 
   private static @Nullable SqlType builtIn(Node.NamedCast cast) {

@@ -50,6 +50,11 @@ public final class Scope {
   /** Relations that PostgreSQL has here and Tidemark lacks. */
   private Set<String> lacking = Set.of();
 
+  /** Null unless this is a function's body, which sees no name of its caller's. */
+  private @Nullable Signature signature;
+
+  private record Signature(String function, List<Field> parameters) {}
+
   /** A scope for a statement, or with an outer one, for a subquery. */
   public Scope(@Nullable Scope outer) {
     this(outer, new LinkedHashSet<>());
@@ -66,6 +71,24 @@ public final class Scope {
       scope.add(relation);
     }
     return scope;
+  }
+
+  /** The parameters' values are the call's arguments. */
+  static Scope ofFunction(Scope caller, String name, List<Field> parameters) {
+    Scope scope = new Scope(caller);
+    scope.signature = new Signature(name, parameters);
+    return scope;
+  }
+
+  /** What {@code $n} stands for within a function's body, counting from 0; null outside any. */
+  @Nullable Expr argument(int index) {
+    if (signature == null) {
+      return outer == null ? null : referenced(outer.argument(index));
+    }
+    if (index >= signature.parameters.size()) {
+      throw Errors.noParameter("$" + (index + 1));
+    }
+    return signature.parameters.get(index).value;
   }
 
   public static Scope forReturning(Relation target) {
@@ -235,6 +258,14 @@ public final class Scope {
   /** Searches from this scope outwards. */
   private @Nullable Expr lookUp(Node.ColumnName name) {
     String qualifier = name.relation();
+    if (signature != null) {
+      boolean isOwn = qualifier == null || qualifier.equals(signature.function);
+      return signature.parameters.stream()
+          .filter(parameter -> isOwn && parameter.name.equals(name.column()))
+          .map(Field::value)
+          .findAny()
+          .orElse(null);
+    }
     Relation relation = qualifier == null ? null : find(qualifier);
     if (qualifier == null || relation != null) {
       List<Field> candidates = relation != null ? fieldsOf(relation) : fields;
@@ -256,11 +287,14 @@ public final class Scope {
       }
       throw Errors.of("42703", "column %s.%s does not exist", relation.alias(), name.column());
     }
-    Expr column = outer == null ? null : outer.lookUp(name);
-    if (column != null) {
-      outerReferences.add(column);
+    return outer == null ? null : referenced(outer.lookUp(name));
+  }
+
+  private @Nullable Expr referenced(@Nullable Expr ofOuter) {
+    if (ofOuter != null && ofOuter.depends(Expr.ON_ROW)) {
+      outerReferences.add(ofOuter);
     }
-    return column;
+    return ofOuter;
   }
 
   private boolean canName(String alias) {

@@ -25,8 +25,10 @@ import tidemark.sql.exec.Addend;
 import tidemark.sql.exec.Aggregate;
 import tidemark.sql.exec.Condition;
 import tidemark.sql.exec.Expr;
+import tidemark.sql.exec.Inlined;
 import tidemark.sql.exec.NewerForms;
 import tidemark.sql.exec.Opened;
+import tidemark.sql.exec.RangeCall;
 import tidemark.sql.exec.Remembered;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.ServerText;
@@ -47,7 +49,7 @@ public final class Vetting {
   private final boolean isMirror;
   private final Set<Expr> vetted = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<SqlType> types = EnumSet.noneOf(SqlType.class);
-  private final Map<Integer, ServerType> enumParameters = new HashMap<>();
+  private final Map<Integer, ServerType> serverTypedParameters = new HashMap<>();
   public final LackingIndexes lackingIndexes = new LackingIndexes();
   final Folding folding;
   private final Map<Integer, SqlType> comparedParameters = new HashMap<>();
@@ -56,9 +58,13 @@ public final class Vetting {
   /** The modifiers of the domains that it reads, by the type under each. */
   private final Map<SqlType, Set<TypeModifier>> modifiedByDomains = new EnumMap<>(SqlType.class);
 
+  /** How many dates and times it has so far that are read from text. */
+  int timesFromText;
+
   private boolean hasOwnCollations;
   private boolean hasDomains;
   private boolean readsDates;
+  private boolean readsMoney;
   private boolean hasLooseParameter;
   private boolean readsNewerForms;
 
@@ -73,8 +79,19 @@ public final class Vetting {
     return types;
   }
 
-  public Map<Integer, ServerType> enumParameters() {
-    return enumParameters;
+  public Map<Integer, ServerType> serverTypedParameters() {
+    return serverTypedParameters;
+  }
+
+  /** Null unless the parameter's text stands for a value of a carried type. */
+  @Nullable ServerType carriedParameter(int index) {
+    ServerType type = serverTypedParameters.get(index);
+    return type == null || type.form() == ServerType.Form.ENUM ? null : type;
+  }
+
+  /** Whether any value so far is of a domain. */
+  boolean hasDomains() {
+    return hasDomains;
   }
 
   /** Whether any value so far has another collation than the database's. */
@@ -87,6 +104,10 @@ public final class Vetting {
    */
   public boolean readsDates() {
     return readsDates;
+  }
+
+  public boolean readsMoney() {
+    return readsMoney;
   }
 
   /** Whether it has a string that PostgreSQL 15 would not take. */
@@ -123,6 +144,7 @@ public final class Vetting {
     readsDates |= scalar.isTemporal() && !Served.ISO_DATE_FIRST.matcher(text).matches();
     readsNewerForms |= NewerForms.mayBeIn(text, scalar);
     if (scalar.isTemporal()) {
+      timesFromText++;
       compilation.zones().requireNoneIn(text);
     }
   }
@@ -265,7 +287,7 @@ public final class Vetting {
 
   void assign(Expr untyped, ServerType type) {
     if (untyped instanceof Expr.Argument argument) {
-      enumParameters.put(argument.index(), type);
+      serverTypedParameters.put(argument.index(), type);
     } else if (untyped instanceof Expr.Constant(Object value, _) && value != null) {
       for (Object label : value instanceof List<?> labels ? labels : List.of(value)) {
         if (label != null) {
@@ -277,13 +299,15 @@ public final class Vetting {
 
   private void gather(Expr value, Scope scope, Set<ServerType> found, List<Expr> untyped) {
     switch (value) {
+      case Inlined call -> gather(call.body(), scope, found, untyped);
+      case RangeCall call -> found.add(call.rangeType());
       case ServerText.Label label -> found.add(label.enumType());
       case ServerText.InLabelOrder ordered -> found.add(ordered.enumType());
       case Expr.Slot slot -> found.add(typeOf(scope.sourceOf(slot.index())));
       case Scalar.Subquery subquery ->
           found.add(typeOf(subquery.selection().columns().getFirst().source()));
-      case Expr.Argument argument when enumParameters.containsKey(argument.index()) ->
-          found.add(enumParameters.get(argument.index()));
+      case Expr.Argument argument when serverTypedParameters.containsKey(argument.index()) ->
+          found.add(serverTypedParameters.get(argument.index()));
       case Expr.Argument _, Expr.Constant _ -> untyped.add(value);
       default -> serverTyped(value).forEach(operand -> gather(operand, scope, found, untyped));
     }
@@ -292,6 +316,9 @@ public final class Vetting {
   private void note(Expr value, Scope scope) {
     SqlType scalar = value.type().isArray() ? value.type().element() : value.type();
     types.add(scalar);
+    if (value instanceof RangeCall call) {
+      types.add(call.element());
+    }
     if (scalar == SqlType.NAME) {
       noteOwnCollation(COLLATION_OF_NAMES);
     }
@@ -305,6 +332,7 @@ public final class Vetting {
             "it reads a column of type " + source.type().name() + ", which sites do not hold");
       }
       types.add(source.type().printedAs());
+      readsMoney |= source.type().innermostForm() == ServerType.Form.MONEY;
       hasDomains |= source.isDomain();
       TypeModifier modifier =
           source.isDomain() ? scope.modifierOf(((Expr.Slot) value).index()) : TypeModifier.NONE;
@@ -329,7 +357,7 @@ public final class Vetting {
   }
 
   private void check(Expr value, Scope scope) {
-    if (value instanceof Scalar.Subquery) {
+    if (value instanceof Scalar.Subquery || value instanceof Inlined) {
       return;
     }
     List<Expr> typed = serverTyped(value);
@@ -354,9 +382,30 @@ public final class Vetting {
     }
   }
 
+  /** Whether no setting bears on how its values are read, printed or computed on. */
+  public static boolean isFreeOfSettings(SqlType type) {
+    return switch (type.scalar()) {
+      case UNKNOWN,
+          BOOLEAN,
+          SMALLINT,
+          INTEGER,
+          BIGINT,
+          NUMERIC,
+          TEXT,
+          VARCHAR,
+          UUID,
+          ENUM,
+          JSON,
+          JSONB ->
+          true;
+      default -> false;
+    };
+  }
+
   private static boolean onlyPassesOn(Expr value) {
     return value instanceof Condition.Is
         || value instanceof Opened
+        || value instanceof RangeCall
         || (value.type() == SqlType.OPAQUE && !(value instanceof Scalar.NullIf));
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.Limits;
 import tidemark.sql.catalog.Definitions.Entry;
@@ -72,9 +73,33 @@ public final class CatalogChange {
                             dependents.add(Map.entry(new Name(schemaName, name), entry));
                           }
                         }));
-    while (names.size() <= MAX_NAMES
-        && dependents.removeIf(each -> affects(each.getValue()) && names.add(each.getKey()))) {
-      // Views may be made of views.
+    List<Map.Entry<String, UserFunction>> functions = new ArrayList<>();
+    now.routines()
+        .forEach(
+            (name, routine) ->
+                routine.functions().forEach(function -> functions.add(Map.entry(name, function))));
+    Set<String> anywhere = new HashSet<>(old.schemas().keySet());
+    anywhere.addAll(now.schemas().keySet());
+    Set<Long> changedRoles =
+        roles.stream()
+            .map(old.roles()::get)
+            .filter(Objects::nonNull)
+            .map(Role::id)
+            .collect(Collectors.toSet());
+    // Views, policies and functions may be made of each other.
+    for (int known = -1; known < names.size() && names.size() <= MAX_NAMES; ) {
+      known = names.size();
+      for (Map.Entry<Name, Entry> each : dependents) {
+        if (!names.contains(each.getKey()) && affects(each.getValue())) {
+          names.add(each.getKey());
+        }
+      }
+      for (Map.Entry<String, UserFunction> each : functions) {
+        UserFunction function = each.getValue();
+        if (changedRoles.contains(function.definer()) || affects(function.query(), anywhere, "")) {
+          names.add(new Name(function.schema(), each.getKey()));
+        }
+      }
     }
     isTotal |= names.size() > MAX_NAMES;
   }
@@ -121,7 +146,13 @@ public final class CatalogChange {
       names.add(new Name(schemaName, ""));
     } else {
       Set<String> changed = differing(before.relations(), after.relations(), this::isSame);
-      changed.addAll(differing(before.enums(), after.enums(), Object::equals));
+      Set<String> enums = differing(before.enums(), after.enums(), Object::equals);
+      // A function can take or give an enum that no text names.
+      isTotal |=
+          !enums.isEmpty()
+              && now.routines().values().stream()
+                  .anyMatch(routine -> !routine.functions().isEmpty());
+      changed.addAll(enums);
       before.types().stream().filter(name -> !after.types().contains(name)).forEach(changed::add);
       after.types().stream().filter(name -> !before.types().contains(name)).forEach(changed::add);
       changed.forEach(name -> names.add(new Name(schemaName, name)));

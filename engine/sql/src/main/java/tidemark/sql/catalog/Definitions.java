@@ -60,6 +60,21 @@ public record Definitions(
         Map.of());
   }
 
+  /** As {@link Routine#functions}. */
+  public List<UserFunction> functionsNamed(String name) {
+    Routine routine = routines.get(name);
+    return routine == null ? List.of() : routine.functions;
+  }
+
+  /** Null if sites do not know the role. */
+  public @Nullable String nameOfRole(long id) {
+    return roles.entrySet().stream()
+        .filter(role -> role.getValue().id == id)
+        .map(Map.Entry::getKey)
+        .findAny()
+        .orElse(null);
+  }
+
   public boolean mirrorsEveryTable() {
     return schemas.values().stream()
         .flatMap(schema -> schema.relations.values().stream())
@@ -116,7 +131,7 @@ public record Definitions(
    *
    * @param routines its functions and operators that could be chosen over built-in ones
    * @param types the names of its types, other than arrays and the rows of relations
-   * @param enums those of them that sites compute on
+   * @param enums those of them that sites compute on, which citext is too
    */
   public record Schema(
       Set<Long> users,
@@ -208,11 +223,21 @@ public record Definitions(
   /**
    * All routines of one name. Those that are trusted to read nothing add no source.
    *
-   * @param isOpaque whether there is no telling what one of them depends on
+   * @param opaqueIn the schemas that have one of which there is no telling what it depends on
    * @param queries the sources of those in SQL
    * @param programs those in PL/pgSQL, none of them volatile
+   * @param functions all functions of the name, if sites may run one of them; else none
    */
-  public record Routine(boolean isOpaque, List<String> queries, List<String> programs) {
-    public static final Routine OPAQUE = new Routine(true, List.of(), List.of());
+  public record Routine(
+      Set<String> opaqueIn,
+      List<String> queries,
+      List<String> programs,
+      List<UserFunction> functions) {
+    /** That schema is on every path. */
+    public static final Set<String> EVERYWHERE = Set.of("pg_catalog");
+
+    public boolean isOpaque() {
+      return !opaqueIn.isEmpty();
+    }
   }
 }

@@ -1,6 +1,7 @@
 package tidemark.sql.catalog;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -31,6 +32,9 @@ final class DefinitionsCodec {
   private static final int VIEW = 2;
   private static final int MIRRORED_WITH_STATISTICS = 3;
 
+  /** Release 0.2.0 began a routine with whether it was opaque. */
+  private static final int ROUTINE_WITH_SCHEMAS = 2;
+
   private DefinitionsCodec() {}
 
   static void write(Definitions definitions, ByteWriter out) {
@@ -41,11 +45,7 @@ final class DefinitionsCodec {
         new TreeMap<>(definitions.collations()).entrySet(),
         (each, to) -> each.getValue().writeTo(to.varLong(each.getKey())));
     out.bool(definitions.hasOwnCasts());
-    writeNamed(
-        definitions.routines(),
-        (each, to) ->
-            writeNames(each.programs(), writeNames(each.queries(), to.bool(each.isOpaque()))),
-        out);
+    writeNamed(definitions.routines(), DefinitionsCodec::writeRoutine, out);
     out.list(
         new TreeMap<>(definitions.plainTypes()).entrySet(),
         (each, to) -> to.varLong(each.getKey()).string(each.getValue()));
@@ -70,18 +70,35 @@ final class DefinitionsCodec {
         readMap(in, ByteReader::string, DefinitionsCodec::readSchema),
         readMap(in, ByteReader::varLong, Collation::readFrom),
         in.bool(),
-        readMap(
-            in,
-            ByteReader::string,
-            from ->
-                new Routine(
-                    from.bool(), from.list(ByteReader::string), from.list(ByteReader::string))),
+        readMap(in, ByteReader::string, DefinitionsCodec::readRoutine),
         readMap(in, ByteReader::varLong, ByteReader::string),
         DifferingZones.readFrom(in),
         in.remaining() == 0 ? "" : in.string(),
         in.remaining() == 0
             ? Map.of()
             : readMap(in, ByteReader::string, from -> from.list(Reaction::readFrom)));
+  }
+
+  private static void writeRoutine(Routine routine, ByteWriter out) {
+    writeNames(new TreeSet<>(routine.opaqueIn()), out.int8(ROUTINE_WITH_SCHEMAS));
+    writeNames(routine.programs(), writeNames(routine.queries(), out));
+    out.list(routine.functions(), UserFunction::writeTo);
+  }
+
+  private static Routine readRoutine(ByteReader in) {
+    int form = in.int8();
+    if (form != ROUTINE_WITH_SCHEMAS) {
+      return new Routine(
+          form == 0 ? Set.of() : Routine.EVERYWHERE,
+          in.list(ByteReader::string),
+          in.list(ByteReader::string),
+          List.of());
+    }
+    return new Routine(
+        Set.copyOf(in.list(ByteReader::string)),
+        in.list(ByteReader::string),
+        in.list(ByteReader::string),
+        in.list(UserFunction::readFrom));
   }
 
   private static void writeRole(Role role, ByteWriter out) {
@@ -168,11 +185,11 @@ final class DefinitionsCodec {
     return new Policy(readIds(in), in.bool(), in.string());
   }
 
-  private static ByteWriter writeIds(Set<Long> ids, ByteWriter out) {
+  static ByteWriter writeIds(Set<Long> ids, ByteWriter out) {
     return out.list(new TreeSet<>(ids), (id, to) -> to.varLong(id));
   }
 
-  private static Set<Long> readIds(ByteReader in) {
+  static Set<Long> readIds(ByteReader in) {
     return Set.copyOf(in.list(ByteReader::varLong));
   }
 

@@ -1,8 +1,10 @@
 package tidemark.sql.catalog;
 
+import java.nio.charset.StandardCharsets;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Json;
 import tidemark.core.Jsonb;
+import tidemark.core.Opaque;
 import tidemark.core.collation.CaseFold;
 
 /**
@@ -10,7 +12,7 @@ import tidemark.core.collation.CaseFold;
  * the expression is equal get equal keys, but others may too, so a scan still tests its condition.
  *
  * @param field of a {@code jsonb} column, the member that is kept, as {@code ->>} gives it
- * @param isCaseless for {@code lower} and {@code upper} alike
+ * @param isCaseless for {@code lower}, {@code upper} and a column of {@code citext} alike
  */
 public record KeyForm(@Nullable String field, boolean isCaseless) {
   public static final KeyForm PLAIN = new KeyForm(null, false);
@@ -25,6 +27,9 @@ public record KeyForm(@Nullable String field, boolean isCaseless) {
   public @Nullable Object ofColumn(@Nullable Object value) {
     if (isPlain()) {
       return value;
+    }
+    if (field == null && value instanceof Opaque(byte[] citext)) {
+      return ofResult(new String(citext, StandardCharsets.UTF_8));
     }
     if (field != null) {
       String member = value instanceof Jsonb(String json) ? Json.member(json, field) : null;

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Like;
 import tidemark.core.SqlType;
 import tidemark.core.TypeModifier;
+import tidemark.core.opaque.ServerType;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.KeyForm;
 import tidemark.sql.exec.Restriction.Kind;
@@ -34,6 +35,9 @@ final class ComputedKeys {
         && call.operands().getLast() instanceof Expr.Constant(String name, _)) {
       field = name;
       inner = call.operands().getFirst();
+    }
+    if (inner instanceof Opened text && text.carried().form() == ServerType.Form.CITEXT) {
+      inner = new Expr.Slot(text.column().index(), SqlType.TEXT);
     }
     if (!(inner instanceof Expr.Slot(int slot, SqlType type))
         || !relation.hasSlot(slot)

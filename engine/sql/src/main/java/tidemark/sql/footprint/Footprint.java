@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import tidemark.core.SqlException;
 import tidemark.sql.ColumnSource;
 import tidemark.sql.catalog.Catalog;
@@ -23,6 +24,7 @@ import tidemark.sql.catalog.Table;
 import tidemark.sql.plan.Refusal;
 import tidemark.sql.plan.Viewer;
 import tidemark.sql.planner.Proof;
+import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Mentions;
 import tidemark.sql.syntax.Mentions.Form;
 import tidemark.sql.syntax.Mentions.Name;
@@ -69,8 +71,8 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
       throw Refusal.because("its search path lets a schema hide PostgreSQL's own types");
     }
     Walk walk = new Walk(catalog, origin.definitions());
-    walk.call(Definitions.CASTS);
-    Proof.IMPLIED_OPERATORS.forEach(walk::call);
+    walk.call(Definitions.CASTS, _ -> true);
+    Proof.IMPLIED_OPERATORS.forEach(name -> walk.call(name, _ -> true));
     Mentions mentions = walk.visit(sql, Form.STATEMENT, path);
     walk.steadiness.require();
     if (walk.readsCatalog || walk.steadiness.namesRelations()) {
@@ -116,6 +118,13 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         throw Refusal.because("it is too large, with its views and functions");
       }
       Mentions mentions = new Mentions(sql, form);
+      // A function may have a search path of its own.
+      Predicate<String> isInReach =
+          schema ->
+              form != Form.STATEMENT
+                  || schema.startsWith("pg_")
+                  || path.contains(schema)
+                  || Lexemes.of(sql).all().stream().anyMatch(word -> word.text().equals(schema));
       if (mentions.fields.stream()
           .map(Name::name)
           .anyMatch(
@@ -137,16 +146,16 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         }
       }
       requireWatched(mentions);
-      mentions.possibleCalls.forEach(this::call);
+      mentions.possibleCalls.forEach(name -> call(name, isInReach));
       for (String name : mentions.calls) {
         boolean isWatched = WatchedCatalog.hasFunction(name);
         readsCatalog |= isWatched;
-        if (!call(name) && !isWatched && !SteadyFunctions.NAMES.contains(name)) {
+        if (!call(name, isInReach) && !isWatched && !SteadyFunctions.NAMES.contains(name)) {
           throw unsteady(name);
         }
       }
       for (Name field : mentions.fields) {
-        if (!call(field.name()) && !callsNothingUnsteady(field, mentions)) {
+        if (!call(field.name(), isInReach) && !callsNothingUnsteady(field, mentions)) {
           throw Refusal.because(
               "sites cannot tell whether " + field.name() + " is a column or a call");
         }
@@ -278,13 +287,12 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
      * Takes in the users' routines of a name, and gives whether there is any. They are opaque if
      * they share it with a built-in function that is not steady.
      */
-    boolean call(String name) {
+    boolean call(String name, Predicate<String> isSchemaInReach) {
       Routine routine = definitions.routines().get(name);
+      if (routine != null && routine.opaqueIn().stream().anyMatch(isSchemaInReach)) {
+        throw unsteady(name);
+      }
       if (routine != null && seenRoutines.add(name)) {
-        if (routine.isOpaque()) {
-          throw unsteady(name);
-        }
-        // A function may have a search path of its own.
         List<String> anywhere = new ArrayList<>(definitions.schemas().keySet());
         try {
           routine.queries().forEach(body -> visit(body, Form.QUERIES, anywhere));

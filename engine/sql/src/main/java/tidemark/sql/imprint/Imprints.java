@@ -25,6 +25,7 @@ public final class Imprints {
 
   private final Table table;
   private final GivenValues values;
+  private final List<Integer> generated;
 
   /** Whether the statement may name columns that the table lacks, or has under other names. */
   private final boolean isAltered;
@@ -34,6 +35,7 @@ public final class Imprints {
 
   private Imprints(Targets.Target target, long alteredNumbers, GivenValues values) {
     table = target.table();
+    generated = target.generated();
     this.values = values;
     isAltered = alteredNumbers != 0;
     List<Integer> numbers = target.numbers();
@@ -196,6 +198,10 @@ public final class Imprints {
             | bitsOf(
                 IntStream.range(0, after.size())
                     .filter(position -> table.columns().get(position).isHidden()));
+    for (int position : generated) {
+      changed |= Table.bit(position);
+      after.set(position, Bounds.Any.VALUE);
+    }
     for (Command.Assignment assignment : assignments) {
       int position = position(assignment.column());
       if (position >= 0) {

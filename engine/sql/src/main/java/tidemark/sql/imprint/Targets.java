@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import tidemark.sql.ColumnSource;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions;
@@ -18,8 +19,8 @@ public final class Targets {
   private static final Set<String> OPERATORS = Set.of("=", "<", "<=", ">", ">=");
   private static final int MAX_NAMES = 4_096;
 
-  /** A table, and the number that PostgreSQL has for each of its columns. */
-  public record Target(Table table, List<Integer> numbers) {}
+  /** A table, PostgreSQL's number for each of its columns, and the positions of generated ones. */
+  public record Target(Table table, List<Integer> numbers, List<Integer> generated) {}
 
   private final Catalog catalog;
   private final List<Definitions.Schema> schemas;
@@ -71,7 +72,11 @@ public final class Targets {
         tables.add(
             new Target(
                 catalog.requireTable(mirrored.name()),
-                mirrored.columns().stream().map(ColumnSource::number).toList()));
+                mirrored.columns().stream().map(ColumnSource::number).toList(),
+                IntStream.range(0, mirrored.columns().size())
+                    .filter(position -> mirrored.columns().get(position).isGenerated())
+                    .boxed()
+                    .toList()));
       } else if (entry != null) {
         return List.of();
       }

@@ -30,7 +30,7 @@ public final class Served {
   private final Latitude latitude;
   private final List<Integer> tables;
   private final List<String> settings;
-  private final @Nullable ServerType[] enums;
+  private final @Nullable ServerType[] serverTypes;
   private final List<Integer> parameterOids;
   private final boolean hasLooseParameter;
   private final boolean readsMonthFirst;
@@ -58,7 +58,7 @@ public final class Served {
       Latitude latitude,
       List<Integer> tables,
       List<String> settings,
-      Map<Integer, ServerType> enumParameters,
+      Map<Integer, ServerType> serverTypedParameters,
       boolean hasLooseParameter,
       boolean readsMonthFirst,
       boolean readsNewerForms,
@@ -72,15 +72,15 @@ public final class Served {
     this.hasLooseParameter = hasLooseParameter;
     this.readsMonthFirst = readsMonthFirst;
     this.readsNewerForms = readsNewerForms;
-    enums = new ServerType[plan.parameterTypes().size() - settings.size()];
+    serverTypes = new ServerType[plan.parameterTypes().size() - settings.size()];
     List<Integer> oids = new ArrayList<>();
-    for (int i = 0; i < enums.length; i++) {
-      ServerType own = enumParameters.get(i);
+    for (int i = 0; i < serverTypes.length; i++) {
+      ServerType own = serverTypedParameters.get(i);
       SqlType type = plan.parameterTypes().get(i);
       if (type.standsForMany() && (own == null || type != SqlType.ENUM)) {
         throw Refusal.because("sites cannot read the type of its parameter $" + (i + 1));
       }
-      enums[i] = own;
+      serverTypes[i] = own;
       oids.add(own == null ? type.oid() : own.oid());
     }
     parameterOids = List.copyOf(oids);
@@ -124,9 +124,11 @@ public final class Served {
 
   /** Throws if PostgreSQL might refuse a parameter's value, or read it otherwise than sites do. */
   public void check(int index, byte[] bytes, int offset, int length, boolean isBinary) {
-    ServerType enumType = enums[index];
-    if (enumType != null) {
-      ServerText.Label.position(enumType, TextFormat.utf8(bytes, offset, length));
+    ServerType own = serverTypes[index];
+    if (own != null && own.form() == ServerType.Form.ENUM) {
+      ServerText.Label.position(own, TextFormat.utf8(bytes, offset, length));
+    } else if (own != null && isBinary && own.form() != ServerType.Form.CITEXT) {
+      throw Refusal.because("sites read a parameter of type " + own.name() + " only as text");
     }
     if (isBinary) {
       return;
@@ -167,7 +169,8 @@ public final class Served {
     for (String name : settings) {
       String value = session.apply(name);
       if (value == null) {
-        throw Refusal.because("it reads the setting " + name + ", which its session has not set");
+        throw Refusal.because(
+            "it reads the setting \"" + name + "\", which its session has not set");
       }
       Rows.append(all, value);
     }

@@ -172,6 +172,7 @@ public final class Plans {
       throw Errors.unsupported("this statement outside a client's session");
     }
 
+    compilation.readsTables = statement.kind() != Statement.Kind.TABLELESS_SELECT;
     Plan plan =
         switch (syntax.command()) {
           case Command.Select select ->

@@ -15,6 +15,7 @@ import tidemark.sql.Shape;
 import tidemark.sql.Viewpoint;
 import tidemark.sql.bind.Compilation;
 import tidemark.sql.bind.NameLookup;
+import tidemark.sql.bind.Vetting;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Role;
@@ -28,6 +29,8 @@ import tidemark.sql.plan.Served;
 import tidemark.sql.plan.Signature;
 import tidemark.sql.plan.Viewer;
 import tidemark.sql.syntax.Lexemes;
+import tidemark.sql.syntax.Parser;
+import tidemark.sql.syntax.SettingQueries;
 
 /**
  * Decides whether a plan gives what PostgreSQL would give a viewer. Planning itself refuses what
@@ -81,10 +84,11 @@ public final class Proof {
       throw Refusal.because("it writes or locks rows");
     }
     requireBuiltInRoutinesWithin(compilation.lookup.nestedTexts());
-    if (compilation.usesSession) {
+    compilation.lookup.bodies().forEach(body -> requireBuiltInRoutines(body.sql(), body.schemas()));
+    if (compilation.usesSession && !onlySetsConfig(shape, compilation)) {
       throw Refusal.because("it asks about the session");
     }
-    if (compilation.chances > 0) {
+    if (!compilation.usesSession && compilation.chances > 0) {
       throw Refusal.because("it depends on chance");
     }
     compilation.vetting.requireDescribed(query.columns());
@@ -105,11 +109,17 @@ public final class Proof {
         compilation.latitude,
         lookup.tableIds(),
         lookup.settings(),
-        compilation.vetting.enumParameters(),
+        compilation.vetting.serverTypedParameters(),
         compilation.vetting.hasLooseParameter(),
         readsMonthFirst(),
         compilation.readsNewerForms(),
         definitions.zones());
+  }
+
+  /** No value may depend on a setting, since an earlier call may have changed that. */
+  private static boolean onlySetsConfig(Shape shape, Compilation compilation) {
+    return compilation.chances == SettingQueries.callsIn(Parser.parse(shape).command())
+        && compilation.vetting.types().stream().allMatch(Vetting::isFreeOfSettings);
   }
 
   public static void requireUnalteredBuiltIns(Definitions definitions) {
@@ -140,12 +150,25 @@ public final class Proof {
   }
 
   /** Goes by the statement's words, so that no construct can be overlooked. */
-  private void requireBuiltInRoutines(String sql, List<String> path) {
+  private void requireBuiltInRoutines(String sql, Collection<String> path) {
     if (definitions.hasOwnCasts()) {
       throw Refusal.because("the database has casts of its own between built-in types");
     }
     Set<String> used = new HashSet<>(IMPLIED_OPERATORS);
-    used.addAll(Lexemes.of(sql).routineNames());
+    Lexemes words = Lexemes.of(sql);
+    used.addAll(words.routineNames());
+    used.removeIf(name -> NameLookup.isInlined(name, definitions));
+    // The planner sees neither that schema nor the quotes around a name.
+    for (int i = 0; i < words.size(); i++) {
+      String name = words.at(i).text();
+      if (words.at(i).isName()
+          && words.at(i + 1).is("(")
+          && (name.contains(".")
+              || (words.at(i - 2).text().equals(BUILT_IN)
+                  && NameLookup.isInlined(name, definitions)))) {
+        throw Refusal.because("the site knows of no function " + name);
+      }
+    }
     requireNoOwn(used, Stream.concat(Stream.of(BUILT_IN), path.stream()).toList());
   }
 
@@ -211,6 +234,11 @@ public final class Proof {
       if (definitions.zones().isAnyIn(zone)) {
         throw Refusal.because(DifferingZones.REASON + "the time zone " + zone);
       }
+    }
+    if (compilation.vetting.readsMoney()) {
+      require(
+          "lc_monetary",
+          viewer.setting("lc_monetary", "").matches("POSIX|(C|en_US)(\\.(UTF-8|utf8))?"));
     }
     if (compilation.writesIntervals) {
       require("intervalstyle", "postgres");

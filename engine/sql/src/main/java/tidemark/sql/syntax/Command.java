@@ -21,6 +21,13 @@ public sealed interface Command {
       @Nullable Node offset,
       boolean locking)
       implements Command {
+    public boolean hasOnlyItemsAndFrom() {
+      return equals(
+          new Select(
+              List.of(), false, List.of(), items, from, null, List.of(), null, List.of(), null,
+              null, false));
+    }
+
     Select giving(Item only) {
       return new Select(
           with,

@@ -87,7 +87,7 @@ final class CommandBuilder {
         };
     Statement.Kind kind =
         switch (command) {
-          case Command.Select _ -> selects.kind();
+          case Command.Select select -> selects.kind(select);
           case Command.Insert _, Command.Modify _ -> Statement.Kind.MUTATION;
           case Command.Ddl _ -> Statement.Kind.DEFINITION;
         };

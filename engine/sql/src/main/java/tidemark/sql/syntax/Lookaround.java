@@ -83,7 +83,7 @@ final class Lookaround {
 
   /**
    * {@code OPERATOR(pg_catalog.~)} becomes one token. Written so, even {@code =} binds as {@code ~}
-   * does.
+   * does. An equality of any other schema keeps that before its symbol.
    */
   private void unwrapOperators() {
     int kept = 0;
@@ -94,14 +94,22 @@ final class Lookaround {
               && OPERATORS.contains(type(i + 4))
               && type(i + 5) == CLOSE
               && tokens.get(i).getText().equalsIgnoreCase("operator")
-              && tokens.get(i + 2).getText().equalsIgnoreCase("pg_catalog");
-      if (isWrapped) {
-        tokens.get(i + 4).setType(SqlGrammar.OPERATOR);
-      }
+              && takeSchema(tokens.get(i + 2), tokens.get(i + 4));
       tokens.set(kept++, tokens.get(isWrapped ? i + 4 : i));
       i += isWrapped ? 5 : 0;
     }
     tokens.subList(kept, tokens.size()).clear();
+  }
+
+  private static boolean takeSchema(Token schema, CommonToken operator) {
+    if (!schema.getText().equalsIgnoreCase("pg_catalog")) {
+      if (schema.getType() != NAME || !operator.getText().matches("=|<>")) {
+        return false;
+      }
+      operator.setText(Literals.name(schema.getText()) + "." + operator.getText());
+    }
+    operator.setType(SqlGrammar.OPERATOR);
+    return true;
   }
 
   private void refineWord(int at) {

@@ -37,6 +37,10 @@ final class SelectBuilder {
   private final CommonTables commonTables = new CommonTables();
   private @Nullable WindowBuilder windows;
   private boolean hasFrom;
+
+  /** Whether it names a table, or makes a call that no session can run by itself. */
+  private boolean needsRun;
+
   private boolean locks;
   private int depth;
 
@@ -45,8 +49,8 @@ final class SelectBuilder {
   }
 
   /** The kind of a query made of all the selects built so far. */
-  Statement.Kind kind() {
-    if (!hasFrom) {
+  Statement.Kind kind(Command.Select outermost) {
+    if (!needsRun && (!hasFrom || SettingQueries.callsIn(outermost) > 0)) {
       return Statement.Kind.TABLELESS_SELECT;
     }
     return locks ? Statement.Kind.SELECT_FOR_UPDATE : Statement.Kind.SELECT;
@@ -57,7 +61,7 @@ final class SelectBuilder {
    * long as a scan.
    */
   void noteCall(String function) {
-    hasFrom |=
+    needsRun |=
         function.equals("setval")
             || function.equals("pg_get_serial_sequence")
             || Library.givesRows(function);
@@ -405,12 +409,17 @@ final class SelectBuilder {
       origin = new Command.DerivedTable(select(tree.select(), locked.test(alias)), lateral);
     } else if (isCall) {
       String function = Trees.builtInName(tree.qualifiedName());
-      origin =
-          new Command.TableFunction(
-              function, nodes.arguments(tree.expressions()), tree.ORDINALITY() != null);
+      List<Node> arguments = nodes.arguments(tree.expressions());
+      if (function.equals("unnest")
+          && arguments.size() > 1
+          && Trees.parts(tree.qualifiedName()).size() > 1) {
+        throw Errors.unsupported("pg_catalog.unnest of several arrays");
+      }
+      origin = new Command.TableFunction(function, arguments, tree.ORDINALITY() != null);
       alias = Objects.requireNonNullElse(alias, function);
     } else {
       Command.NamedTable table = Trees.namedTable(Trees.parts(tree.qualifiedName()));
+      needsRun = true;
       origin = table;
       alias = Objects.requireNonNullElse(alias, table.name());
     }

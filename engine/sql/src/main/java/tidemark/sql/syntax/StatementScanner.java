@@ -18,7 +18,8 @@ import tidemark.sql.Shape;
  * <p>A literal stays in the text wherever a parameter would mean something else: in {@code ORDER
  * BY} and {@code GROUP BY}, where a number is a position; in an expression that may have to match
  * one in those clauses; in a type modifier or an interval; as the key of {@code ->>}, which may
- * have to match an index; and where a minus sign would change its type.
+ * have to match an index; as the name of a setting that is read; and where a minus sign would
+ * change its type.
  */
 public final class StatementScanner {
   private enum Clause {
@@ -32,6 +33,7 @@ public final class StatementScanner {
 
   private record Literal(int start, int end, Clause clause, Object value) {}
 
+  private static final String READS_SETTING = "current_setting(";
   private static final Long INTEGER_MIN_MAGNITUDE = 1L << 31;
   private static final BigDecimal BIGINT_MIN_MAGNITUDE = new BigDecimal(Long.MIN_VALUE).negate();
 
@@ -205,7 +207,11 @@ public final class StatementScanner {
             || (kind == Lexer.Kind.SYMBOL && text.startsWith("->>", lexer.end() - 3));
     afterDistinct = lexer.isWord("distinct");
     beforeLabel = lexer.isWord("as") || lexer.isSymbol('.');
-    nextParenthesis = takesModifiers() ? Clause.TYPE_MODIFIER : clause;
+    nextParenthesis =
+        takesModifiers()
+                || text.regionMatches(true, lexer.start(), READS_SETTING, 0, READS_SETTING.length())
+            ? Clause.TYPE_MODIFIER
+            : clause;
   }
 
   /**

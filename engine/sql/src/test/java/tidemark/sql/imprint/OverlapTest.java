@@ -277,7 +277,7 @@ class OverlapTest {
   }
 
   private Targets.Target target() {
-    return new Targets.Target(table(), List.of(1, 2, 3, 4, 5));
+    return new Targets.Target(table(), List.of(1, 2, 3, 4, 5), List.of());
   }
 
   private Table table() {

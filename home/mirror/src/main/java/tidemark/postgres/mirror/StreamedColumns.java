@@ -68,7 +68,7 @@ record StreamedColumns(int[] slots, boolean isExact) {
     for (int number = 1; number <= after.width(); number++) {
       Field old = before.field(number);
       Field now = after.field(number);
-      if (now == null ? old != null || number > before.width() : !now.isGenerated()) {
+      if (now == null ? old != null || number > before.width() : !now.isUnstreamed()) {
         candidates.add(new Candidate(old, now));
       }
     }

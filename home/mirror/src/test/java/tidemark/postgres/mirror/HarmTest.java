@@ -172,9 +172,9 @@ class HarmTest extends MirrorTest {
   void everyOptionOfThePublicationIsPutBack() throws Exception {
     assumeTrue(leavesIdentitiesAlone());
     serveSmallTable();
-    app.run("ALTER PUBLICATION tidemark SET (publish_generated_columns = stored)");
+    app.run("ALTER PUBLICATION tidemark SET (publish_generated_columns = none)");
     assertMirrored("SELECT * FROM t ORDER BY id");
-    assertEquals("n", app.select("SELECT pubgencols FROM pg_publication"));
+    assertEquals("s", app.select("SELECT pubgencols FROM pg_publication"));
   }
 
   @Test

@@ -127,7 +127,11 @@ public final class Publisher {
                 Kind.MENDS));
       }
     }
-    String create = "CREATE PUBLICATION %s WITH (%s)".formatted(PUBLICATION, OPTIONS);
+    String options =
+        server.database().serverVersion() >= 18_0000
+            ? OPTIONS + ", publish_generated_columns = stored"
+            : OPTIONS;
+    String create = "CREATE PUBLICATION %s WITH (%s)".formatted(PUBLICATION, options);
     if (publication == null) {
       steps.add(new Step("create the publication " + PUBLICATION, create));
     } else if (holds(link, "EXISTS (" + UNIDENTIFIED + OUT_OF_REACH + ")")) {
@@ -138,13 +142,10 @@ public final class Publisher {
               0,
               Kind.MENDS));
     } else if (!publication.isSound() && !holds(link, "EXISTS (" + UNIDENTIFIED + ")")) {
-      boolean hasMore = server.database().serverVersion() >= 18_0000;
       steps.add(
           new Step(
               "reset the publication's options",
-              "ALTER PUBLICATION %s SET (%s%s)"
-                  .formatted(
-                      PUBLICATION, OPTIONS, hasMore ? ", publish_generated_columns = none" : ""),
+              "ALTER PUBLICATION %s SET (%s)".formatted(PUBLICATION, options),
               0,
               Kind.MENDS));
     }

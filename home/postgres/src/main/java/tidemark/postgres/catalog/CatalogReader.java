@@ -34,6 +34,7 @@ import tidemark.postgres.catalog.ServerCatalog.View;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 import tidemark.sql.catalog.Definitions;
+import tidemark.sql.catalog.UserFunction;
 
 /**
  * Reads a {@link ServerCatalog}. It needs no privilege and waits for no table of the user's.
@@ -164,11 +165,20 @@ public final class CatalogReader {
     long startNanos = System.nanoTime();
     filter = newestFilter.get();
     ServerCatalog catalog = readInSnapshot();
+    List<Long> parsedFunctions =
+        catalog.sources().values().stream()
+            .flatMap(routine -> routine.functions().stream())
+            .filter(function -> function.traits().contains(UserFunction.Trait.PARSED))
+            .map(UserFunction::id)
+            .toList();
     boolean hasTexts =
-        !catalog.views().isEmpty()
+        !parsedFunctions.isEmpty()
+            || !catalog.views().isEmpty()
             || catalog.tables().values().stream().anyMatch(table -> !table.policies().isEmpty());
     StoredQueries texts =
-        hasTexts ? StoredQueries.read(link, catalog.fingerprint()) : StoredQueries.NONE;
+        hasTexts
+            ? StoredQueries.read(link, catalog.fingerprint(), arrayOf(parsedFunctions.stream()))
+            : StoredQueries.NONE;
     long endNanos = System.nanoTime();
     lacksTexts = !texts.isWhole();
     retryNanos =
@@ -447,7 +457,8 @@ public final class CatalogReader {
           attnotnull AND (attrelid, attnum) NOT IN (
             SELECT conrelid, conkey[1] FROM pg_constraint
             WHERE contype = 'n' AND NOT convalidated AND conrelid <> 0),
-          attgenerated <> '', attcollation, attndims, xmin
+          attgenerated <> '', attcollation, attndims, xmin,
+          attgenerated = '' OR attgenerated = 's' AND current_setting('server_version_num')::int >= 180000
         FROM pg_attribute
         WHERE attrelid = ANY (%s) AND attnum > 0 AND NOT attisdropped ORDER BY 1, 2
         """
@@ -462,6 +473,7 @@ public final class CatalogReader {
                         row.getInt(5),
                         row.getBoolean(6),
                         row.getBoolean(7),
+                        row.getBoolean(11),
                         row.getLong(8),
                         row.getInt(9),
                         row.getString(10))));
@@ -495,17 +507,19 @@ public final class CatalogReader {
         """
         WITH RECURSIVE used (oid) AS (
           (%s)
-          UNION SELECT unnest(ARRAY[typbasetype, typelem, rngsubtype])
+          UNION SELECT unnest(ARRAY[typbasetype, typelem, rngsubtype,
+            (SELECT rngtypid FROM pg_range WHERE rngmultitypid = oid)])
           FROM used JOIN pg_type USING (oid) LEFT JOIN pg_range ON rngtypid = oid)
         SELECT t.oid, nspname, typname, typtype, typbasetype,
-          CASE WHEN typlen = -1 THEN coalesce(rngsubtype, typelem) END,
+          CASE WHEN typlen = -1 THEN coalesce(rngsubtype,
+            (SELECT rngtypid FROM pg_range WHERE rngmultitypid = t.oid), typelem) END,
           ARRAY(SELECT enumlabel::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
           ARRAY(SELECT xmin::text FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder),
-          typlen, typtypmod, (SELECT prosrc FROM pg_proc WHERE oid = typoutput), typsend <> 0
+          typlen, typtypmod, coalesce(%s, ''), typsend <> 0
         FROM used JOIN pg_type t USING (oid) JOIN pg_namespace n ON n.oid = typnamespace
         LEFT JOIN pg_range ON rngtypid = t.oid
         """
-            .formatted(usedIn("atttypid")),
+            .formatted(usedIn("atttypid"), TypeForms.CODE),
         row ->
             new DataType(
                 row.getLong(1),
@@ -574,7 +588,7 @@ public final class CatalogReader {
         """
             SELECT pubowner,
               pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot
-                AND xmax = '0' AND coalesce(to_jsonb(p) ->> 'pubgencols', 'n') = 'n',
+                AND xmax = '0' AND coalesce(to_jsonb(p) ->> 'pubgencols', 's') = 's',
               puballtables OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid),
               oid || '/' || xmin
             FROM pg_publication p WHERE pubname = ?
@@ -586,7 +600,7 @@ public final class CatalogReader {
   }
 
   /** A list that is empty has no dimensions, which {@code aclexplode} refuses. */
-  private static String grantees(String list, String otherwise, String privilege) {
+  static String grantees(String list, String otherwise, String privilege) {
     return """
     ARRAY(SELECT grantee::int8 FROM aclexplode(nullif(coalesce(%s, %s), '{}'))
       WHERE privilege_type = '%s')
@@ -598,7 +612,7 @@ public final class CatalogReader {
     return new Name(row.getString(column), row.getString(column + 1));
   }
 
-  private static List<Long> ids(ResultSet row, int column) throws SQLException {
+  static List<Long> ids(ResultSet row, int column) throws SQLException {
     return List.of((Long[]) row.getArray(column).getArray());
   }
 

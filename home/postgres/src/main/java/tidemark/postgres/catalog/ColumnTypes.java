@@ -47,12 +47,12 @@ public final class ColumnTypes {
   /** Null if a table with such a column cannot be mirrored. */
   static @Nullable Carried of(ServerCatalog server, Attribute attribute) {
     DataType base = base(server, attribute.type());
-    if (!attribute.isGenerated() && !isSafeToStream(server, base)) {
+    if (attribute.isStreamed() && !isSafeToStream(server, base)) {
       return null;
     }
     int typmod = typmod(server, attribute);
     ServerType own = describe(server, attribute);
-    SqlType type = attribute.isGenerated() ? SqlType.OPAQUE : computedType(server, attribute, own);
+    SqlType type = attribute.isStreamed() ? computedType(server, attribute, own) : SqlType.OPAQUE;
     DeclaredType declared = new DeclaredType(type, TypeModifier.fromTypmod(type, typmod));
     boolean notNull = attribute.notNull() && own.form() != Form.NONE;
     return new Carried(
@@ -94,52 +94,25 @@ public final class ColumnTypes {
         attribute.number(),
         describe(server, attribute),
         attribute.collation(),
-        base.oid() != attribute.type());
+        base.oid() != attribute.type(),
+        attribute.isGenerated());
   }
 
-  private static ServerType describe(ServerCatalog server, Attribute attribute) {
+  static ServerType describe(ServerCatalog server, Attribute attribute) {
     ServerType type = describe(server, base(server, attribute.type()));
-    return attribute.isGenerated() ? type.ofGeneratedColumn() : type;
+    return attribute.isStreamed() ? type : type.ofUnstreamedColumn();
   }
 
   static ServerType describe(ServerCatalog server, DataType type) {
     ServerType element =
         type.element() == 0 ? null : describe(server, base(server, type.element()));
-    Form form = form(type);
+    Form form = TypeForms.of(type);
     if (element != null && (form == Form.NONE || element.form() == Form.NONE)) {
       form = Form.NONE;
       element = null;
     }
     return new ServerType(
         (int) type.oid(), type.name().name(), type.length(), form, type.labels(), element);
-  }
-
-  /** Goes by the code that prints the type, which also tells the types of extensions. */
-  private static Form form(DataType type) {
-    if (!type.hasBinaryForm()) {
-      return Form.NONE;
-    }
-    if (type.output().equals("array_out")) {
-      return Form.ARRAY;
-    }
-    if (SqlType.ofOid((int) type.oid()) != null) {
-      return Form.COMPUTED;
-    }
-    return switch (type.output()) {
-      case "enum_out" -> Form.ENUM;
-      case "textout", "json_out" -> Form.TEXT;
-      case "jsonb_out", "ltree_out" -> Form.VERSIONED_TEXT;
-      case "oidout" -> Form.OID;
-      case "inet_out", "cidr_out" -> Form.INET;
-      case "macaddr_out", "macaddr8_out" -> Form.MACADDR;
-      case "bit_out", "varbit_out" -> Form.BITS;
-      case "timetz_out" -> Form.TIMETZ;
-      case "point_out" -> Form.POINT;
-      case "tsvectorout" -> Form.TSVECTOR;
-      case "hstore_out" -> Form.HSTORE;
-      case "range_out" -> type.name().schema().equals("pg_catalog") ? Form.RANGE : Form.NONE;
-      default -> Form.NONE;
-    };
   }
 
   private static SqlType computedType(ServerCatalog server, Attribute attribute, ServerType own) {
@@ -187,9 +160,7 @@ public final class ColumnTypes {
   /** PostgreSQL would end the stream at a value with a part that has no binary form. */
   private static boolean isSafeToStream(ServerCatalog server, DataType type) {
     if (type.element() == 0) {
-      return type.kind() != 'c'
-          && type.kind() != 'p'
-          && (type.kind() != 'm' || type.oid() < 16_384);
+      return type.kind() != 'c' && type.kind() != 'p';
     }
     DataType element = base(server, type.element());
     return element.hasBinaryForm() && isSafeToStream(server, element);

@@ -19,13 +19,11 @@ import tidemark.sql.ColumnSource;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Entry;
 import tidemark.sql.catalog.Definitions.PassedThrough;
+import tidemark.sql.catalog.UserFunction;
 
 /** Takes from PostgreSQL's catalog what sites need to resolve names and check rights. */
 final class DefinitionsBuilder {
-  private static final ColumnSource DROPPED =
-      ColumnSource.computed(
-          new ServerType(
-              SqlType.TEXT.oid(), "text", -1, ServerType.Form.COMPUTED, List.of(), null));
+  private static final ColumnSource DROPPED = ColumnSource.computed(ServerType.of(SqlType.TEXT));
 
   private final ServerCatalog server;
   private final Map<String, Map<String, Entry>> entries = new HashMap<>();
@@ -48,11 +46,28 @@ final class DefinitionsBuilder {
             .collect(Collectors.toMap(ServerCatalog.Schema::name, builder::schema)),
         server.collations(),
         server.hasUserCasts(),
-        server.sources(),
+        builder.routines(),
         server.plainTypes(),
         server.zones(),
         server.database().serverStart(),
         server.reactions());
+  }
+
+  private Map<String, Definitions.Routine> routines() {
+    Map<String, Definitions.Routine> routines = new HashMap<>(server.sources());
+    routines.replaceAll(
+        (_, routine) ->
+            new Definitions.Routine(
+                routine.opaqueIn(),
+                routine.queries(),
+                routine.programs(),
+                routine.functions().stream().map(this::withPrintedBody).toList()));
+    return routines;
+  }
+
+  private UserFunction withPrintedBody(UserFunction function) {
+    String printed = server.storedQueries().functions().get(function.id());
+    return printed == null ? function : function.withBody(printed, /* isProgram= */ false);
   }
 
   private void addRelations(List<TableVerdict> verdicts, List<Stored> served) {
@@ -149,7 +164,10 @@ final class DefinitionsBuilder {
         server.routines().stream().filter(isHere).map(Name::name).collect(Collectors.toSet()),
         server.typeNames().stream().filter(isHere).map(Name::name).collect(Collectors.toSet()),
         server.types().values().stream()
-            .filter(type -> type.kind() == 'e' && isHere.test(type.name()))
+            .filter(
+                type ->
+                    (type.kind() == 'e' || TypeForms.of(type) == ServerType.Form.CITEXT)
+                        && isHere.test(type.name()))
             .collect(
                 Collectors.toMap(
                     type -> type.name().name(), type -> ColumnTypes.describe(server, type))));

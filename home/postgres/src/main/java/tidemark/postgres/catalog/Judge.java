@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.core.opaque.ServerType;
 import tidemark.postgres.catalog.ColumnTypes.Carried;
 import tidemark.postgres.catalog.Followable.IndexKey;
 import tidemark.postgres.catalog.Followable.Leaf;
@@ -19,6 +20,7 @@ import tidemark.postgres.catalog.ServerCatalog.Partition;
 import tidemark.postgres.catalog.ServerCatalog.Publication;
 import tidemark.postgres.catalog.ServerCatalog.Published;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
+import tidemark.sql.catalog.KeyForm;
 
 /**
  * Decides which tables can be mirrored. It must err towards passing them through: PostgreSQL
@@ -70,6 +72,12 @@ final class Judge {
         Carried column = columns.get(position);
         require(column.isOrdered(), "sites cannot order its key column " + column.column().name());
       }
+      // PostgreSQL 18 would refuse its updates as soon as the publication lost an option.
+      require(
+          table.columns().stream()
+              .filter(Attribute::isGenerated)
+              .noneMatch(column -> key.columns().contains(inRoot(table, column))),
+          "its key has a generated column");
       List<Leaf> leaves = new ArrayList<>();
       List<RowBasis.Heap> heaps = new ArrayList<>();
       addLeaves(table, table, key, "", leaves, heaps);
@@ -135,9 +143,10 @@ final class Judge {
   }
 
   /** The leading parts of an index that sites can order. */
-  private static IndexKey orderedStart(Relation table, Btree index, List<Carried> columns) {
+  private IndexKey orderedStart(Relation table, Btree index, List<Carried> columns) {
     List<Part> parts =
         index.parts().stream()
+            .map(part -> caselessIfCitext(table, part))
             .distinct()
             .takeWhile(
                 part ->
@@ -151,8 +160,16 @@ final class Judge {
         parts.stream().map(Part::form).toList());
   }
 
+  private Part caselessIfCitext(Relation table, Part part) {
+    return part.column() > 0
+            && ColumnTypes.describe(server, table.column(part.column())).form()
+                == ServerType.Form.CITEXT
+        ? new Part(part.column(), new KeyForm(null, /* isCaseless= */ true))
+        : part;
+  }
+
   /** A partial index is made whole. */
-  private static List<IndexKey> keys(Relation table, IndexKey primary, List<Carried> columns) {
+  private List<IndexKey> keys(Relation table, IndexKey primary, List<Carried> columns) {
     List<IndexKey> keys = new ArrayList<>(List.of(primary));
     List<IndexKey> longestFirst =
         table.indexes().stream()
@@ -206,7 +223,7 @@ final class Judge {
               column.type(),
               column.version(),
               slot,
-              column.isGenerated()));
+              !column.isStreamed()));
     }
     Publication publication = server.publication();
     Published entry = server.published(table.oid());

@@ -6,12 +6,14 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.postgres.connect.Batch;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Routine;
+import tidemark.sql.catalog.UserFunction;
 import tidemark.sql.footprint.SteadyFunctions;
 
 /**
@@ -31,11 +33,11 @@ final class RoutineReader {
   private static final int MAX_CHARS = 500_000;
 
   /**
-   * What belongs to the extensions that come with PostgreSQL and whose marks hold, and the types
-   * that are not plain, with all that contain them. Text becomes a {@code dated} one by the clock,
-   * and even a literal may become a {@code zoned} one so. An {@code alien} one has unknown code,
-   * and the text of a {@code named} one is the name of some other object. The rows of a table count
-   * only if something depends on their type.
+   * What belongs to the extensions whose marks are known to hold, and the types that are not plain,
+   * with all that contain them. Text becomes a {@code dated} one by the clock, and even a literal
+   * may become a {@code zoned} one so. An {@code alien} one has unknown code, and the text of a
+   * {@code named} one is the name of some other object. The rows of a table count only if something
+   * depends on their type.
    */
   private static final String TYPES =
       """
@@ -43,7 +45,7 @@ final class RoutineReader {
         SELECT classid, objid FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
         WHERE deptype = 'e' AND extname IN ('btree_gin', 'btree_gist', 'citext', 'cube',
           'earthdistance', 'fuzzystrmatch', 'hstore', 'intarray', 'ltree', 'pg_trgm', 'pgcrypto',
-          'seg', 'unaccent', 'uuid-ossp')),
+          'seg', 'unaccent', 'uuid-ossp', 'vector')),
       parts (whole, part) AS MATERIALIZED (
         SELECT oid, typelem FROM pg_type WHERE typelem <> 0
         UNION ALL SELECT oid, typbasetype FROM pg_type WHERE typbasetype <> 0
@@ -78,8 +80,9 @@ final class RoutineReader {
    * check may read the clock without naming a function, {@code now} stands in. A routine that only
    * a value of an alien type can call up is left out, as no answer with such a value is kept.
    * {@code unaccent} is stable only for its dictionary's sake. PostgreSQL itself makes a range
-   * type's constructors, one of which is a cast. The last column says whether a built-in function
-   * has the name too, and so may be the one that is called.
+   * type's constructors, one of which is a cast. PostGIS's operators on boxes can be reached from
+   * text, by its implicit cast, and depend on the coordinates alone. The last column says whether a
+   * built-in function has the name too, and so may be the one that is called.
    */
   private static final String QUERY =
       TYPES
@@ -118,6 +121,9 @@ final class RoutineReader {
               OR p.oid IN (SELECT oid FROM known WHERE class = 'pg_proc'::regclass)) THEN 'trusted'
           WHEN lanname = 'internal' AND provolatile = 'i'
             AND prosrc ~ '^(multi)?range_constructor[0-3]$' THEN 'trusted'
+          WHEN lanname = 'c' AND probin = '$libdir/postgis-3' AND provolatile = 'i'
+            AND prosrc ~ '^gserialized_(overlaps|contains|within|same|(over)?(left|right|above|below))(_2d)?$'
+            THEN 'trusted'
           WHEN prokind <> 'f' OR prosqlbody IS NOT NULL OR length(prosrc) > %2$d
             OR proargdefaults::text ~ '[{](?!CONST )' THEN 'opaque'
           WHEN types && ARRAY(SELECT type FROM marked WHERE mark <> 'dated') THEN 'opaque'
@@ -131,12 +137,19 @@ final class RoutineReader {
       bounded AS (
         SELECT name, oid, prosrc, CASE WHEN kind LIKE '%%sql' AND sum(length(prosrc))
           FILTER (WHERE kind LIKE '%%sql') OVER (ORDER BY oid) > %3$d THEN 'opaque' ELSE kind END AS kind
-        FROM judged)
-      SELECT name, bool_or(kind = 'opaque'),
+        FROM judged),
+      places (name, oid, schema) AS (
+        SELECT proname::text, oid, pronamespace FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT oprname, oprcode, oprnamespace FROM pg_operator WHERE oid >= 16384),
+      opaque (name, schemas) AS (
+        SELECT name, array_agg(DISTINCT coalesce(nspname::text, 'pg_catalog'))
+        FROM bounded LEFT JOIN places USING (name, oid) LEFT JOIN pg_namespace n ON n.oid = schema
+        WHERE kind = 'opaque' GROUP BY name)
+      SELECT name, coalesce(schemas, '{}'),
         coalesce(array_agg(prosrc ORDER BY oid) FILTER (WHERE kind = 'sql'), '{}'),
         coalesce(array_agg(prosrc ORDER BY oid) FILTER (WHERE kind = 'plpgsql'), '{}'),
         name IN (SELECT proname::text FROM pg_proc WHERE oid < 16384)
-      FROM bounded GROUP BY name
+      FROM bounded LEFT JOIN opaque USING (name) GROUP BY name, schemas
       """
               .formatted(Definitions.CASTS, MAX_SOURCE_CHARS, MAX_CHARS);
 
@@ -229,6 +242,7 @@ final class RoutineReader {
           + " || '/' || "
           + Fingerprint.hashOf("xmin FROM pg_type");
 
+  private final FunctionReader functions;
   private final Supplier<List<Name>> typeNames;
   private final Supplier<List<Name>> candidates;
   private final Supplier<List<Boolean>> hasUserCasts;
@@ -238,6 +252,7 @@ final class RoutineReader {
 
   /** Its methods give what the batch has read. The section goes by {@link #VERSION}. */
   RoutineReader(Batch batch, Section section) {
+    functions = new FunctionReader(batch, section);
     typeNames = section.list(batch, TYPE_NAMES, row -> CatalogReader.name(row, 1));
     candidates = section.list(batch, CANDIDATES, row -> CatalogReader.name(row, 1));
     hasUserCasts = section.list(batch, HAS_CASTS, row -> row.getBoolean(1));
@@ -248,11 +263,13 @@ final class RoutineReader {
             row ->
                 Map.entry(
                     row.getString(1),
-                    row.getBoolean(2)
-                            || (row.getBoolean(5)
-                                && !SteadyFunctions.NAMES.contains(row.getString(1)))
-                        ? Routine.OPAQUE
-                        : new Routine(false, texts(row, 3), texts(row, 4))));
+                    new Routine(
+                        row.getBoolean(5) && !SteadyFunctions.NAMES.contains(row.getString(1))
+                            ? Routine.EVERYWHERE
+                            : Set.copyOf(texts(row, 2)),
+                        texts(row, 3),
+                        texts(row, 4),
+                        List.of())));
     plainTypes =
         section.list(batch, PLAIN_TYPES, row -> Map.entry(row.getLong(1), row.getString(2)));
     rewrittenBuiltIns = section.list(batch, BuiltIns.REWRITTEN, BuiltIns.Found::in);
@@ -277,6 +294,14 @@ final class RoutineReader {
 
   Map<String, Routine> sources() {
     Map<String, Routine> all = new HashMap<>(mapOf(sources.get()));
+    Map<String, List<UserFunction>> byName = functions.byName();
+    all.replaceAll(
+        (name, routine) ->
+            new Routine(
+                routine.opaqueIn(),
+                routine.queries(),
+                routine.programs(),
+                byName.getOrDefault(name, List.of())));
     rewrittenBuiltIns.get().stream()
         .filter(BuiltIns.Found::isAltered)
         .map(found -> "the " + found.kind() + " " + found.name())
@@ -284,7 +309,8 @@ final class RoutineReader {
         .ifPresent(
             what ->
                 all.put(
-                    Definitions.ALTERED_BUILT_INS, new Routine(true, List.of(what), List.of())));
+                    Definitions.ALTERED_BUILT_INS,
+                    new Routine(Routine.EVERYWHERE, List.of(what), List.of(), List.of())));
     return Map.copyOf(all);
   }
 

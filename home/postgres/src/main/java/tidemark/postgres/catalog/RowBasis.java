@@ -71,7 +71,7 @@ public record RowBasis(long table, List<Integer> key, List<Slot> slots, List<Hea
 
   /** A heap's column. Its version changes with anything about it. */
   public record Field(
-      int number, String name, long type, String version, int slot, boolean isGenerated) {}
+      int number, String name, long type, String version, int slot, boolean isUnstreamed) {}
 
   /** Null if it has no such heap. */
   public @Nullable Heap heap(long oid) {
@@ -134,7 +134,7 @@ public record RowBasis(long table, List<Integer> key, List<Slot> slots, List<Hea
 
   private static void write(Field field, ByteWriter out) {
     out.varLong(field.number).string(field.name).varLong(field.type);
-    out.string(field.version).varLong(field.slot).bool(field.isGenerated);
+    out.string(field.version).varLong(field.slot).bool(field.isUnstreamed);
   }
 
   private static Field readField(ByteReader in) {

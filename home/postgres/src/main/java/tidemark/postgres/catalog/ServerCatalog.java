@@ -163,7 +163,11 @@ public record ServerCatalog(
 
   public record Partition(long oid, boolean isDetaching, String version) {}
 
-  /** A column that has not been dropped. */
+  /**
+   * A column that has not been dropped.
+   *
+   * @param isStreamed false if it is generated, unless it is stored and the release is 18 or later
+   */
   public record Attribute(
       int number,
       String name,
@@ -171,6 +175,7 @@ public record ServerCatalog(
       int typmod,
       boolean notNull,
       boolean isGenerated,
+      boolean isStreamed,
       long collation,
       int dimensions,
       String version) {}
@@ -198,7 +203,7 @@ public record ServerCatalog(
    * @param base a domain's, or 0
    * @param element an array's, or what a range is of, or 0
    * @param typmod a domain's
-   * @param output the name of the C function that prints it
+   * @param code as {@link TypeForms#CODE} gives it
    * @param labels an enum's, in order
    */
   public record DataType(
@@ -211,7 +216,7 @@ public record ServerCatalog(
       List<String> labelVersions,
       int length,
       int typmod,
-      String output,
+      String code,
       boolean hasBinaryForm) {}
 
   /**

@@ -9,7 +9,8 @@ import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
 /**
- * The text of views and of policies, by their ids. One that is missing is passed through.
+ * The text of views, of policies and of the functions that are stored as trees, by their ids. One
+ * that is missing is passed through.
  *
  * <p>PostgreSQL prints them from its latest catalog, whatever the snapshot, and locks their tables
  * to do so. So they are read after the rest, but for those of locked tables, and count only if the
@@ -17,10 +18,15 @@ import tidemark.postgres.connect.Link;
  *
  * @param isWhole false if a later reading may give more
  */
-public record StoredQueries(Map<Long, String> views, Map<Long, String> policies, boolean isWhole) {
-  public static final StoredQueries NONE = new StoredQueries(Map.of(), Map.of(), true);
+public record StoredQueries(
+    Map<Long, String> views,
+    Map<Long, String> policies,
+    Map<Long, String> functions,
+    boolean isWhole) {
+  public static final StoredQueries NONE = new StoredQueries(Map.of(), Map.of(), Map.of(), true);
 
-  private static final StoredQueries UNREAD = new StoredQueries(Map.of(), Map.of(), false);
+  private static final StoredQueries UNREAD =
+      new StoredQueries(Map.of(), Map.of(), Map.of(), false);
 
   private static final List<String> SETTINGS =
       List.of(
@@ -40,18 +46,30 @@ public record StoredQueries(Map<Long, String> views, Map<Long, String> policies,
       barred AS (
         SELECT classid, objid FROM pg_depend
         WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (ARRAY(TABLE locked)))
-      SELECT true, ev_class,
+      SELECT 'VIEW', ev_class,
         CASE WHEN ('pg_rewrite'::regclass, oid) NOT IN (TABLE barred) THEN pg_get_viewdef(ev_class) END
       FROM pg_rewrite WHERE rulename = '_RETURN' AND ev_class = ANY (?::text::oid[])
       UNION ALL
-      SELECT false, oid,
+      SELECT 'POLICY', oid,
         CASE WHEN ('pg_policy'::regclass, oid) NOT IN (TABLE barred) THEN pg_get_expr(polqual, polrelid) END
       FROM pg_policy WHERE polqual IS NOT NULL AND polrelid = ANY (?::text::oid[])
+      UNION ALL
+      SELECT 'FUNCTION', oid,
+        CASE WHEN ('pg_proc'::regclass, oid) NOT IN (TABLE barred) THEN pg_get_function_sqlbody(oid) END
+      FROM pg_proc WHERE oid = ANY (?::text::oid[])
       """;
 
-  private record Text(boolean isOfView, long id, String sql) {}
+  private enum Kind {
+    VIEW,
+    POLICY,
+    FUNCTION
+  }
 
-  static StoredQueries read(Link link, Fingerprint fingerprint) throws SQLException {
+  private record Text(Kind kind, long id, String sql) {}
+
+  /** The functions' ids are given as an array's text. */
+  static StoredQueries read(Link link, Fingerprint fingerprint, String functions)
+      throws SQLException {
 
     Batch batch = new Batch();
     batch.execute("BEGIN READ ONLY");
@@ -61,11 +79,12 @@ public record StoredQueries(Map<Long, String> views, Map<Long, String> policies,
             TEXTS,
             row ->
                 new Text(
-                    row.getBoolean(1),
+                    Kind.valueOf(row.getString(1)),
                     row.getLong(2),
                     Objects.requireNonNullElse(row.getString(3), "")),
             fingerprint.relations(),
-            fingerprint.relations());
+            fingerprint.relations(),
+            functions);
     batch.execute("ROLLBACK");
     try {
       batch.run(link);
@@ -76,15 +95,16 @@ public record StoredQueries(Map<Long, String> views, Map<Long, String> policies,
     }
     return fingerprint.hash().equals(TableTraces.in(fingerprint) + fingerprint.look(link).hash())
         ? new StoredQueries(
-            byId(texts, true),
-            byId(texts, false),
+            byId(texts, Kind.VIEW),
+            byId(texts, Kind.POLICY),
+            byId(texts, Kind.FUNCTION),
             texts.stream().noneMatch(text -> text.sql.isEmpty()))
         : UNREAD;
   }
 
-  private static Map<Long, String> byId(List<Text> texts, boolean ofViews) {
+  private static Map<Long, String> byId(List<Text> texts, Kind kind) {
     return texts.stream()
-        .filter(text -> text.isOfView == ofViews && !text.sql.isEmpty())
+        .filter(text -> text.kind == kind && !text.sql.isEmpty())
         .collect(Collectors.toMap(Text::id, Text::sql));
   }
 }

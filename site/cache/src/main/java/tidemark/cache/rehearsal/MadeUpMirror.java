@@ -36,7 +36,7 @@ final class MadeUpMirror {
                 List.of(),
                 null);
         sources.add(
-            new ColumnSource(table.primaryKey().id(), sources.size() + 1, server, 0, false));
+            new ColumnSource(table.primaryKey().id(), sources.size() + 1, server, 0, false, false));
       }
       relations.put(
           table.name(),

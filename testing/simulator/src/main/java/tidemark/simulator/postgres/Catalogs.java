@@ -107,11 +107,11 @@ final class Catalogs {
   private static Definitions.Routine source(Routine routine) {
     List<String> source = List.of(routine.source());
     if (routine.language().equals("sql")) {
-      return new Definitions.Routine(false, source, List.of());
+      return new Definitions.Routine(Set.of(), source, List.of(), List.of());
     }
     return routine.volatility().equals("v")
-        ? Definitions.Routine.OPAQUE
-        : new Definitions.Routine(false, List.of(), source);
+        ? new Definitions.Routine(Definitions.Routine.EVERYWHERE, List.of(), List.of(), List.of())
+        : new Definitions.Routine(Set.of(), List.of(), source, List.of());
   }
 
   private static List<Relation> describe(Table table) {
@@ -170,6 +170,7 @@ final class Catalogs {
         -1,
         column.number() == Table.ID,
         false,
+        true,
         0,
         0,
         Long.toString(column.version()));

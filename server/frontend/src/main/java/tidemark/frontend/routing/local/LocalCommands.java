@@ -99,7 +99,9 @@ final class LocalCommands {
     if (planned.phrase() != null) {
       follow(planned, arguments, formats, request, index);
     } else if (planned.verdict() != null) {
-      run.session.maySetConfig = run.current != null && run.current.traits().isPlainSetConfig;
+      run.session.maySetConfig =
+          !planned.verdict().isOwn()
+              || (run.current != null && run.current.traits().isPlainSetConfig);
       ResultRows rows = run.queries.select(planned.verdict(), arguments, request, index);
       if (rows != null) {
         run.queries.answer(rows, run.format(planned, formats), request, "SELECT", rows.count());

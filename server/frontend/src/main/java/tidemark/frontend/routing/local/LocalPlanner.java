@@ -139,6 +139,14 @@ final class LocalPlanner {
     }
     boolean isTableless = query.kind() == Statement.Kind.TABLELESS_SELECT;
     if (isTableless && (text.traits().namesOurs || text.traits().callsSetConfig)) {
+      if (!text.traits().namesOurs && !text.traits().isPlainSetConfig) {
+        try {
+          admitQuery(text);
+          return run.reads.verdictOn(query, prepared);
+        } catch (SqlException _) {
+          // Its parameters may still name only Tidemark's own settings.
+        }
+      }
       Verdicts.View own = state.settings.view(routing.verdicts);
       BuiltInRoutines.requireIn(query.shape().sql(), own, run.reads);
       return routing.verdicts.onOwn(query.shape(), own);

@@ -89,7 +89,7 @@ final class LocalQueries {
     mustBeAlone |= verdict.query.isVolatile();
     Served served = verdict.served;
     byte[] all =
-        served.readsSettings() ? served.withSettings(arguments, state.settings::get) : arguments;
+        served.readsSettings() ? served.withSettings(arguments, state.settings::custom) : arguments;
     return run.reads.read(verdict, all, request, index);
   }
 
@@ -151,7 +151,7 @@ final class LocalQueries {
       Formats formats,
       ResultRows rows) {
     Verdict verdict = Objects.requireNonNull(planned.verdict());
-    byte[] all = verdict.served.withSettings(arguments, state.settings::get);
+    byte[] all = verdict.served.withSettings(arguments, state.settings::custom);
     Audit.Question question =
         new Audit.Question(
             admission, state.settings, messages, verdict, all, run.format(planned, formats));

@@ -30,7 +30,7 @@ record Layout(int id, String name, Map<String, Field> columns, List<String> key)
    */
   record Field(String name, SqlType type, ColumnSource source, boolean isComparable) {
     boolean isGenerated() {
-      return source.type().isOfGeneratedColumn();
+      return source.isGenerated();
     }
   }
 

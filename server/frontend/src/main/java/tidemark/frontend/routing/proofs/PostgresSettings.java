@@ -109,6 +109,11 @@ public final class PostgresSettings {
     return value != null && !value.equals(Profile.AS_RESET) ? value : profile.settings().get(name);
   }
 
+  /** As {@link #get}, but null for an extension's too, which that may spell in its own way. */
+  public @Nullable String custom(String name) {
+    return isFreePrefix(name.substring(0, name.indexOf('.'))) ? get(name) : null;
+  }
+
   /** As {@code SHOW} gives it. */
   public @Nullable String show(String name) {
     String value = get(name);
@@ -254,10 +259,12 @@ public final class PostgresSettings {
   /** Whether PostgreSQL takes any value for it, as it belongs to no extension. */
   private boolean isPlaceholder(String name) {
     Matcher parts = DOTTED.matcher(name);
+    return parts.matches() && isFreePrefix(parts.group(1));
+  }
+
+  private boolean isFreePrefix(String prefix) {
     String taken = profile.settings().get(Profile.TAKEN_PREFIXES);
-    return parts.matches()
-        && taken != null
-        && !(" " + taken + " ").contains(" " + parts.group(1) + " ");
+    return taken != null && !(" " + taken + " ").contains(" " + prefix + " ");
   }
 
   /** A name with a dot stays known to its session, whatever becomes of its value. */

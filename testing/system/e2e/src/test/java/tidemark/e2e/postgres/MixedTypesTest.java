@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -115,7 +116,7 @@ class MixedTypesTest {
   }
 
   /** Prepares the query with a parameter in the place of each string. */
-  private static FramedMessage[] withParameters(String sql, int resultFormat) {
+  static FramedMessage[] withParameters(String sql, int resultFormat) {
     List<String> values = new ArrayList<>();
     String text =
         STRING
@@ -128,6 +129,21 @@ class MixedTypesTest {
     return ProofTest.prepared(text, values.toArray(String[]::new), resultFormat);
   }
 
+  /** The forms in a file, by the names of their sections. */
+  static Map<String, List<String>> sectionsOf(String file) throws IOException {
+    Map<String, List<String>> sections = new HashMap<>();
+    for (String section : ProofTest.resource(file).split("\n\n\\[", -1)) {
+      List<String> lines = section.lines().toList();
+      sections.put(
+          lines.getFirst().replace("]", ""),
+          lines.stream()
+              .skip(1)
+              .flatMap(line -> Pattern.compile(" ;; ").splitAsStream(line))
+              .toList());
+    }
+    return sections;
+  }
+
   /** The sections of {@code forms.txt}, which says what fills each hole. */
   private static final class Forms {
     final Map<String, List<String>> sections = new ConcurrentSkipListMap<>();
@@ -136,15 +152,7 @@ class MixedTypesTest {
 
     Forms(List<String> columns, Random random) throws IOException {
       this.random = random;
-      for (String section : ProofTest.resource("forms.txt").split("\n\n\\[", -1)) {
-        List<String> lines = section.lines().toList();
-        sections.put(
-            lines.getFirst().replace("]", ""),
-            lines.stream()
-                .skip(1)
-                .flatMap(line -> Pattern.compile(" ;; ").splitAsStream(line))
-                .toList());
-      }
+      sections.putAll(sectionsOf("forms.txt"));
       sections.put("columns", columns);
       sections.put(
           "functions",

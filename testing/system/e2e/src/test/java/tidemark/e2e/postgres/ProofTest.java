@@ -1,10 +1,12 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,6 +16,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -30,11 +33,13 @@ import tidemark.testkit.Postgres;
  *   <li>{@code *} for one that it must answer once PostgreSQL has
  *   <li>{@code ?} for a {@code +} on the system's PostgreSQL, whose ICU nodes have, else a {@code
  *       *}
+ *   <li>{@code ^} for a {@code +} from release 18 on, else a {@code *}
  *   <li>{@code -} for one that it may pass through, and could easily get wrong
  *   <li>{@code =} for one that it must pass through
  *   <li>{@code >} for a statement that changes both sessions
  *   <li>{@code @} for new sessions, with a role and settings
  *   <li>{@code !} for a change made straight in PostgreSQL, whose token the site is then given
+ *   <li>{@code <} for a file of such changes
  * </ul>
  */
 class ProofTest {
@@ -67,18 +72,36 @@ class ProofTest {
   @ParameterizedTest
   @MethodSource("databases")
   void aSiteSaysWhatPostgresSays(Path programs, String locale, @TempDir Path dir) throws Exception {
-    play("script.txt", programs, locale, dir);
+    play("schema.sql", "script.txt", programs, locale, dir);
   }
 
   /** It has a database of its own, since the main script leaves little that a site may run. */
   @ParameterizedTest
   @MethodSource("tidemark.testkit.Postgres#versions")
   void aSiteSaysSoInRareCasesToo(Path programs, @TempDir Path dir) throws Exception {
-    play("corners.txt", programs, "LOCALE 'C'", dir);
+    play("schema.sql", "corners.txt", programs, "LOCALE 'C'", dir);
   }
 
-  private void play(String script, Path programs, String locale, Path dir) throws Exception {
-    try (Fronted started = Fronted.start(dir, programs, locale, 2, 8, resource("schema.sql"))) {
+  @ParameterizedTest
+  @MethodSource("tidemark.testkit.Postgres#versions")
+  void ordinaryColumnsAndFunctionsStayInTheSite(Path programs, @TempDir Path dir) throws Exception {
+    play("ordinary.sql", "ordinary.txt", programs, "LOCALE 'en_US.UTF-8'", dir);
+  }
+
+  @Test
+  void soDoTheTypesOfPgvectorAndPostgis(@TempDir Path dir) throws Exception {
+    Path programs = Postgres.versions().getLast();
+    assumeTrue(
+        Stream.of("vector", "postgis")
+            .allMatch(
+                name ->
+                    Files.exists(programs.resolveSibling("share/extension/" + name + ".control"))));
+    play("ordinary.sql", "extensions.txt", programs, "LOCALE 'C'", dir);
+  }
+
+  private void play(String schema, String script, Path programs, String locale, Path dir)
+      throws Exception {
+    try (Fronted started = Fronted.start(dir, programs, locale, 2, 8, resource(schema))) {
       fronted = started;
       fronted.trustEveryone();
       connect(List.of("app"));
@@ -94,6 +117,14 @@ class ProofTest {
           case '>' -> assertEquals(Set.copyOf(direct.run(rest)), Set.copyOf(far.run(rest)), rest);
           case '@' -> connect(List.of(rest.split("[ =]")));
           case '!' -> change(rest);
+          case '<' -> change(resource(rest));
+          case '^' ->
+              compare(
+                  rest,
+                  Integer.parseInt(fronted.direct("SELECT current_setting('server_version_num')"))
+                          >= 18_0000
+                      ? '+'
+                      : '*');
           default -> assertEquals('#', line.charAt(0));
         }
       }

@@ -37,6 +37,7 @@ class SharedWritesTest {
   private static final List<String> READS =
       List.of(
           "SELECT customer, total FROM orders WHERE id = ?",
+          "SELECT parity FROM orders WHERE id = ?",
           "SELECT id, total FROM orders WHERE customer = ? ORDER BY id",
           "SELECT count(*) FROM orders WHERE customer = ?");
   private static final int VALUES = 4;
@@ -47,7 +48,8 @@ class SharedWritesTest {
   static void start(@TempDir Path dir) throws Exception {
     String schema =
         """
-        CREATE TABLE orders (id int PRIMARY KEY, customer int DEFAULT 1, total int DEFAULT 0);
+        CREATE TABLE orders (id int PRIMARY KEY, customer int DEFAULT 1, total int DEFAULT 0,
+          parity int GENERATED ALWAYS AS (total % 2) STORED);
         CREATE INDEX ON orders (customer);
         CREATE VIEW of_one AS SELECT * FROM orders WHERE customer = 1;
         CREATE TABLE stock (id int PRIMARY KEY, shelf int, count int);
