@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -140,12 +141,17 @@ public final class CatalogReader {
   /** That of the last reading. */
   private TableFilter filter;
 
+  private final CompletableFuture<?> libraryChecks;
   private boolean lacksTexts;
   private long retryNanos;
   private Known known = new Known(Map.of(), Map.of(), Map.of(), "", null);
 
   public CatalogReader(Link link, Supplier<TableFilter> filter, @Nullable Definitions sealed) {
     this.sealed = sealed;
+    libraryChecks =
+        sealed == null || sealed.serverStart().isEmpty()
+            ? CompletableFuture.allOf()
+            : LibraryChecks.start(link, sealed);
     this.link = link;
     newestFilter = filter;
     this.filter = filter.get();
@@ -286,6 +292,7 @@ public final class CatalogReader {
     List<String> tracesAfter = TableTraces.ask(batch);
     batch.run(link);
 
+    libraryChecks.join();
     tables.putAll(changedTables);
     known = new Known(versions, columns, tables, codeVersion, reactions);
     names.onRead();
@@ -616,7 +623,7 @@ public final class CatalogReader {
     return List.of((Long[]) row.getArray(column).getArray());
   }
 
-  private static String arrayOf(Stream<Long> ids) {
+  static String arrayOf(Stream<Long> ids) {
     return ids.map(String::valueOf).collect(Collectors.joining(",", "{", "}"));
   }
 }

@@ -5,7 +5,6 @@ import static tidemark.core.DifferingZones.FIRST_SECOND;
 
 import java.sql.SQLException;
 import java.time.Duration;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -134,7 +133,7 @@ final class ZoneReader {
     Map<String, List<Offset>> theirs = differing(link, shared, DifferingZones::shipped);
     link.execute("COMMIT");
     theirs.keySet().stream()
-        .filter(name -> TimeZones.parse(name) instanceof ZoneOffset)
+        .filter(name -> DifferingZones.shipped(name).size() == 1)
         .forEach(unknown::add);
     theirs.keySet().removeAll(unknown);
     return DifferingZones.of(unknown, theirs);

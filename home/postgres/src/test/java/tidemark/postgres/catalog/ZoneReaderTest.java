@@ -97,6 +97,7 @@ class ZoneReaderTest {
           Stream.of("UTC", "Europe/Berlin", "America/Recife", "Asia/Tokyo")
               .filter(first::isAnyIn)
               .toList());
+      assertTrue(TimeZones.used().size() < 10, "comparing a zone is no use of it");
       assertTrue(ServerZones.isOutdated(link, "new run"));
       assertEquals(before, ServerZones.read(link, "old run", sealed), "a new leader inherits them");
     }
