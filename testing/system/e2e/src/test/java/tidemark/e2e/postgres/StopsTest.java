@@ -19,6 +19,9 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.ds.PGSimpleDataSource;
+import tidemark.client.TokenDataSource;
+import tidemark.client.UserToken;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
@@ -40,7 +43,8 @@ class StopsTest {
             CREATE TABLE item (id int PRIMARY KEY, v int, at timestamptz DEFAULT now());
             INSERT INTO item VALUES (1, 0), (2, 0);
             CREATE SCHEMA tidemark;
-            CREATE FUNCTION tidemark.use_token(text) RETURNS text LANGUAGE sql RETURN '0';
+            CREATE FUNCTION tidemark.use_token(text) RETURNS text LANGUAGE sql
+              RETURN current_setting('tidemark.token');
             """);
     fronted.awaitLocal(READ);
   }
@@ -81,7 +85,7 @@ class StopsTest {
   @Test
   void aDriverGoesStraightToPostgresWithoutHomeAndReadsItsWritesOnceBack() throws Exception {
     String both =
-        "jdbc:postgresql://127.0.0.1:%d,127.0.0.1:%d/shop?user=app&password=secret&hostRecheckSeconds=0"
+        "jdbc:postgresql://127.0.0.1:%d,127.0.0.1:%d/shop?user=app&password=secret&hostRecheckSeconds=0&options=-c%%20tidemark.token=0"
             .formatted(fronted.port(Fronted.FAR), fronted.server().port());
     try (Session idle = fronted.far()) {
       fronted.cluster().fault("kill", "db-1");
@@ -90,20 +94,23 @@ class StopsTest {
           "57P01",
           assertThrows(SQLException.class, () -> idle.read("SHOW tidemark.token")).getSQLState());
     }
-    try (Session direct = new Session(DriverManager.getConnection(both))) {
+    PGSimpleDataSource hosts = new PGSimpleDataSource();
+    hosts.setUrl(both);
+    try (UserToken user = UserToken.open("7");
+        Session direct = new Session(new TokenDataSource(hosts).getConnection(user))) {
       assertEquals(
           String.valueOf(fronted.server().port()), direct.read("SELECT inet_server_port()"));
       fronted.cluster().fault("start", "db-1");
       Eventually.expect("the SQL port to open", StopsTest::isListening);
       fronted.awaitLocal("SELECT v FROM item WHERE id = 2");
 
-      for (int v = 1; v <= 10; v++) {
-        direct.read("UPDATE item SET v = ? WHERE id = 2 RETURNING v", v);
-        try (Session back = new Session(DriverManager.getConnection(both))) {
-          assertEquals(String.valueOf(v), back.read("SELECT v FROM item WHERE id = 2"));
-          assertEquals(
-              "7", back.read("SELECT tidemark.use_token('7')"), "not PostgreSQL's stand-in");
-        }
+      fronted.cluster().fault("stall", "eu");
+      direct.read("UPDATE item SET v = 1 WHERE id = 2 RETURNING v");
+      try (Session back = new Session(DriverManager.getConnection(both))) {
+        assertEquals("1", back.read("SELECT v FROM item WHERE id = 2"));
+        assertEquals("7", back.read("SELECT tidemark.use_token('7')"), "not PostgreSQL's stand-in");
+      } finally {
+        fronted.cluster().fault("heal");
       }
     }
   }
