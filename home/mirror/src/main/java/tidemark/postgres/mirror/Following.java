@@ -238,12 +238,10 @@ final class Following implements Upstream.Follower {
     Slot slot = Slot.of(link);
     // First of all, so that a leader that is cut off learns in time that it has been replaced.
     hold.takeOver(slot, intake);
-    // A slot is made only for a publication. One that exists can be decoded during the reading.
-    ServerCatalog beforeSlot =
-        ResumePoint.decode(intake.position()).anchor() == null ? feed.readCatalog(link) : null;
+    ServerCatalog server = feed.readCatalog(link);
     dropFormerSlot(link, slot);
     Slot.State state = hold.takeOver(slot, intake);
-    followedDatabase = slot.database();
+    followedDatabase = server.database().oid();
     ResumePoint place = ResumePoint.decode(intake.position());
     Anchor anchor = place.anchor();
     if (anchor != null && !place.isWithinReach(state, serverPosition(link))) {
@@ -261,7 +259,7 @@ final class Following implements Upstream.Follower {
     }
     offsets.onSealed(new Claim(sealedServer(), place.walOffset()));
     AgreedOffset offset =
-        AgreedOffset.await(offsets, machine, link.serverStart(), serverPosition(link));
+        AgreedOffset.await(offsets, machine, server.database().serverStart(), serverPosition(link));
     if (offset.claim().offsetOn(sealedServer()) > place.walOffset()) {
       // Sites turn this server's positions into tokens themselves, until they join a new history.
       LOG.warn("Comparing every table, since another home node has raised the timestamps");
@@ -269,8 +267,8 @@ final class Following implements Upstream.Follower {
       vouchForNothing("");
       return;
     }
-    if (beforeSlot != null) {
-      if (beforeSlot.publication() == null) {
+    if (anchor == null) {
+      if (server.publication() == null) {
         trouble = "waiting for the publication to be made";
         return;
       }
@@ -278,7 +276,7 @@ final class Following implements Upstream.Follower {
       slot.drop();
       try (Link maker = Link.openReplication(settings.url(), streamName, List.of())) {
         control = maker;
-        slot.create(maker, beforeSlot.database().serverVersion());
+        slot.create(maker, server.database().serverVersion());
       }
       control = link;
     }
@@ -294,7 +292,7 @@ final class Following implements Upstream.Follower {
               copier,
               tableDrafts,
               stream::horizon,
-              beforeSlot != null ? beforeSlot : feed.readCatalog(link),
+              server,
               settings.limits().heldBytes(),
               counters);
       tables = current;
