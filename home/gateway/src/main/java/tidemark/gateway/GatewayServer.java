@@ -51,6 +51,11 @@ public final class GatewayServer implements AutoCloseable {
                     metrics));
   }
 
+  /** See {@link PoolSettings#size}. Any thread may call it. */
+  public void setPoolSize(int connections) {
+    own.execute(() -> service.pool.allowance.setTotal(connections));
+  }
+
   /** Sends the sites elsewhere, and lets their transactions finish. Not on the node's thread. */
   @Override
   public void close() {

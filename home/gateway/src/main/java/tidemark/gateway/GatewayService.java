@@ -5,6 +5,7 @@ import tidemark.core.Metrics;
 import tidemark.gateway.connection.Dialler;
 import tidemark.gateway.connection.GatewayThread;
 import tidemark.gateway.convoy.Convoys;
+import tidemark.gateway.lending.Allowance;
 import tidemark.gateway.lending.DelayProbe;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.lending.PoolSettings;
@@ -54,6 +55,7 @@ public final class GatewayService {
             new Tickets(credentials),
             timeline,
             accord.offsets,
+            new Allowance(accord.budget, settings.size(), thread::nowNanos),
             readLimit,
             probe,
             url,

@@ -77,7 +77,7 @@ final class DbCommand extends NodeCommand {
       names = "--pool-size",
       paramLabel = "N",
       description =
-          "The most connections to PostgreSQL for clients' statements. Default: half of its max_connections, and 30%% more for those that are pinned or wait for locks.")
+          "The most connections to PostgreSQL for clients' statements, from all home nodes together. Default: half of its max_connections, and 30%% more for those that are pinned or wait for locks.")
   private int poolSize;
 
   @Mixin private TableOptions tables = new TableOptions();
@@ -150,8 +150,10 @@ final class DbCommand extends NodeCommand {
   Set<String> takeUp(NodeCommand command) {
     DbCommand fresh = (DbCommand) command;
     Objects.requireNonNull(running).setLimits(fresh.limits());
+    running.setPoolSize(fresh.poolSize);
     filter = fresh.tables.filter();
-    Set<String> live = new HashSet<>(List.of("include", "exclude", "site-reads", "site-fetch"));
+    Set<String> live =
+        new HashSet<>(List.of("include", "exclude", "site-reads", "site-fetch", "pool-size"));
     if (takeUpPassword(fresh)) {
       live.add("postgres");
     }

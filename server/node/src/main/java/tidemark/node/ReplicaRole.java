@@ -165,6 +165,14 @@ public final class ReplicaRole {
     role.scheduler.execute(() -> role.server.setLimits(changed));
   }
 
+  /** See {@link PoolSettings#size}. Any thread may call it. */
+  public void setPoolSize(int connections) {
+    GatewayServer gateway = Objects.requireNonNull(serving).pool;
+    if (gateway != null) {
+      gateway.setPoolSize(connections);
+    }
+  }
+
   /** Starts to compare the mirror with PostgreSQL. */
   public Verification verify() throws IOException {
     if (mirror == null) {
@@ -251,7 +259,7 @@ public final class ReplicaRole {
                       store.database(),
                       Objects.requireNonNull(mirror),
                       settings.self().name(),
-                      feed::hurry),
+                      new FeedHurrier(scheduler, wiring.network(), feed, this::leader)::hurry),
                   accord,
                   poolSettings,
                   wiring.network().credentials(),

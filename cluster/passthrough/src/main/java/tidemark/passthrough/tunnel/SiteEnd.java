@@ -1,5 +1,6 @@
 package tidemark.passthrough.tunnel;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,18 +18,38 @@ import tidemark.net.Peer;
 import tidemark.net.Ration;
 import tidemark.passthrough.wire.Note.Need;
 
-/** Opens streams to whichever replica answers, the leader if it does. */
+/**
+ * Opens streams to the gateways that answer. Each route leads to the same one while that is well.
+ */
 public final class SiteEnd implements Network.Receiver {
-  /** A replica that is silent for this long loses its streams. */
+  /** A gateway that is silent for this long loses its streams. */
   public static final long GIVE_UP_NANOS = 4 * Scheduler.SECONDS;
 
   /** One that is silent for this long is given no new ones. */
   public static final long DOUBT_NANOS = 1_200 * Scheduler.MILLIS;
 
-  private static final long PING_NANOS = 400 * Scheduler.MILLIS;
+  /** The route to the node that leads the mirror. Any higher number is one of the others. */
+  public static final int LEADERS_ROUTE = 0;
+
+  private static final long PING_NANOS = 200 * Scheduler.MILLIS;
+
+  /** One whose answers trail another's by this much is avoided. A lost packet delays them less. */
+  private static final long TRAILING_NANOS = 500 * Scheduler.MILLIS;
+
+  private static final double KEPT_EACH_TICK = 0.9;
+  private static final double LEAST_PART = 0.05;
+
+  /** The best first. */
+  private enum Health {
+    WELL,
+    HINDERED,
+    TRAILING,
+    LOST
+  }
 
   private final Scheduler scheduler;
   private final Network network;
+  private final List<Peer> homeNodes;
   private final Supplier<Peer> leader;
   private final long caller;
   private final Map<String, Link> links = new LinkedHashMap<>();
@@ -39,18 +60,24 @@ public final class SiteEnd implements Network.Receiver {
   private final LongAccumulator highestTs = new LongAccumulator(Math::max, 0);
   private final Runnable onReachable;
   private long nextStream;
+  private int lastRoute;
+
+  /** When the last ping was sent that any gateway has answered. */
+  private long latestAnsweredNanos;
+
   private boolean isWanted;
   private volatile Bearings bearings = Bearings.NONE;
 
   /**
    * Calls on nobody yet.
    *
-   * @param onReachable called whenever a replica answers a ping
+   * @param homeNodes may change
+   * @param onReachable called whenever a gateway answers a ping
    */
   public SiteEnd(
       Scheduler scheduler,
       Network network,
-      List<Peer> replicas,
+      List<Peer> homeNodes,
       Supplier<Peer> leader,
       RandomGenerator random,
       Runnable onReachable) {
@@ -59,7 +86,7 @@ public final class SiteEnd implements Network.Receiver {
     this.leader = leader;
     this.onReachable = onReachable;
     caller = random.nextLong();
-    replicas.forEach(replica -> links.put(replica.name(), new Link(replica)));
+    this.homeNodes = homeNodes;
     network.listen(Service.POSTGRES_REPLY, this);
     scheduler.repeat(PING_NANOS, this::ping);
     scheduler.repeat(Stream.TICK_NANOS, this::tick);
@@ -67,11 +94,24 @@ public final class SiteEnd implements Network.Receiver {
 
   private void tick() {
     links.values().forEach(Link::tick);
-    Link link = best();
     List<Long> wishes = wishes();
-    if (link != null && wishes.stream().anyMatch(wish -> wish > 0)) {
-      link.ping(wishes);
+    if (wishes.stream().anyMatch(wish -> wish > 0)) {
+      for (Link link : links.values()) {
+        double part = partOf(link);
+        if (part > 0) {
+          link.ping(wishes.stream().map(wish -> (long) Math.ceil(part * wish)).toList());
+        }
+      }
     }
+  }
+
+  /** How much of what this node passes through has lately gone to a gateway that answers. */
+  private double partOf(Link link) {
+    double all = links.values().stream().mapToDouble(each -> each.recentStreams).sum();
+    if (all < 1) {
+      return link.equals(best()) ? 1 : 0;
+    }
+    return link.isSound() && link.recentStreams > LEAST_PART * all ? link.recentStreams / all : 0;
   }
 
   /**
@@ -95,15 +135,23 @@ public final class SiteEnd implements Network.Receiver {
     }
   }
 
-  private void onGrants(List<Long> perSecond) {
-    synchronized (rations) {
-      for (int i = 0; i < Math.min(perSecond.size(), rations.size()); i++) {
-        rations.get(i).grant(perSecond.get(i), scheduler.nowNanos());
+  /** Sessions keep to their gateways, so the one with the least room sets the pace. */
+  private void heedGrants() {
+    for (int i = 0; i < rations.size(); i++) {
+      long perSecond = Ration.UNLIMITED;
+      for (Link link : links.values()) {
+        if (i < link.grants.size() && link.grants.get(i) != Ration.UNLIMITED && partOf(link) > 0) {
+          long implied = (long) (link.grants.get(i) / partOf(link));
+          perSecond = perSecond == Ration.UNLIMITED ? implied : Math.min(perSecond, implied);
+        }
+      }
+      synchronized (rations) {
+        rations.get(i).grant(perSecond, scheduler.nowNanos());
       }
     }
   }
 
-  /** From any thread. Every replica hears of it, since the one that made it may die. */
+  /** From any thread. Every gateway hears of it, since the one that made it may die. */
   public void onIssued(long token) {
     highestTs.accumulate(token);
   }
@@ -113,7 +161,7 @@ public final class SiteEnd implements Network.Receiver {
     return bearings;
   }
 
-  /** Replicas are called on only while this is set. */
+  /** Gateways are called on only while this is set. */
   public void setWanted(boolean wanted) {
     boolean starts = wanted && !isWanted;
     isWanted = wanted;
@@ -124,44 +172,73 @@ public final class SiteEnd implements Network.Receiver {
 
   private void ping() {
     if (isWanted) {
+      homeNodes.forEach(node -> links.computeIfAbsent(node.name(), _ -> new Link(node)));
+      List<String> names = homeNodes.stream().map(Peer::name).toList();
+      links
+          .values()
+          .removeIf(link -> link.streams.isEmpty() && !names.contains(link.gateway.name()));
       links.values().forEach(link -> link.ping(List.of()));
     }
+  }
+
+  /** Routes that are given out in turn lead to each gateway in turn. */
+  public int nextRoute() {
+    lastRoute = lastRoute % Integer.MAX_VALUE + 1;
+    return lastRoute;
   }
 
   public boolean isReachable() {
     return best() != null;
   }
 
-  /** Whether its replica is in doubt, while another answers. */
+  /** Whether its gateway is in doubt, while another answers. */
   public boolean isStranded(Stream stream) {
     return isReachable()
         && links.values().stream()
             .anyMatch(link -> !link.isSound() && link.streams.containsKey(stream.id));
   }
 
-  /** Null if no replica has been heard from lately. */
   public @Nullable Stream open(Stream.Listener listener) {
-    Link link = best();
+    return open(LEADERS_ROUTE, listener);
+  }
+
+  /** Null if no gateway has been heard from lately. */
+  public @Nullable Stream open(int route, Stream.Listener listener) {
+    Link link = linkOf(route);
     if (link == null) {
       return null;
     }
     Stream stream = new Stream(link.epoch, nextStream++, link, link.transfers, _ -> listener);
     link.streams.put(stream.id, stream);
+    link.recentStreams++;
     return stream;
   }
 
   private @Nullable Link best() {
-    Link preferred = links.get(leader.get().name());
-    if (preferred != null && preferred.isSound() && !preferred.isHindered) {
-      return preferred;
+    return linkOf(LEADERS_ROUTE);
+  }
+
+  /** The routes of one that is worse off than another are shared among the best. */
+  private @Nullable Link linkOf(int route) {
+    List<Link> all = List.copyOf(links.values());
+    List<Link> best = new ArrayList<>(all.size());
+    Health bestHealth = Health.TRAILING;
+    for (Link link : all) {
+      Health health = link.health();
+      if (health.compareTo(bestHealth) < 0) {
+        bestHealth = health;
+        best.clear();
+      }
+      if (health == bestHealth) {
+        best.add(link);
+      }
     }
-    // One that is starting may wait for a third replica for as long as that is down.
-    return links.values().stream()
-        .filter(Link::isSound)
-        .min(
-            Comparator.comparing((Link link) -> link.isHindered)
-                .thenComparing(link -> !link.equals(preferred)))
-        .orElse(null);
+    if (best.isEmpty()) {
+      return null;
+    }
+    Link own =
+        route == LEADERS_ROUTE ? links.get(leader.get().name()) : all.get(route % all.size());
+    return best.contains(own) ? own : best.get(route / all.size() % best.size());
   }
 
   @Override
@@ -181,7 +258,7 @@ public final class SiteEnd implements Network.Receiver {
   }
 
   private final class Link implements Stream.Carrier {
-    private final Peer replica;
+    private final Peer gateway;
     private final LongTransfers transfers = new LongTransfers();
     private final Map<Long, Stream> streams = new LinkedHashMap<>();
     private long epoch;
@@ -189,10 +266,21 @@ public final class SiteEnd implements Network.Receiver {
     private long heardNanos;
     private boolean isSuspect = true;
     private boolean isHindered;
+    private double recentStreams;
+    private List<Long> grants = List.of();
     private Bearings told = Bearings.NONE;
 
-    Link(Peer replica) {
-      this.replica = replica;
+    Link(Peer gateway) {
+      this.gateway = gateway;
+    }
+
+    Health health() {
+      if (!isSound()) {
+        return Health.LOST;
+      }
+      return latestAnsweredNanos - answeredPingNanos > TRAILING_NANOS
+          ? Health.TRAILING
+          : isHindered ? Health.HINDERED : Health.WELL;
     }
 
     boolean isSound() {
@@ -220,6 +308,7 @@ public final class SiteEnd implements Network.Receiver {
     }
 
     void tick() {
+      recentStreams *= KEPT_EACH_TICK;
       if (scheduler.nowNanos() - heardNanos >= GIVE_UP_NANOS) {
         endAll();
       } else {
@@ -237,13 +326,17 @@ public final class SiteEnd implements Network.Receiver {
     }
 
     void receive(TunnelMessage frame) {
-      if (frame instanceof TunnelMessage.Pong pong && pong.caller() == caller) {
-        onGrants(pong.grants());
+      if (frame instanceof TunnelMessage.Pong pong
+          && pong.caller() == caller
+          && !pong.grants().isEmpty()) {
+        grants = pong.grants();
+        heedGrants();
       }
       if (frame instanceof TunnelMessage.Pong pong
           && pong.caller() == caller
           && pong.sentNanos() > answeredPingNanos) {
         answeredPingNanos = pong.sentNanos();
+        latestAnsweredNanos = Math.max(latestAnsweredNanos, answeredPingNanos);
         heardNanos = scheduler.nowNanos();
         isSuspect = pong.isLeaving();
         isHindered = pong.isHindered();
@@ -287,7 +380,7 @@ public final class SiteEnd implements Network.Receiver {
 
     @Override
     public void send(TunnelMessage frame, Lane lane) {
-      network.send(replica, Service.POSTGRES, lane, frame.encode());
+      network.send(gateway, Service.POSTGRES, lane, frame.encode());
     }
 
     @Override

@@ -34,6 +34,7 @@ public sealed interface Note {
    * @param verifier as in {@link PasswordWanted}
    * @param role the role's id, or 0 if it is not known
    * @param ticket home's signed word for all this, if the password may expire; else empty
+   * @param suitsAnyGateway false if its connections are few, or hard to replace
    */
   record Admitted(
       Profile profile,
@@ -44,7 +45,8 @@ public sealed interface Note {
       Watch watch,
       String verifier,
       long role,
-      byte[] ticket)
+      byte[] ticket,
+      boolean suitsAnyGateway)
       implements Note {}
 
   /** How a site can tell that a login is still good. */
@@ -344,7 +346,7 @@ public sealed interface Note {
         admitted.run.writeTo(out);
         out.varLong(admitted.ageNanos).bool(admitted.neededPassword);
         out.int64(admitted.mark).int8(admitted.watch.ordinal()).string(admitted.verifier);
-        out.varLong(admitted.role).bytes(admitted.ticket);
+        out.varLong(admitted.role).bytes(admitted.ticket).bool(admitted.suitsAnyGateway);
       }
       case NoNewSessions barred ->
           out.int8('X')
@@ -426,7 +428,8 @@ public sealed interface Note {
               in.oneOf(Watch.values()),
               in.string(),
               in.varLong(),
-              in.bytes());
+              in.bytes(),
+              in.bool());
       case 'X' ->
           new NoNewSessions(new Refused(in.bytes(), 0), in.bool(), in.int64(), in.varLong());
       case 'N' -> new AskRoles(in.int64(), in.bool());

@@ -15,7 +15,7 @@ public record Origin(String database, long walOffset, Definitions definitions) {
   /** To be raised when a release writes definitions differently. The first had none. */
   private static final long FORM = 3;
 
-  /** Half of it passes the tokens of a former server that no seal covered. */
+  /** Offsets rise by whole leaps, and by at least one with each new server. */
   public static final long LEAP = 1L << 32;
 
   private static final Pattern POSITION = Pattern.compile("(\\p{XDigit}{1,8})/(\\p{XDigit}{1,8})");
@@ -40,24 +40,6 @@ public record Origin(String database, long walOffset, Definitions definitions) {
    */
   public long token(long position) {
     return position + walOffset + 1;
-  }
-
-  /**
-   * The offset that follows this one when the server changes or goes back. It rises by whole leaps,
-   * so that a node which has missed the change can foresee it.
-   */
-  public static long nextOffset(long walOffset, long position, long closedTs) {
-    long shortfall = closedTs + LEAP / 2 - (position + walOffset);
-    return walOffset + LEAP * Math.max(1, Math.ceilDiv(shortfall, LEAP));
-  }
-
-  /** The token that a position will have if its server is the next that the mirror seals on. */
-  public long foreseenToken(long position, long closedTs) {
-    return position
-        + (definitions.serverStart().isEmpty()
-            ? walOffset
-            : nextOffset(walOffset, position, closedTs))
-        + 1;
   }
 
   public void writeTo(ByteWriter out) {

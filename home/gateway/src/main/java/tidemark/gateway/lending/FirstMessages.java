@@ -28,6 +28,8 @@ public record FirstMessages(List<FramedMessage> messages, List<String> texts, bo
           "(?is)\\s*+(?:/\\*[^*]*+\\*/\\s*+)?"
               + "(?:(?:select|with|insert|update|delete|merge)\\b[^;]*+|begin|commit);?\\s*+");
 
+  private static final Pattern BEGINS = Pattern.compile("(?i)\\s*+(?:begin|start)\\b");
+
   /** It takes nothing from the input that follows its first message. */
   public static FirstMessages of(FramedMessage first, Splitter input) {
     boolean isShort = first.isLast() && first.bytes().length + input.queuedBytes() <= MAX_BYTES;
@@ -47,6 +49,18 @@ public record FirstMessages(List<FramedMessage> messages, List<String> texts, bo
     }
     boolean endsGroup = Awaited.endsGroup(messages.getLast().type());
     return new FirstMessages(messages, texts, isShort && endsGroup && rest.queuedBytes() == 0);
+  }
+
+  /** Whether they seem to leave a transaction open. That only decides in which line they wait. */
+  public boolean seemLasting() {
+    return !isWhole
+        || texts.stream().anyMatch(sql -> BEGINS.matcher(sql).lookingAt())
+        || messages.stream()
+            .anyMatch(
+                message ->
+                    message.type() == Note.TYPE
+                        && Note.read(message) instanceof Note.Replay replay
+                        && "TE".indexOf(replay.status()) >= 0);
   }
 
   /** Takes a word in lower case. */

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 
@@ -46,10 +47,19 @@ final class LockWaits {
   private final Consumer<Consumer<List<Wait>>> ask;
   private final IntSupplier poolSize;
   private final Map<Integer, Jam> byTopic = new HashMap<>();
+  private final LongSupplier clock;
+
+  /** The topic of each process that waited at the last look. */
+  private Map<Integer, Integer> waiters = Map.of();
+
+  /** By topic, when one of its waits last ended, if that was lately. */
+  private final Map<Integer, Long> moved = new HashMap<>();
+
   private int count;
   private boolean isAsking;
 
-  LockWaits(Consumer<Consumer<List<Wait>>> ask, IntSupplier poolSize) {
+  LockWaits(Consumer<Consumer<List<Wait>>> ask, IntSupplier poolSize, LongSupplier clock) {
+    this.clock = clock;
     this.ask = ask;
     this.poolSize = poolSize;
   }
@@ -73,10 +83,14 @@ final class LockWaits {
           isAsking = false;
           byTopic.clear();
           count = 0;
+          Map<Integer, Integer> ended = new HashMap<>(waiters);
+          waiters = new HashMap<>();
           for (Wait wait : waits) {
             Integer topic = onWait.apply(wait.pid);
             if (topic != null) {
               Jam jam = byTopic.computeIfAbsent(topic, _ -> new Jam());
+              ended.remove(wait.pid);
+              waiters.put(wait.pid, topic);
               count++;
               jam.waits++;
               jam.hopeless += wait.nanos > HOPELESS_NANOS ? 1 : 0;
@@ -84,7 +98,15 @@ final class LockWaits {
               jam.forTables += wait.isForTable ? 1 : 0;
             }
           }
+          ended.values().forEach(topic -> moved.put(topic, clock.getAsLong()));
+          moved.keySet().retainAll(byTopic.keySet());
+          moved.values().removeIf(nanos -> clock.getAsLong() - nanos > WaitQueue.MAX_WAIT_NANOS);
         });
+  }
+
+  /** Whether its locks are changing hands, so that each waiter's turn will come. */
+  boolean moves(int topic) {
+    return moved.containsKey(topic);
   }
 
   /** One topic may have three quarters of the pool, the next as much of the rest, and so on. */
@@ -100,7 +122,7 @@ final class LockWaits {
    */
   Verdict judge(int topic, boolean isCrowded) {
     Jam jam = count == 0 ? null : byTopic.get(topic);
-    if (jam == null || jam.longestNanos < BRIEF_NANOS) {
+    if (jam == null || jam.longestNanos < BRIEF_NANOS || moves(topic)) {
       return Verdict.WAIT;
     }
     boolean isHopeless = 2 * jam.hopeless >= jam.waits;

@@ -44,7 +44,6 @@ import tidemark.gateway.tokens.Tokens;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
-import tidemark.passthrough.wire.Profile;
 import tidemark.postgres.accord.Offsets;
 import tidemark.postgres.admin.Restores;
 import tidemark.postgres.connect.Positions;
@@ -66,9 +65,6 @@ public final class Pool {
   private static final long MAX_WAITING_BYTES = 128 << 20;
   private static final int MAX_DIALLING = 8;
 
-  /** Until PostgreSQL has said what {@code max_connections} is. */
-  private static final int FIRST_SIZE = 4;
-
   /** How long a session is likely to come back for what it left on its connection. */
   private static final long RETURN_NANOS = Scheduler.SECONDS;
 
@@ -77,6 +73,11 @@ public final class Pool {
 
   /** A seal costs PostgreSQL a commit, so reads share one. */
   private static final long READ_SEAL_NANOS = 10 * Scheduler.MILLIS;
+
+  private static final long REDIAL_NANOS = 100 * Scheduler.MILLIS;
+
+  /** A connection that is being made, for one who has waited since then. */
+  private record Call(WaitQueue.Line line, long sinceNanos) {}
 
   /** A session that wants a connection. */
   public interface Borrower extends WaitQueue.Waiter {
@@ -106,6 +107,7 @@ public final class Pool {
   public final CatalogWatches watches;
   public final ExternalLogins external = new ExternalLogins();
   public final Tickets tickets;
+  public final Allowance allowance;
 
   public final LastValues lastValues = new LastValues(this);
   public final Statements statements = new Statements();
@@ -114,8 +116,7 @@ public final class Pool {
   private final ReadLimit readLimit;
 
   private final String database;
-  private final int fixedSize;
-  private final Map<Borrower, WaitQueue.Line> dialling = new HashMap<>();
+  private final Map<Borrower, Call> dialling = new HashMap<>();
   private final Map<ServerConnection, WaitQueue.Line> lent = new LinkedHashMap<>();
 
   private final Pins pinned = new Pins();
@@ -135,16 +136,20 @@ public final class Pool {
   private final Set<String> sitesToHurry = new HashSet<>();
   private final LongAdder loans;
   private final LongAdder shed;
+  public final LongAdder longWaits;
   private final LongAdder endedPins;
 
   /** Connections in any state, from dialling to closing. */
   private int count;
 
-  private int size;
+  /** Why the last call found no primary; null once one has answered. */
+  private @Nullable String outage;
 
-  /** How many connections that are pinned, or wait for locks, do not count against the size. */
-  private int roomForPinned;
+  /** By role, when a statement of a writer's last ended, if that was lately. */
+  private final Map<String, Long> progress = new HashMap<>();
 
+  private long progressNanos;
+  private long turnedAwayUntilNanos;
   private long nextDialNanos;
   private long nextComplaintNanos;
   private boolean isPacingSeals;
@@ -159,6 +164,7 @@ public final class Pool {
       Tickets tickets,
       Timeline timeline,
       Offsets offsets,
+      Allowance allowance,
       ReadLimit readLimit,
       DelayProbe probe,
       PostgresUrl url,
@@ -173,11 +179,12 @@ public final class Pool {
     this.readLimit = readLimit;
     database = url.database();
     random = url.machine().random();
-    fixedSize = settings.size();
+    this.allowance = allowance;
+    progressNanos = scheduler.nowNanos() - WaitQueue.MAX_WAIT_NANOS;
     watches = new CatalogWatches(scheduler, url, settings.stateless(), this::complain);
-    size = fixedSize > 0 ? fixedSize : FIRST_SIZE;
-    lockWaits = new LockWaits(probe::findLockWaits, () -> size);
-    queue = new WaitQueue<>(scheduler, readLimit, () -> size, this::beyondSize);
+
+    lockWaits = new LockWaits(probe::findLockWaits, allowance::size, scheduler::nowNanos);
+    queue = new WaitQueue<>(scheduler, readLimit, allowance::size, this::held, allowance::besides);
     metrics.gauge(
         "tidemark_pool_read_limit",
         "Reads that PostgreSQL has room to run at once",
@@ -189,10 +196,13 @@ public final class Pool {
         "tidemark_pool_pinned", "Lent connections that hold a session's state", pinned::size);
     metrics.gauge(
         "tidemark_pool_lock_waits", "Lent connections that wait for a lock", lockWaits::count);
-    metrics.gauge("tidemark_pool_size", "The most connections that the pool opens", () -> size);
+    metrics.gauge("tidemark_pool_size", "This node's share of the connections", allowance::size);
     metrics.gauge("tidemark_pool_waiting", "Sessions that wait for a connection", queue::size);
     loans = metrics.counter("tidemark_pool_loans_total", "Times that a session took a connection");
     shed = metrics.counter("tidemark_pool_shed_total", "Sessions that waited for one in vain");
+    longWaits =
+        metrics.counter(
+            "tidemark_pool_long_waits_total", "Writes that went on waiting their turn after 3.5 s");
     endedPins =
         metrics.counter(
             "tidemark_pool_pins_ended_total", "Pinned sessions that were ended to make room");
@@ -207,14 +217,6 @@ public final class Pool {
     return login.database().equals(database);
   }
 
-  public void learn(Profile profile) {
-    String limit = profile.settings().get("max_connections");
-    if (fixedSize == 0 && limit != null) {
-      size = Math.max(1, Integer.parseInt(limit) / 2);
-      roomForPinned = Integer.parseInt(limit) * 3 / 10;
-    }
-  }
-
   /**
    * Its session has come back for what an earlier transaction left. Each such call earns its role
    * two reservations, so a role that seldom asks keeps few connections from others.
@@ -222,7 +224,7 @@ public final class Pool {
   public void onSequencesRead(ServerConnection connection) {
     connection.reservedNanos = 0;
     reservationsLeft.merge(
-        connection.login.user(), 2, (left, more) -> Math.min(left + more, 2 * size));
+        connection.login.user(), 2, (left, more) -> Math.min(left + more, 2 * allowance.size()));
   }
 
   /** Spares the session's next read the wait for a seal. */
@@ -302,7 +304,8 @@ public final class Pool {
 
   public void withdraw(Borrower borrower) {
     queue.remove(borrower);
-    end(dialling.remove(borrower));
+    Call call = dialling.remove(borrower);
+    end(call == null ? null : call.line);
   }
 
   private WaitQueue.Line start(WaitQueue.Line line) {
@@ -348,12 +351,34 @@ public final class Pool {
   /** The connection stays with its session between groups, and so is no longer a mere read's. */
   public void keep(ServerConnection connection) {
     WaitQueue.Line line = lent.get(connection);
-    if (line != null && line.need() != Note.Need.WRITE) {
-      end(
-          lent.put(
-              connection, start(new WaitQueue.Line(Note.Need.WRITE, line.site(), line.topic()))));
+    if (line != null && !line.isLasting()) {
+      end(lent.put(connection, start(line.kept())));
       serveSoon();
     }
+  }
+
+  /** PostgreSQL has answered a group on a lent connection. */
+  public void onProgress(ServerConnection connection) {
+    WaitQueue.Line line = lent.get(connection);
+    // A pinned one comes no nearer to being free.
+    if (line != null && line.need() == Note.Need.WRITE && !pinned.contains(connection)) {
+      progressNanos = scheduler.nowNanos();
+      progress.put(connection.login.user(), progressNanos);
+    }
+  }
+
+  /** What is to be expected of the connections for which a borrower waits. */
+  public WaitQueue.Outlook outlookOf(Borrower borrower) {
+    if (outage != null) {
+      return WaitQueue.Outlook.NO_PRIMARY;
+    }
+    boolean isMoving =
+        lockWaits.moves(borrower.topic())
+            || (holdsBack(borrower)
+                ? !lockWaits.holdsBack(borrower.topic())
+                    && progress.containsKey(borrower.opening().login().user())
+                : scheduler.nowNanos() - progressNanos < WaitQueue.MAX_WAIT_NANOS);
+    return isMoving ? WaitQueue.Outlook.MOVING : WaitQueue.Outlook.STUCK;
   }
 
   /** It stays between transactions too. */
@@ -371,6 +396,8 @@ public final class Pool {
         queue.isCrowdedOut(borrower) || (!canDialFor(login) && spareFor(login) == null);
     // The room that an ended session leaves is of no use until a connection can be made in it.
     if (!lacksRoom
+        || outage != null
+        || allowance.mayGrow()
         || dialling.size() >= MAX_DIALLING
         || lockWaits.holdsBack(borrower.topic())
         || (limit == null && holdsBack(borrower))) {
@@ -379,7 +406,7 @@ public final class Pool {
     Predicate<PostgresLogin> isRival = each -> limit == null || limit.counts(each);
     long pins = pinned.count(each -> isRival.test(each.login));
     long shared = connectedLogins().filter(isRival).count() - pins;
-    long beyondSize = limit == null && mayDial() ? roomForPinned : 0;
+    long beyondSize = limit == null && mayDial() ? allowance.besides((int) pins) : 0;
     if (Pins.isDue(scheduler.nowNanos() - queue.sinceNanos(borrower), pins - beyondSize, shared)) {
       endPinUnder(limit);
     }
@@ -439,7 +466,7 @@ public final class Pool {
   private boolean haveOthersTheirShare() {
     long pins = pinned.count(each -> !isMirrored(each.login));
     return busyLogins().filter(login -> !isMirrored(login)).count()
-        >= Math.min(pins, roomForPinned) + Math.max(1, size / 2);
+        >= allowance.besides((int) pins) + Math.max(1L, allowance.size() / 2);
   }
 
   private Stream<PostgresLogin> busyLogins() {
@@ -457,11 +484,15 @@ public final class Pool {
   }
 
   private boolean hasRoom() {
-    return count < size + beyondSize();
+    return count < allowance.size() + beyondSize();
+  }
+
+  private int held() {
+    return pinned.size() + lockWaits.count();
   }
 
   private int beyondSize() {
-    return Math.min(pinned.size() + lockWaits.count(), roomForPinned);
+    return allowance.besides(held());
   }
 
   /** Ends a connection that has something of a session's, and with it that session's locks. */
@@ -701,7 +732,7 @@ public final class Pool {
   }
 
   private boolean mayDial() {
-    return scheduler.nowNanos() >= nextDialNanos;
+    return scheduler.nowNanos() >= nextDialNanos && (outage == null || dialling.isEmpty());
   }
 
   /** The session's last connection, or else the one that is least likely to be missed. */
@@ -796,12 +827,13 @@ public final class Pool {
    * @param whenThereIsRoom runs its task once the new connection will not be one too many
    */
   private void dial(Borrower borrower, Consumer<Runnable> whenThereIsRoom) {
+    Call call = new Call(start(WaitQueue.Line.of(borrower)), queue.sinceNanos(borrower));
     queue.remove(borrower);
-    dialling.put(borrower, start(WaitQueue.Line.of(borrower)));
+    dialling.put(borrower, call);
     scheduler.schedule(
         WaitQueue.MAX_WAIT_NANOS,
         () -> {
-          if (dialling.containsKey(borrower)) {
+          if (call.equals(dialling.get(borrower))) {
             borrower.refuse(notSent("PostgreSQL is slow to take a connection"));
           }
         });
@@ -817,14 +849,21 @@ public final class Pool {
         borrower.state().startsWith,
         exchanges::add,
         Reply.of(
-            connection -> onReady(connection, borrower),
+            connection -> {
+              outage = null;
+              onReady(connection, borrower);
+            },
             error -> {
               if (!exchanges.isEmpty() && exchanges.getLast().hasExpired(error)) {
                 external.onExpired(login, scheduler.nowNanos());
               }
               ConnectionLimit limit = exchanges.isEmpty() ? null : exchanges.getLast().limitMet;
-              // To the pool, the mirrored database is as good as the whole server.
-              if (limit != null && (limit.isOfRole() || !isMirrored(login))) {
+              outage = error.state().startsWith("57") ? error.getMessage() : null;
+              if (outage != null) {
+                onNoPrimary(borrower);
+              } else if (limit != null && (limit.isOfRole() || !isMirrored(login))) {
+                // To the pool, the mirrored database is as good as the whole server.
+
                 onLimitMet(borrower, limit, error);
               } else {
                 onDialFailed(borrower, login, error);
@@ -841,10 +880,31 @@ public final class Pool {
     }
   }
 
+  private long sinceNanos(Borrower caller) {
+    Call call = dialling.get(caller);
+    return call == null ? 0 : call.sinceNanos;
+  }
+
   private boolean stopsDialling(Borrower borrower) {
     boolean isWaiting = dialling.containsKey(borrower);
     withdraw(borrower);
     return isWaiting;
+  }
+
+  /** Statements wait through a restart or a switchover, and keep their places. */
+  private void onNoPrimary(Borrower borrower) {
+    long sinceNanos = sinceNanos(borrower);
+    if (stopsDialling(borrower)) {
+      queue.putBack(borrower, sinceNanos);
+    }
+    nextDialNanos = scheduler.nowNanos() + REDIAL_NANOS;
+    onGone();
+  }
+
+  /** Whether other gateways may have the room that it lacks. They are asked to give that up. */
+  private boolean asksOthersForRoom() {
+    turnedAwayUntilNanos = scheduler.nowNanos() + FULL_NANOS + RETURN_NANOS;
+    return !allowance.isAlone();
   }
 
   private void onDialFailed(Borrower borrower, PostgresLogin login, SqlException error) {
@@ -853,12 +913,15 @@ public final class Pool {
       external.onRefused(login);
     }
     boolean isFull = error.state().equals(ConnectionLimit.TOO_MANY_CONNECTIONS);
+    long sinceNanos = sinceNanos(borrower);
     if (stopsDialling(borrower)) {
       if (hasExpired || (isFull && !(lent.isEmpty() && idle.isEmpty()))) {
         // The pool makes do with the tokens and connections that it has.
         queue.add(borrower, scheduler.nowNanos() - WaitQueue.MAX_WAIT_NANOS / 2);
+      } else if (isFull && asksOthersForRoom()) {
+        queue.putBack(borrower, sinceNanos);
       } else {
-        borrower.refuse(error.state().startsWith("57") ? notSent(error.getMessage()) : error);
+        borrower.refuse(error);
       }
     }
     if (isFull) {
@@ -875,9 +938,13 @@ public final class Pool {
           .filter(each -> limit.counts(each.opening().login()))
           .forEach(Borrower::changeLine);
     }
+    long sinceNanos = sinceNanos(borrower);
     if (stopsDialling(borrower)) {
       if (connectedLogins().anyMatch(limit::counts)) {
         queue.add(borrower, scheduler.nowNanos() - WaitQueue.MAX_WAIT_NANOS / 2);
+        borrower.changeLine();
+      } else if (asksOthersForRoom()) {
+        queue.putBack(borrower, sinceNanos);
         borrower.changeLine();
       } else {
         borrower.refuse(error);
@@ -889,6 +956,13 @@ public final class Pool {
   private void tick() {
     long nowNanos = scheduler.nowNanos();
     limitsMet.values().removeIf(metNanos -> nowNanos - metNanos > MAX_IDLE_NANOS);
+    progress.values().removeIf(nanos -> nowNanos - nanos > WaitQueue.MAX_WAIT_NANOS);
+    int unshared = (int) idle.stream().filter(ServerConnection::isPrivate).count();
+    allowance.update(
+        count,
+        lent.size() + unshared + dialling.size() + queue.size(),
+        held(),
+        nowNanos < turnedAwayUntilNanos);
     watches.tick(() -> connectedLogins().map(PostgresLogin::database).collect(Collectors.toSet()));
     lockWaits.update(lent.size() - pinned.size(), this::onLockWait);
     if (lockWaits.count() > 0) {
@@ -911,8 +985,8 @@ public final class Pool {
     }
     for (ServerConnection each : List.copyOf(idle)) {
       boolean isSurplus =
-          idle.size() + lent.size() > size + beyondSize()
-              && !each.isPrivate()
+          idle.size() + lent.size() > allowance.size() + beyondSize()
+              && (!each.isPrivate() || !(allowance.isAlone() || allowance.mayGrow()))
               && nowNanos - each.reservedNanos > 0;
       if (isSurplus || nowNanos - each.releasedNanos > maxIdleNanos(each)) {
         closeIdle(each);
@@ -932,9 +1006,10 @@ public final class Pool {
   }
 
   private long maxIdleNanos(ServerConnection connection) {
-    if (!timeline.leads()) {
-      // The sites move on to a new leader, whose pool then needs the room.
-      return RETURN_NANOS;
+    if (allowance.isAnotherTurnedAway()
+        && !connection.isPrivate()
+        && !external.has(connection.login)) {
+      return 0;
     }
     if (!isMirrored(connection.login)) {
       return CatalogWatches.OTHERS_IDLE_NANOS;
@@ -958,7 +1033,17 @@ public final class Pool {
     borrower.refuse(notSent(problem));
   }
 
+  /** For one whose site can wait no longer. */
+  public SqlException tooLate() {
+    return notSent(
+        Objects.requireNonNullElse(
+            outage, "it has waited too long, first for home and then for a connection"));
+  }
+
   private String whyNotServed(Borrower borrower) {
+    if (outage != null) {
+      return outage;
+    }
 
     if (borrower.topic() == WaitQueue.HURRIED || lockWaits.holdsBack(borrower.topic())) {
       return LOCKED_OUT;
@@ -967,7 +1052,7 @@ public final class Pool {
       return "all connections that its database or its password allows are in use";
     }
     return borrower.need() == Note.Need.WRITE
-        ? "all connections to PostgreSQL are in use (the pool has " + size + ")"
+        ? "all connections to PostgreSQL are in use (this home node has " + allowance.size() + ")"
         : "PostgreSQL has no room for more reads";
   }
 

@@ -5,7 +5,8 @@ import tidemark.postgres.catalog.NamePatterns;
 /**
  * What an operator has said about the pool.
  *
- * @param size the most connections; 0 for half of PostgreSQL's {@code max_connections}
+ * @param size the most connections of all home nodes together; 0 for half of PostgreSQL's {@code
+ *     max_connections}
  * @param stateless the routines that are vouched to leave nothing in a session
  */
 public record PoolSettings(int size, NamePatterns stateless) {

@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiPredicate;
 import java.util.function.IntSupplier;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
@@ -32,7 +33,14 @@ import tidemark.passthrough.wire.Note.Need;
  * sites refuse the excess themselves.
  */
 public final class WaitQueue<T extends WaitQueue.Waiter> {
+  /** For a read, and for a write while no connection comes any nearer to being free. */
   static final long MAX_WAIT_NANOS = 3 * Scheduler.SECONDS;
+
+  /** For a write, while the queue moves. */
+  private static final long MAX_TURN_NANOS = 60 * Scheduler.SECONDS;
+
+  /** The site gives notice before this, in time for its answer. */
+  private static final long MAX_OUTAGE_NANOS = 4 * Scheduler.SECONDS;
 
   /** Whoever has waited this long counts as a write, so that writes cannot starve the rest. */
   private static final long OVERDUE_NANOS = Scheduler.SECONDS;
@@ -51,7 +59,10 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
 
   private static final long HURRIED_WAIT_NANOS = 300 * Scheduler.MILLIS;
 
-  /** A lock can fill the pool before it is noticed, so one topic leaves a ninth of it to others. */
+  /**
+   * A lock can fill the pool before it is noticed, so one topic leaves a ninth of it to others. So
+   * do all lasting loans together, to single statements.
+   */
   private static final int TAKEN_FOR_EACH_LEFT = 8;
 
   /** So many overdue reads may exceed the limit, because those within it may be asleep. */
@@ -62,6 +73,15 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
 
   private static final int NEAR_THE_FRONT = 256;
   private static final int MAX_SEARCHED = 2_048;
+
+  /** What is to be expected of the connections for which a line waits. */
+  public enum Outlook {
+    /** Their statements are ending, or their locks changing hands. */
+    MOVING,
+    STUCK,
+    /** None can be made, as during a restart or a switchover. */
+    NO_PRIMARY
+  }
 
   /** Its line stays the same while it waits. */
   interface Waiter {
@@ -74,12 +94,29 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
 
     /** Whether it has to wait whatever room the pool has, as have those behind it in its line. */
     boolean isHeldBack();
+
+    /** Whether it will keep its connection while its site has the word. */
+    default boolean isLasting() {
+      return false;
+    }
+
+    default Outlook outlook() {
+      return Outlook.STUCK;
+    }
   }
 
   /** A kind of work from one site. */
-  record Line(Need need, String site, int topic) {
+  record Line(Need need, String site, int topic, boolean isLasting) {
     static Line of(Waiter waiter) {
-      return new Line(waiter.need(), waiter.site(), waiter.topic());
+      return new Line(
+          waiter.need(),
+          waiter.site(),
+          waiter.topic(),
+          waiter.need() == Need.WRITE && waiter.isLasting());
+    }
+
+    Line kept() {
+      return new Line(Need.WRITE, site, topic, true);
     }
   }
 
@@ -91,7 +128,8 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
   private final Scheduler scheduler;
   private final ReadLimit limit;
   private final IntSupplier poolSize;
-  private final IntSupplier beyondSize;
+  private final IntSupplier held;
+  private final IntUnaryOperator beyondSize;
 
   /** Each waiter, with when it came. A line that is served goes to the back. */
   private final SequencedMap<Line, SequencedMap<T, Long>> lines = new LinkedHashMap<>();
@@ -100,11 +138,19 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
   private final Map<String, Integer> readsBySite = new HashMap<>();
   private final Map<Integer, Integer> writesByTopic = new HashMap<>();
   private int size;
+  private int lasting;
 
   /**
-   * @param beyondSize how many connections are lent that do not count against the pool's size
+   * @param held the lent connections that are pinned, or wait for locks
+   * @param beyondSize how many of those do not count against the pool's size
    */
-  WaitQueue(Scheduler scheduler, ReadLimit limit, IntSupplier poolSize, IntSupplier beyondSize) {
+  WaitQueue(
+      Scheduler scheduler,
+      ReadLimit limit,
+      IntSupplier poolSize,
+      IntSupplier held,
+      IntUnaryOperator beyondSize) {
+    this.held = held;
     this.beyondSize = beyondSize;
     this.scheduler = scheduler;
     this.limit = limit;
@@ -120,6 +166,12 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
 
   public void add(T waiter, long sinceNanos) {
     lines.computeIfAbsent(Line.of(waiter), _ -> new LinkedHashMap<>()).put(waiter, sinceNanos);
+    size++;
+  }
+
+  /** At the front of its line. */
+  void putBack(T waiter, long sinceNanos) {
+    lines.computeIfAbsent(Line.of(waiter), _ -> new LinkedHashMap<>()).putFirst(waiter, sinceNanos);
     size++;
   }
 
@@ -153,6 +205,7 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
 
   private void count(Line line, int change) {
     kind(line.need).running += change;
+    lasting += line.isLasting ? change : 0;
     if (line.need != Need.WRITE) {
       readsBySite.merge(line.site, change, Integer::sum);
     } else if (writesByTopic.merge(line.topic, change, Integer::sum) == 0) {
@@ -229,8 +282,10 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
     return Math.max(scheduler.nowNanos(), sinceNanos(waiter) + MAX_WAIT_NANOS - HURRIED_WAIT_NANOS);
   }
 
+  /** Now, for one who is not waiting. */
   public long sinceNanos(T waiter) {
-    return Objects.requireNonNull(Objects.requireNonNull(lines.get(Line.of(waiter))).get(waiter));
+    SequencedMap<T, Long> line = lines.get(Line.of(waiter));
+    return line == null ? scheduler.nowNanos() : line.getOrDefault(waiter, scheduler.nowNanos());
   }
 
   /** Whether it has to wait for fewer connections to be held as writes are, as pinned ones are. */
@@ -240,10 +295,13 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
 
   private boolean isCrowdedOut(Line line) {
     int size = poolSize.getAsInt();
-    int left = size + beyondSize.getAsInt() - kind(Need.WRITE).running;
+    int left = size + beyondSize.applyAsInt(held.getAsInt()) - kind(Need.WRITE).running;
     int ofTopic = writesByTopic.getOrDefault(line.topic, 0);
     if (line.need == Need.WRITE) {
-      return left <= size / RESERVED_PART || ofTopic >= TAKEN_FOR_EACH_LEFT * left;
+      int forWrites = left - size / RESERVED_PART;
+      return forWrites <= 0
+          || ofTopic >= TAKEN_FOR_EACH_LEFT * left
+          || (line.isLasting && lasting - held.getAsInt() >= TAKEN_FOR_EACH_LEFT * forWrites);
     }
     // A read that waits for a lock comes to count as a write, and the next would take its place.
     return ofTopic > 0 && ofTopic + reads() >= TAKEN_FOR_EACH_LEFT * (left - reads());
@@ -310,9 +368,13 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
     List<Map.Entry<T, Long>> oldestFirst = new ArrayList<>();
     lines.forEach(
         (line, waiting) -> {
-          if (line.need == need && (line.topic == HURRIED || isHeldBack(waiting))) {
-            // These show no want of room, so the sites are not rationed for them.
-            long allowedNanos = line.topic == HURRIED ? HURRIED_WAIT_NANOS : MAX_WAIT_NANOS;
+          if (line.need == need
+              && (need == Need.WRITE
+                  || line.topic == HURRIED
+                  || isHeldBack(waiting)
+                  || outlookOf(waiting) == Outlook.NO_PRIMARY)) {
+            // Only reads are rationed, and only for want of room.
+            long allowedNanos = patienceOf(line, outlookOf(waiting));
             waiting.entrySet().stream()
                 .filter(waiter -> nowNanos - waiter.getValue() > allowedNanos)
                 .forEach(waiter -> shed.add(waiter.getKey()));
@@ -324,9 +386,8 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
     long longestNanos = oldestFirst.isEmpty() ? 0 : nowNanos - oldestFirst.getFirst().getValue();
     kind.rate.step(longestNanos, nowNanos);
     boolean isFlood =
-        need != Need.WRITE
-            && (kind.rate.isRationed(nowNanos)
-                || (kind.rate.standingNanos() > STANDING_NANOS && isLimited(need)));
+        kind.rate.isRationed(nowNanos)
+            || (kind.rate.standingNanos() > STANDING_NANOS && isLimited(need));
     int left = oldestFirst.size();
     for (Map.Entry<T, Long> waiter : oldestFirst) {
       long allowedNanos = isFlood && left-- > FEW ? SHORT_WAIT_NANOS : MAX_WAIT_NANOS;
@@ -336,6 +397,21 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
       shed.add(waiter.getKey());
       kind.rate.ration(nowNanos);
     }
+  }
+
+  private Outlook outlookOf(SequencedMap<T, Long> line) {
+    return line.firstEntry().getKey().outlook();
+  }
+
+  private static long patienceOf(Line line, Outlook outlook) {
+    if (line.topic == HURRIED) {
+      return HURRIED_WAIT_NANOS;
+    }
+    return switch (outlook) {
+      case MOVING -> line.need == Need.WRITE ? MAX_TURN_NANOS : MAX_WAIT_NANOS;
+      case STUCK -> MAX_WAIT_NANOS;
+      case NO_PRIMARY -> MAX_OUTAGE_NANOS;
+    };
   }
 
   /** Gives a grant for each wish. */

@@ -66,7 +66,8 @@ public final class LoginChecks {
       Note.Watch watch,
       String verifier,
       long role,
-      byte[] ticket) {}
+      byte[] ticket,
+      boolean suitsAnyGateway) {}
 
   private record Loner(long dueNanos, Consumer<Note> answer) {}
 
@@ -178,7 +179,8 @@ public final class LoginChecks {
         check.watch,
         check.verifier,
         check.role,
-        check.ticket);
+        check.ticket,
+        check.suitsAnyGateway);
   }
 
   private long ageOf(Passed check) {
@@ -294,7 +296,11 @@ public final class LoginChecks {
               watch,
               verifier,
               standing.id(),
-              watch.mayExpire() ? pool.tickets.issue(login) : new byte[0]);
+              watch.mayExpire() ? pool.tickets.issue(login) : new byte[0],
+              start.profile.isMirrored()
+                  && !start.profile.hasLoginTriggers()
+                  && !watch.mayExpire()
+                  && !standing.hasLimit());
       // Each token is a login of its own, and only the newest is needed for long.
       Passed before =
           passed.remove(Objects.requireNonNullElse(pool.external.newestFor(login), login));
@@ -305,7 +311,7 @@ public final class LoginChecks {
       } else if (before != null && !before.start.profile.equals(start.profile)) {
         pool.renew(login, start.fixedAtLogin);
       }
-      pool.learn(start.profile);
+      pool.allowance.learn(start.profile);
       finish(admitted(now));
     }
 

@@ -56,7 +56,7 @@ final class RoleReader {
         rolname = current_user OR (current_setting('server_version_num')::int < 160000
           AND NOT current_setting('is_superuser')::boolean AND pg_has_role(r.oid, 'USAGE')),
         r.oid, coalesce(m.groups, '{}'), rolcanlogin AND (rolsuper OR rolconnlimit <> 0),
-        coalesce(s.stamp, 0)
+        coalesce(s.stamp, 0), rolconnlimit >= 0
       FROM pg_roles r
       LEFT JOIN (SELECT setrole, sum(xmin::text::bigint) AS stamp FROM pg_db_role_setting
         GROUP BY 1) s ON setrole = r.oid
@@ -113,8 +113,8 @@ final class RoleReader {
    *
    * @param admitted the roles that may connect to each database, which all standings share
    */
-  record Standing(long id, boolean mayLogIn, Map<String, List<Long>> admitted) {
-    static final Standing UNKNOWN = new Standing(0, false, Map.of());
+  record Standing(long id, boolean mayLogIn, boolean hasLimit, Map<String, List<Long>> admitted) {
+    static final Standing UNKNOWN = new Standing(0, false, true, Map.of());
 
     boolean mayLogInTo(String database) {
       List<Long> roles = admitted.getOrDefault(database, List.of());
@@ -151,7 +151,7 @@ final class RoleReader {
           isOurs,
           row.getLong(5),
           List.of((Long[]) row.getArray(6).getArray()),
-          new Standing(row.getLong(5), row.getBoolean(7), admitted));
+          new Standing(row.getLong(5), row.getBoolean(7), row.getBoolean(9), admitted));
     }
   }
 

@@ -767,6 +767,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   private void onReady(FramedMessage ready) {
     status = ready.status();
+    pool.onProgress(connection);
     hurry.onReady(status, connection.residue().valueOf("lock_timeout"));
     if (ready.status() != 'I') {
       pool.keep(connection);

@@ -75,6 +75,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   private @Nullable FirstMessages firstMessages;
 
   private int topic;
+  private boolean isLasting;
   private long waitingSinceNanos;
 
   private long consumedBytes;
@@ -158,6 +159,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
       firstMessages = FirstMessages.of(message, input);
       state().namesPlpgsqlSetting = firstMessages.spells("plpgsql.");
       topic = pool.topicOf(firstMessages, opening().login());
+      isLasting = firstMessages.seemLasting();
       loneRead =
           need() == Note.Need.WRITE || state().isArriving ? null : LoneRead.of(firstMessages);
       pool.borrow(this);
@@ -218,14 +220,21 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   @Override
   public void onOverdue() {
     // In a long pipeline, the site's wait began with an earlier group.
-    boolean isLate = !hasRun || pool.scheduler.nowNanos() - waitingSinceNanos > Scheduler.SECONDS;
-    if (isLate && exchange == null && (isWaiting || connection != null)) {
-      refuse(Pool.notSent("it has waited too long, first for home and then for a connection"));
+    boolean hasQueued = pool.scheduler.nowNanos() - waitingSinceNanos > Scheduler.SECONDS;
+    boolean awaitsTurn =
+        hasQueued
+            && firstMessages != null
+            && need() == Note.Need.WRITE
+            && outlook() == WaitQueue.Outlook.MOVING;
+    boolean isUnstarted = exchange == null && (isWaiting || connection != null);
+    if (isUnstarted && (!hasRun || hasQueued) && !awaitsTurn) {
+      refuse(pool.tooLate());
     }
     long nowNanos = pool.scheduler.nowNanos();
     if (nowNanos - noticeNanos > NOTICES_NANOS) {
       noticeNanos = nowNanos;
       wasAnsweredInTime = false;
+      pool.longWaits.add(awaitsTurn && isUnstarted ? 1 : 0);
     }
     wasAnsweredInTime |= nowNanos - noticeNanos < LAST_START_NANOS && isHoldingAnswer();
   }
@@ -267,6 +276,16 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   @Override
   public int topic() {
     return topic;
+  }
+
+  @Override
+  public boolean isLasting() {
+    return isLasting;
+  }
+
+  @Override
+  public WaitQueue.Outlook outlook() {
+    return pool.outlookOf(this);
   }
 
   @Override
@@ -326,6 +345,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
    * resets.
    */
   private void onStarted(ServerConnection lent) {
+    pool.allowance.learn(lent.residue().profile);
     if (state().isArriving) {
       state().settings = lent.residue().profile.preset();
     }

@@ -95,7 +95,7 @@ final class FallbackWorld {
     limit =
         new ReadLimit(
             home, feelsDelay ? this::probe : then -> then.accept(0), () -> (long) lagNanos);
-    queue = new WaitQueue<>(home, limit, () -> POOL_SIZE, () -> 0);
+    queue = new WaitQueue<>(home, limit, () -> POOL_SIZE, () -> 0, _ -> 0);
     var _ =
         new HomeEnd(
             home,

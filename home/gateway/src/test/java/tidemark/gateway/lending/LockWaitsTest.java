@@ -28,7 +28,7 @@ class LockWaitsTest {
       int pool, int waits, long millis, boolean isForTable, boolean isCrowded, Verdict verdict) {
     Wait wait = new Wait(0, isForTable, millis * MILLIS);
     LockWaits locks =
-        new LockWaits(then -> then.accept(Collections.nCopies(waits, wait)), () -> pool);
+        new LockWaits(then -> then.accept(Collections.nCopies(waits, wait)), () -> pool, () -> 0);
     locks.update(pool, _ -> TOPIC);
     assertEquals(verdict, locks.judge(TOPIC, isCrowded));
     assertEquals(Verdict.WAIT, locks.judge(TOPIC + 1, isCrowded));

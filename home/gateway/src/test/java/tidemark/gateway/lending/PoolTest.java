@@ -35,6 +35,7 @@ import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
+import tidemark.postgres.accord.Budget;
 import tidemark.postgres.accord.Claim;
 import tidemark.postgres.accord.Offsets;
 import tidemark.postgres.connect.PostgresUrl;
@@ -183,6 +184,7 @@ class PoolTest {
         ticketsOf("db-1", NodeRole.REPLICA),
         timeline,
         new Offsets(URL.machine(), List::of, Claim.NONE, Duration.ZERO),
+        new Allowance(new Budget(thread::nowNanos), 50, thread::nowNanos),
         limit,
         probe,
         URL,

@@ -291,7 +291,7 @@ class HarmTest extends MirrorTest {
         () -> {
           String open =
               app.select(
-                  "SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE 'tidemark%' AND datname = current_database()");
+                  "SELECT count(*) FROM pg_stat_activity WHERE application_name ~ '^tidemark(?! home )' AND datname = current_database()");
           assertTrue(Integer.parseInt(open) <= 11, open);
           return home.status().count(MirrorStatus.State.SERVED) == 100;
         });

@@ -90,16 +90,12 @@ final class Board implements AutoCloseable {
     long offset = 0;
     Holding holding = Holding.NONE;
     long postedNanos = machine.nowNanos();
-    for (long lastNanos = postedNanos; ; ) {
+    while (true) {
       news = new CompletableFuture<>();
       long beganNanos = machine.nowNanos();
       long floor = offsets.floor();
       Map.Entry<Long, String[]> found =
           link.one(READ, row -> Map.entry(row.getLong(1), (String[]) row.getArray(2).getArray()));
-      if (Offsets.isGap(machine.nowNanos() - lastNanos)) {
-        postedNanos = machine.nowNanos();
-      }
-      lastNanos = beganNanos;
       List<Long> claims = new ArrayList<>();
       Map<String, Holding> holdings = new HashMap<>();
       for (String name : found.getValue()) {

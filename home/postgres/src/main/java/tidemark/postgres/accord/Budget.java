@@ -36,7 +36,7 @@ public final class Budget {
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Map<String, Heard> answers = new HashMap<>();
   private Map<String, Holding> board = Map.of();
-  private boolean isBoardLost;
+  private boolean isBoardLost = true;
   private Holding own = Holding.NONE;
 
   /** What the others can have seen it take, by the time of the last reading. */

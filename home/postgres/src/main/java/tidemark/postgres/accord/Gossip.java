@@ -69,6 +69,9 @@ final class Gossip implements Network.Receiver {
 
   @Override
   public void onMessage(Peer from, byte[] message) {
+    if (others.get().stream().noneMatch(member -> member.name().equals(from.name()))) {
+      return;
+    }
     ByteReader in = new ByteReader(message);
     String sender = in.string();
     String asker = in.string();

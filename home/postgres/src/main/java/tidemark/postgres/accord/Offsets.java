@@ -93,6 +93,7 @@ public final class Offsets {
   private long boardDueNanos;
   private long triedBoardNanos;
   private long readBoardNanos;
+  private long attendedSinceNanos;
 
   /** Whether servers can well have come and gone since its last lease, without its notice. */
   private boolean wasAway = true;
@@ -217,7 +218,9 @@ public final class Offsets {
 
   synchronized void onReading(Reading reading) {
     noteTry();
-    readBoardNanos = machine.nowNanos();
+    attendedSinceNanos =
+        isGap(machine.nowNanos() - readBoardNanos) ? machine.nowNanos() : attendedSinceNanos;
+    readBoardNanos = reading.beganNanos;
     boardDueNanos = machine.nowNanos() + STUCK_NANOS;
     long offset = knownOffset(reading.server, reading.claims.stream().reduce(0L, Math::max));
     take(
@@ -226,7 +229,8 @@ public final class Offsets {
     boardClaims = reading.claims;
     boolean hasStood =
         reading.posted == claim.offset()
-            && reading.beganNanos - reading.postedNanos >= NOTICE_NANOS;
+            && reading.beganNanos - Math.max(reading.postedNanos, attendedSinceNanos)
+                >= NOTICE_NANOS;
     if (isAgreed() || hasStood) {
       renew(reading.beganNanos + LEASE_NANOS);
       wasAway = false;
@@ -235,7 +239,7 @@ public final class Offsets {
   }
 
   /** Whether a claim that came and went between two readings could have been agreed meanwhile. */
-  static boolean isGap(long nanos) {
+  private static boolean isGap(long nanos) {
     return nanos >= LEASE_NANOS;
   }
 

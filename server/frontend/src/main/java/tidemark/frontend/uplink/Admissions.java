@@ -260,6 +260,7 @@ final class Admissions {
     volatile TriggerRun run = TriggerRun.NONE;
 
     volatile byte[] ticket = {};
+    boolean suitsAnyGateway;
 
     /** Whether a login trigger has set something that it had not set in the try before. */
     volatile boolean presetVaries;
@@ -542,6 +543,10 @@ final class Admissions {
           });
     }
 
+    int nextRoute() {
+      return uplink.tunnel.nextRoute();
+    }
+
     private void accept(Note.Admitted answer, long askedNanos) {
       if (isOfAnotherRole(answer.role())) {
         // A later session may have come for the new role, which takes this login too.
@@ -559,6 +564,7 @@ final class Admissions {
       neededPassword = answer.neededPassword();
       verifier = answer.verifier();
       ticket = answer.ticket();
+      suitsAnyGateway = answer.suitsAnyGateway();
       run = answer.run();
       takesNewSessions = true;
       standing = Standing.TRUSTED;

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.passthrough.tunnel.SiteEnd;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.passthrough.wire.Profile;
@@ -16,7 +17,11 @@ public final class LoginShare {
   /** What one try of the login has found. */
   public record Start(Profile profile, TriggerRun run) {}
 
+  /** So few sessions of a login keep to one gateway, where they share its connections. */
+  private static final int FEW = 4;
+
   final long admittedNanos;
+  private final int route;
   private final Runnable onEnd;
   private volatile @Nullable SqlException refusal;
   private final Admissions.Known known;
@@ -41,6 +46,7 @@ public final class LoginShare {
       Respite respite,
       Runnable onEnd,
       long admittedNanos) {
+    route = known.sessions.size() < FEW ? SiteEnd.LEADERS_ROUTE : known.nextRoute();
     this.respite = respite;
     this.admittedNanos = admittedNanos;
     this.sharedToken = sharedToken;
@@ -107,6 +113,11 @@ public final class LoginShare {
   /** On the uplink's thread. */
   boolean mayBorrow() {
     return refusal == null && known.mayBorrow();
+  }
+
+  /** Which gateway it goes to. That one has what it has left behind, such as {@code lastval()}. */
+  int route() {
+    return known.suitsAnyGateway ? route : SiteEnd.LEADERS_ROUTE;
   }
 
   /** The site has answered the session itself, at about this time. */

@@ -7,6 +7,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.passthrough.tunnel.SiteEnd;
 import tidemark.passthrough.tunnel.Stream;
 import tidemark.passthrough.wire.Note;
 
@@ -160,7 +161,8 @@ public final class Pipe {
   void tryToOpen() {
     boolean mayOpen = session == null || session.mayBorrow();
     boolean isLate = uplink.scheduler.nowNanos() >= deadlineNanos - Stream.NOTICE_NANOS;
-    Stream opened = mayOpen ? uplink.tunnel.open(new HandingOver()) : null;
+    int route = session == null ? SiteEnd.LEADERS_ROUTE : session.route();
+    Stream opened = mayOpen ? uplink.tunnel.open(route, new HandingOver()) : null;
     if (opened != null) {
       uplink.unopened.remove(this);
       stream = opened;

@@ -52,7 +52,8 @@ class UplinkTest {
 
   private static Note admitted(Note.Watch watch) {
     Profile profile = new Profile(true, Map.of(), Map.of(), Map.of(), Map.of());
-    return new Note.Admitted(profile, TriggerRun.NONE, 0, false, 0, watch, "", 0, new byte[0]);
+    return new Note.Admitted(
+        profile, TriggerRun.NONE, 0, false, 0, watch, "", 0, new byte[0], true);
   }
 
   private record Admitting(Stream stream, Note answer) implements Stream.Listener {

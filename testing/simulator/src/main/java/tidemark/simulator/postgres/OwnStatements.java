@@ -129,7 +129,15 @@ final class OwnStatements {
       return one(Postgres.DATABASE, new Long[] {0L});
     } else if (sql.contains("FROM pg_roles")) {
       return one(
-          Postgres.USER, "", new Long[] {0L, 0L, 0L}, true, Catalogs.ROLE, new Long[0], true);
+          Postgres.USER,
+          "",
+          new Long[] {0L, 0L, 0L},
+          true,
+          Catalogs.ROLE,
+          new Long[0],
+          true,
+          0,
+          false);
     }
     return null;
   }

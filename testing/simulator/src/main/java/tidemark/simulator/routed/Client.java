@@ -16,7 +16,13 @@ final class Client {
   private static final long DEADLINE_NANOS = 5 * Scheduler.SECONDS;
 
   /** What all the clients of a run share. */
-  record Context(World world, History history, Diary diary, FaultMark faults, boolean poolMayFill) {
+  record Context(
+      World world,
+      History history,
+      Diary diary,
+      FaultMark faults,
+      boolean poolMayFill,
+      LongWaits longWaits) {
     /** Whether anything that has happened so far can explain an error. */
     boolean explains(String state) {
       return switch (state) {
@@ -65,7 +71,7 @@ final class Client {
                   reply.status() == 'I' ? "logins" : "logins refused", () -> name + " " + reply);
               onLogin.accept(this);
             });
-    watch("a login", 2 * DEADLINE_NANOS);
+    watch("a login", 2 * DEADLINE_NANOS, /* mayQueue= */ false);
   }
 
   void send(List<Step> steps, Line.Form form, Consumer<Line.Reply> then) {
@@ -73,7 +79,7 @@ final class Client {
     boolean mayCommit =
         status == 'I' || steps.stream().anyMatch(step -> step.meaning() == Step.Plain.COMMIT);
     context.diary.note("requests " + form, () -> name + " " + steps + " " + floors);
-    watch(steps, DEADLINE_NANOS);
+    watch(steps, DEADLINE_NANOS, /* mayQueue= */ true);
     line.send(
         steps,
         form,
@@ -92,17 +98,24 @@ final class Client {
         });
   }
 
-  private void watch(Object request, long nanos) {
+  /** So few clients make no queue that is longer than a second deadline. */
+  private void watch(Object request, long nanos, boolean mayQueue) {
+    long progress = context.longWaits.progress();
     int before = replies;
     SimNode node = line.door.node;
     int resumes = node.resumeCount();
     context.world.after(
         nanos,
         () -> {
-          if (replies == before) {
-            Promise.ANSWER_IN_TIME.require(
-                !node.isRunning() || node.resumeCount() > resumes,
-                () -> name + " has no answer to " + request);
+          boolean wasStopped = !node.isRunning() || node.resumeCount() > resumes;
+          if (replies == before
+              && !wasStopped
+              && mayQueue
+              && context.longWaits.progress() > progress
+              && context.longWaits.excuseOne()) {
+            watch(request, nanos, /* mayQueue= */ false);
+          } else if (replies == before) {
+            Promise.ANSWER_IN_TIME.require(wasStopped, () -> name + " has no answer to " + request);
             line.close();
           }
         });

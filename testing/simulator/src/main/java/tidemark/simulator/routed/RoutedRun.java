@@ -50,7 +50,12 @@ public final class RoutedRun {
     deployment = new Deployment(world, setup, postgres, baton, diary);
     context =
         new Client.Context(
-            world, postgres.history(), diary, new FaultMark(), setup.clients() > setup.poolSize());
+            world,
+            postgres.history(),
+            diary,
+            new FaultMark(),
+            setup.clients() > setup.poolSize(),
+            new LongWaits(deployment.metrics, diary));
   }
 
   /** Gives counts of what happened. */

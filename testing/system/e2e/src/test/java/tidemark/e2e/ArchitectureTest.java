@@ -28,7 +28,8 @@ class ArchitectureTest {
 
   /** It runs these too, and hands them their sockets and their threads as well. */
   private static final String[] SIMULATED_WITH_IO =
-      packages("frontend.routing frontend.uplink gateway postgres.mirror postgres.connect");
+      packages(
+          "frontend.routing frontend.uplink gateway postgres.mirror postgres.connect postgres.accord");
 
   /** The real machine, and what the simulator has a model of instead. */
   private static final String REAL_EDGES =
@@ -68,14 +69,15 @@ class ArchitectureTest {
     "origin, core sql log results",
     "net, core",
     "passthrough, core net",
-    "gateway, core sql net transport passthrough postgres.connect postgres.catalog postgres.admin",
+    "gateway, core sql net transport passthrough postgres.connect postgres.catalog postgres.admin postgres.accord",
     "protocol, core sql log results origin net",
     "transport, core net",
     "feed, core sql log origin net protocol",
     "home, core sql log results origin net protocol",
     "store, core sql log results origin net",
-    "postgres, core sql log origin store transport.tls",
+    "postgres, core sql log origin net store transport.tls",
     "postgres.connect, core sql transport.tls",
+    "postgres.accord, core sql net postgres.connect",
     "postgres.catalog, core sql postgres.connect",
     "postgres.admin, core sql postgres.connect postgres.catalog",
     "rows, core sql log origin",

@@ -1,0 +1,160 @@
+package tidemark.postgres.accord;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.core.Scheduler.MILLIS;
+import static tidemark.core.Scheduler.SECONDS;
+
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import tidemark.postgres.connect.Machine;
+
+/**
+ * Three nodes with wrong clocks are paused, cut off from each other and from the board, and started
+ * again with no memory, while their server restarts. No cache tells them anything.
+ */
+class OffsetsTest {
+
+  private static final List<String> NAMES = List.of("a", "b", "c");
+
+  private final Map<String, Node> nodes = new TreeMap<>();
+
+  /** When each offset was last good for a seal. */
+  private final TreeMap<Long, Long> sealedNanos = new TreeMap<>();
+
+  private final Map<Node, Long> board = new HashMap<>();
+  private final List<Runnable> onTheirWay = new ArrayList<>();
+  private Random random = new Random(0);
+  private long nowNanos;
+  private int run;
+
+  @Test
+  void noTokenIsMadeBelowASealThatASiteMayStillTrust() {
+    for (int seed = 0; seed < 300; seed++) {
+      random = new Random(seed);
+      sealedNanos.clear();
+      board.clear();
+      onTheirWay.clear();
+      NAMES.forEach(name -> nodes.put(name, new Node(name, Claim.NONE)));
+      for (int step = 0; step < 1_500; step++) {
+        if (random.nextInt(15) == 0) {
+          strike(nodes.get(NAMES.get(random.nextInt(NAMES.size()))));
+        }
+        step("seed " + seed);
+      }
+      nodes.values().forEach(Node::heal);
+      for (int step = 0; step < 100; step++) {
+        step("seed " + seed);
+      }
+      long agreed = nodes.get("a").offsets.agreed(server());
+      assertNotEquals(0, agreed);
+      nodes.values().forEach(node -> assertEquals(agreed, node.offsets.agreed(server())));
+    }
+  }
+
+  private String server() {
+    return "run " + run;
+  }
+
+  private void strike(Node node) {
+    switch (random.nextInt(8)) {
+      case 0 -> node.isPaused = true;
+      case 1 -> node.isCutOff = true;
+      case 2 -> node.isLockedOut = true;
+      case 3 -> {
+        board.remove(node);
+        nodes.put(
+            node.name,
+            new Node(node.name, random.nextBoolean() ? Claim.NONE : node.offsets.used()));
+      }
+      case 4 -> {
+        run++;
+        board.clear();
+      }
+      default -> node.heal();
+    }
+  }
+
+  private void step(String seed) {
+    nowNanos += 50 * MILLIS;
+    List<Runnable> due = new ArrayList<>();
+    onTheirWay.removeIf(message -> random.nextBoolean() && due.add(message));
+    due.forEach(Runnable::run);
+    for (Node node : nodes.values()) {
+      if (!node.isPaused) {
+        node.attend();
+        nodes.values().forEach(node::ask);
+        long offset = node.offsets.agreed(server());
+        if (offset != 0) {
+          sealedNanos
+              .tailMap(offset, false)
+              .values()
+              .forEach(nanos -> assertTrue(nowNanos - nanos > 2 * SECONDS, seed));
+          sealedNanos.put(offset, nowNanos);
+        }
+      }
+    }
+  }
+
+  private final class Node {
+    final String name;
+    final Offsets offsets;
+    long postedNanos;
+    boolean isPaused;
+    boolean isCutOff;
+    boolean isLockedOut;
+
+    Node(String name, Claim used) {
+      this.name = name;
+      Instant wallClock = Instant.parse("2027-01-01T00:00:00Z").plusSeconds(random.nextInt(9_999));
+      Machine clocks =
+          (Machine)
+              Proxy.newProxyInstance(
+                  getClass().getClassLoader(),
+                  new Class<?>[] {Machine.class},
+                  (_, method, _) -> method.getName().equals("now") ? wallClock : (Object) nowNanos);
+      List<String> others = NAMES.stream().filter(other -> !other.equals(name)).toList();
+      offsets = new Offsets(clocks, () -> others, used, Duration.ZERO);
+    }
+
+    void heal() {
+      isPaused = false;
+      isCutOff = false;
+      isLockedOut = false;
+    }
+
+    void attend() {
+      if (isLockedOut) {
+        board.remove(this);
+        offsets.onBoardLost();
+        offsets.propose(server(), 0);
+        return;
+      }
+      long posted = board.getOrDefault(this, 0L);
+      board.remove(this);
+      offsets.onReading(
+          new Offsets.Reading(
+              server(), nowNanos, 0, 0, List.copyOf(board.values()), posted, postedNanos));
+      board.put(this, offsets.latest().offset());
+      postedNanos = posted == offsets.latest().offset() ? postedNanos : nowNanos;
+    }
+
+    void ask(Node other) {
+      if (!other.equals(this) && !isCutOff && !other.isCutOff && !other.isPaused) {
+        other.offsets.raise(offsets.word().claim());
+        Offsets.Word answer = other.offsets.word();
+        long askedNanos = nowNanos;
+        onTheirWay.add(() -> offsets.onAnswer(other.name, answer, askedNanos));
+      }
+    }
+  }
+}
