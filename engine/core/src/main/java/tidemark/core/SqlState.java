@@ -23,5 +23,8 @@ public final class SqlState {
   /** Passes between nodes only: the query has run out of patience, and is left to PostgreSQL. */
   public static final String TOO_SLOW = "54T02";
 
+  /** Stays within a node: only PostgreSQL has the rows that the read's transaction has written. */
+  public static final String MEETS_OWN_WRITE = "55T09";
+
   private SqlState() {}
 }

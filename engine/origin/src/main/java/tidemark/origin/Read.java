@@ -21,7 +21,8 @@ public record Read(
     long maxStalenessNanos,
     long pinnedTs,
     long schemaTs,
-    @Nullable PendingWrites pending) {
+    @Nullable PendingWrites pending,
+    OwnWrites own) {
   public static final long MAX_STALENESS_NANOS = 2 * Scheduler.SECONDS;
 
   public Read(Call call, long token, long maxStalenessNanos, long pinnedTs) {
@@ -29,28 +30,36 @@ public record Read(
   }
 
   public Read(Call call, long token, long maxStalenessNanos, long pinnedTs, long schemaTs) {
-    this(call, token, maxStalenessNanos, pinnedTs, schemaTs, null);
+    this(call, token, maxStalenessNanos, pinnedTs, schemaTs, null, OwnWrites.NONE);
   }
 
   /** The same read, which has also to reflect these writes, as far as they can affect it. */
   public Read after(PendingWrites writes) {
     long covered = Math.max(token, writes.coveredTs());
     return writes.all().isEmpty()
-        ? new Read(call, covered, maxStalenessNanos, pinnedTs, schemaTs)
+        ? new Read(call, covered, maxStalenessNanos, pinnedTs, schemaTs, null, own)
         : new Read(
             call,
             Math.max(covered, writes.highestTs()),
             maxStalenessNanos,
             pinnedTs,
             schemaTs,
-            new PendingWrites(covered, writes.all()));
+            new PendingWrites(covered, writes.all()),
+            own);
+  }
+
+  /** The same read in a transaction that has made these writes. */
+  public Read beside(OwnWrites writes) {
+    return writes.isEmpty()
+        ? this
+        : new Read(call, token, maxStalenessNanos, pinnedTs, schemaTs, pending, writes);
   }
 
   /** The read as it would be with no writes {@link #pending}. */
   public Read withoutPending() {
     return pending == null
         ? this
-        : new Read(call, pending.coveredTs(), maxStalenessNanos, pinnedTs, schemaTs);
+        : new Read(call, pending.coveredTs(), maxStalenessNanos, pinnedTs, schemaTs, null, own);
   }
 
   public boolean isPinnedBelow(long ts) {

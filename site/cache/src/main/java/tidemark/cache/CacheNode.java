@@ -16,6 +16,7 @@ import tidemark.cache.placement.Placement;
 import tidemark.cache.read.Activity;
 import tidemark.cache.read.Demand;
 import tidemark.cache.read.LoopReads;
+import tidemark.cache.read.OwnWritesCheck;
 import tidemark.cache.read.Patience;
 import tidemark.cache.read.Practice;
 import tidemark.cache.read.QueryActivity;
@@ -34,6 +35,7 @@ import tidemark.net.Peer;
 import tidemark.origin.Backend;
 import tidemark.origin.History;
 import tidemark.origin.LogSight;
+import tidemark.origin.OwnWrites;
 import tidemark.origin.PendingWrites;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
@@ -362,7 +364,8 @@ public final class CacheNode implements Backend {
       }
       long arrivalNanos = arrivals.arrivalNanosOf(read.call());
       LabellingSink sink = new LabellingSink(read, reply);
-      if (passesPendingWrites(held, read, arrivalNanos, sink)) {
+      if (meetsOwnWrites(held, read, arrivalNanos, sink)
+          || passesPendingWrites(held, read, arrivalNanos, sink)) {
         return true;
       }
       Demand demand = entrance.admit(held, read, arrivalNanos, 0, sink, arrivals);
@@ -375,6 +378,20 @@ public final class CacheNode implements Backend {
         sink.fail(CatchUpGate.refusal());
       }
       return refused;
+    }
+
+    /** A read of its own transaction's rows need not wait for the log before it is passed on. */
+    private boolean meetsOwnWrites(Holdings held, Read read, long arrivalNanos, Demand.Sink sink) {
+      if (read.own().isEmpty() || held.log.frontier().ts() >= read.token()) {
+        return false;
+      }
+      Read now = new Read(read.call(), 0, Read.MAX_STALENESS_NANOS, 0).beside(read.own());
+      Demand demand = entrance.admit(held, now, arrivalNanos, 0, sink, arrivals);
+      if (demand != null && reads.meetsNow(read.own(), held, demand)) {
+        sink.fail(OwnWrites.met());
+        return true;
+      }
+      return demand == null;
     }
 
     private boolean passesPendingWrites(
@@ -405,6 +422,13 @@ public final class CacheNode implements Backend {
 
     @Override
     public void deliver(HomeRead.Answer answer, Source source) {
+      Holdings held = holdings;
+      if (!read.own().isEmpty()
+          && (held == null
+              || OwnWritesCheck.mayAffect(read.own(), read.call(), answer.fill(), held))) {
+        fail(OwnWrites.met());
+        return;
+      }
       entrance.onAnswer(source);
       reply.succeed(answer.toResult(read.pinnedTs(), source));
     }
@@ -446,7 +470,9 @@ public final class CacheNode implements Backend {
 
     @Override
     public void fail(SqlException error) {
-      if (error.is(SqlState.NEEDS_PAGES)) {
+      if (error.is(SqlState.NEEDS_PAGES) && !read.own().isEmpty()) {
+        super.fail(OwnWrites.met());
+      } else if (error.is(SqlState.NEEDS_PAGES)) {
         home.readInPages(
             Objects.requireNonNull(request),
             Reply.of(this::deliverFirstPage, super::fail, this::isWanted));

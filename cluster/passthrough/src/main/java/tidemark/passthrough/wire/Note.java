@@ -3,7 +3,6 @@ package tidemark.passthrough.wire;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -227,9 +226,9 @@ public sealed interface Note {
    * rows.
    *
    * @param token covers all that the transaction has seen or waited for
-   * @param written as {@link Doings} names them
+   * @param mayHaveCursors whether its code may have opened a portal
    */
-  record SoFar(long token, Set<String> written) implements Note {}
+  record SoFar(long token, Doings doings, boolean mayHaveCursors) implements Note {}
 
   /** Comes before a notification or a commit that no {@link Settled} has covered. */
   record Covered(long token) implements Note {}
@@ -387,8 +386,10 @@ public sealed interface Note {
         settled.hidden.writeTo(out.int64(settled.session));
       }
       case AskSoFar _ -> out.int8('Y');
-      case SoFar soFar ->
-          out.int8('y').varLong(soFar.token).list(soFar.written, (name, to) -> to.string(name));
+      case SoFar soFar -> {
+        soFar.doings.writeTo(out.int8('y').varLong(soFar.token));
+        out.bool(soFar.mayHaveCursors);
+      }
       case Covered covered -> out.int8('v').varLong(covered.token);
       case Failed failed -> failed.collisions.writeTo(out.int8('F').varLong(failed.token));
       case Seen seen ->
@@ -463,7 +464,7 @@ public sealed interface Note {
               in.int64(),
               Hidden.readFrom(in));
       case 'Y' -> new AskSoFar();
-      case 'y' -> new SoFar(in.varLong(), Set.copyOf(in.list(ByteReader::string)));
+      case 'y' -> new SoFar(in.varLong(), Doings.readFrom(in), in.bool());
       case 'v' -> new Covered(in.varLong());
       case 'F' -> new Failed(in.varLong(), Collisions.readFrom(in));
       case 'V' -> new Seen(in.varLong(), in.varLong(), Collisions.readFrom(in));

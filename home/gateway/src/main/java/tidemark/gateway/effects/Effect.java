@@ -39,6 +39,9 @@ public enum Effect {
   /** It gives up one of those. */
   RELEASES,
 
+  /** A routine opens a cursor, which lasts until its transaction ends. */
+  OPENS_CURSOR,
+
   /** It leaves something that PostgreSQL has no way to show, such as a seed for random numbers. */
   HIDES_STATE,
 

@@ -332,6 +332,7 @@ final class TextScan {
         }
       }
       case "update" -> takeUpdate(at, before);
+      case "open", "cursor" -> addIf(depth > 0, Effect.OPENS_CURSOR);
       case "share" -> addIf(BEFORE_LOCKING.contains(before), Effect.LOCKS);
       case "default" -> targets.forEach(target -> code.use(Use.INSERT, target));
       // It may follow EXPLAIN.

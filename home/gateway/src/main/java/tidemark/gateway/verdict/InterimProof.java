@@ -7,8 +7,10 @@ import org.jspecify.annotations.Nullable;
 import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.effects.Consequences;
 import tidemark.gateway.effects.Effect;
+import tidemark.gateway.effects.Meanings;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.session.SessionSql;
+import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.Note;
 
 /**
@@ -56,8 +58,19 @@ public final class InterimProof {
                   || !look.graph().agreesOn(transcript.code, transcript.graphBefore)) {
                 then.accept(null);
               } else {
-
-                then.accept(new Note.SoFar(token, written));
+                List<Doings.Basis> bases =
+                    consequences.has(Effect.WRITES_INDIRECTLY)
+                        ? List.of()
+                        : Meanings.of(
+                            written,
+                            transcript.graphBefore,
+                            look,
+                            at -> pool.timestampOf(connection, at));
+                then.accept(
+                    new Note.SoFar(
+                        token,
+                        new Doings(written, bases, false),
+                        consequences.has(Effect.OPENS_CURSOR)));
               }
             });
   }

@@ -127,6 +127,7 @@ record CatalogGraphTest(Path programs) {
           Effect.NEEDS_OWN_TRANSACTION,
           Effect.RUNS_ROUTINES,
           Effect.RESETS,
+          Effect.OPENS_CURSOR,
           Effect.CHANGES_SYNTAX,
           Effect.CHANGES_MEANINGS);
 

@@ -51,7 +51,7 @@ public final class Demand {
   /** Whether it may still be passed to another node of the site. */
   public boolean mayHop;
 
-  boolean wantsProof;
+  public boolean wantsProof;
   boolean hasWaitedForLog;
 
   /** How often rows have been gathered from neighbours for it. */

@@ -2,8 +2,10 @@ package tidemark.cache.read;
 
 import java.util.List;
 import tidemark.cache.fetch.Holdings;
+import tidemark.origin.OwnWrites;
 import tidemark.origin.PendingWrites;
 import tidemark.results.Fill;
+import tidemark.results.Frontier;
 
 /**
  * Answers one event loop's reads from what the node has, without waiting for another thread. That
@@ -37,6 +39,16 @@ public final class LoopReads {
       return true;
     }
     return false;
+  }
+
+  /** Whether these writes meet the answer as it is now. The read stays unanswered. */
+  public boolean meetsNow(OwnWrites own, Holdings held, Demand demand) {
+    Frontier frontier = held.log.frontier();
+    Lookup lookup = runs.lookUp(held, frontier, demand);
+    return lookup != null
+        && attempt(lookup, demand) instanceof Attempt.Answered(Fill fill)
+        && OwnWritesCheck.mayAffect(
+            own, demand.call, fill, frontier, new FrontierRows(held, frontier));
   }
 
   private Attempt attempt(Lookup lookup, Demand demand) {

@@ -24,6 +24,7 @@ import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.uplink.LoginShare;
 import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.RowFormat;
+import tidemark.origin.OwnWrites;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
@@ -81,7 +82,7 @@ final class LocalQueries {
       }
       return verdict.query.executeInSession(call, run.session);
     }
-    requireSnapshotFor(verdict.served.tables());
+    OwnWrites own = requireSnapshotFor(verdict.served.tables());
     if (verdict.query.isVolatile() && (state.status != 'I' || state.readsRun > 1)) {
       // PostgreSQL could not be given the same time, if it had to go on with the transaction.
       throw because("it reads the clock inside a transaction");
@@ -90,14 +91,16 @@ final class LocalQueries {
     Served served = verdict.served;
     byte[] all =
         served.readsSettings() ? served.withSettings(arguments, state.settings::custom) : arguments;
-    return run.reads.read(verdict, all, request, index);
+    return run.reads.read(verdict, all, own, request, index);
   }
 
-  /** Throws unless the site has a snapshot that the transaction may see these tables in. */
-  void requireSnapshotFor(List<Integer> tables) {
+  /**
+   * Throws unless the site has a snapshot that the transaction may see these tables in, but for the
+   * writes that it gives.
+   */
+  OwnWrites requireSnapshotFor(List<Integer> tables) {
     if (run.commands.isInPostgres()) {
-      passage.transaction.requireUnwritten(tables, run.reads.requireCatalog());
-      return;
+      return passage.transaction.writesTo(tables, run.reads.requireCatalog());
     }
     // A later statement could not be given this one's snapshot, nor PostgreSQL its predicate locks.
     String isolation = run.session.isolation();
@@ -106,6 +109,7 @@ final class LocalQueries {
       throw because("its transaction is " + isolation);
     }
     mustBeAlone |= !isolation.startsWith("read ");
+    return OwnWrites.NONE;
   }
 
   void answer(ResultRows rows, RowFormat format, WaitingMessage request, String tag, long count) {

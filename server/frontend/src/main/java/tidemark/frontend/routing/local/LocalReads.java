@@ -18,6 +18,7 @@ import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.origin.LogSight;
+import tidemark.origin.OwnWrites;
 import tidemark.origin.PendingWrites;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
@@ -169,7 +170,8 @@ public final class LocalReads {
   }
 
   /** The rows, or null if they have not come. */
-  @Nullable ResultRows read(Verdict verdict, byte[] arguments, WaitingMessage request, int index) {
+  @Nullable ResultRows read(
+      Verdict verdict, byte[] arguments, OwnWrites own, WaitingMessage request, int index) {
     Fetch<?> fetch = request.fetch(index);
     // The clock has to be after every write.
     boolean mayPassWrites = !verdict.query.isVolatile();
@@ -222,7 +224,7 @@ public final class LocalReads {
                 : othersWrites(verdict.tables);
         read = read.after(asked.others);
       }
-      routing.backend.read(read, 0, asked);
+      routing.backend.read(read.beside(own), 0, asked);
       fetch = asked;
     }
     fetch.isEarly &= isAhead;
@@ -382,6 +384,9 @@ public final class LocalReads {
       verdict.pace = routing.tallies.paceOf(verdict.shape.sql());
       verdict.pace.onTooSlow(Objects.requireNonNull(fetch.call), routing.nowNanos());
       throw error;
+    }
+    if (error.is(SqlState.MEETS_OWN_WRITE)) {
+      throw Reasons.because(Objects.requireNonNull(error.getMessage()));
     }
     hasFallenBack = isShed || error.state().equals(SqlState.READ_REFUSED);
     // The message of an error in running it may quote a row.

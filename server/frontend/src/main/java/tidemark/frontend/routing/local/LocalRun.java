@@ -28,6 +28,7 @@ import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.session.Run;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Phrase;
+import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.wire.Fields;
 import tidemark.frontend.wire.Formats;
@@ -181,7 +182,9 @@ public final class LocalRun extends Run<WaitingMessage> {
       requireOwnName(request.statement);
     } else if (request.type == 'C') {
       Portal portal = Portals.find(state.portals, request.portal);
-      if (portal == null && (passage.isOpen() || isOfCursor)) {
+      if (portal == null && state.status == 'T' && passage.hasBound(request.portal)) {
+        state.postponed = state.postponed.closing(request.portal);
+      } else if (portal == null && (passage.isOpen() || isOfCursor)) {
         throw because("PostgreSQL may have the portal");
       }
       unexecuted -= portal instanceof Bound ? 1 : 0;
@@ -234,7 +237,7 @@ public final class LocalRun extends Run<WaitingMessage> {
     if (planned.parsed().statement() instanceof Statement.Discard && !isAlone) {
       throw because("DISCARD is not alone");
     }
-    requireNoPortalSaved(planned);
+    admitSavepoint(planned, query);
     ResultRows rows = commands.execute(planned, arguments, Formats.TEXT, query, index);
     if (rows != null && reads.mayFeedWrite()) {
       noteGiven(
@@ -249,10 +252,25 @@ public final class LocalRun extends Run<WaitingMessage> {
     return true;
   }
 
-  /** A rollback to the savepoint would let the portal run twice. */
-  private void requireNoPortalSaved(Planned planned) {
-    if (unexecuted > 0 && planned.phrase() instanceof Phrase.Savepoint) {
-      throw because("a portal is bound and not run");
+  private void admitSavepoint(Planned planned, WaitingMessage request) {
+    if (planned.phrase() instanceof Phrase.Savepoint(String name)) {
+      if (unexecuted > 0) {
+        // A rollback to the savepoint would let the portal run twice.
+        throw because("a portal is bound and not run");
+      }
+      admitPostponed(request, () -> passage.overwrites.onSavepoint(name));
+    } else if (planned.phrase() instanceof Phrase.Release(String name)) {
+      admitPostponed(request, () -> passage.overwrites.onRelease(name));
+    }
+  }
+
+  private void admitPostponed(WaitingMessage request, Runnable onAnswered) {
+    if (commands.isInPostgres()) {
+      if (!request.portal.isEmpty()) {
+        // It would go as a Query, which ends the unnamed portal.
+        throw because(Reasons.GONE);
+      }
+      onCommit.add(onAnswered);
     }
   }
 
@@ -294,7 +312,7 @@ public final class LocalRun extends Run<WaitingMessage> {
   @Override
   public void admitPortal(String name) {
     Portal known = Portals.find(state.portals, name);
-    if (!name.isEmpty() && passage.isOpen() && known == null) {
+    if (!name.isEmpty() && known == null && passage.mayHavePortal(name)) {
       throw because("PostgreSQL may have a portal of that name");
     }
     if (unexecuted == MAX_UNEXECUTED || known instanceof Bound || state.cursors.containsKey(name)) {
@@ -356,7 +374,7 @@ public final class LocalRun extends Run<WaitingMessage> {
     Planned planned = bound.planned;
     RoutedStatement statement = bound.statement;
     unexecuted--;
-    requireNoPortalSaved(planned);
+    admitSavepoint(planned, request);
     if (planned.parsed().statement() instanceof Statement.Empty && planned.phrase() == null) {
       state.portals = Portals.without(state.portals, request.portal);
     } else {

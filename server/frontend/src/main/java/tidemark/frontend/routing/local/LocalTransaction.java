@@ -84,6 +84,10 @@ final class LocalTransaction {
   }
 
   void save(String name) {
+    if (isHealthyInPostgres()) {
+      state.postponed = state.postponed.saving(name);
+      return;
+    }
     requireOwn();
     int depth = 0;
     for (State.Savepoint each = state.savepoint; each != null; each = each.before().savepoint) {
@@ -93,13 +97,17 @@ final class LocalTransaction {
       throw Reasons.because("its transaction has many savepoints");
     }
     state.savepoint = new State.Savepoint(name, state.copy());
-    defer(making(name));
+    defer(Sql.savepoint(name));
   }
 
   void release(String name) {
+    if (isHealthyInPostgres()) {
+      state.postponed = state.postponed.releasing(name);
+      return;
+    }
     State before = find(name).before();
     state.savepoint = before.savepoint;
-    if (state.deferred.equals(before.deferred + making(name) + ";")) {
+    if (state.deferred.equals(before.deferred + Sql.savepoint(name) + ";")) {
       state.deferred = before.deferred;
     } else {
       defer("RELEASE SAVEPOINT " + Sql.name(name));
@@ -118,11 +126,7 @@ final class LocalTransaction {
     state.setStaleness(before.stalenessAfterCommit, false);
     state.setStaleness(before.staleness, true);
     state.deferred = before.deferred;
-    defer(making(name));
-  }
-
-  private static String making(String savepoint) {
-    return "SAVEPOINT " + Sql.name(savepoint);
+    defer(Sql.savepoint(name));
   }
 
   private State.Savepoint find(String name) {
@@ -132,7 +136,11 @@ final class LocalTransaction {
         return each;
       }
     }
-    throw Reasons.because("the site knows no such savepoint");
+    throw Reasons.because(Reasons.NO_SAVEPOINT);
+  }
+
+  private boolean isHealthyInPostgres() {
+    return state.status == 'T' && passage.isInTransaction();
   }
 
   private void requireOwn() {

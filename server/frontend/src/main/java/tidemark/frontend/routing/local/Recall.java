@@ -141,7 +141,9 @@ public final class Recall {
     run.takeToken(footprint.token());
     if (part.hasRows()) {
       run.commands.requireNoPingOfHeldSession();
-      run.queries.requireSnapshotFor(footprint.tables());
+      if (!run.queries.requireSnapshotFor(footprint.tables()).isEmpty()) {
+        throw Reasons.because(Reasons.WRITTEN);
+      }
       run.reads.shareToken(footprint.tables(), request.fetch(1));
     }
     LogSight sight = sight();

@@ -139,6 +139,21 @@ public final class OverwriteGuard {
     reads.forEach(loads::add);
   }
 
+  /** The site has answered a savepoint's statement in a transaction that PostgreSQL holds. */
+  public void onSavepoint(String name) {
+    takeAnswered(new Act.Savepoint(name));
+  }
+
+  public void onRelease(String name) {
+    takeAnswered(new Act.Release(name));
+  }
+
+  private void takeAnswered(Act act) {
+    if (!loads.isEmpty()) {
+      ledger.take(act, loads.count());
+    }
+  }
+
   private void follow(State state) {
     if (transaction != state.transactionsEnded) {
       transaction = state.transactionsEnded;
@@ -400,7 +415,7 @@ public final class OverwriteGuard {
     underWay.clear();
     follow(client.state);
     if (news != null && !foreseesUnreadable()) {
-      written = news.written();
+      written = news.doings().written();
     }
   }
 

@@ -19,6 +19,7 @@ import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.LocalCursor;
 import tidemark.frontend.routing.state.ParameterReporter;
+import tidemark.frontend.routing.state.Postponed;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.LiteralSettings;
 import tidemark.frontend.routing.text.Text;
@@ -177,6 +178,8 @@ final class Outbound {
     mayRunAlone &= !awaited.isEmpty();
     hasBegunInGroup = false;
     hasFailed = state.status == 'E';
+    List<String> closedPortals = state.postponed.closedPortals();
+    replayPostponed(state);
     boolean namesOurs =
         group.stream().map(this::textOf).anyMatch(text -> text != null && text.traits().namesOurs);
     String settings = ownSettings.beginGroup(namesOurs || ownChanges.setsAnyStaleness(), state);
@@ -208,6 +211,15 @@ final class Outbound {
     state.statementsRun = 0;
     state.hasMetQuery = false;
     namespace.takeClosed().forEach(name -> note(new Note.Forget(name)));
+    closedPortals.forEach(name -> sendUnseen(FramedMessage.about('C', 'P', name), null));
+  }
+
+  private void replayPostponed(State state) {
+    Postponed postponed = state.postponed;
+    if (!postponed.statements().isEmpty()) {
+      note(new Note.Replay(FramedMessage.fromText(String.join(";", postponed.statements())), 'T'));
+    }
+    state.postponed = postponed.sent(state);
   }
 
   /** Gives a connection that the session has just taken the cursors that the site holds. */
@@ -296,6 +308,7 @@ final class Outbound {
   }
 
   private void query(WaitingMessage request, Departure why, State state) {
+    state.postponed = state.postponed.after(request.text());
     Veto veto = vetoOf(request.text(), state);
     OverwriteGuard.Refusal refusal = overwrites.refusalOf(request);
     Text text =
@@ -392,6 +405,7 @@ final class Outbound {
   private void execute(WaitingMessage request, Departure why, State state) {
     RoutedStatement statement = portals.get(request.portal);
     Text text = statement == null ? new Text("fetch", null) : statement.text;
+    state.postponed = state.postponed.after(text);
     Veto veto = vetoOf(text, state);
     if (veto != null) {
       runUnseen(veto.sql());
@@ -462,11 +476,13 @@ final class Outbound {
 
   private void sendUnseen(List<FramedMessage> messages, @Nullable RoutedStatement described) {
     snapshot.onTaken();
-    for (FramedMessage message : messages) {
-      bytes.raw(message.bytes());
-      awaited.add(
-          message.type(), new Sent(null, described, "", expectsTransaction, List.of(), null, true));
-    }
+    messages.forEach(message -> sendUnseen(message, described));
+  }
+
+  private void sendUnseen(FramedMessage message, @Nullable RoutedStatement described) {
+    bytes.raw(message.bytes());
+    awaited.add(
+        message.type(), new Sent(null, described, "", expectsTransaction, List.of(), null, true));
   }
 
   /** Has PostgreSQL skip a message that would commit the overwriting of a stale read. */

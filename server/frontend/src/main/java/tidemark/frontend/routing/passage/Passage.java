@@ -50,7 +50,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   private final Outcomes outcomes;
   public final Descriptions descriptions;
   public final OverwriteGuard overwrites;
-  public final RemoteTransaction transaction = new RemoteTransaction();
+  public final RemoteTransaction transaction;
   private Splitter replies = newSplitter();
   private @Nullable Pipe pipe;
   private Hold hold = Hold.CLOSED;
@@ -97,6 +97,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
 
     recorder = new Recorder(client.routing, client.namespace);
     settlement = new Settlement(client);
+    transaction = new RemoteTransaction(client.routing, settlement.writes);
     overwrites = new OverwriteGuard(client, this);
     outbound =
         new Outbound(
@@ -174,6 +175,15 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   @Override
   public @Nullable RoutedStatement statementOf(String portal) {
     return outbound.statementOf(portal);
+  }
+
+  /** Whether the client has bound it in the transaction that PostgreSQL holds. */
+  public boolean hasBound(String portal) {
+    return isInTransaction() && transaction.hasBound(portal);
+  }
+
+  public boolean mayHavePortal(String name) {
+    return isOpen() && (hold != Hold.TRANSACTION || transaction.mayHavePortal(name));
   }
 
   public boolean hasTemporaries() {
@@ -301,7 +311,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
 
         hasFallenBack &= CatchUp.mayDelay(outbound.textOf(request));
         settlement.writes.add(request, client.namespace);
-        transaction.onRun(outbound.textOf(request), state.settings);
+        transaction.onRun(request.portal, outbound.textOf(request), state.settings);
         Note presume =
             settlement.presumptions.onRun(
                 outbound.textOf(request), request.type == 'Q', hasTemporaries);

@@ -1,33 +1,43 @@
 package tidemark.frontend.routing.passage;
 
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.proofs.PostgresSettings;
+import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
+import tidemark.frontend.uplink.Committed;
+import tidemark.origin.OwnWrites;
 import tidemark.passthrough.wire.Note;
+import tidemark.sql.Limits;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.imprint.Imprint;
 import tidemark.sql.plan.Parsed;
 import tidemark.sql.syntax.Statement;
 
 /**
  * Follows a transaction that has gone to PostgreSQL, so that the site can go on answering in it.
  *
- * <p>At {@code READ COMMITTED} each statement has a snapshot of its own. So a read of tables that
- * the transaction has not written may be the site's, if it is no older than PostgreSQL's last
- * reply, which may have waited for a lock. A {@link Note.SoFar} gives both the tables and the
- * token.
+ * <p>At {@code READ COMMITTED} each statement has a snapshot of its own. So a read of rows that the
+ * transaction has not written may be the site's, if it is no older than PostgreSQL's last reply,
+ * which may have waited for a lock. A {@link Note.SoFar} gives the tables and the token, and the
+ * {@link SentWrites} give the rows.
  *
  * <p>At a higher level the site answers no read. Only PostgreSQL has the snapshot, and only the
  * locks of its own reads keep a {@code TRUNCATE} or a rewrite from changing what that shows.
  */
 public final class RemoteTransaction {
+  private static final int MAX_PORTALS = 1_024;
+
+  private final Routing routing;
+  private final SentWrites writes;
 
   /** Whether all that was sent is known to leave the settings and the isolation level alone. */
   private boolean isFollowed;
@@ -44,8 +54,23 @@ public final class RemoteTransaction {
   /** Null unless it came with the last reply. */
   private Note.@Nullable SoFar soFar;
 
-  private @Nullable Set<Integer> written;
-  private long writtenVersion;
+  /**
+   * What that note means under one version of the site's catalog.
+   *
+   * @param wholeTables null for all
+   */
+  private record Written(
+      long catalogVersion, @Nullable Set<Integer> wholeTables, List<Imprint> imprints) {}
+
+  private @Nullable Written written;
+
+  /** The names that its portals have had. Once it is full, they may be any. */
+  private final Set<String> portals = new HashSet<>(0);
+
+  RemoteTransaction(Routing routing, SentWrites writes) {
+    this.routing = routing;
+    this.writes = writes;
+  }
 
   /**
    * Before a session with no transaction in PostgreSQL sends its next group.
@@ -62,10 +87,14 @@ public final class RemoteTransaction {
     localSettings = outcomes == null ? null : state.settings;
     isolation = state.status == 'I' ? null : state.isolation;
     hasSent = false;
+    portals.clear();
   }
 
   /** Notes a statement that PostgreSQL is to run. Null stands for one that is not known. */
-  void onRun(@Nullable Text text, PostgresSettings settings) {
+  void onRun(String portal, @Nullable Text text, PostgresSettings settings) {
+    if (!portal.isEmpty() && portals.size() < MAX_PORTALS) {
+      portals.add(portal);
+    }
     // Home's proof says nothing of Tidemark's own settings.
     if (!isFollowed || text == null || text.traits().callsSetConfig) {
       isFollowed = false;
@@ -110,8 +139,7 @@ public final class RemoteTransaction {
 
   void onNews(Note.@Nullable SoFar news) {
     soFar = news;
-
-    writtenVersion = 0;
+    written = null;
   }
 
   /** Whether home has proved that it has changed no setting and no name. */
@@ -128,15 +156,47 @@ public final class RemoteTransaction {
     return keepsMeanings() && isolation != null && isolation.startsWith("read ");
   }
 
-  /** Throws unless the transaction sees in these tables what everyone else does. */
-  public void requireUnwritten(List<Integer> tables, Catalog catalog) {
-    if (soFar != null && writtenVersion != catalog.version()) {
-      writtenVersion = catalog.version();
-      written =
-          soFar.written().isEmpty() ? Set.of() : WrittenTables.idsOf(soFar.written(), catalog);
+  boolean hasBound(String portal) {
+    return portals.contains(portal);
+  }
+
+  boolean mayHavePortal(String name) {
+    return soFar == null
+        || !keepsMeanings()
+        || soFar.mayHaveCursors()
+        || portals.size() == MAX_PORTALS
+        || name.length() >= Limits.NAME_BYTES
+        || hasBound(name);
+  }
+
+  /** Throws unless these are all that it sees otherwise in these tables than everyone else. */
+  public OwnWrites writesTo(List<Integer> tables, Catalog catalog) {
+    if (soFar == null) {
+      throw Reasons.because(Reasons.WRITTEN);
+    } else if (!soFar.doings().mayHaveWritten()) {
+      return OwnWrites.NONE;
     }
-    if (soFar == null || written == null || !Collections.disjoint(written, tables)) {
-      throw Reasons.because("its transaction may have written to one of its tables");
+    if (written == null || written.catalogVersion != catalog.version()) {
+      written = read(soFar, catalog);
     }
+    if (written.wholeTables == null || !Collections.disjoint(written.wholeTables, tables)) {
+      throw Reasons.because(Reasons.WRITTEN);
+    }
+    return new OwnWrites(
+        written.imprints.stream()
+            .filter(write -> tables.contains(write.table().primaryKey().id()))
+            .toList(),
+        soFar.token());
+  }
+
+  private Written read(Note.SoFar news, Catalog catalog) {
+    Committed all = writes.committed(news.token(), news.doings(), routing);
+    // Another thread may have brought a catalog in which its tables have other ids.
+    Catalog newest = routing.backend.catalogAt(0);
+    boolean isSame = newest != null && newest.version() == catalog.version();
+    return new Written(
+        catalog.version(),
+        isSame ? WrittenTables.idsOf(all.wholeTables(), catalog) : null,
+        all.imprints());
   }
 }

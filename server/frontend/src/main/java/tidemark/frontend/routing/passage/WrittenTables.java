@@ -1,5 +1,6 @@
 package tidemark.frontend.routing.passage;
 
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,8 @@ final class WrittenTables {
   private WrittenTables() {}
 
   /** Null stands for any. */
-  static @Nullable Set<Integer> idsOf(@Nullable Set<String> names, @Nullable Catalog catalog) {
+  static @Nullable Set<Integer> idsOf(
+      @Nullable Collection<String> names, @Nullable Catalog catalog) {
     Origin origin = catalog == null ? null : catalog.origin();
     if (names == null
         || catalog == null

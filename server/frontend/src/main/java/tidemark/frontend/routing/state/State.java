@@ -100,6 +100,8 @@ public final class State {
   /** What brings PostgreSQL's transaction to that status. Empty if it has it. */
   public String deferred = "";
 
+  public Postponed postponed = Postponed.NOTHING;
+
   /** The isolation level of a transaction that the site has begun. */
   public String isolation = "";
 
@@ -148,6 +150,7 @@ public final class State {
     copy.stalenessAfterRollback = stalenessAfterRollback;
     copy.status = status;
     copy.deferred = deferred;
+    copy.postponed = postponed;
     copy.isolation = isolation;
     copy.outcomes = outcomes;
     copy.savepoint = savepoint;
@@ -311,6 +314,7 @@ public final class State {
 
   public void endTransaction(boolean committed) {
     transactionsEnded++;
+    postponed = Postponed.NOTHING;
     status = 'I';
     statementsRun = 0;
     readsRun = 0;

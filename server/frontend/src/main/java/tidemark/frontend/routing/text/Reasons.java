@@ -17,6 +17,8 @@ public final class Reasons {
 
   public static final String CHOOSES_SNAPSHOT =
       "it chooses its transaction's snapshot, and reads no table";
+  public static final String WRITTEN = "its transaction may have written to one of its tables";
+  public static final String NO_SAVEPOINT = "the site knows no such savepoint";
   public static final String GONE =
       "its transaction has gone to PostgreSQL, with an earlier statement that was passed through";
 

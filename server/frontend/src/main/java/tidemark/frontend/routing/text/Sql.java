@@ -16,4 +16,8 @@ public final class Sql {
     return "SELECT pg_catalog.set_config(%s, %s, %s)"
         .formatted(string(name), string(value), isLocal);
   }
+
+  public static String savepoint(String name) {
+    return "SAVEPOINT " + name(name);
+  }
 }

@@ -449,9 +449,11 @@ class LostUpdatesTest {
   @Test
   void itHoldsForAReadAfterAWriteAndInATransactionThatOnlyAFlushKeepsOpen() throws Exception {
     try (Shop shop = new Shop()) {
-      shop.readStale(
-          TOTAL, ADD, List.of("BEGIN", "UPDATE @_line SET total = 1"), read -> shop.far.run(read));
-      assertEquals("40001", errorsIn(shop.finish(List.of(SAVE), Form.QUERIES)));
+      for (String write :
+          List.of("UPDATE @_line SET total = 1", "UPDATE @ SET total = 1 WHERE id = 2")) {
+        shop.readStale(TOTAL, ADD, List.of("BEGIN", write), read -> shop.far.run(read));
+        assertEquals("40001", errorsIn(shop.finish(List.of(SAVE), Form.QUERIES)));
+      }
 
       shop.readStale(
           TOTAL,
