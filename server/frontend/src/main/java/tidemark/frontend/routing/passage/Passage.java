@@ -33,6 +33,9 @@ import tidemark.passthrough.wire.TriggerRun;
  * A session's way through to PostgreSQL. It has a pipe only while something is unanswered, or
  * PostgreSQL holds something of the session's, so an idle session costs home nothing and outlives
  * any home node.
+ *
+ * <p>Its state is that of its {@link Hold}, its {@link Break}, the client's {@link Interest} and
+ * the {@link Answering} of the group at hand. Each of those gives its moves.
  */
 public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   private static final int MAX_WHOLE_BYTES = 256 << 20;
@@ -40,6 +43,29 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
 
   /** Nearer than this, PostgreSQL answers sooner than the log brings a token. */
   private static final long FAR_NANOS = 5 * Scheduler.MILLIS;
+
+  /** A pipe leaves {@code NONE} once, and the replies that came before are still passed on. */
+  private enum Break {
+    NONE,
+    /** Nothing had left by then. */
+    BEFORE_OPENING,
+    AFTER_OPENING
+  }
+
+  /**
+   * The client's, in what is unanswered. It moves down this list. A ReadyForQuery ends a cancel,
+   * and it starts again with what is sent when nothing is unanswered.
+   */
+  private enum Interest {
+    /** All of it is such as a client may send long before it goes on. */
+    IDLE,
+    WAITING,
+    CANCELLED;
+
+    Interest afterGroup() {
+      return this == CANCELLED ? WAITING : this;
+    }
+  }
 
   private final RoutedSession client;
   private final Awaited<Outbound.Sent> awaited =
@@ -67,30 +93,18 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   /** What has come for the next ReadyForQuery. */
   private Note.@Nullable SoFar news;
 
-  /** Set once the pipe has failed: whether anything had left by then. */
-  private @Nullable Boolean failedOpen;
+  private Break broken = Break.NONE;
+  private Interest interest = Interest.IDLE;
+  private Answering answering = new Answering();
+
+  /** What the pipe was opened for. A read that fell back ceases to count so at any write. */
+  private Note.Need need = Note.Need.WRITE;
 
   private @Nullable CatchUp catchUp;
 
-  /** Whether the pipe began with a read that fell back, and has carried no write since. */
-  private boolean hasFallenBack;
-
-  private boolean isArriving;
   private boolean isInGroup;
   private boolean hasTemporaries;
   private boolean owesToken;
-  private boolean isInMessage;
-  private boolean wasCancelled;
-
-  /** False while all that is unanswered is such as a client may send long before it goes on. */
-  private boolean isAnswerWanted;
-
-  private boolean isInUpdate;
-
-  private boolean groupHasFailed;
-
-  /** Whether one has come for the group that is being answered. */
-  private boolean hasToken;
 
   public Passage(RoutedSession client) {
     this.client = client;
@@ -133,9 +147,12 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   /** Sends a session's first query, for which it takes the connection on which it logs in. */
   public void arrive(WaitingMessage query, long patienceNanos) {
     long nowNanos = client.routing.nowNanos();
-    isArriving = true;
-    send(List.of(query), new Departure(null, null, true, nowNanos, nowNanos), false, patienceNanos);
-    isArriving = false;
+    send(
+        List.of(query),
+        new Departure(null, null, true, nowNanos, nowNanos),
+        false,
+        patienceNanos,
+        List.of(new Note.Arrive()));
   }
 
   public boolean isOpen() {
@@ -201,7 +218,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   }
 
   public boolean isInMessage() {
-    return isInMessage;
+    return answering.isInMessage();
   }
 
   public boolean isFull() {
@@ -243,6 +260,15 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
    */
   public void send(
       List<WaitingMessage> requests, Departure why, boolean isFallback, long patienceNanos) {
+    send(requests, why, isFallback, patienceNanos, List.of());
+  }
+
+  private void send(
+      List<WaitingMessage> requests,
+      Departure why,
+      boolean isFallback,
+      long patienceNanos,
+      List<Note> afterOpen) {
     State state = client.state;
     if (!isBusy() && !isInTransaction()) {
       settlement.writes.clear();
@@ -268,8 +294,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     if (pipe == null) {
       hold = hold.after(Hold.Event.OPENED);
       outcomes.onNewPipe();
-      Note.Need need = needOf(requests, isFallback || why.awaitsCopy());
-      hasFallenBack = need == Note.Need.FALLBACK;
+      need = needOf(requests, isFallback || why.awaitsCopy());
       pipe =
           client.routing.uplink.open(
               client.routing.loop, patienceNanos, client.admission, need, this);
@@ -286,17 +311,18 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
               client.admission.readers(),
               token,
               state.settings.nanosOf("statement_timeout")));
-      if (isArriving) {
-        outbound.note(new Note.Arrive());
-      }
+      afterOpen.forEach(outbound::note);
       outbound.handOver(state.cursors);
     }
     if (!isBusy()) {
       pipe.expectAnswer(patienceNanos);
     }
-    isAnswerWanted =
-        (isAnswerWanted && !awaited.isEmpty())
-            || !requests.stream().allMatch(WaitingMessage::onlyPrepares);
+    if (interest == Interest.IDLE || (interest == Interest.WAITING && awaited.isEmpty())) {
+      interest =
+          requests.stream().allMatch(WaitingMessage::onlyPrepares)
+              ? Interest.IDLE
+              : Interest.WAITING;
+    }
     outbound.foresee(requests);
     for (WaitingMessage request : requests) {
       if (!isInGroup && !request.isOfCopy() && request.type != 'H') {
@@ -309,7 +335,8 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       }
       if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
 
-        hasFallenBack &= CatchUp.mayDelay(outbound.textOf(request));
+        need =
+            hasFallenBack() && !CatchUp.mayDelay(outbound.textOf(request)) ? Note.Need.WRITE : need;
         settlement.writes.add(request, client.namespace);
         transaction.onRun(request.portal, outbound.textOf(request), state.settings);
         Note presume =
@@ -377,12 +404,16 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
         : Note.Need.WRITE;
   }
 
+  private boolean hasFallenBack() {
+    return need == Note.Need.FALLBACK;
+  }
+
   /** Gives false if PostgreSQL is running nothing that the client can be waiting for. */
   public boolean cancel() {
-    if (pipe == null || awaited.isEmpty() || !isAnswerWanted) {
+    if (pipe == null || awaited.isEmpty() || interest == Interest.IDLE) {
       return false;
     }
-    wasCancelled = true;
+    interest = Interest.CANCELLED;
     pipe.interrupt();
     return true;
   }
@@ -395,8 +426,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       pipe = null;
       replies = newSplitter();
       reportedBytes = 0;
-      failedOpen = null;
-      isInUpdate = false;
+      broken = Break.NONE;
       hold = Hold.CLOSED;
     }
   }
@@ -414,7 +444,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
 
   @Override
   public void onEnd(boolean wasOpen) {
-    failedOpen = wasOpen;
+    broken = wasOpen ? Break.AFTER_OPENING : Break.BEFORE_OPENING;
     client.wake.run();
   }
 
@@ -429,7 +459,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     }
     maybeAnswerDoubt();
     if (catchUp != null
-        && hasFallenBack
+        && hasFallenBack()
         && !catchUp.isOver(
             client.routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos()),
             client.routing.nowNanos())) {
@@ -442,11 +472,11 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       reportedBytes = replies.consumedBytes();
       current.consumed(reportedBytes);
     }
-    if (reply == null && failedOpen == null) {
+    if (reply == null && broken == Break.NONE) {
       return false;
     }
     if (reply == null) {
-      onFailure(Boolean.TRUE.equals(failedOpen), out);
+      onFailure(broken == Break.AFTER_OPENING, out);
     } else if (reply.type() == Note.TYPE) {
       heed(Note.read(reply), out);
     } else {
@@ -456,7 +486,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   }
 
   private void forward(FramedMessage reply, Output out) {
-    isInMessage = !reply.isLast();
+    answering.onForwarded(reply);
     out.raw(reply.bytes());
   }
 
@@ -485,7 +515,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       }
       return;
     }
-    if (sent != null && (sent.isOurs() || isInUpdate) && reply.type() == 'D') {
+    if (sent != null && (sent.isOurs() || answering.isInUpdate()) && reply.type() == 'D') {
       if (OwnSettings.isTooLow(reply, client.state.token)) {
         // What follows would show a token that does not cover the session's writes.
         onFailure(true, out);
@@ -502,7 +532,9 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       outbound.movedCursors.onReply(sent.subject(), reply);
       settlement.onReply(sent.text(), reply, out);
       outbound.snapshot.onReply(sent.text(), reply);
-      if (request.type() == 'Q' ? reply.type() == 'Z' && !groupHasFailed : reply.type() == 'C') {
+      if (request.type() == 'Q'
+          ? reply.type() == 'Z' && !answering.hasFailed()
+          : reply.type() == 'C') {
         settlement.ownChanges.onRun(sent.text());
       }
     }
@@ -542,7 +574,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
         if (Veto.STALE_OVERWRITE.isCauseOf(reply)) {
           overwrites.onRefused();
         }
-        groupHasFailed = true;
+        answering.fail();
         client.reporter.reportLabels(client.state, out);
         forward(Veto.translate(reply), out);
         return;
@@ -580,13 +612,15 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   private boolean isUnseen(Outbound.Sent sent, FramedMessage reply) {
     boolean mayUpdate = sent.text() != null && sent.text().traits().showsOurs;
     if (mayUpdate && OwnSettings.beginsUpdate(reply)) {
-      isInUpdate = true;
+      answering.beginUpdate();
       return true;
     }
     boolean isOurs =
         sent.isOurs() || (sent.text() != null && sent.text().sql.equals(Outbound.FAILED_COMMIT));
-    boolean isUnseen = (isOurs || isInUpdate) && "123C".indexOf(reply.type()) >= 0;
-    isInUpdate &= "CE".indexOf(reply.type()) < 0;
+    boolean isUnseen = (isOurs || answering.isInUpdate()) && "123C".indexOf(reply.type()) >= 0;
+    if (reply.type() == 'C') {
+      answering.onCompleted();
+    }
     return isUnseen;
   }
 
@@ -609,7 +643,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
         if (!outbound.snapshot.keepsToken() || isTokenShort(client.state)) {
           settlement.ownChanges.onIssued(seen.token());
           outbound.snapshot.own.onFloor(seen.floorTs());
-          hasToken = true;
+          answering.hasToken = true;
         }
       }
       case Note.Objection objection -> answer(objection, List.of());
@@ -649,13 +683,13 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   private void settle(Note.Settled settled, Output out) {
     hold = hold.after(settled.isPinned() ? Hold.Event.PINNED : Hold.Event.UNPINNED);
     hasTemporaries = settled.hasTemporaries();
-    hasToken |= settled.token() != 0;
+    answering.hasToken |= settled.token() != 0;
     session = settled.session();
     hidden = settled.hidden();
     owesToken &= settled.token() == 0;
-    hasFallenBack &= !settled.doings().mayHaveWritten();
-    catchUp = hasFallenBack ? new CatchUp(settled.token(), sentNanos, patienceNanos) : null;
-    if (hasFallenBack) {
+    need = settled.doings().mayHaveWritten() ? Note.Need.WRITE : need;
+    catchUp = hasFallenBack() ? new CatchUp(settled.token(), sentNanos, patienceNanos) : null;
+    if (hasFallenBack()) {
       Routing routing = client.routing;
       routing.uplink.respite.onAnswer(routing.nowNanos() - sentNanos - routing.leastTripNanos);
     }
@@ -678,8 +712,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     }
     state.portals = status == 'T' ? state.portals : null;
     hold = hold.after(status == 'I' ? Hold.Event.READY_OUTSIDE : Hold.Event.READY_INSIDE);
-    groupHasFailed = false;
-    wasCancelled = false;
+    interest = interest.afterGroup();
     if (status == 'I') {
       outbound.snapshot.onIdle();
       settlement.endTransaction();
@@ -689,10 +722,10 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       overwrites.onReady(status == 'T' ? news : null);
     }
     news = null;
-    if (hasToken && !isBusy()) {
+    if (answering.hasToken && !isBusy()) {
       outbound.ownSettings.onCovered(state);
     }
-    hasToken = false;
+    answering = new Answering();
     client.reporter.ready(state, out);
     if (!isBusy()) {
       outbound.expectsTransaction = isInTransaction();
@@ -737,14 +770,17 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   private void onFailure(boolean wasOpen, Output out) {
     Loss loss = outcomes.ofLoss(wasOpen, hold, isInGroup);
     owesToken |= wasOpen;
-    if (isInMessage) {
+    if (answering.isInMessage()) {
       client.end(null);
     } else if (loss.endsSession()) {
       client.reporter.reportLabels(client.state, out);
       client.end(FramedMessage.error("FATAL", loss.error()));
     } else {
       failUnanswered(
-          wasCancelled && !wasOpen ? Reasons.cancelled("user request") : loss.error(), out);
+          interest == Interest.CANCELLED && !wasOpen
+              ? Reasons.cancelled("user request")
+              : loss.error(),
+          out);
     }
   }
 
@@ -765,20 +801,20 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
           .forEach(_ -> client.routing.refusedReads.increment());
     }
     for (Awaited.Request<Outbound.Sent> first; (first = awaited.first()) != null; ) {
-      if (!groupHasFailed) {
-        groupHasFailed = true;
+      if (!answering.hasFailed()) {
+        answering.fail();
         out.error(error);
       }
       awaited.onReply(first.endsGroup() ? 'Z' : 'E');
       if (first.endsGroup()) {
         settleChanges(first, false);
-        groupHasFailed = false;
+        answering = new Answering();
         leaveFailed(first.remark().leavesOpen());
         client.reporter.ready(state, out);
       }
     }
     if (isInGroup) {
-      if (!groupHasFailed) {
+      if (!answering.hasFailed()) {
         out.error(error);
       }
       leaveFailed(outbound.expectsTransaction);
@@ -786,8 +822,8 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     }
     awaited.clear();
     isInGroup = false;
-    groupHasFailed = false;
-    wasCancelled = false;
+    answering = new Answering();
+    interest = interest.afterGroup();
     news = null;
     settlement.clear();
     outbound.expectsTransaction = false;
