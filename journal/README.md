@@ -34,6 +34,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Passing statements through to PostgreSQL](pass-through.md)
 - [The gateway's layout](gateway-layout.md)
 - [Keeping transactions in the site](transactions-in-the-site.md)
+- [Reads in a transaction that has written](reads-after-writes.md)
 - [A second look at what a transaction has read](lost-updates.md)
 - [One connection for both kinds of database](one-connection.md)
 - [Judging a transaction by the catalog](judging-by-the-catalog.md)
