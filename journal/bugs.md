@@ -192,6 +192,7 @@ among [the known issues](../README.md#known-issues).
 - [An expired server certificate replaced the good one](bug-expired-certificate-replaces-a-good-one.md)
 - [An old primary was used while its successor turned home away](bug-successor-out-of-reach.md)
 - [An ordinary audit trigger got sessions ended](bug-audit-trigger-ended-sessions.md)
+- [Another session's new function ended a session, or failed its commit](bug-anothers-function.md)
 - [An owner who may not use PL/pgSQL could not drop a column through Tidemark](bug-owner-without-plpgsql.md)
 - [An unreadable users file shut nobody out in front of PostgreSQL](bug-unreadable-users-in-front.md)
 - [An update of an unused column ended a result, in a table of over 63 columns](bug-late-columns-end-results.md)

@@ -101,7 +101,7 @@ public final class CatalogGraph {
 
   /** One that knows nothing. */
   public CatalogGraph() {
-    this(new Stamps(""), 0);
+    this(new Stamps("", 0), 0);
   }
 
   CatalogGraph(Stamps stamps, long position) {
@@ -237,9 +237,23 @@ public final class CatalogGraph {
       return true;
     }
     return stamps.hasSameGround(earlier.stamps)
+        && !mayMissTemporaries(code, earlier)
         && !consequencesOf(code).has(Effect.NAMES_ANY_RELATION)
         && namesReachedBy(code).stream()
-            .allMatch(name -> stamps.hasSameRelation(name.name(), earlier.stamps));
+            .allMatch(name -> stamps.hasSameCode(name.name(), earlier.stamps));
+  }
+
+  /**
+   * Whether some code may have run a temporary routine that neither graph has as it was. Only code
+   * that makes one or names its schema can, or code that cannot be read.
+   */
+  public boolean mayMissTemporaries(Code code, CatalogGraph earlier) {
+    if (stamps.routineStirs == earlier.stamps.routineStirs) {
+      return false;
+    }
+    return consequencesOf(code).has(Effect.WRITES_ANYTHING)
+        || !code.calledIds.isEmpty()
+        || namesReachedBy(code).stream().anyMatch(name -> name.name().startsWith("pg_temp"));
   }
 
   /**

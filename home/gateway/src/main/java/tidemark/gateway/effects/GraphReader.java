@@ -29,7 +29,7 @@ final class GraphReader {
 
   /**
    * Two hashes, of which one changes with any row that the graph is read from, and a position of
-   * the WAL after those rows. The second hash is of what belongs to no relation.
+   * the WAL after those rows. The second hash is of what belongs to no relation or routine.
    */
   static final String HASH =
       RELATIONS
@@ -37,6 +37,7 @@ final class GraphReader {
               .formatted(
                   hashOf(
                       "relations",
+                      "pg_proc WHERE oid >= 16384",
                       "pg_attribute WHERE attnum > 0 AND attrelid" + OURS,
                       "pg_rewrite WHERE ev_class" + OURS,
                       "pg_trigger WHERE tgrelid" + OURS,
@@ -51,7 +52,6 @@ final class GraphReader {
                       "pg_namespace WHERE nspname !~ '^pg_'",
                       "pg_type WHERE typtype IN ('d', 'e', 'r')",
                       "pg_attribute WHERE attrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')",
-                      "pg_proc WHERE oid >= 16384",
                       "pg_operator WHERE oid >= 16384",
                       "pg_cast WHERE oid >= 16384",
                       "pg_event_trigger"));

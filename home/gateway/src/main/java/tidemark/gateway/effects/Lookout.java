@@ -67,9 +67,11 @@ public final class Lookout implements AutoCloseable {
   private String sign = "";
   private String hash = "";
   private final Traces traces = new Traces();
+  private final RoutineTraces routineTraces = new RoutineTraces();
   private long blindSpots;
   private long xmin;
   private long routineStirs;
+  private long hiddenRoutines;
   private CatalogGraph graph = new CatalogGraph();
   private CatalogGraph settled = graph;
 
@@ -122,9 +124,11 @@ public final class Lookout implements AutoCloseable {
             (Object) graph.declaredTypes.toArray(String[]::new));
     // One may have been made, run and dropped. A new graph says so, though it is like the last.
     routineStirs += seen.routinesStirred ? 1 : 0;
-    blindSpots += seen.routinesStirred ? 1 : 0;
-    if (seen.hasTripped || seen.routinesStirred || !seen.sign.equals(sign)) {
-      catchUp(open);
+    boolean mayRoutinesDiffer = seen.routinesStirred || !seen.sign.equals(sign);
+    if (seen.hasTripped || mayRoutinesDiffer) {
+      // If it fails, the next look must ask again.
+      sign = "";
+      catchUp(open, mayRoutinesDiffer);
       sign = seen.sign;
     }
     xmin = seen.xmin;
@@ -142,7 +146,7 @@ public final class Lookout implements AutoCloseable {
     }
   }
 
-  private void catchUp(Link open) throws SQLException {
+  private void catchUp(Link open, boolean mayRoutinesDiffer) throws SQLException {
     Batch batch = new Batch();
     batch.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
     Supplier<Hashes> found =
@@ -154,17 +158,24 @@ public final class Lookout implements AutoCloseable {
                     row.getString(2),
                     LogSequenceNumber.valueOf(row.getString(3)).asLong()));
     Supplier<Boolean> hasTraces = traces.ask(batch, xmin);
+    boolean wereStirred = routineStirs != graph.stamps.routineStirs;
+    Supplier<Boolean> hasRoutineTraces =
+        mayRoutinesDiffer ? routineTraces.ask(batch, xmin, wereStirred) : () -> false;
     batch.run(open);
-    blindSpots += hasTraces.get() ? 1 : 0;
+    boolean hidesCode = hasTraces.get();
+    boolean hidesRoutines = hasRoutineTraces.get() || (hidesCode && wereStirred);
+    blindSpots += hidesCode || hidesRoutines ? 1 : 0;
+    hiddenRoutines += hidesRoutines ? 1 : 0;
     Hashes hashes = found.get();
-    String ground = String.join(" ", server, hashes.ofGround, Long.toString(routineStirs));
-    String newHash = ground + " " + hashes.ofRelations;
+    String ground = String.join(" ", server, hashes.ofGround, Long.toString(hiddenRoutines));
+    String newHash = ground + " " + routineStirs + " " + hashes.ofRelations;
     if (newHash.equals(hash)) {
       open.execute("COMMIT");
     } else {
       Ages ages = graph.ages;
       graph =
-          GraphReader.read(open, new CatalogGraph(new Stamps(ground), hashes.position), stateless);
+          GraphReader.read(
+              open, new CatalogGraph(new Stamps(ground, routineStirs), hashes.position), stateless);
       graph.ages = ages.next(server, graph.stamps.ofCode(), hashes.position);
       hash = newHash;
     }

@@ -14,7 +14,7 @@ import tidemark.sql.catalog.Table;
 final class Stamps {
   private static final long[] NONE = {};
 
-  /** Of what can bear on any statement: routines, operators, casts and domains. */
+  /** Of what can bear on any statement: altered routines, operators, casts and domains. */
   private final String ground;
 
   /** Of each name's relations, and of the code that they carry. */
@@ -25,7 +25,11 @@ final class Stamps {
   /** Of each name's lasting routines, by their sources. */
   private final Map<String, Long> routines = new HashMap<>();
 
-  Stamps(String ground) {
+  /** Counts the times that any routine may have changed, even a temporary one. */
+  final long routineStirs;
+
+  Stamps(String ground, long routineStirs) {
+    this.routineStirs = routineStirs;
     this.ground = ground;
   }
 
@@ -60,6 +64,11 @@ final class Stamps {
 
   boolean hasSameRelation(String name, Stamps other) {
     return Objects.equals(relations.get(name), other.relations.get(name));
+  }
+
+  boolean hasSameCode(String name, Stamps other) {
+    return hasSameRelation(name, other)
+        && Objects.equals(routines.get(name), other.routines.get(name));
   }
 
   /** The numbers of those that were added, dropped or altered, as {@link Table#bit}s. */

@@ -30,13 +30,18 @@ final class Traces {
                   "pg_constraint WHERE conrelid " + LASTING))
           .collect(Collectors.joining(" + "));
 
+  static final String HORIZON =
+      """
+      SELECT id FROM (SELECT catalog_xmin FROM pg_replication_slots
+        UNION ALL SELECT backend_xmin FROM pg_stat_get_activity(NULL)) AS held (id)
+      WHERE id IS NOT NULL ORDER BY age(id) DESC LIMIT 1
+      """;
+
   /** A row that is replaced within its page gets no new entry, so any replacement counts. */
   private static final String QUERY =
       """
       WITH newest AS (SELECT max(oid) FROM pg_class WHERE relpersistence <> 't'),
-      horizon AS (SELECT id FROM (SELECT catalog_xmin FROM pg_replication_slots
-          UNION ALL SELECT backend_xmin FROM pg_stat_get_activity(NULL)) AS held (id)
-        WHERE id IS NOT NULL ORDER BY age(id) DESC LIMIT 1),
+      horizon AS (%3$s),
       standing AS (SELECT oid FROM pg_attrdef WHERE adrelid %2$s
         UNION ALL SELECT oid FROM pg_constraint WHERE conrelid %2$s)
       SELECT %1$s, (TABLE horizon)::text, age((TABLE horizon)) < age(?::text::xid8::xid),
@@ -49,7 +54,7 @@ final class Traces {
         age((TABLE horizon)) >= age(?::text::xid8::xid)
       FROM standing
       """
-          .formatted(STRAYS, LASTING);
+          .formatted(STRAYS, LASTING, HORIZON);
 
   /**
    * @param horizon no row that a later transaction has deleted can have lost its entry
@@ -83,7 +88,17 @@ final class Traces {
   /** A stray may belong to a transaction before this one that has yet to commit. */
   private long unsettledXid;
 
-  private static String strays(String index, String rows) {
+  /** Has PostgreSQL run what is added to a batch by plain scans of indexes. */
+  static <T> T byIndexes(Batch batch, Supplier<T> adding) {
+    batch.execute("SET LOCAL enable_seqscan = off");
+    batch.execute("SET LOCAL enable_bitmapscan = off");
+    T added = adding.get();
+    batch.execute("SET LOCAL enable_seqscan TO DEFAULT");
+    batch.execute("SET LOCAL enable_bitmapscan TO DEFAULT");
+    return added;
+  }
+
+  static String strays(String index, String rows) {
     String entries = "pg_stat_get_xact_tuples_returned('%s'::regclass)".formatted(index);
     return "(-%s - (SELECT count(*) FROM %s) + %s)".formatted(entries, rows, entries);
   }
@@ -94,31 +109,30 @@ final class Traces {
    * @param xminBefore of the snapshot of the last look
    */
   Supplier<Boolean> ask(Batch batch, long xminBefore) {
-    batch.execute("SET LOCAL enable_seqscan = off");
-    batch.execute("SET LOCAL enable_bitmapscan = off");
-    Supplier<Finding> found =
-        batch.one(
-            QUERY,
-            row ->
-                new Finding(
-                    row.getLong(1),
-                    String.valueOf(row.getString(2)),
-                    row.getBoolean(3),
-                    row.getLong(4),
-                    row.getLong(5),
-                    row.getLong(6),
-                    new Standing(
-                        row.getLong(7),
-                        row.getLong(8),
-                        row.getLong(9),
-                        row.getLong(10),
-                        row.getBoolean(11))),
-            Long.toString(xminBefore),
-            last.standing.newest,
-            Long.toString(dropped == 0 ? xminBefore : droppedXid));
-    batch.execute("SET LOCAL enable_seqscan TO DEFAULT");
-    batch.execute("SET LOCAL enable_bitmapscan TO DEFAULT");
+    Supplier<Finding> found = byIndexes(batch, () -> find(batch, xminBefore));
     return () -> isSuspect(found.get(), xminBefore);
+  }
+
+  private Supplier<Finding> find(Batch batch, long xminBefore) {
+    return batch.one(
+        QUERY,
+        row ->
+            new Finding(
+                row.getLong(1),
+                String.valueOf(row.getString(2)),
+                row.getBoolean(3),
+                row.getLong(4),
+                row.getLong(5),
+                row.getLong(6),
+                new Standing(
+                    row.getLong(7),
+                    row.getLong(8),
+                    row.getLong(9),
+                    row.getLong(10),
+                    row.getBoolean(11))),
+        Long.toString(xminBefore),
+        last.standing.newest,
+        Long.toString(dropped == 0 ? xminBefore : droppedXid));
   }
 
   private boolean isSuspect(Finding now, long xminBefore) {

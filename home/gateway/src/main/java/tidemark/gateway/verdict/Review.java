@@ -89,8 +89,12 @@ public final class Review {
     if (!connection.isOpen()) {
       return;
     }
+    if (state.hasTemporaries || transcript.code.has(Effect.RUNS_PREPARED)) {
+      transcript.code.add(state.retained);
+    }
     if (look != null && look.server().equals(residue.server)) {
-      if (look.blindSpots() != blindSpotsBefore) {
+      if (look.blindSpots() != blindSpotsBefore
+          || look.graph().mayMissTemporaries(transcript.code, transcript.graphBefore)) {
         // It may have run something that is gone again.
         suspectUnreadCode();
       }
@@ -117,9 +121,6 @@ public final class Review {
 
   private void judge(Lookout.@Nullable Look look) {
     Code code = transcript.code;
-    if (state.hasTemporaries || code.has(Effect.RUNS_PREPARED)) {
-      code.add(state.retained);
-    }
     CatalogGraph graph = pool.watchOf(connection).graph();
     consequences.add(graph.consequencesOf(code));
     boolean isAsBefore = graph.agreesOn(code, transcript.graphBefore);

@@ -457,12 +457,54 @@ record CatalogGraphTest(Path programs) {
     assertEquals(before, lookout.look().blindSpots());
   }
 
-  /** In a database of its own, which has no traces of the other tests. */
+  /** It has no traces of the other tests. */
+  private static PostgresUrl newDatabase() throws SQLException {
+    admin.execute("DROP DATABASE IF EXISTS fresh WITH (FORCE)");
+    admin.execute("CREATE DATABASE fresh");
+    return PostgresUrl.parse(
+        "postgresql://tidemark@127.0.0.1:" + server.port() + "/fresh", _ -> null);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | CREATE FUNCTION pg_temp.f() @; DROP FUNCTION pg_temp.f
+          false | CREATE FUNCTION public.f() @
+          true | CREATE FUNCTION public.f() @; DROP FUNCTION public.f
+          true | CREATE FUNCTION pg_catalog.f() @; DROP FUNCTION f
+          true | CREATE TEMP TABLE t (); CREATE SCHEMA s; CREATE FUNCTION s.f() @; DROP SCHEMA s CASCADE
+          true | CREATE FUNCTION public.f() @; CREATE OR REPLACE FUNCTION public.f() @
+          true | CREATE FUNCTION public.f() @; ALTER FUNCTION public.f RENAME TO g
+          true | CREATE SCHEMA s; CREATE FUNCTION s.f() @; ALTER FUNCTION s.f SET SCHEMA public
+          true | ALTER FUNCTION public.known SET a.b = 1; ALTER FUNCTION public.known RESET ALL
+          true | ALTER FUNCTION pi RENAME TO pie; ALTER FUNCTION pie RENAME TO pi
+          """)
+  void onlyATemporaryOrAnUntouchedNewRoutineLeavesNoBlindSpot(boolean isBlind, String statements)
+      throws SQLException {
+    PostgresUrl url = newDatabase();
+    try (Link link = Link.open(url);
+        Lookout own = new Lookout(url, NamePatterns.NONE)) {
+      link.execute("CREATE FUNCTION public.known() RETURNS int RETURN 1");
+      own.look();
+      Lookout.Look before = own.look();
+      for (String sql : statements.replace("@", "RETURNS int RETURN 1").split(";", -1)) {
+        link.execute(sql);
+      }
+      Lookout.Look after = own.look();
+      assertEquals(isBlind, after.blindSpots() != before.blindSpots());
+      assertEquals(
+          !isBlind,
+          after.graph().agreesOn(TextScan.ofStatements("SELECT known()"), before.graph()));
+      String call = statements.contains("pg_temp") ? "SELECT pg_temp.f()" : "SELECT f()";
+      assertFalse(after.graph().agreesOn(TextScan.ofStatements(call), before.graph()));
+    }
+  }
+
   @Test
   void aKnownDefaultGoesUnremarkedAndHidesNoOther() throws SQLException {
-    admin.execute("CREATE DATABASE fresh");
-    PostgresUrl url =
-        PostgresUrl.parse("postgresql://tidemark@127.0.0.1:" + server.port() + "/fresh", _ -> null);
+    PostgresUrl url = newDatabase();
     try (Link link = Link.open(url);
         Lookout own = new Lookout(url, NamePatterns.NONE)) {
       link.execute("CREATE TABLE public.t (a int DEFAULT 1 CHECK (a > 0), b int DEFAULT 2, c int)");

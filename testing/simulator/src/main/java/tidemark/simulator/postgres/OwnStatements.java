@@ -94,6 +94,8 @@ final class OwnStatements {
       return tables.map(OwnStatements::stamped).toList();
     } else if (sql.startsWith("WITH newest")) {
       return one(0, "", false, contents.triggersVersion(), xid, xid);
+    } else if (sql.contains("AS lasting") || sql.contains("AS gaps")) {
+      return one(0, 0, 0, false, xid);
     } else if (sql.contains("'pg_prepared_statements'::regclass")) {
       return one(12_000);
     } else if (sql.contains("proargdefaults")) {

@@ -347,7 +347,6 @@ class CarriedStateTest {
   }
 
   @Test
-  @KnownBug(failsWith = "57P01")
   void anotherSessionsTemporaryFunctionEndsNoSession() throws Exception {
     try (RawClient client = connect()) {
       runEach(client, "BEGIN; SELECT 1" + ELSEWHERE);

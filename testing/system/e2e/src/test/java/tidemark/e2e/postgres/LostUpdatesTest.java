@@ -515,7 +515,6 @@ class LostUpdatesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <> but was: <40001>")
   void aHarmlessCallIsLeftAloneThoughAnotherSessionMakesAFunction() throws Exception {
     try (Shop shop = new Shop()) {
       shop.readStale(TOTAL, ADD, Form.QUERIES);
