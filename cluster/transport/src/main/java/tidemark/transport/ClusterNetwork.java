@@ -313,8 +313,12 @@ public final class ClusterNetwork implements Network, AutoCloseable {
                 hintsDue.remove(peer.name());
                 if (!closed) {
                   receivers.forEach(
-                      (service, receiver) ->
-                          threadOf(service).execute(() -> receiver.onUnreachable(peer)));
+                      (service, receiver) -> {
+                        // Within the site, a side goes by its own connection, which may be well.
+                        if (!isInSite(peer) || !sides.containsKey(service)) {
+                          threadOf(service).execute(() -> receiver.onUnreachable(peer));
+                        }
+                      });
                 }
               });
     }
