@@ -100,7 +100,9 @@ final class SimulatedCopy implements OwnCopy {
   @Override
   public Point open(ReplicatedLog log) {
     storage = disk.store.copy();
-    for (int at = disk.placeOf(replica.load(storage, log)); at < disk.entries.size(); at++) {
+    for (int at = disk.placeOf(replica.load(storage, new NeverBacklogged(log)));
+        at < disk.entries.size();
+        at++) {
       replica.apply(disk.points.get(at + 1).index(), disk.entries.get(at), /* isCaughtUp= */ false);
     }
     return disk.points.getLast();
@@ -186,6 +188,24 @@ final class SimulatedCopy implements OwnCopy {
   @Override
   public void onceDurable(Runnable task) {
     awaitsSync = task;
+  }
+
+  /** The store's intake would sleep until a backlog had gone, which the simulator cannot follow. */
+  private record NeverBacklogged(ReplicatedLog log) implements ReplicatedLog {
+    @Override
+    public void append(byte[] entry, Runnable onDoubt) {
+      log.append(entry, onDoubt);
+    }
+
+    @Override
+    public ReplicatedLog.Claim claim() {
+      return log.claim();
+    }
+
+    @Override
+    public void onceDurable(Runnable task) {
+      log.onceDurable(task);
+    }
   }
 
   /** Each file is named for where it starts. */
