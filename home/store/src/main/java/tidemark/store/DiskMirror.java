@@ -22,6 +22,7 @@ import tidemark.store.election.DiskCopy;
 import tidemark.store.election.Election;
 import tidemark.store.files.DataDirectory;
 import tidemark.store.intake.RemoteUpstream;
+import tidemark.store.raft.Seeds;
 import tidemark.store.rocks.RocksLibrary;
 import tidemark.store.rows.StoreLimits;
 
@@ -119,6 +120,7 @@ public final class DiskMirror implements HomeStore {
 
   private void claimFolder() throws IOException {
     if (directory.isMirror()) {
+      Seeds.requireUnused(directory);
       lock = directory.lock();
       if (!space.isAmple()) {
         LOG.warn("The disk is nearly full, so this node's copy of the mirror is thrown away");

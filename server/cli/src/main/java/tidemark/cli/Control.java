@@ -21,7 +21,9 @@ import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +33,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Control implements AutoCloseable {
   private static final String FILE = "control";
+  private static final long FULL_BYTES = 1 << 20;
   private static final int MAX_CALLERS = 64;
   private static final int REQUEST_TIMEOUT_MILLIS = 5_000;
 
@@ -79,9 +82,31 @@ public final class Control implements AutoCloseable {
   public static Control serve(Path dir, int port, Handler handler) throws IOException {
     ServerSocket server = new ServerSocket(port, MAX_CALLERS, InetAddress.getLoopbackAddress());
     Control control = new Control(server, dir.resolve(FILE), handler);
-    PrivateFiles.write(control.file, server.getLocalPort() + "\n" + control.secret + "\n");
+    control.announce();
     Thread.ofPlatform().name("control").daemon().start(control::accept);
     return control;
+  }
+
+  /** A node on a full disk still passes statements through, so that must not end it. */
+  private void announce() throws IOException {
+    try {
+      PrivateFiles.write(file, server.getLocalPort() + "\n" + secret + "\n");
+    } catch (IOException e) {
+      if (file.resolveSibling(".").toFile().getUsableSpace() > FULL_BYTES) {
+        throw e;
+      }
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(this::announceAgain);
+    }
+  }
+
+  private void announceAgain() {
+    try {
+      if (!server.isClosed()) {
+        announce();
+      }
+    } catch (IOException e) {
+      log.warn("Cannot write {}: {}", file, e.toString());
+    }
   }
 
   /**

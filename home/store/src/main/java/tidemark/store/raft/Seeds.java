@@ -105,6 +105,13 @@ public final class Seeds {
     return sureTs[0];
   }
 
+  /** Fails if an earlier release has a mirror open, which it shows only by Raft's lock. */
+  public static void requireUnused(DataDirectory directory) throws IOException {
+    if (Files.exists(directory.log())) {
+      whileLocked(directory, () -> {});
+    }
+  }
+
   /** Applies the Raft log that an earlier release kept for a mirror, and deletes that log. */
   public static void leaveRaft(DataDirectory directory) throws IOException {
     if (Files.exists(directory.log()) && !Files.exists(directory.restored())) {
