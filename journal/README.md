@@ -18,6 +18,8 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Noticing a change to the catalog without reading it](tripwires.md)
 - [The time of a seal, and whether a mirror needs Raft](time-of-a-seal.md)
 - [The mirror's write path](write-path.md)
+- [A mirror without a quorum](a-mirror-without-a-quorum.md)
+- [Finding the home nodes, and replacing one](finding-home-nodes.md)
 - [References in secondary indexes](references.md)
 - [Keeping the application's migrations working](doing-no-harm.md)
 - [Failovers, restores and the tokens that cross them](failover-and-restore.md)

@@ -149,7 +149,7 @@ PostgreSQL's share, with compactions still owed. Keys in random order make every
 
 ## A mirror that goes on with any one node
 
-This is a design, and none of it is built. A mirror needs no quorum to be safe, since PostgreSQL gives its slot to one connection at a time, and a seal needs its heartbeat back through that slot.
+This was the first design. [What was built](a-mirror-without-a-quorum.md) differs. A mirror needs no quorum to be safe, since PostgreSQL gives its slot to one connection at a time, and a seal needs its heartbeat back through that slot.
 
 | way | for | against |
 |---|---|---|
