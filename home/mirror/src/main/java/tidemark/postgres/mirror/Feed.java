@@ -41,7 +41,10 @@ public interface Feed {
 
   ServerCatalog readCatalog(Link link) throws SQLException;
 
-  /** Takes the link of the last {@link #readCatalog}. Position 0 is wherever the slot stands. */
+  /**
+   * It needs a {@link #readCatalog} over the same link, before or after. Position 0 is wherever the
+   * slot stands.
+   */
   Stream open(Link link, Slot slot, long position) throws SQLException;
 
   /** Any thread may call it. */

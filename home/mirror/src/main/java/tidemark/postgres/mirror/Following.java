@@ -238,10 +238,12 @@ final class Following implements Upstream.Follower {
     Slot slot = Slot.of(link);
     // First of all, so that a leader that is cut off learns in time that it has been replaced.
     hold.takeOver(slot, intake);
-    ServerCatalog server = feed.readCatalog(link);
+    // A slot is made only for a publication. One that exists can be decoded during the reading.
+    ServerCatalog beforeSlot =
+        ResumePoint.decode(intake.position()).anchor() == null ? feed.readCatalog(link) : null;
     dropFormerSlot(link, slot);
     Slot.State state = hold.takeOver(slot, intake);
-    followedDatabase = server.database().oid();
+    followedDatabase = slot.database();
     ResumePoint place = ResumePoint.decode(intake.position());
     Anchor anchor = place.anchor();
     if (anchor != null && !place.isWithinReach(state, serverPosition(link))) {
@@ -259,7 +261,7 @@ final class Following implements Upstream.Follower {
     }
     offsets.onSealed(new Claim(sealedServer(), place.walOffset()));
     AgreedOffset offset =
-        AgreedOffset.await(offsets, machine, server.database().serverStart(), serverPosition(link));
+        AgreedOffset.await(offsets, machine, link.serverStart(), serverPosition(link));
     if (offset.claim().offsetOn(sealedServer()) > place.walOffset()) {
       // Sites turn this server's positions into tokens themselves, until they join a new history.
       LOG.warn("Comparing every table, since another home node has raised the timestamps");
@@ -267,8 +269,8 @@ final class Following implements Upstream.Follower {
       vouchForNothing("");
       return;
     }
-    if (anchor == null) {
-      if (server.publication() == null) {
+    if (beforeSlot != null) {
+      if (beforeSlot.publication() == null) {
         trouble = "waiting for the publication to be made";
         return;
       }
@@ -276,7 +278,7 @@ final class Following implements Upstream.Follower {
       slot.drop();
       try (Link maker = Link.openReplication(settings.url(), streamName, List.of())) {
         control = maker;
-        slot.create(maker, server.database().serverVersion());
+        slot.create(maker, beforeSlot.database().serverVersion());
       }
       control = link;
     }
@@ -292,7 +294,7 @@ final class Following implements Upstream.Follower {
               copier,
               tableDrafts,
               stream::horizon,
-              server,
+              beforeSlot != null ? beforeSlot : feed.readCatalog(link),
               settings.limits().heldBytes(),
               counters);
       tables = current;

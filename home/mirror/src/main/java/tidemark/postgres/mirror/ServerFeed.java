@@ -2,7 +2,6 @@ package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +27,7 @@ final class ServerFeed implements Feed {
   private final Keeper keeper;
   private final Supplier<Catalog> sealed;
   private @Nullable CatalogReader catalog;
+  private @Nullable Link catalogLink;
 
   ServerFeed(
       MirrorSettings settings,
@@ -54,22 +54,28 @@ final class ServerFeed implements Feed {
 
   @Override
   public ServerCatalog readCatalog(Link link) throws SQLException {
-    Origin origin = sealed.get().origin();
-    catalog =
-        new CatalogReader(
-            link, settings.filter(), origin == null ? Definitions.NONE : origin.definitions());
-    return catalog.read();
+    return readerOn(link).read();
+  }
+
+  private CatalogReader readerOn(Link link) {
+    if (catalog == null || !link.equals(catalogLink)) {
+      Origin origin = sealed.get().origin();
+      Definitions definitions = origin == null ? Definitions.NONE : origin.definitions();
+      catalog = new CatalogReader(link, settings.filter(), definitions);
+      catalogLink = link;
+    }
+    return catalog;
   }
 
   @Override
   public Stream open(Link link, Slot slot, long position) throws SQLException {
+    CatalogReader reader = readerOn(link);
     List<Long> grounds = slot.grounds();
     ChangeStream stream =
         ChangeStream.open(
             settings.url(), streamName, slot.name(), position, settings.limits(), keeper::rest);
     try {
-      return new ServerSource(
-          link, slot, grounds, stream, Objects.requireNonNull(catalog), keeper, looks);
+      return new ServerSource(link, slot, grounds, stream, reader, keeper, looks);
     } catch (SQLException | RuntimeException e) {
       stream.close();
       throw e;

@@ -60,6 +60,11 @@ public final class Slot {
     return name;
   }
 
+  /** The id of its database. */
+  public long database() {
+    return Long.parseLong(name.substring(name.lastIndexOf('_') + 1));
+  }
+
   /** Null if it does not exist. */
   public @Nullable State state() throws SQLException {
     List<State> found =

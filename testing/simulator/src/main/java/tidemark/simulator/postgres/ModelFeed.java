@@ -22,6 +22,7 @@ public final class ModelFeed implements Feed {
   private final StreamLimits limits;
   private final String streamName;
   private Catalogs catalogs = new Catalogs();
+  private @Nullable Link catalogLink;
   private boolean isClosed;
 
   public ModelFeed(Postgres postgres, SimNode node, StreamLimits limits, String streamName) {
@@ -61,9 +62,17 @@ public final class ModelFeed implements Feed {
 
   @Override
   public ServerCatalog readCatalog(Link link) throws SQLException {
-    catalogs = new Catalogs();
+    Catalogs reader = readerOn(link);
     OwnConnection connection = link.jdbc().unwrap(OwnConnection.class);
-    return connection.ask(() -> catalogs.read(connection.server));
+    return connection.ask(() -> reader.read(connection.server));
+  }
+
+  private Catalogs readerOn(Link link) {
+    if (!link.equals(catalogLink)) {
+      catalogs = new Catalogs();
+      catalogLink = link;
+    }
+    return catalogs;
   }
 
   @Override
@@ -75,7 +84,7 @@ public final class ModelFeed implements Feed {
           "the slot cannot be had", server.slotHolder == null ? "42704" : "55006");
     }
     postgres.streamName = streamName;
-    return new ModelStream(link, catalogs, limits, Math.max(position, server.slotPosition));
+    return new ModelStream(link, readerOn(link), limits, Math.max(position, server.slotPosition));
   }
 
   @Override
