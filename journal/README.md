@@ -33,6 +33,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Keeping PostgreSQL's answers](kept-answers.md)
 - [Collations](collations.md)
 - [Whose rules of time zones](time-zones.md)
+- [Resuming the mirror before the sites' proofs run out](resuming-the-mirror.md)
 - [Passing statements through to PostgreSQL](pass-through.md)
 - [The gateway's layout](gateway-layout.md)
 - [Keeping transactions in the site](transactions-in-the-site.md)
@@ -82,6 +83,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [One relay a site, and no election](relay-and-membership.md)
 - [A lagging partition](lagging-partition.md)
 - [The link between sites](link-between-sites.md)
+- [When UDP does not pass](when-udp-fails.md)
 - [Thin links](thin-links.md)
 
 ## The built-in database
@@ -131,6 +133,9 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 ## Operating
 
 - [Faults, status and deployment](operating-a-cluster.md)
+- [Planned stops, Patroni and standbys](planned-stops.md)
+- [Sending clients elsewhere when no home node answers](without-home.md)
+- [Settings that change while a node runs](reloading-settings.md)
 - [A status page that tells the truth](status-page.md)
 - [Counting statements on the hit path](statement-figures.md)
 - [Who a node is, and how long a login lasts](trust.md)

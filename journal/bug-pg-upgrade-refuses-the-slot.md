@@ -14,3 +14,5 @@ which is what tells a restored server from the one that was followed.
 | Confirm everything when PostgreSQL shuts down | The same loss at each restart of PostgreSQL, and it does nothing if home stops first. |
 
 These were reasoned, and none was built: each trades every ordinary restart for a step in a rare, planned one. The manual has that step.
+
+**Later.** [An announced upgrade](planned-stops.md) has home drop the slot while it runs, so home no longer stops.
