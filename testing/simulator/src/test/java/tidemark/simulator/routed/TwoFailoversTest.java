@@ -39,6 +39,31 @@ class TwoFailoversTest {
     var _ = RoutedRun.run(1, _ -> LONE_HOME, TwoFailoversTest::play);
   }
 
+  @Test
+  void aWriteWaitsForThePrimaryToComeBack() {
+    var _ =
+        RoutedRun.run(
+            1,
+            _ -> LONE_HOME,
+            run -> {
+              run.awaitService();
+              Client client = connect(run);
+              run.context.faults().hasStruck = true;
+              run.postgres.stop(Postgres.Fate.STOPPED);
+              run.world.runFor(100 * MILLIS);
+              run.world.after(3 * SECONDS, () -> run.postgres.start(true, 0, true));
+              write(run, client);
+            });
+  }
+
+  private static void write(RoutedRun run, Client client) {
+    int write = run.context.history().newWrite();
+    ask(
+        run,
+        client,
+        Step.of(new Step.Write(write), Command.UPSERT.template, "t0", List.of(0, write)));
+  }
+
   private static void play(RoutedRun run) {
     run.awaitService();
     Client client = connect(run);
@@ -50,11 +75,7 @@ class TwoFailoversTest {
       new DirectUser(run.postgres).write();
       run.world.runFor(10 * MILLIS);
     }
-    int write = run.context.history().newWrite();
-    ask(
-        run,
-        client,
-        Step.of(new Step.Write(write), Command.UPSERT.template, "t0", List.of(0, write)));
+    write(run, client);
     DirectUser.Token token = client.token;
 
     Peer home = run.deployment.leader();

@@ -1,0 +1,127 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.harness.Session;
+import tidemark.testkit.Postgres;
+
+/** Three gateways, with fewer connections between them than the site has sessions. */
+class GatewaysTest {
+
+  private static final int POOL = 30;
+  private static final List<String> HOMES = List.of("db-1", "db-2", "db-3");
+  private static final String INSERT = "INSERT INTO note DEFAULT VALUES";
+
+  private static Fronted fronted;
+
+  private final List<Session> sessions = new ArrayList<>();
+  private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    String schema = "CREATE TABLE note (id serial PRIMARY KEY)";
+    fronted =
+        Fronted.start(dir, Postgres.versions().getLast(), "", 20, POOL, schema, "--db-nodes=3");
+    fronted.direct(
+        """
+        CREATE ROLE web LOGIN PASSWORD 'secret' IN ROLE app;
+        CREATE ROLE batch LOGIN PASSWORD 'secret' IN ROLE app CONNECTION LIMIT 60
+        """);
+    fronted.awaitLocal("SELECT count(*) FROM note");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  @AfterEach
+  void leave() throws SQLException {
+    threads.shutdownNow();
+    for (Session session : sessions) {
+      session.close();
+    }
+  }
+
+  private void logIn(String role, int count) throws SQLException {
+    while (sessions.size() < count) {
+      sessions.add(new Session(Fronted.connect(fronted.port(Fronted.FAR), "shop", role, "secret")));
+    }
+  }
+
+  private static List<Double> metric(String name) throws Exception {
+    List<Double> values = new ArrayList<>();
+    for (String home : HOMES) {
+      values.add(fronted.cluster().metric(home, "tidemark_pool_" + name));
+    }
+    return values;
+  }
+
+  private static double sum(String name) throws Exception {
+    return metric(name).stream().mapToDouble(Double::doubleValue).sum();
+  }
+
+  @Test
+  void eachGatewayGetsSessionsAndEachSessionKeepsToItsOwn() throws Exception {
+    logIn("web", 16);
+    List<Double> before = metric("loans_total");
+    for (Session session : sessions) {
+      assertEquals(session.read(INSERT + " RETURNING id"), session.read("SELECT lastval()"));
+    }
+    List<Double> after = metric("loans_total");
+    for (int i = 0; i < HOMES.size(); i++) {
+      assertTrue(after.get(i) > before.get(i), after::toString);
+    }
+  }
+
+  /** A role with a limit of its own keeps to one gateway, which borrows from the others. */
+  @Test
+  void transactionsWaitTheirTurnAndASingleWritePassesThem() throws Exception {
+    logIn("batch", POOL + 10);
+    double longWaits = sum("long_waits_total");
+    AtomicBoolean mayCommit = new AtomicBoolean();
+    List<Future<?>> transactions = new ArrayList<>();
+    for (Session session : sessions.subList(1, sessions.size())) {
+      transactions.add(
+          threads.submit(
+              () -> {
+                session.jdbc().setAutoCommit(false);
+                do {
+                  session.write(INSERT);
+                } while (!mayCommit.get());
+                session.jdbc().commit();
+                return true;
+              }));
+    }
+    Eventually.expect("a long wait", () -> sum("long_waits_total") > longWaits);
+
+    sessions.getFirst().write(INSERT);
+    int open =
+        Integer.parseInt(
+            fronted.direct(
+                "SELECT count(xact_start) FROM pg_stat_activity WHERE usename = 'batch'"));
+    assertTrue(open > POOL / 2 && open <= POOL, open + " transactions");
+    assertFalse(transactions.stream().anyMatch(Future::isDone));
+    mayCommit.set(true);
+    for (Future<?> transaction : transactions) {
+      transaction.get();
+    }
+  }
+}
