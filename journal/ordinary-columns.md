@@ -29,6 +29,10 @@ but a stored value need not be what its expression gives today, and the commones
 - A generated key would now be possible. It stays refused, because PostgreSQL would reject the application's updates
   from the moment that somebody reset the publication's option.
 
+Virtual ones, the default on 18, are in no stream, but PostgreSQL itself computes them at each read. So a site reads such a table
+through a view that adds them. A view has no primary key for `GROUP BY`, and one expression that sites lack would refuse it
+whole, so it is used only if the query's words may mean such a column.
+
 ## citext
 
 Its `=` is chosen only if the extension's schema is on the search path and the other side has no type. Against `text` or
@@ -52,3 +56,8 @@ cast from `text`, so its `&&` and `@@` can be reached from anywhere, and they en
 that. A routine now counts only if its schema is on the path or is named. And the operators on bounding boxes are trusted by
 their symbols, for the usual case of PostGIS in `public`. Its `<->` is not: it checks that the reference systems agree, and text in GeoJSON
 gets its system from a table. So with PostGIS on the path, a search by `pg_trgm`'s distance is still passed through.
+
+## A column that is not even read
+
+The test of virtual columns failed on a table with policies, and so did `SELECT id` there. The query that applies policies is a
+`SELECT *`, and its every column counted as read. So one column that sites lack had always cost such a table all its reads.

@@ -104,3 +104,13 @@ round trips each, and 6 to 12 once its keyless tables had a replica identity. Th
 
 Comments stay outside kept answers, so each Rails process still pays a trip for each model's columns. Hashing the users' rows
 of `pg_description` at each seal would mostly be cheap, but could not see a comment that came and went between two.
+
+## Directus
+
+Directus 11.3 ran through a site 400 ms from PostgreSQL 18, with five collections. A script made 39 kinds of `GET` as an administrator and as an
+editor, with new values each time. Six kinds are forbidden to the editor. Of 234 warm requests, 18 made a trip.
+
+| Requests | Cause | Outcome |
+|---|---|---|
+| 12 | Listing the collections reads `pg_description` | Left. No [tripwire](tripwires.md) is known to notice a comment, so one that came and went between two seals would stay in a kept answer. |
+| 6 | `avg` and `sum` of a `real` | The average is added up in doubles, and now runs where no order can change it. The sum is rounded to a `real` at each row, so it depends on PostgreSQL's plan. These requests ask for both, and still leave. |

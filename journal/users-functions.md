@@ -28,6 +28,13 @@ tables, as the current user, which `SECURITY DEFINER` changes. `Frame` holds bot
 - A plan is kept through a migration unless its words name something that changed. A function's body is now followed as a
   view's is, and so are its owner's rights.
 
+## Settings that are missing
+
+Many policies have a way out, as in `current_setting('app.admin', true) = 'on' OR ...`, and most sessions never set that one. A
+site could not tell a setting that is missing from one that it had not heard of, so all those reads left. A login's profile already asked for
+every custom name in the catalog's code, and now also lists those that had no value. A site believes that only while the session holds no connection
+and has run nothing unread. The same list shows that a reset leaves the empty string.
+
 ## Computed settings
 
 `set_config` ran in a site only with literals or parameters, planned without the catalog. Some servers pass a request's

@@ -44,6 +44,12 @@ public record Profile(
   /** Among the settings: the words, with blanks between, that extensions' settings start with. */
   public static final String TAKEN_PREFIXES = "tidemark.taken_prefixes";
 
+  /**
+   * Among the settings: the custom names in the catalog's code that have no value, with blanks
+   * between.
+   */
+  public static final String MISSING_NAMES = "tidemark.missing_names";
+
   /** Among the settings, if the database has a login trigger. */
   public static final String HAS_LOGIN_TRIGGERS = "tidemark.has_login_triggers";
 

@@ -125,6 +125,9 @@ final class Functions {
       throw Errors.of("42725", "function %s(unknown) is not unique", name);
     }
 
+    if (kind == Aggregate.Kind.AVG && type == SqlType.REAL && arguments.size() == 1) {
+      return coercion.explicit(arguments.getFirst(), DeclaredType.of(DOUBLE));
+    }
     boolean accepted =
         adds
             ? type.isNumber() || type == SqlType.INTERVAL

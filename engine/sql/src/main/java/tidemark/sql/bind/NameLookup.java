@@ -41,6 +41,7 @@ import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
 import tidemark.sql.function.Library;
 import tidemark.sql.plan.Refusal;
+import tidemark.sql.plan.Served;
 import tidemark.sql.syntax.Command.NamedTable;
 import tidemark.sql.syntax.Node;
 import tidemark.sql.syntax.StatementScanner;
@@ -63,12 +64,15 @@ public final class NameLookup {
   private final Set<String> foundIn = new HashSet<>();
   private final Map<String, String> schemasOfTables = new HashMap<>();
   private final List<Mirrored> unguarded = new ArrayList<>();
-  private final List<String> settings = new ArrayList<>();
+  private final List<Served.Setting> settings = new ArrayList<>();
   private final Map<String, Mirrored> tables = new HashMap<>();
   private final List<String> nestedTexts = new ArrayList<>();
   private final Set<Body> bodies = new HashSet<>();
   private boolean usesRole;
   private Frame frame = Frame.STATEMENT;
+
+  /** The SQL that is being bound. */
+  private String text;
 
   /** How often it has taken the role or a setting. */
   int sessionValues;
@@ -76,6 +80,7 @@ public final class NameLookup {
   NameLookup(Compilation compilation, Shape shape) {
     this.compilation = compilation;
     this.shape = shape;
+    text = shape.sql();
     this.viewpoint = shape.viewpoint();
     Origin origin = compilation.catalog.origin();
     definitions = origin == null ? null : origin.definitions();
@@ -88,7 +93,7 @@ public final class NameLookup {
     return least.equals(Viewpoint.PUBLIC) ? Viewpoint.PUBLIC : least;
   }
 
-  public List<String> settings() {
+  public List<Served.Setting> settings() {
     return settings;
   }
 
@@ -111,6 +116,10 @@ public final class NameLookup {
   /** Whether what is being bound is part of a view or a policy. */
   boolean isNested() {
     return frame.depth() > 0;
+  }
+
+  boolean isInGuard() {
+    return isNested() && text.contains(UNGUARDED);
   }
 
   public boolean appliesPolicies() {
@@ -165,6 +174,12 @@ public final class NameLookup {
       case Mirrored table -> {
         requireGrant(table.readers(), name);
         String guard = guard(table, name);
+        VirtualColumns virtual =
+            new VirtualColumns(compilation.catalog.requireTable(table.name()), table.columns());
+        if (virtual.mayBeReadIn(text, alias)) {
+          View whole = virtual.over(guard == null ? unguarded(table) : "(" + guard + ")");
+          yield described(nested(frame.reader(), whole.sql(), derive), whole);
+        }
         yield guard == null ? table(table, alias) : nested(frame.reader(), guard, derive);
       }
     };
@@ -215,13 +230,15 @@ public final class NameLookup {
       return null;
     }
     sessionValues++;
-    if (!settings.contains(name)) {
-      settings.add(name);
+    Served.Setting setting =
+        new Served.Setting(name, arguments.getLast().equals(new Node.Literal(true)));
+    if (!settings.contains(setting)) {
+      settings.add(setting);
     }
     StatementScanner scanner = new StatementScanner(shape.sql());
     scanner.next();
     int given = Math.max(shape.parameterTypes().size(), scanner.highestParameter());
-    return compilation.coercion.resolved(compilation.parameter(given + settings.indexOf(name)));
+    return compilation.coercion.resolved(compilation.parameter(given + settings.indexOf(setting)));
   }
 
   /** Null unless it plainly names a custom one that is not Tidemark's. */
@@ -399,9 +416,14 @@ public final class NameLookup {
         all.append(" AND (").append(policy.condition()).append(')');
       }
     }
+    return "SELECT * FROM %s %s WHERE %s%s"
+        .formatted(unguarded(table), Names.quote(name), any, all);
+  }
+
+  /** A name for the table's stored rows. */
+  private String unguarded(Mirrored table) {
     unguarded.add(table);
-    return "SELECT * FROM \"%s\".\"%d\" %s WHERE %s%s"
-        .formatted(UNGUARDED, unguarded.size() - 1, Names.quote(name), any, all);
+    return "\"%s\".\"%d\"".formatted(UNGUARDED, unguarded.size() - 1);
   }
 
   private Relation nested(String role, String sql, Function<String, Relation> derive) {
@@ -410,7 +432,9 @@ public final class NameLookup {
 
   private <T> T within(Frame inner, String sql, Supplier<T> bind) {
     Frame outer = frame;
+    String outerText = text;
     frame = inner;
+    text = sql;
     if (inner.isStored()) {
       nestedTexts.add(sql);
     } else {
@@ -418,6 +442,7 @@ public final class NameLookup {
     }
     T bound = bind.get();
     frame = outer;
+    text = outerText;
     return bound;
   }
 

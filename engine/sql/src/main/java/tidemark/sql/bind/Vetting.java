@@ -196,7 +196,10 @@ public final class Vetting {
 
   /** Gives a column of a select list the source that PostgreSQL reports for it. */
   ResultColumn described(ResultColumn column, Node written, Expr value, Scope scope) {
-    vet(value, scope);
+    // The query that applies policies selects every column, but only those that are used are read.
+    if (!(written instanceof Node.Star && compilation.lookup.isInGuard())) {
+      vet(value, scope);
+    }
     Expr cast = value instanceof Scalar.Cast each ? each.operand() : value;
     if (isMirror && cast instanceof Expr.Slot slot && slot.type() == value.type()) {
       ResultColumn read = scope.columnOf(slot.index());

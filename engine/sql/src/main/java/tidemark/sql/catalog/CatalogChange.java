@@ -10,6 +10,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.Limits;
 import tidemark.sql.catalog.Definitions.Entry;
@@ -170,6 +171,12 @@ public final class CatalogChange {
   private boolean isSame(Entry one, Entry other) {
     if (countsColumns || !(one instanceof Mirrored old && other instanceof Mirrored now)) {
       return one.equals(other);
+    }
+    // A plan that computes a virtual column names all the others.
+    if (Stream.of(old, now)
+        .flatMap(table -> table.columns().stream())
+        .anyMatch(column -> !column.expression().isEmpty())) {
+      return old.equals(now);
     }
     return now.equals(
         new Mirrored(

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
@@ -25,11 +26,14 @@ import tidemark.sql.exec.ServerText;
 public final class Served {
   public static final Pattern ISO_DATE_FIRST = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*");
 
+  /** A custom setting that it reads, and whether it then takes a missing one as null. */
+  public record Setting(String name, boolean mayBeMissing) {}
+
   private final Shape shape;
   private final Query plan;
   private final Latitude latitude;
   private final List<Integer> tables;
-  private final List<String> settings;
+  private final List<Setting> settings;
   private final @Nullable ServerType[] serverTypes;
   private final List<Integer> parameterOids;
   private final boolean hasLooseParameter;
@@ -57,7 +61,7 @@ public final class Served {
       Query plan,
       Latitude latitude,
       List<Integer> tables,
-      List<String> settings,
+      List<Setting> settings,
       Map<Integer, ServerType> serverTypedParameters,
       boolean hasLooseParameter,
       boolean readsMonthFirst,
@@ -163,12 +167,14 @@ public final class Served {
     return parsed.arguments(plan, zone);
   }
 
-  /** Adds the values of the settings that its views and policies read. */
-  public byte[] withSettings(byte[] arguments, Function<String, @Nullable String> session) {
+  /** Adds the values of the settings that it reads. */
+  public byte[] withSettings(
+      byte[] arguments, Function<String, @Nullable String> session, Predicate<String> isMissing) {
     ByteWriter all = new ByteWriter().raw(arguments);
-    for (String name : settings) {
+    for (Setting setting : settings) {
+      String name = setting.name;
       String value = session.apply(name);
-      if (value == null) {
+      if (value == null && !(setting.mayBeMissing && isMissing.test(name))) {
         throw Refusal.because(
             "it reads the setting \"" + name + "\", which its session has not set");
       }

@@ -67,6 +67,11 @@ final class StartingSettings {
         values.compute(name, (_, earlier) -> value == null ? earlier : value);
       }
     }
+    from(Set.of(Origin.CUSTOM)).stream()
+        .filter(name -> !values.containsKey(name) && !name.contains(" "))
+        .sorted()
+        .reduce((some, next) -> some + " " + next)
+        .ifPresent(names -> values.put(Profile.MISSING_NAMES, names));
     origins.keySet().retainAll(values.keySet());
     origins.keySet().stream()
         .filter(this::isLocked)

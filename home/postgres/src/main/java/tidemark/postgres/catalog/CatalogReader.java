@@ -180,7 +180,11 @@ public final class CatalogReader {
     boolean hasTexts =
         !parsedFunctions.isEmpty()
             || !catalog.views().isEmpty()
-            || catalog.tables().values().stream().anyMatch(table -> !table.policies().isEmpty());
+            || catalog.tables().values().stream()
+                .anyMatch(
+                    table ->
+                        !table.policies().isEmpty()
+                            || !table.columns().stream().allMatch(Attribute::isStreamed));
     StoredQueries texts =
         hasTexts
             ? StoredQueries.read(link, catalog.fingerprint(), arrayOf(parsedFunctions.stream()))

@@ -95,7 +95,8 @@ public final class ColumnTypes {
         describe(server, attribute),
         attribute.collation(),
         base.oid() != attribute.type(),
-        attribute.isGenerated());
+        attribute.isGenerated(),
+        server.storedQueries().expressionOf(relation, attribute.number()));
   }
 
   static ServerType describe(ServerCatalog server, Attribute attribute) {

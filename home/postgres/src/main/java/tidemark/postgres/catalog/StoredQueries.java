@@ -9,8 +9,8 @@ import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
 /**
- * The text of views, of policies and of the functions that are stored as trees, by their ids. One
- * that is missing is passed through.
+ * The text of views, of policies, of virtual generated columns and of the functions that are stored
+ * as trees, by their ids. One that is missing is passed through.
  *
  * <p>PostgreSQL prints them from its latest catalog, whatever the snapshot, and locks their tables
  * to do so. So they are read after the rest, but for those of locked tables, and count only if the
@@ -22,11 +22,13 @@ public record StoredQueries(
     Map<Long, String> views,
     Map<Long, String> policies,
     Map<Long, String> functions,
+    Map<Long, String> columns,
     boolean isWhole) {
-  public static final StoredQueries NONE = new StoredQueries(Map.of(), Map.of(), Map.of(), true);
+  public static final StoredQueries NONE =
+      new StoredQueries(Map.of(), Map.of(), Map.of(), Map.of(), true);
 
   private static final StoredQueries UNREAD =
-      new StoredQueries(Map.of(), Map.of(), Map.of(), false);
+      new StoredQueries(Map.of(), Map.of(), Map.of(), Map.of(), false);
 
   private static final List<String> SETTINGS =
       List.of(
@@ -57,15 +59,28 @@ public record StoredQueries(
       SELECT 'FUNCTION', oid,
         CASE WHEN ('pg_proc'::regclass, oid) NOT IN (TABLE barred) THEN pg_get_function_sqlbody(oid) END
       FROM pg_proc WHERE oid = ANY (?::text::oid[])
+      UNION ALL
+      SELECT 'COLUMN', attrelid::int8 << 16 | attnum, CASE WHEN attrelid NOT IN (TABLE locked)
+        THEN 'CAST(' || pg_get_expr(adbin, adrelid) || ' AS ' || format_type(atttypid, atttypmod) || ')' END
+      FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+      -- A cast would cut off text that is too long, where reading the column fails.
+      WHERE attgenerated = 'v' AND (atttypmod < 0 OR atttypid = 'numeric'::regtype)
+        AND adrelid = ANY (?::text::oid[])
       """;
 
   private enum Kind {
     VIEW,
     POLICY,
-    FUNCTION
+    FUNCTION,
+    COLUMN
   }
 
   private record Text(Kind kind, long id, String sql) {}
+
+  /** Empty unless the column is virtual. */
+  String expressionOf(long table, int column) {
+    return columns.getOrDefault(table << Short.SIZE | column, "");
+  }
 
   /** The functions' ids are given as an array's text. */
   static StoredQueries read(Link link, Fingerprint fingerprint, String functions)
@@ -84,7 +99,8 @@ public record StoredQueries(
                     Objects.requireNonNullElse(row.getString(3), "")),
             fingerprint.relations(),
             fingerprint.relations(),
-            functions);
+            functions,
+            fingerprint.relations());
     batch.execute("ROLLBACK");
     try {
       batch.run(link);
@@ -98,6 +114,7 @@ public record StoredQueries(
             byId(texts, Kind.VIEW),
             byId(texts, Kind.POLICY),
             byId(texts, Kind.FUNCTION),
+            byId(texts, Kind.COLUMN),
             texts.stream().noneMatch(text -> text.sql.isEmpty()))
         : UNREAD;
   }

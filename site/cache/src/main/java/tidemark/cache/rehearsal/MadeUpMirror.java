@@ -36,7 +36,8 @@ final class MadeUpMirror {
                 List.of(),
                 null);
         sources.add(
-            new ColumnSource(table.primaryKey().id(), sources.size() + 1, server, 0, false, false));
+            new ColumnSource(
+                table.primaryKey().id(), sources.size() + 1, server, 0, false, false, ""));
       }
       relations.put(
           table.name(),

@@ -90,8 +90,15 @@ final class LocalQueries {
     mustBeAlone |= verdict.query.isVolatile();
     Served served = verdict.served;
     byte[] all =
-        served.readsSettings() ? served.withSettings(arguments, state.settings::custom) : arguments;
+        served.readsSettings()
+            ? served.withSettings(arguments, state.settings::custom, this::isMissing)
+            : arguments;
     return run.reads.read(verdict, all, own, request, index);
+  }
+
+  /** A session that is pinned may have set any name unseen. */
+  private boolean isMissing(String setting) {
+    return !passage.isOpen() && !passage.mayHideSettings() && state.settings.isMissing(setting);
   }
 
   /**
@@ -155,7 +162,7 @@ final class LocalQueries {
       Formats formats,
       ResultRows rows) {
     Verdict verdict = Objects.requireNonNull(planned.verdict());
-    byte[] all = verdict.served.withSettings(arguments, state.settings::custom);
+    byte[] all = verdict.served.withSettings(arguments, state.settings::custom, this::isMissing);
     Audit.Question question =
         new Audit.Question(
             admission, state.settings, messages, verdict, all, run.format(planned, formats));

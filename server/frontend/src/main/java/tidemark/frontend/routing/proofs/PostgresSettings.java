@@ -109,9 +109,23 @@ public final class PostgresSettings {
     return value != null && !value.equals(Profile.AS_RESET) ? value : profile.settings().get(name);
   }
 
-  /** As {@link #get}, but null for an extension's too, which that may spell in its own way. */
+  /** Null if it is missing, if only PostgreSQL knows it, or if an extension may respell it. */
   public @Nullable String custom(String name) {
-    return isFreePrefix(name.substring(0, name.indexOf('.'))) ? get(name) : null;
+    if (!isFreePrefix(name.substring(0, name.indexOf('.')))) {
+      return null;
+    }
+    return Profile.AS_RESET.equals(changed.get(name)) && hasNoDefault(name) ? "" : get(name);
+  }
+
+  /** Whether PostgreSQL does not know a custom setting, unless something unseen has set it. */
+  public boolean isMissing(String name) {
+    return !changed.containsKey(name)
+        && hasNoDefault(name)
+        && isFreePrefix(name.substring(0, name.indexOf('.')));
+  }
+
+  private boolean hasNoDefault(String name) {
+    return !profile.settings().containsKey(name) && isListed(name, Profile.MISSING_NAMES);
   }
 
   /** As {@code SHOW} gives it. */
@@ -263,8 +277,12 @@ public final class PostgresSettings {
   }
 
   private boolean isFreePrefix(String prefix) {
-    String taken = profile.settings().get(Profile.TAKEN_PREFIXES);
-    return taken != null && !(" " + taken + " ").contains(" " + prefix + " ");
+    return profile.settings().containsKey(Profile.TAKEN_PREFIXES)
+        && !isListed(prefix, Profile.TAKEN_PREFIXES);
+  }
+
+  private boolean isListed(String word, String list) {
+    return (" " + profile.settings().getOrDefault(list, "") + " ").contains(" " + word + " ");
   }
 
   /** A name with a dot stays known to its session, whatever becomes of its value. */

@@ -40,6 +40,7 @@ import tidemark.testkit.Postgres;
  *   <li>{@code @} for new sessions, with a role and settings
  *   <li>{@code !} for a change made straight in PostgreSQL, whose token the site is then given
  *   <li>{@code <} for a file of such changes
+ *   <li>{@code ~} for one that adds a generated column, which is virtual from release 18 on
  * </ul>
  */
 class ProofTest {
@@ -117,14 +118,9 @@ class ProofTest {
           case '>' -> assertEquals(Set.copyOf(direct.run(rest)), Set.copyOf(far.run(rest)), rest);
           case '@' -> connect(List.of(rest.split("[ =]")));
           case '!' -> change(rest);
+          case '~' -> change(isRecent() ? rest : rest + " STORED");
           case '<' -> change(resource(rest));
-          case '^' ->
-              compare(
-                  rest,
-                  Integer.parseInt(fronted.direct("SELECT current_setting('server_version_num')"))
-                          >= 18_0000
-                      ? '+'
-                      : '*');
+          case '^' -> compare(rest, isRecent() ? '+' : '*');
           default -> assertEquals('#', line.charAt(0));
         }
       }
@@ -135,6 +131,11 @@ class ProofTest {
       far.close();
     }
     assertEquals("", String.join("\n", failures));
+  }
+
+  private boolean isRecent() throws Exception {
+    return Integer.parseInt(fronted.direct("SELECT current_setting('server_version_num')"))
+        >= 18_0000;
   }
 
   private void connect(List<String> words) throws Exception {
