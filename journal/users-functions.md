@@ -45,4 +45,5 @@ have changed `TimeZone`.
 ## Tests
 
 `OrdinarySqlTest` draws queries, writes and migrations from one file of forms: bodies in three spellings, owners, paths,
-revoked rights, overloads and a moved extension.
+revoked rights, overloads and a moved extension. It found no difference in 8,000 queries. Fifty odd calls written against the finished code found two:
+PL/pgSQL's own `found` hides a parameter of that name, and `current_setting(DISTINCT ...)` was answered where PostgreSQL fails.

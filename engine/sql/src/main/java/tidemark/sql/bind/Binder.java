@@ -423,7 +423,7 @@ public final class Binder {
 
   private Expr call(Node.FunctionCall node) {
     Expr known = compilation.lookup.sessionValue(node.name(), node.arguments());
-    if (known != null) {
+    if (known != null && !node.distinct()) {
       return known;
     }
     if (expansion != null && expansion.takes(node)) {

@@ -43,7 +43,10 @@ public final class FunctionBodies {
     return !scanner.next() && Lexemes.of(first).at(0).keyword().matches("select|with") ? first : "";
   }
 
-  /** With a table in sight, PL/pgSQL has its own rules for names. */
+  /**
+   * With a table in sight, PL/pgSQL has its own rules for names, and its {@code found} hides a
+   * parameter.
+   */
   private static String returnedBy(String program) {
     List<Lexemes> statements = Lexemes.of(program).splitAt(";");
     if (statements.size() != 2) {
@@ -56,6 +59,7 @@ public final class FunctionBodies {
             && !first.at(2).keyword().matches("next|query")
             && !first.has("select")
             && !first.has("table")
+            && first.all().stream().noneMatch(word -> word.isName() && word.text().equals("found"))
             && first.until(2, Set.of("from")).size() == first.size() - 2
             && statements.getLast().size() == 1
             && statements.getLast().has("end");
