@@ -6,7 +6,6 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
-import tidemark.sql.syntax.FunctionBodies;
 
 /**
  * A function of the users' whose body a site may put in the place of a call, or another of its
@@ -38,12 +37,11 @@ public record UserFunction(
     PARSED
   }
 
-  /** With a body in any of its three spellings, or with none unless that is one query. */
-  public UserFunction withBody(String source, boolean isProgram) {
+  public UserFunction withQuery(String body) {
     return new UserFunction(
         id,
         schema,
-        FunctionBodies.queryIn(source, isProgram, traits.contains(Trait.PARSED)),
+        body,
         parameterNames,
         parameterTypes,
         resultType,

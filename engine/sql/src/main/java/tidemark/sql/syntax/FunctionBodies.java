@@ -2,11 +2,14 @@ package tidemark.sql.syntax;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import tidemark.core.SqlException;
 
-/** Finds the one query that is all of a function's body. */
+/**
+ * Finds the one query that is all of a function's body. It is empty if the body is anything else.
+ */
 public final class FunctionBodies {
   /** As PostgreSQL prints a body that it has parsed. */
   private static final Pattern PRINTED =
@@ -14,24 +17,28 @@ public final class FunctionBodies {
 
   private FunctionBodies() {}
 
-  /**
-   * Empty if the body is anything else.
-   *
-   * @param isProgram whether it is in PL/pgSQL
-   * @param isPrinted whether it was written without quotes, and so printed by PostgreSQL
-   */
-  public static String queryIn(String source, boolean isProgram, boolean isPrinted) {
+  public static String ofSql(String source) {
+    return read(source, FunctionBodies::onlyQueryIn);
+  }
+
+  public static String ofPlpgsql(String source) {
+    return read(source, FunctionBodies::returnedBy);
+  }
+
+  /** For a body that was written without quotes. */
+  public static String ofPrinted(String source) {
     Matcher printed = PRINTED.matcher(source);
-    // What a backslash means depends on the release, and on the settings at the first call.
-    if (source.contains("\\") || (isPrinted && !printed.matches())) {
+    if (!printed.matches()) {
       return "";
     }
+    String value = printed.group("value");
+    return ofSql(value == null ? printed.group("statements") : "SELECT " + value);
+  }
+
+  private static String read(String source, UnaryOperator<String> reader) {
     try {
-      if (!isPrinted) {
-        return isProgram ? returnedBy(source) : onlyQueryIn(source);
-      }
-      String value = printed.group("value");
-      return onlyQueryIn(value == null ? printed.group("statements") : "SELECT " + value);
+      // What a backslash means depends on the release, and on the settings at the first call.
+      return source.contains("\\") ? "" : reader.apply(source);
     } catch (SqlException _) {
       return "";
     }

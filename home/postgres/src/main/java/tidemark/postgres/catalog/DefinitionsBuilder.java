@@ -20,6 +20,7 @@ import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Entry;
 import tidemark.sql.catalog.Definitions.PassedThrough;
 import tidemark.sql.catalog.UserFunction;
+import tidemark.sql.syntax.FunctionBodies;
 
 /** Takes from PostgreSQL's catalog what sites need to resolve names and check rights. */
 final class DefinitionsBuilder {
@@ -67,7 +68,7 @@ final class DefinitionsBuilder {
 
   private UserFunction withPrintedBody(UserFunction function) {
     String printed = server.storedQueries().functions().get(function.id());
-    return printed == null ? function : function.withBody(printed, /* isProgram= */ false);
+    return printed == null ? function : function.withQuery(FunctionBodies.ofPrinted(printed));
   }
 
   private void addRelations(List<TableVerdict> verdicts, List<Stored> served) {

@@ -10,6 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.postgres.connect.Batch;
 import tidemark.sql.catalog.UserFunction;
+import tidemark.sql.syntax.FunctionBodies;
 
 /** Reads the users' functions that sites may run themselves, and all others of their names. */
 final class FunctionReader {
@@ -77,21 +78,21 @@ final class FunctionReader {
 
   private static UserFunction function(ResultSet row) throws SQLException {
     String path = row.getString(10);
+    String source = row.getString(11);
     return new UserFunction(
-            row.getLong(2),
-            row.getString(3),
-            "",
-            RoutineReader.texts(row, 4),
-            CatalogReader.ids(row, 5),
-            row.getLong(6),
-            RoutineReader.texts(row, 7).stream()
-                .map(UserFunction.Trait::valueOf)
-                .collect(Collectors.toSet()),
-            Set.copyOf(CatalogReader.ids(row, 8)),
-            row.getLong(9),
-            path == null
-                ? null
-                : Stream.of(path.split(", ")).filter(name -> name.matches(SCHEMA)).toList())
-        .withBody(row.getString(11), row.getBoolean(12));
+        row.getLong(2),
+        row.getString(3),
+        row.getBoolean(12) ? FunctionBodies.ofPlpgsql(source) : FunctionBodies.ofSql(source),
+        RoutineReader.texts(row, 4),
+        CatalogReader.ids(row, 5),
+        row.getLong(6),
+        RoutineReader.texts(row, 7).stream()
+            .map(UserFunction.Trait::valueOf)
+            .collect(Collectors.toSet()),
+        Set.copyOf(CatalogReader.ids(row, 8)),
+        row.getLong(9),
+        path == null
+            ? null
+            : Stream.of(path.split(", ")).filter(name -> name.matches(SCHEMA)).toList());
   }
 }
