@@ -23,6 +23,8 @@ Each is one run, with 200 reads and 40 writes a second at 80 ms. The application
 |---|---|---|---|
 | Patroni's restart, before | 116, and the slot was dropped | 2.1 s | 0 |
 | Patroni's switchover, before | 43 | 2.2 s | 0 |
+| The restart with a permanent slot, once the gateway waited for a primary | 0 | 2.1 s | 0 |
+| The switchover, likewise | 0 | 1.4 s | 0 |
 | The restart, announced, with a permanent slot | 0 | 3.7 s | 13 |
 | The switchover, likewise | 0 | 3.1 s | 0 |
 | `pg_upgrade --link` from 17 to 18, down for 2.7 s | 0 | 4.5 s | 299 |

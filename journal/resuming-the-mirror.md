@@ -51,6 +51,7 @@ So the stream is opened first after all. Its gain under that load has not been m
 ## What is left
 
 With 4 MB and with 0 MB to decode again, no read failed through a restart of about a second. With 56 and 57 MB, before the stream was opened first, 968 and 1,697 did. A killed leader cost 1,636 to 18,603 reads in three runs. None of these had quiet cores.
+In two more runs the machine was so busy that reads failed before the restart, and the site was not calm 33 s after it, with 35,004 and 81,024 reads refused.
 
 - The restart position could be kept close by logging the running transactions each second. `pg_log_standby_snapshot()` does that, but needs a grant and version 16. Making a temporary logical slot should too. Neither has been tried.
 - The pool opens a hundred connections just as the mirror needs the processor.
