@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.Crew;
 import tidemark.core.KeyRange;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
@@ -57,6 +58,7 @@ public final class DiskTier {
   private static final long PATIENCE_NANOS = 10 * Scheduler.SECONDS;
 
   private static final long MAX_HANDOVER_BYTES = 2 << 20;
+  private static final int WRITERS_HELPERS = 3;
   private static final int MAX_READS_UNDER_WAY = 256;
   private static final long MIN_REST_NANOS = Scheduler.SECONDS;
   private static final long MAX_REST_NANOS = 600 * Scheduler.SECONDS;
@@ -109,7 +111,12 @@ public final class DiskTier {
     this.scheduler = scheduler;
     this.settings = settings;
     this.pastLog = pastLog;
-    this.writer = new DiskWriter(settings.disk(), excludedTables, settings.readers());
+    this.writer =
+        new DiskWriter(
+            settings.disk(),
+            excludedTables,
+            settings.readers(),
+            Crew.of(settings.readers(), WRITERS_HELPERS));
     this.reads =
         metrics.counter(
             "tidemark_disk_reads_total", "Ranges read by threads that wait for the disk");

@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.core.Crew;
 import tidemark.disk.Format.Contents;
 import tidemark.disk.blocks.DiskFile;
 import tidemark.disk.blocks.Store;
@@ -29,6 +30,7 @@ final class DiskWriter {
   private final Disk disk;
   private final Set<String> excludedTables;
   private final Executor saver;
+  private final Crew crew;
   private @Nullable DiskFile file;
   private @Nullable Store store;
   private @Nullable RowKeeper keeper;
@@ -39,10 +41,11 @@ final class DiskWriter {
   private boolean closed;
 
   /** The saver waits for the device, so that following the log need not. */
-  DiskWriter(Disk disk, Set<String> excludedTables, Executor saver) {
+  DiskWriter(Disk disk, Set<String> excludedTables, Executor saver, Crew crew) {
     this.disk = disk;
     this.excludedTables = excludedTables;
     this.saver = saver;
+    this.crew = crew;
   }
 
   /** The newest view if it is of this history. Any thread may ask. */
@@ -58,7 +61,7 @@ final class DiskWriter {
 
   private Store open() {
     file = disk.open();
-    store = new Store(file, Format.VERSION, () -> memoryBytes);
+    store = new Store(file, Format.VERSION, () -> memoryBytes, crew);
     return store;
   }
 

@@ -3,9 +3,11 @@ package tidemark.disk;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
 import org.junit.jupiter.api.Assertions;
 import tidemark.core.ByteWriter;
+import tidemark.core.Crew;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.core.Rows;
@@ -42,7 +44,8 @@ final class Sample {
   }
 
   static DiskWriter writer(Disk disk, Executor saver, long memoryBytes) {
-    DiskWriter writer = new DiskWriter(disk, Set.of(), saver);
+    DiskWriter writer =
+        new DiskWriter(disk, Set.of(), saver, Crew.of(ForkJoinPool.commonPool(), 3));
     writer.setMemory(memoryBytes);
     writer.recover();
     return writer;

@@ -1,18 +1,12 @@
 package tidemark.store.rocks;
 
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
-import tidemark.store.rows.Crew;
+import tidemark.core.Crew;
 
-/**
- * A crew with more threads than there are cores, since a look-up may wait for the disk. The caller
- * takes whatever no helper has begun, so it never waits behind another's work.
- */
+/** A crew with more threads than there are cores, since a look-up may wait for the disk. */
 final class ThreadCrew implements Crew, AutoCloseable {
   private static final int IDLE_SECONDS = 10;
   private static final int MAX_QUEUED_CALLS = 256;
@@ -34,50 +28,11 @@ final class ThreadCrew implements Crew, AutoCloseable {
 
   @Override
   public void run(int count, IntConsumer task) {
-    Work work = new Work(count, task);
-    for (int i = Math.min(count - 1, helpers); i > 0; i--) {
-      pool.execute(work);
-    }
-    work.run();
-    work.awaitEnd();
+    Crew.of(pool, helpers).run(count, task);
   }
 
   @Override
   public void close() {
     pool.shutdown();
-  }
-
-  private static final class Work implements Runnable {
-    private final int count;
-    private final IntConsumer task;
-    private final AtomicInteger next = new AtomicInteger();
-    private final Semaphore ended = new Semaphore(0);
-    private volatile @Nullable Throwable failure;
-
-    Work(int count, IntConsumer task) {
-      this.count = count;
-      this.task = task;
-    }
-
-    @Override
-    public void run() {
-      for (int i; (i = next.getAndIncrement()) < count; ended.release()) {
-        try {
-          task.accept(i);
-        } catch (RuntimeException | Error e) {
-          failure = e;
-        }
-      }
-    }
-
-    void awaitEnd() {
-      ended.acquireUninterruptibly(count);
-      if (failure instanceof RuntimeException e) {
-        throw e;
-      }
-      if (failure instanceof Error e) {
-        throw e;
-      }
-    }
   }
 }

@@ -1,6 +1,7 @@
 package tidemark.store.rows;
 
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Crew;
 
 /**
  * Ordered keys and values on one replica. Nothing in it need be durable: after a crash it must show

@@ -11,6 +11,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.core.Crew;
 import tidemark.core.Scheduler;
 import tidemark.store.rocks.RocksStorage;
 

@@ -1,5 +1,7 @@
 package tidemark.disk.blocks;
 
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
@@ -14,18 +16,30 @@ final class Changes {
 
   private Changes() {}
 
-  /** With a key's row set, or deleted by null. */
-  static byte[] with(byte[] changes, byte[] key, byte @Nullable [] row) {
-    Entries entry = Entries.of(changes, 0, changes.length);
-    boolean more = skipBelow(entry, key);
-    int rest = more && entry.compareKeyTo(key) == 0 ? entry.position() : entry.start();
-    int rowBytes = row == null ? 0 : 1 + row.length;
-    ByteWriter out = new ByteWriter(changes.length + key.length + rowBytes + 20);
-    out.raw(changes, 0, entry.start()).bytes(key).varLong(rowBytes);
-    if (row != null) {
-      out.int8(0).raw(row);
+  /** A null row deletes its key. */
+  record Put(byte[] key, byte @Nullable [] row) {}
+
+  /** The puts must be in order of their keys. The last one to a key counts. */
+  static byte[] with(byte[] changes, List<Put> puts) {
+    ByteWriter out = new ByteWriter(changes.length + 128 * puts.size());
+    Entries entry = new Entries();
+    int copied = 0;
+    for (int i = 0; i < puts.size(); i++) {
+      Put put = puts.get(i);
+      if (i + 1 < puts.size() && Arrays.equals(put.key, puts.get(i + 1).key)) {
+        continue;
+      }
+      entry.reset(changes, copied, changes.length);
+      boolean replaces = skipBelow(entry, put.key) && entry.compareKeyTo(put.key) == 0;
+      out.raw(changes, copied, entry.start() - copied).bytes(put.key);
+      if (put.row == null) {
+        out.varLong(0);
+      } else {
+        out.varLong(1L + put.row.length).int8(0).raw(put.row);
+      }
+      copied = replaces ? entry.position() : entry.start();
     }
-    return out.raw(changes, rest, changes.length - rest).toBytes();
+    return out.raw(changes, copied, changes.length - copied).toBytes();
   }
 
   /**

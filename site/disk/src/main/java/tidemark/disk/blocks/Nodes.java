@@ -4,6 +4,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
+import tidemark.core.KeyRange;
 import tidemark.disk.blocks.Tree.Reach;
 
 /** Gets the contents of nodes for a tree of one version, from memory or else from the file. */
@@ -24,6 +26,12 @@ record Nodes(Slots slots, NodeCache cache, long version) {
         block,
         bytes -> bytes,
         reach == Reach.KEEPING ? bytes -> cache.add(block, bytes, bytes.length, true) : _ -> {});
+  }
+
+  /** For the writer, whose blocks can always be had. */
+  void copyRows(Shelf shelf, int block, KeyRange range, ByteWriter out) {
+    byte[] image = Objects.requireNonNull(image(shelf.blocks().get(block), Reach.PASSING));
+    Changes.copyRows(image, shelf.changesOf(block), range, Integer.MAX_VALUE, out);
   }
 
   private <T> @Nullable T load(Node<T> node, Function<byte[], T> decode, Consumer<T> keep) {

@@ -2,7 +2,9 @@ package tidemark.disk.blocks;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -25,18 +27,22 @@ final class Shelf {
   Shelf(List<Node<byte[]>> blocks, List<byte[]> changes) {
     this.blocks = new ArrayList<>(blocks);
     this.changes = changes.toArray(byte[][]::new);
-    this.prefixes = blocks.stream().mapToLong(block -> block.prefix).toArray();
-    this.listedBytes = blocks.stream().mapToInt(block -> BYTES_PER_BLOCK + block.low.length).sum();
+    this.prefixes = new long[blocks.size()];
+    int listed = 0;
+    for (int i = 0; i < prefixes.length; i++) {
+      prefixes[i] = blocks.get(i).prefix;
+      listed += BYTES_PER_BLOCK + blocks.get(i).low.length;
+    }
+    this.listedBytes = listed;
     this.changeBytes = changes.stream().mapToInt(own -> own.length).sum();
   }
 
-  private Shelf(Shelf older, int block, byte[] newer) {
+  private Shelf(Shelf older, byte[][] changes, int changeBytes) {
     blocks = older.blocks;
     prefixes = older.prefixes;
     listedBytes = older.listedBytes;
-    changeBytes = older.changeBytes + newer.length - older.changes[block].length;
-    changes = older.changes.clone();
-    changes[block] = newer;
+    this.changeBytes = changeBytes;
+    this.changes = changes;
   }
 
   List<Node<byte[]>> blocks() {
@@ -70,8 +76,15 @@ final class Shelf {
     return new Shelf(blocks.subList(from, to), Arrays.asList(changes).subList(from, to));
   }
 
-  Shelf withChanges(int block, byte[] newer) {
-    return new Shelf(this, block, newer);
+  /** With other changes for some blocks, by their positions. */
+  Shelf withChanges(Map<Integer, byte[]> newer) {
+    byte[][] all = changes.clone();
+    int bytes = changeBytes;
+    for (Map.Entry<Integer, byte[]> own : newer.entrySet()) {
+      bytes += own.getValue().length - all[own.getKey()].length;
+      all[own.getKey()] = own.getValue();
+    }
+    return new Shelf(this, all, bytes);
   }
 
   /** With unchanged blocks in the place of some of its own. */
@@ -85,10 +98,11 @@ final class Shelf {
     return new Shelf(allBlocks, allChanges);
   }
 
-  int mostChanged() {
-    int most = 0;
-    for (int i = 1; i < changes.length; i++) {
-      most = changes[i].length > changes[most].length ? i : most;
+  /** There must be a block that is not passed over. */
+  int mostChanged(BitSet passedOver) {
+    int most = passedOver.nextClearBit(0);
+    for (int i = most + 1; i < changes.length; i++) {
+      most = changes[i].length > changes[most].length && !passedOver.get(i) ? i : most;
     }
     return most;
   }

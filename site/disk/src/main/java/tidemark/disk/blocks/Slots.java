@@ -23,6 +23,9 @@ final class Slots {
   private static final ThreadLocal<ZstdCompressCtx> COMPRESSORS =
       ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(1));
 
+  private static final ThreadLocal<ZstdCompressCtx> LIGHT_COMPRESSORS =
+      ThreadLocal.withInitial(() -> new ZstdCompressCtx().setLevel(-3));
+
   private static final ThreadLocal<ZstdDecompressCtx> EXPANDERS =
       ThreadLocal.withInitial(ZstdDecompressCtx::new);
 
@@ -66,6 +69,11 @@ final class Slots {
 
   static byte[] compress(byte[] plain) {
     return COMPRESSORS.get().compress(plain);
+  }
+
+  /** For what is soon written again. */
+  static byte[] compressLightly(byte[] plain) {
+    return LIGHT_COMPRESSORS.get().compress(plain);
   }
 
   static byte[] read(DiskFile file, Extent extent) {
@@ -186,9 +194,12 @@ final class Slots {
     return liveCount * SLOT_BYTES;
   }
 
-  /** The space that a save would give back, in shares that are each worth one. */
-  long sharesRetired() {
-    return retiredCount / shareOfWaste();
+  /**
+   * The space that a save would give back, in shares that are each worth one. A save retires as
+   * much as it writes, so a share must be larger than that, or each would call for the next.
+   */
+  long sharesRetired(long bytesToSave) {
+    return retiredCount / (shareOfWaste() + Math.min(4 * bytesToSave / SLOT_BYTES, liveCount / 3));
   }
 
   private long shareOfWaste() {

@@ -9,6 +9,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.Crew;
 
 /**
  * An open file of rows, for the one thread that changes it. It is saved as a whole, together with a
@@ -59,14 +60,14 @@ public final class Store {
    * @param format a file that was saved with another is refused
    * @param memoryBytes for blocks and shelves. Any thread may ask it.
    */
-  public Store(DiskFile file, int format, LongSupplier memoryBytes) {
+  public Store(DiskFile file, int format, LongSupplier memoryBytes, Crew crew) {
     this.file = file;
     this.format = format;
     root = file.size() == 0 ? null : readHead();
     ByteReader in = root == null ? null : new ByteReader(Slots.read(file, root));
     slots = new Slots(file, in == null ? new BitSet() : BitSet.valueOf(in.bytes()));
     cache = new NodeCache(memoryBytes);
-    rows = new TreeWriter(slots, cache);
+    rows = new TreeWriter(slots, cache, crew);
     foundLabel = in == null ? null : in.bytes();
     if (in != null && root != null) {
       slots.claim(root);
@@ -121,7 +122,8 @@ public final class Store {
    */
   public boolean shouldSave(boolean isDue) {
     boolean isSaving = save != null && !save.isDone;
-    return isSaving ? slots.sharesRetired() > 1 : isDue || slots.sharesRetired() > 0;
+    long shares = slots.sharesRetired(rows.unwrittenBytes());
+    return isSaving ? shares > 1 : isDue || shares > 0;
   }
 
   /** Leaves the waiting for the device to another thread. An earlier save is finished first. */

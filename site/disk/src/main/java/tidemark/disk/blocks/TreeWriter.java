@@ -13,11 +13,17 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.Crew;
 import tidemark.core.KeyRange;
+import tidemark.disk.blocks.Changes.Put;
 import tidemark.disk.blocks.Tree.Reach;
 import tidemark.rows.Entries;
 
-/** Changes a store's rows, on one thread. No tree that it has given out changes by that. */
+/**
+ * Changes a store's rows, for one thread. No tree that it has given out changes by that. Puts
+ * gather until the rows are next wanted, so that each shelf is copied once, and a crew can share
+ * the packing of blocks.
+ */
 public final class TreeWriter {
   private static final int SHELF_BLOCKS = 64;
 
@@ -27,16 +33,21 @@ public final class TreeWriter {
    */
   private static final int CHANGE_BYTES_PER_BLOCK = 192;
 
-  /** So many changes at once are a backlog, and folding less until it is gone clears it sooner. */
-  private static final int HURRIED_PUTS = 1000;
+  /** So many changes to a tree are a flood or a backlog, and folding less keeps up with either. */
+  private static final int HURRIED_PUTS = 300;
 
   private static final int HURRIED_ALLOWANCE = 6;
 
-  /** Readers walk a block's changes, and each new one copies them. */
-  private static final int MAX_CHANGE_BYTES = 2048;
+  /** A lull must not end the hurry, since each put would then cost a fold. */
+  private static final double PUTS_REMEMBERED_EACH_TREE = 0.95;
 
-  /** A block that is smaller when its changes are folded in takes in the next. */
-  private static final int SMALL_BLOCK_BYTES = 1024;
+  private static final int MAX_GATHERED_PUTS = 1 << 15;
+
+  /** Fewer take the writer a few milliseconds by itself. */
+  private static final int MIN_SHARED_PUTS = 1500;
+
+  /** The shelves of a wave are in memory together, beyond any budget. */
+  private static final int SHELVES_PER_WAVE = 128;
 
   /** However short memory is, a few busy shelves are not written again for each change. */
   private static final int MIN_UNWRITTEN_BYTES = 1 << 20;
@@ -47,6 +58,8 @@ public final class TreeWriter {
   private final Slots slots;
   private final NodeCache cache;
   private final Nodes nodes;
+  private final Crew crew;
+  private final Map<Integer, List<Put>> gathered = new TreeMap<>();
   private final Set<Node<Shelf>> unwritten = new LinkedHashSet<>();
 
   /** The nodes that are in no tree or root yet. */
@@ -60,9 +73,12 @@ public final class TreeWriter {
 
   private Map<Integer, List<Node<Shelf>>> indexes = new HashMap<>();
   private long unwrittenBytes;
+  private int gatheredPuts;
   private int putsSinceTree;
+  private int recentPutsPerTree;
 
-  TreeWriter(Slots slots, NodeCache cache) {
+  TreeWriter(Slots slots, NodeCache cache, Crew crew) {
+    this.crew = crew;
     this.slots = slots;
     this.cache = cache;
     this.nodes = new Nodes(slots, cache, Long.MAX_VALUE);
@@ -70,6 +86,7 @@ public final class TreeWriter {
 
   /** Like {@link Tree#readUp}, with every change so far. */
   public KeyRange read(KeyRange range, int maxBytes, ByteWriter out) {
+    applyPuts();
     return Objects.requireNonNull(
         new Tree(indexes, nodes).readUp(range, maxBytes, Reach.PASSING, out));
   }
@@ -82,34 +99,56 @@ public final class TreeWriter {
       }
       return;
     }
-    putsSinceTree++;
-    List<Node<Shelf>> shelves = ownList(indexId);
-    int at = Node.find(shelves, key, false);
-    Shelf shelf = load(shelves.get(at));
-    int block = shelf.find(key, false);
-    byte[] changes = Changes.with(shelf.changesOf(block), key, row);
-    shelf = shelf.withChanges(block, changes);
-    Node<byte[]> changed = shelf.blocks().get(block);
-    // A short change may end a long row, and a queue never comes back to a block that it emptied.
-    boolean freesSpace =
-        (row == null || extentOf(changed).length() > SMALL_BLOCK_BYTES)
-            && 2 * Changes.count(changes) >= changed.rows;
-    if (freesSpace || changes.length > MAX_CHANGE_BYTES) {
-      shelf = fold(indexId, shelf, block);
-    } else if (shelf.changeBytes() > changeBytesAllowed(shelf)) {
-      shelf = fold(indexId, shelf, shelf.mostChanged());
+    gathered.computeIfAbsent(indexId, _ -> new ArrayList<>()).add(new Put(key, row));
+    recentPutsPerTree = Math.max(recentPutsPerTree, ++putsSinceTree);
+    if (++gatheredPuts == MAX_GATHERED_PUTS) {
+      applyPuts();
     }
-    install(indexId, at, shelf);
   }
 
-  private int changeBytesAllowed(Shelf shelf) {
-    int usual = Math.max(MAX_CHANGE_BYTES, CHANGE_BYTES_PER_BLOCK * shelf.blocks().size());
-    boolean isHurried = putsSinceTree > HURRIED_PUTS && unwrittenBytes < cache.budgetBytes() / 3;
-    return isHurried ? HURRIED_ALLOWANCE * usual : usual;
+  private void applyPuts() {
+    Crew hands = gatheredPuts < MIN_SHARED_PUTS ? Crew.NONE : crew;
+    gathered.forEach((indexId, puts) -> apply(indexId, puts, hands));
+    gathered.clear();
+    gatheredPuts = 0;
+  }
+
+  private void apply(int indexId, List<Put> puts, Crew hands) {
+    List<Node<Shelf>> shelves = ownList(indexId);
+    TreeMap<Integer, List<Put>> byShelf = new TreeMap<>();
+    for (Put put : puts) {
+      byShelf
+          .computeIfAbsent(Node.find(shelves, put.key(), false), _ -> new ArrayList<>())
+          .add(put);
+    }
+    // Going down, no shelf that splits or ends moves one that is still to come.
+    for (var wave : Crew.slices(List.copyOf(byShelf.reversed().entrySet()), SHELVES_PER_WAVE)) {
+      int allowance = changeBytesPerBlock();
+      List<ShelfUpdate> updates =
+          hands.map(
+              wave,
+              own ->
+                  ShelfUpdate.of(
+                      indexId, load(shelves.get(own.getKey())), own.getValue(), allowance, nodes));
+      for (int i = 0; i < wave.size(); i++) {
+        Shelf shelf = updates.get(i).changed();
+        for (ShelfUpdate.Fold fold : updates.get(i).folds()) {
+          shelf = rewrite(shelf, fold.from(), fold.to(), fold.blocks());
+        }
+        install(indexId, wave.get(i).getKey(), shelf);
+      }
+    }
+  }
+
+  private int changeBytesPerBlock() {
+    boolean isHurried =
+        recentPutsPerTree > HURRIED_PUTS && unwrittenBytes < cache.budgetBytes() / 3;
+    return isHurried ? HURRIED_ALLOWANCE * CHANGE_BYTES_PER_BLOCK : CHANGE_BYTES_PER_BLOCK;
   }
 
   /** Afterwards the range has these rows and no others. */
   public void replace(KeyRange range, byte[] entries) {
+    applyPuts();
     int indexId = range.indexId();
     boolean isNew = !indexes.containsKey(indexId);
     if (Arrays.compareUnsigned(range.low(), range.high()) >= 0 || (isNew && entries.length == 0)) {
@@ -121,7 +160,6 @@ public final class TreeWriter {
     List<Node<Shelf>> shelves = ownList(indexId);
     int first = Node.find(shelves, range.low(), false);
     int end = entries.length;
-    // Going down, no shelf that splits or ends moves one that is still to come.
     for (int at = Node.find(shelves, range.high(), true); at >= first; at--) {
       int start = at == first ? 0 : startOf(entries, shelves.get(at).low);
       Shelf shelf = load(shelves.get(at));
@@ -139,18 +177,18 @@ public final class TreeWriter {
   private Shelf replace(Shelf shelf, KeyRange range, byte[] entries) {
     ByteWriter rows = new ByteWriter(entries.length + (32 << 10));
     if (shelf.blocks().isEmpty()) {
-      return rewrite(shelf, 0, 0, rows.raw(entries));
+      return rewrite(shelf, 0, 0, Packer.pack(rows.raw(entries)));
     }
     KeyRange all = KeyRange.all(range.indexId());
     int first = shelf.find(range.low(), false);
     int last = shelf.find(range.high(), true);
     if (first == last && isFullAndBelow(shelf, first, range)) {
-      return rewrite(shelf, first + 1, first + 1, rows.raw(entries));
+      return rewrite(shelf, first + 1, first + 1, Packer.pack(rows.raw(entries)));
     }
-    copyRows(shelf, first, new KeyRange(all.indexId(), all.low(), range.low()), rows);
+    nodes.copyRows(shelf, first, new KeyRange(all.indexId(), all.low(), range.low()), rows);
     rows.raw(entries);
-    copyRows(shelf, last, new KeyRange(all.indexId(), range.high(), all.high()), rows);
-    return rewrite(shelf, first, last + 1, rows);
+    nodes.copyRows(shelf, last, new KeyRange(all.indexId(), range.high(), all.high()), rows);
+    return rewrite(shelf, first, last + 1, Packer.pack(rows));
   }
 
   /** Most slices fill a gap, and packing their neighbour again would double the work. */
@@ -165,28 +203,11 @@ public final class TreeWriter {
     return Objects.requireNonNull(nodes.image(block, Reach.PASSING));
   }
 
-  private Shelf fold(int indexId, Shelf shelf, int block) {
-    boolean takesNext =
-        block + 1 < shelf.blocks().size()
-            && extentOf(shelf.blocks().get(block)).length() < SMALL_BLOCK_BYTES;
-    int end = block + (takesNext ? 2 : 1);
-    ByteWriter rows = new ByteWriter(32 << 10);
-    for (int i = block; i < end; i++) {
-      copyRows(shelf, i, KeyRange.all(indexId), rows);
-    }
-    return rewrite(shelf, block, end, rows);
-  }
-
-  private void copyRows(Shelf shelf, int block, KeyRange range, ByteWriter out) {
-    byte[] image = imageOf(shelf.blocks().get(block));
-    Changes.copyRows(image, shelf.changesOf(block), range, Integer.MAX_VALUE, out);
-  }
-
   /** Puts new blocks in the place of some, and in memory if the first of those was there. */
-  private Shelf rewrite(Shelf shelf, int from, int to, ByteWriter rows) {
+  private Shelf rewrite(Shelf shelf, int from, int to, List<Packer.Block> blocks) {
     Node<byte[]> first = from < to ? shelf.blocks().get(from) : null;
     List<Node<byte[]>> fresh = new ArrayList<>();
-    for (Packer.Block packed : Packer.pack(rows)) {
+    for (Packer.Block packed : blocks) {
       Node<byte[]> block = new Node<>(packed.low(), slots.write(packed.stored()), packed.rows());
       fresh.add(block);
       unseen.add(block);
@@ -270,18 +291,32 @@ public final class TreeWriter {
   }
 
   private void writeShelves() {
-    for (Node<Shelf> node : unwritten) {
-      Shelf shelf = Objects.requireNonNull(node.contents);
-      node.extent = slots.write(Slots.compress(shelf.encode()));
-      unwrittenBytes -= shelf.weight();
-      cache.setUnwritten(unwrittenBytes);
-      cache.add(node, shelf, shelf.weight(), false);
+    for (List<Node<Shelf>> wave : Crew.slices(List.copyOf(unwritten), SHELVES_PER_WAVE)) {
+      List<byte[]> stored =
+          crew.map(
+              wave, node -> Slots.compressLightly(Objects.requireNonNull(node.contents).encode()));
+      for (int i = 0; i < wave.size(); i++) {
+        Node<Shelf> node = wave.get(i);
+        Shelf shelf = Objects.requireNonNull(node.contents);
+        node.extent = slots.write(stored.get(i));
+        unwrittenBytes -= shelf.weight();
+        cache.setUnwritten(unwrittenBytes);
+        cache.add(node, shelf, shelf.weight(), false);
+      }
     }
     unwritten.clear();
   }
 
+  /** About what a save would have to write. */
+  long unwrittenBytes() {
+    applyPuts();
+    return unwrittenBytes;
+  }
+
   Tree toTree(long version) {
+    applyPuts();
     putsSinceTree = 0;
+    recentPutsPerTree = (int) (recentPutsPerTree * PUTS_REMEMBERED_EACH_TREE);
     ownLists.clear();
     unseen.clear();
     cache.setUnwritten(unwrittenBytes);
@@ -290,6 +325,7 @@ public final class TreeWriter {
 
   /** The nodes that have been replaced since the last call, and are in memory. */
   List<Node<?>> takeReplaced() {
+    applyPuts();
     List<Node<?>> taken = List.copyOf(replaced);
     replaced.clear();
     return taken;
@@ -297,6 +333,7 @@ public final class TreeWriter {
 
   /** Writes the shelves to the file, and their list to the root. */
   void writeTo(ByteWriter root) {
+    applyPuts();
     writeShelves();
     unseen.clear();
     root.list(

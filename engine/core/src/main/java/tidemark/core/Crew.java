@@ -1,8 +1,9 @@
-package tidemark.store.rows;
+package tidemark.core;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -11,6 +12,18 @@ import java.util.stream.IntStream;
 public interface Crew {
   /** The caller does it all, in order. */
   Crew NONE = (count, task) -> IntStream.range(0, count).forEach(task);
+
+  /** The caller takes whatever no helper has begun, so it never waits behind another's work. */
+  static Crew of(Executor helpers, int mostHelpers) {
+    return (count, task) -> {
+      SharedTasks tasks = new SharedTasks(count, task);
+      for (int i = Math.min(count - 1, mostHelpers); i > 0; i--) {
+        helpers.execute(tasks);
+      }
+      tasks.run();
+      tasks.awaitEnd();
+    };
+  }
 
   /** Runs the task for each number below the count. If one throws, so does this, once none runs. */
   void run(int count, IntConsumer task);
