@@ -83,15 +83,7 @@ public final class FeedServer {
     LargePieces large = new LargePieces(scheduler, network, limits.pieceBytes());
     live =
         new LiveStream(
-            scheduler,
-            network.self().site(),
-            outbox,
-            leases,
-            shaper,
-            departures,
-            large,
-            this::fault,
-            metrics);
+            scheduler, network, outbox, leases, shaper, departures, large, this::fault, metrics);
     log =
         new LogServer(
             scheduler, database, outbox, shaper, departures, large, this::fault, metrics, limits);

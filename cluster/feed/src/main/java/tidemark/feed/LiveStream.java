@@ -6,12 +6,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.feed.FeedMessage.Fetch;
 import tidemark.feed.FeedMessage.Piece;
 import tidemark.log.Frame;
 import tidemark.net.Departures;
+import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.origin.Epochs;
 import tidemark.origin.History;
@@ -31,10 +33,19 @@ final class LiveStream {
   /** Frames are joined up to this size, which can cross with spare packets. */
   private static final int MAX_JOINED_BYTES = 212 << 10;
 
-  /** A larger frame is not pushed. Relays see the gap, and fetch it at their own pace. */
+  /** A frame of this size goes by itself, so that all sites can share one compressed message. */
+  private static final int LONE_BYTES = 16 << 10;
+
+  /** Frames that come about an interval apart would otherwise each wait for a part of the next. */
+  private static final int SAVED_INTERVALS = 3;
+
+  /** A larger frame is not pushed into a full link. Its relay sees the gap, and fetches it. */
   private static final int MAX_FRAME_BYTES = 2 << 20;
 
+  private record Packed(Frame frame, byte[] message) {}
+
   private final Scheduler scheduler;
+  private final Network network;
   private final String homeSite;
   private final Outbox outbox;
   private final Leases leases;
@@ -45,9 +56,12 @@ final class LiveStream {
   private final LongAdder sentBytes;
   private final Map<String, SiteStream> streams = new LinkedHashMap<>();
 
+  /** The last message, which the next site may want too. */
+  private @Nullable Packed packed;
+
   LiveStream(
       Scheduler scheduler,
-      String homeSite,
+      Network network,
       Outbox outbox,
       Leases leases,
       LogShaper shaper,
@@ -56,7 +70,8 @@ final class LiveStream {
       Function<String, FeedFault> faults,
       Metrics metrics) {
     this.scheduler = scheduler;
-    this.homeSite = homeSite;
+    this.network = network;
+    homeSite = network.self().site();
     this.outbox = outbox;
     this.leases = leases;
     this.shaper = shaper;
@@ -74,14 +89,28 @@ final class LiveStream {
   void add(History history, Frame frame) {
     Epochs epochs = history.epochs().last(Branch.TOLD_EPOCHS);
     streams.values().removeIf(stream -> stream.ended);
+    if (frame.encoded().length >= LONE_BYTES) {
+      streams.values().forEach(SiteStream::makeWay);
+    }
     streams.values().forEach(stream -> stream.add(epochs, frame));
+    packed = null;
+  }
+
+  /** Frames are equal only if they share their array, and then they are of one epoch. */
+  private byte[] messageOf(Epochs epochs, Frame frame) {
+    if (packed == null || !packed.frame.equals(frame)) {
+      Piece piece = new Piece(epochs, FeedMessage.WHOLE_LOG, FeedMessage.PUSHED, frame);
+      packed = new Packed(frame, FeedCodec.encodeCompressed(piece));
+    }
+    // The network tells messages apart by their arrays, and one site may have its own taken back.
+    return packed.message.clone();
   }
 
   /** Somebody at the site may be about to wait for the frames so far. */
   void hurry(String site) {
     SiteStream stream = streams.get(site);
     if (stream != null && !stream.waiting.isEmpty()) {
-      stream.flushAfter(HURRIED_INTERVAL_NANOS);
+      stream.flushAt(stream.sentNanos + HURRIED_INTERVAL_NANOS);
     }
   }
 
@@ -92,6 +121,10 @@ final class LiveStream {
     private Epochs epochs = Epochs.NONE;
     private long waitingBytes;
     private long sentNanos;
+
+    /** When the last frame could have been sent at the earliest, had it been there. */
+    private long pacedNanos;
+
     private long dueNanos = Long.MAX_VALUE;
     private boolean ended;
 
@@ -100,6 +133,7 @@ final class LiveStream {
       // Clients at home also get timestamps from the database's own SQL port.
       intervalNanos = site.equals(homeSite) ? HURRIED_INTERVAL_NANOS : USUAL_INTERVAL_NANOS;
       sentNanos = scheduler.nowNanos() - intervalNanos;
+      pacedNanos = sentNanos;
     }
 
     void add(Epochs frameEpochs, Frame whole) {
@@ -111,16 +145,21 @@ final class LiveStream {
               || waitingBytes + bytes > MAX_JOINED_BYTES)) {
         flush();
       }
-      if (bytes <= MAX_FRAME_BYTES) {
+      if (bytes <= MAX_FRAME_BYTES || !network.isFull(site)) {
         epochs = frameEpochs;
         waiting.add(frame);
         waitingBytes += bytes;
-        flushAfter(intervalNanos);
+        flushAt(bytes >= LONE_BYTES ? scheduler.nowNanos() : pacedNanos + intervalNanos);
       }
     }
 
-    void flushAfter(long nanosSinceLast) {
-      long due = sentNanos + nanosSinceLast;
+    void makeWay() {
+      if (!waiting.isEmpty()) {
+        flush();
+      }
+    }
+
+    void flushAt(long due) {
       if (due <= scheduler.nowNanos()) {
         flush();
       } else if (due < dueNanos) {
@@ -136,10 +175,13 @@ final class LiveStream {
     }
 
     private void flush() {
-      Frame frame = Frame.join(waiting);
+      Frame frame = waiting.size() == 1 ? waiting.getFirst() : Frame.join(waiting);
       waiting.clear();
       waitingBytes = 0;
       sentNanos = scheduler.nowNanos();
+      pacedNanos =
+          Math.clamp(
+              pacedNanos + intervalNanos, sentNanos - SAVED_INTERVALS * intervalNanos, sentNanos);
       dueNanos = Long.MAX_VALUE;
       List<Peer> relays =
           leases.streaming().stream().filter(relay -> relay.site().equals(site)).toList();
@@ -147,12 +189,7 @@ final class LiveStream {
       FeedFault fault = faults.apply(site);
       if (!ended && !fault.stalled()) {
         byte[] message =
-            FeedCodec.encodeCompressed(
-                new Piece(
-                    epochs,
-                    FeedMessage.WHOLE_LOG,
-                    FeedMessage.PUSHED,
-                    shaper.shaped(site, frame).withholding(fault.withheld())));
+            messageOf(epochs, shaper.shaped(site, frame).withholding(fault.withheld()));
         Fetch stretch =
             new Fetch(
                 epochs.current(),

@@ -226,14 +226,15 @@ class LogDeliveryTest {
   }
 
   @Test
-  void aFrameTooLargeToPushIsFetched() {
+  void aFrameOfMegabytesCrossesOnce() {
     Scene scene = Scene.of(2);
+    double fetched = sentBytes(scene, "catch_up");
     scene.home.writesPerMilli = 20_000;
     scene.world.runFor(MILLIS);
     scene.home.writesPerMilli = 0;
     scene.world.runFor(SECONDS);
     scene.assertSettled();
-    assertTrue(sentBytes(scene, "catch_up") > 400_000);
+    assertEquals(fetched, sentBytes(scene, "catch_up"));
   }
 
   @Test
