@@ -9,7 +9,7 @@ import tidemark.postgres.stream.StreamedCommit;
  * commits never count: they are scattered, and their ranges would cover the whole table.
  */
 final class BulkBudget {
-  private static final int BULK_ROWS = 1_000;
+  static final int BULK_ROWS = 1_000;
   private static final long BYTES_PER_SECOND = 2 << 20;
   private static final long MAX_BYTES = 4 << 20;
 

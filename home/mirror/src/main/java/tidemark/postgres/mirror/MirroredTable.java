@@ -296,7 +296,15 @@ final class MirroredTable {
         && !isKeyless()
         && !hasUnpublishedHeap()
         && !arrivals.hasNewLabels()
-        && kept().basis().equals(stored().source().basis());
+        && !isAltered();
+  }
+
+  /**
+   * Whether its rows rest on something else in the last reading of the catalog than at its last
+   * seal.
+   */
+  boolean isAltered() {
+    return !kept().basis().equals(stored().source().basis());
   }
 
   Function<Change, Change.Images> unalteredDecoder() {

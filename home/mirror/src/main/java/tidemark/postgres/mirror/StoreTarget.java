@@ -1,13 +1,17 @@
 package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
+import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import tidemark.log.Touch;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.Tripwires;
+import tidemark.postgres.connect.Machine;
 import tidemark.postgres.seal.ResumePoint;
 import tidemark.postgres.seal.Target;
 import tidemark.postgres.stream.StreamedCommit;
@@ -16,8 +20,41 @@ import tidemark.store.intake.Seal;
 import tidemark.store.intake.UnstorableRows;
 
 /** Takes the seals of one connection into the store. */
-record StoreTarget(Feed.Stream source, Tables tables, Intake intake, Mirror.Counters counters)
-    implements Target {
+final class StoreTarget implements Target {
+  /** Withholding the tables is worth it only once a seal would be nearly too large to be listed. */
+  private static final int SEALS_WORTH_WITHHOLDING = 24;
+
+  private static final Duration CROWDED_PAUSE = Duration.ofMillis(1);
+
+  private final Feed.Stream source;
+  private final Tables tables;
+  private final Intake intake;
+  private final Mirror.Counters counters;
+  private final Machine machine;
+  private final long sealBytes;
+
+  /** They may lie anywhere before the next heartbeat, so every seal up to that tells of them. */
+  private final Set<Tripwires.Stir> stirs = EnumSet.noneOf(Tripwires.Stir.class);
+
+  /** Of the small commits since an early seal was last considered. */
+  private long gatheredBytes;
+
+  private int forgoneSeals;
+
+  StoreTarget(
+      Feed.Stream source,
+      Tables tables,
+      Intake intake,
+      Mirror.Counters counters,
+      MirrorSettings settings) {
+    this.source = source;
+    this.tables = tables;
+    this.intake = intake;
+    this.counters = counters;
+    machine = settings.url().machine();
+    sealBytes = settings.limits().sealBytes();
+  }
+
   @Override
   public Fingerprint fingerprint() {
     return tables.server().fingerprint();
@@ -29,8 +66,13 @@ record StoreTarget(Feed.Stream source, Tables tables, Intake intake, Mirror.Coun
   }
 
   @Override
-  public void apply(StreamedCommit commit) {
+  public boolean apply(StreamedCommit commit) {
     tables.apply(commit);
+    if (commit.changes().isEmpty() || commit.changes().size() >= BulkBudget.BULK_ROWS) {
+      return false;
+    }
+    gatheredBytes += commit.bytes();
+    return gatheredBytes >= sealBytes;
   }
 
   @Override
@@ -51,10 +93,36 @@ record StoreTarget(Feed.Stream source, Tables tables, Intake intake, Mirror.Coun
   @Override
   public void seal(long ts, int commits, ResumePoint place, LongConsumer onDurable)
       throws InterruptedException {
+    tables.endWithholding();
+    store(ts, commits, place, onDurable);
+    tables.onSealed();
+    stirs.clear();
+  }
+
+  @Override
+  public boolean maybeSealEarly(long ts, int commits, ResumePoint place, LongConsumer onDurable)
+      throws InterruptedException {
+    gatheredBytes = 0;
+    if (!tables.canSealEarly()
+        && (++forgoneSeals % SEALS_WORTH_WITHHOLDING != 0 || !tables.tryWithholding())) {
+      return false;
+    }
+    while (intake.isCrowded()) {
+      machine.sleep(CROWDED_PAUSE);
+    }
+    store(ts, commits, place, onDurable);
+    tables.onSealed();
+    return true;
+  }
+
+  private void store(long ts, int commits, ResumePoint place, LongConsumer onDurable)
+      throws InterruptedException {
     Tables.Batch batch =
         tables.gather(place.walOffset(), Objects.requireNonNull(place.anchor()).xid());
     long micros = source.takeMicros();
-    List<Integer> stirred = source.takeStirs().stream().map(StoreTarget::touchOf).toList();
+    stirs.addAll(source.takeStirs());
+    List<Integer> stirred = stirs.stream().map(StoreTarget::touchOf).toList();
+
     while (true) {
       List<Integer> touched =
           Stream.concat(stirred.stream(), batch.touched().stream()).distinct().toList();
@@ -68,14 +136,16 @@ record StoreTarget(Feed.Stream source, Tables tables, Intake intake, Mirror.Coun
                 batch.schema(),
                 batch.keptIndexes(),
                 touched,
-                place.encode()),
+                new ResumePoint(place.walOffset(), place.anchor(), tables.soundButWithheld())
+                    .encode()),
             onDurable);
         break;
       } catch (UnstorableRows failure) {
         batch = tables.without(failure, batch, place.walOffset());
       }
     }
-    tables.onSealed();
+    gatheredBytes = 0;
+    forgoneSeals = 0;
     counters.seals().increment();
   }
 

@@ -26,6 +26,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.log.Touch;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.Judgements;
 import tidemark.postgres.catalog.RowBasis;
@@ -73,12 +74,27 @@ final class Tables {
   /** A copy starts again at any change of a partition, and a slower comparison does not. */
   private static final int MAX_BROKEN_COPIES = 2;
 
+  /** The touches that end every answer which sites keep from PostgreSQL. */
+  private static final List<Integer> ALL_ANSWERS = List.of(Touch.SOME_TABLES, Touch.CATALOG);
+
   /** As in a {@link Seal}. */
   record Batch(
       List<Delta> deltas,
       Seal.@Nullable Schema schema,
       @Nullable Set<Integer> keptIndexes,
       List<Integer> touched) {}
+
+  /** How the last reading of the catalog stands to the stream. */
+  private enum Standing {
+    /** It is later than the heartbeat that is about to be sealed. */
+    BEYOND,
+    /** It may be later than any commit before the next heartbeat. */
+    AHEAD,
+    /** Likewise, but those commits are being sealed, with no name leading to any table. */
+    WITHHOLDING,
+    /** A heartbeat that followed it has been sealed. */
+    PASSED
+  }
 
   private record Setback(@Nullable UUID shape, String reason, long pauseNanos, long untilNanos) {}
 
@@ -111,6 +127,7 @@ final class Tables {
   private ServerCatalog server;
   private volatile List<TableVerdict> verdicts;
   private boolean isRearranged = true;
+  private Standing standing = Standing.AHEAD;
 
   /** The tables that the catalog may show as they were after the heartbeat of the coming seal. */
   private final Set<Long> aheadOfStream = new HashSet<>();
@@ -151,9 +168,11 @@ final class Tables {
     verdicts = judgements.on(server);
     Map<Long, Followable> sources = followable();
     UnreadIndexes unread = new UnreadIndexes(link, sources.values());
-    Anchor anchor = ResumePoint.decode(intake.position()).anchor();
+    ResumePoint place = ResumePoint.decode(intake.position());
+    Anchor anchor = place.anchor();
     RecentLabels recentLabels = new RecentLabels(link);
     Set<Integer> vouched = Translation.servedIn(intake.catalog());
+    vouched.addAll(place.withheld());
     for (Kept kept : Kept.decode(intake.sources())) {
       Followable source = sources.get(kept.basis().table());
       if (source != null && new RowFate(kept.basis(), source.basis()).keepsRows()) {
@@ -208,6 +227,7 @@ final class Tables {
       withheld.addAll(LateCatalog.unsettledTables(server, newer));
     }
     server = newer;
+    standing = isAhead ? Standing.BEYOND : Standing.AHEAD;
     verdicts = judgements.on(newer);
     isRearranged = true;
     Map<Long, Followable> sources = followable();
@@ -280,6 +300,44 @@ final class Tables {
     doubt(table, Doubt.lostTrack(why));
   }
 
+  boolean canSealEarly() {
+    return standing == Standing.PASSED || standing == Standing.WITHHOLDING;
+  }
+
+  /** Serves nothing until the next heartbeat. The changes of altered tables wait for that. */
+  boolean tryWithholding() {
+    List<MirroredTable> altered = all.stream().filter(MirroredTable::isAltered).toList();
+    if (!altered.stream().allMatch(MirroredTable::isCopied)) {
+      return false;
+    }
+    LOG.info("Serving no table until the stream has caught up");
+    altered.forEach(table -> aheadOfStream.add(table.oid()));
+    withheld.addAll(server.tables().keySet());
+    standing = Standing.WITHHOLDING;
+    isRearranged = true;
+    return true;
+  }
+
+  /** The stream has reached a heartbeat. */
+  void endWithholding() {
+    if (standing == Standing.WITHHOLDING) {
+      aheadOfStream.clear();
+      withheld.clear();
+      standing = Standing.AHEAD;
+      isRearranged = true;
+    }
+  }
+
+  /** As in a {@link ResumePoint}. */
+  List<Integer> soundButWithheld() {
+    return standing != Standing.WITHHOLDING
+        ? List.of()
+        : all.stream()
+            .filter(MirroredTable::isServed)
+            .map(table -> table.table().primaryKey().id())
+            .toList();
+  }
+
   Batch gather(long walOffset, int heartbeatXid) {
     isRearranged |= survey.poll(server);
     settleChanges(heartbeatXid);
@@ -302,14 +360,17 @@ final class Tables {
   private Batch assemble(long walOffset, List<Integer> touchedEarlier) {
     List<Delta> deltas = changed.stream().map(MirroredTable::delta).toList();
     if (!isRearranged) {
-      return new Batch(deltas, null, null, List.of());
+      return new Batch(
+          deltas, null, null, standing == Standing.WITHHOLDING ? ALL_ANSWERS : List.of());
     }
     Set<Integer> kept = new HashSet<>();
     all.forEach(table -> table.storedIndexes().forEach(index -> kept.add(index.id())));
     Seal.Schema schema = schemaIfChanged(walOffset);
     Catalog before = intake.catalog();
     List<Integer> touched =
-        redefinitions.take(before, schema == null ? before : schema.catalog(), all);
+        standing == Standing.WITHHOLDING
+            ? ALL_ANSWERS
+            : redefinitions.take(before, schema == null ? before : schema.catalog(), all);
     return new Batch(
         deltas, schema, kept, Stream.concat(touchedEarlier.stream(), touched.stream()).toList());
   }
@@ -356,6 +417,12 @@ final class Tables {
     changed.forEach(MirroredTable::onSealed);
     changed.removeIf(MirroredTable::isConfirmed);
     countBytes();
+    if (standing == Standing.WITHHOLDING) {
+      isRearranged = false;
+      tableDrafts.onSealed(byLeaf::get);
+      return;
+    }
+    standing = standing == Standing.BEYOND ? Standing.AHEAD : Standing.PASSED;
     raiseHorizons();
     noticeReadIndexes();
     if (isRearranged) {

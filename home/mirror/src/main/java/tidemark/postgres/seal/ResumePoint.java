@@ -1,4 +1,5 @@
 package tidemark.postgres.seal;
+import java.util.List;
 
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
@@ -10,8 +11,13 @@ import tidemark.postgres.stream.Anchor;
  * Where following resumes.
  *
  * @param anchor the last commit that was sealed; null if no slot has been followed up to here
+ * @param withheld the first indexes of tables that are sound, although no name leads to them
  */
-public record ResumePoint(long walOffset, @Nullable Anchor anchor) {
+public record ResumePoint(long walOffset, @Nullable Anchor anchor, List<Integer> withheld) {
+  public ResumePoint(long walOffset, @Nullable Anchor anchor) {
+    this(walOffset, anchor, List.of());
+  }
+
   /** Whether the slot could still deliver the anchor, on a server whose WAL has that length. */
   public boolean isWithinReach(Slot.@Nullable State slot, long serverPosition) {
     return anchor != null
@@ -25,6 +31,7 @@ public record ResumePoint(long walOffset, @Nullable Anchor anchor) {
     ByteWriter out = new ByteWriter().varLong(walOffset);
     if (anchor != null) {
       out.int64(anchor.position()).int64(anchor.xid()).int64(anchor.micros());
+      out.list(withheld, (id, to) -> to.varLong(id));
     }
     return out.toBytes();
   }
@@ -33,6 +40,7 @@ public record ResumePoint(long walOffset, @Nullable Anchor anchor) {
     ByteReader in = new ByteReader(bytes);
     return new ResumePoint(
         bytes.length == 0 ? 0 : in.varLong(),
-        in.remaining() == 0 ? null : new Anchor(in.int64(), (int) in.int64(), in.int64()));
+        in.remaining() == 0 ? null : new Anchor(in.int64(), (int) in.int64(), in.int64()),
+        in.remaining() == 0 ? List.of() : in.list(ByteReader::varInt));
   }
 }

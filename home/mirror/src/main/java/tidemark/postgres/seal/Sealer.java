@@ -23,6 +23,9 @@ import tidemark.postgres.stream.StreamedCommit;
  *   <li>sees that the catalog is then as it was before the heartbeat, or else starts again;
  *   <li>gives the store all of it as one batch, which closes the heartbeat's position.
  * </ol>
+ *
+ * <p>After a stall, or in a lag, far more lies before a heartbeat than one batch should have. It is
+ * then sealed <i>early</i>, at ordinary commits. Those seals prove nothing fresh.
  */
 public final class Sealer {
   /** Looks and readings may take this long at a stretch, and half of the time after that. */
@@ -111,7 +114,7 @@ public final class Sealer {
     for (int attempt = 1; ; attempt++) {
       // Mostly this one look is enough.
       Fingerprint.Sighting sighting = look();
-      StreamedCommit last = takeInUpTo(beat.heartbeat(), sighting.snapshot());
+      StreamedCommit last = takeInUpTo(beat.heartbeat(), sighting);
       sighting = awaitVisible(sighting);
       boolean hasChanged = !sighting.hash().equals(target.fingerprint().hash());
       if (hasChanged) {
@@ -159,8 +162,10 @@ public final class Sealer {
     restedNanos = startNanos + owedNanos + 2 * (source.nanos() - startNanos);
   }
 
-  private StreamedCommit takeInUpTo(SealSource.Heartbeat heartbeat, Snapshot snapshot)
+  private StreamedCommit takeInUpTo(SealSource.Heartbeat heartbeat, Fingerprint.Sighting sighting)
       throws SQLException, InterruptedException {
+    Snapshot snapshot = sighting.snapshot();
+    boolean isCatalogKnown = sighting.hash().equals(target.fingerprint().hash());
     while (true) {
       StreamedCommit commit = source.poll();
       if (commit == null) {
@@ -174,7 +179,26 @@ public final class Sealer {
         return commit;
       }
       commits += commit.changes().isEmpty() ? 0 : 1;
-      target.apply(commit);
+      if (target.apply(commit) && isCatalogKnown && unseen.isEmpty()) {
+        maybeSealEarly(commit);
+      }
+    }
+  }
+
+  /**
+   * Only a heartbeat may move the offset. A new stream takes the anchor's id for one that is no
+   * older than the last heartbeat's.
+   */
+  private void maybeSealEarly(StreamedCommit commit) throws InterruptedException {
+    long ts = commit.endPosition() + walOffset;
+    Anchor last = target.place().anchor();
+    if (isOnNewServer || ts <= target.closedTs() || last == null || commit.xid() - last.xid() < 0) {
+      return;
+    }
+    Anchor anchor = commit.anchor();
+    if (target.maybeSealEarly(
+        ts, commits, new ResumePoint(walOffset, anchor), _ -> source.confirm(anchor))) {
+      commits = 0;
     }
   }
 

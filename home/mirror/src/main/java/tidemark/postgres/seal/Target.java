@@ -18,7 +18,11 @@ public interface Target {
    */
   void readCatalog(boolean isLast) throws SQLException;
 
-  void apply(StreamedCommit commit);
+  /**
+   * Gives whether so much has gathered, ending with changes of this commit, that it may be worth a
+   * seal.
+   */
+  boolean apply(StreamedCommit commit);
 
   /** That of the last seal, durable or not. */
   long closedTs();
@@ -32,5 +36,15 @@ public interface Target {
 
   /** Stores all that was applied, and later gives the closed timestamp once it is durable. */
   void seal(long ts, int commits, ResumePoint place, LongConsumer onDurable)
+      throws InterruptedException;
+
+  /**
+   * Seals likewise after the commit that was just applied, if that is worthwhile and safe.
+   * PostgreSQL shows every commit so far, and its catalog had the {@link #fingerprint} after a
+   * later heartbeat.
+   *
+   * @return whether it did
+   */
+  boolean maybeSealEarly(long ts, int commits, ResumePoint place, LongConsumer onDurable)
       throws InterruptedException;
 }

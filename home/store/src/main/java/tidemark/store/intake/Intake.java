@@ -255,6 +255,12 @@ public final class Intake {
     draft.runIds().clear();
   }
 
+  /** Whether so much is on its way that a seal which can wait had better. */
+  public synchronized boolean isCrowded() {
+    checkOpen();
+    return inFlight.size() >= MAX_IN_FLIGHT / 2;
+  }
+
   /** Blocks until copied rows would hold up neither the seals nor the replicas. */
   public void awaitRoomToCopy() throws InterruptedException {
     storage.awaitRoom();

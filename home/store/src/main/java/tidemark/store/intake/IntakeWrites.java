@@ -31,7 +31,7 @@ import tidemark.store.rows.StorageKeys;
 /** What deltas mean for storage and for the log. */
 final class IntakeWrites {
   /** Beyond this much in one batch, further tables are logged in outline. */
-  private static final int MAX_LISTED_BYTES = 8 << 20;
+  private static final int MAX_LISTED_BYTES = 18 << 20;
 
   private static final int MAX_INLINE_BYTES = 4 << 20;
 

@@ -35,7 +35,7 @@ record Setup(
         oneOf(random, 2, 4, 16),
         new Postgres.Shape(
             oneOf(random, 1, 2), 4, oneOf(random, 100, 2_000) * 1_000L, 200_000, 20_000),
-        new StreamLimits(oneOf(random, 2, 1_000, 1_000), 1 << 20, SECONDS),
+        new StreamLimits(oneOf(random, 2, 1_000, 1_000), 1 << 20, SECONDS, /* sealBytes= */ 1),
         oneOf(random, 3, 6, 12),
         oneOf(random, 10, 50) * MILLIS,
         oneOf(random, 20, 200, 2_000) * MILLIS,

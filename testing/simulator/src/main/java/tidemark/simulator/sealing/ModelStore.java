@@ -43,8 +43,10 @@ final class ModelStore implements Target {
   private final Map<Integer, Copy> copies = new HashMap<>();
   private List<Long> catalog = List.of();
   private boolean mayBeAhead;
+  private boolean isCatalogPassed;
   State durable = new State(0, new ResumePoint(0, null), Map.of());
   long seals;
+  long earlySeals;
   long servedTables;
   long catalogReads;
 
@@ -98,12 +100,13 @@ final class ModelStore implements Target {
   public void readCatalog(boolean isLast) {
     catalog = server.catalog();
     mayBeAhead = isLast;
+    isCatalogPassed = false;
     copies.entrySet().removeIf(copy -> copy.getValue().migration != catalog.get(copy.getKey()));
     catalogReads++;
   }
 
   @Override
-  public void apply(StreamedCommit commit) {
+  public boolean apply(StreamedCommit commit) {
     for (Transaction each : server.wal) {
       if (each.id == commit.anchor().micros()
           && each.kind == Kind.WRITE
@@ -111,6 +114,7 @@ final class ModelStore implements Target {
         copies.get(each.table).rows.add(each.id);
       }
     }
+    return commit.xid() % 3 == 0;
   }
 
   @Override
@@ -131,6 +135,7 @@ final class ModelStore implements Target {
     Promise.RESULT_MATCHES_LABEL.require(
         mayBeAhead || Collections.disjoint(catalog.subList(0, ModelServer.TABLES), later),
         () -> "the catalog at " + ts + " has a later migration");
+    isCatalogPassed = !mayBeAhead;
     mayBeAhead = false;
     Map<Integer, Served> served = new HashMap<>();
     copies.forEach(
@@ -148,6 +153,15 @@ final class ModelStore implements Target {
         startCopy(table);
       }
     }
+  }
+
+  @Override
+  public boolean maybeSealEarly(long ts, int commits, ResumePoint place, LongConsumer onDurable) {
+    if (isCatalogPassed) {
+      seal(ts, commits, place, onDurable);
+      earlySeals++;
+    }
+    return isCatalogPassed;
   }
 
   /** As in the real one, the rows count once a later heartbeat has been sealed. */

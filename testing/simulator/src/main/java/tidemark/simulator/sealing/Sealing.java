@@ -81,6 +81,7 @@ public final class Sealing {
       }
     }
     counts.put("seals", store.seals);
+    counts.put("early seals", store.earlySeals);
     counts.put("tables judged", store.servedTables);
     counts.put("catalog reads", store.catalogReads);
     count("runs");
