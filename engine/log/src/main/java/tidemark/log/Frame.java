@@ -21,6 +21,11 @@ public record Frame(long afterTs, long closedTs, long withheld, byte[] encoded) 
     return new Frame(afterTs, closedTs, 0, RecordCodec.encode(records));
   }
 
+  /** Adds a record to those that are to be {@link #encoded}. */
+  public static void append(ByteWriter encoded, LogRecord record) {
+    RecordCodec.write(record, encoded);
+  }
+
   /** One frame for several, each of which starts where the one before ends. */
   public static Frame join(List<Frame> frames) {
     ByteWriter out = new ByteWriter();

@@ -50,7 +50,7 @@ final class Arrivals {
   /** No seal can close meanwhile, so a large commit is decoded on every core, in batches. */
   private static final int BATCH_BYTES = 2 << 20;
 
-  private static final int PARALLEL_ROWS = 2_000;
+  private static final int PARALLEL_ROWS = 4_000;
 
   private record Entry(int xid, Change change, boolean isListed) {}
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
@@ -21,7 +22,7 @@ public final class Delta {
   private Map<RowKey, byte[]> rows = new LinkedHashMap<>();
 
   /** The keys whose rows are stored with a mark, as {@link References} has it. */
-  private Set<RowKey> marked = Set.of();
+  private Predicate<RowKey> marked = _ -> false;
 
   private @Nullable Draft draft;
   private long bytes;
@@ -89,12 +90,12 @@ public final class Delta {
     startsEmpty = true;
   }
 
-  void setMarked(Set<RowKey> keys) {
+  void setMarked(Predicate<RowKey> keys) {
     marked = keys;
   }
 
   boolean isMarked(RowKey key) {
-    return marked.contains(key);
+    return marked.test(key);
   }
 
   boolean startsEmpty() {

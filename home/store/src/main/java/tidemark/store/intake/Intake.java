@@ -25,7 +25,6 @@ import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.log.Clock;
 import tidemark.log.Frame;
-import tidemark.log.LogRecord;
 import tidemark.log.SchemaChange;
 import tidemark.log.Touch;
 import tidemark.sql.catalog.Catalog;
@@ -412,21 +411,24 @@ public final class Intake {
     }
     byte[] inline = rest == null ? writes.inline() : NONE;
     byte[] encodedCatalog = schema == null ? NONE : after.encode();
-    List<LogRecord> records = writes.records();
-    seal.touched().forEach(id -> records.add(new Touch(commitTs, id)));
+    ByteWriter records = new ByteWriter();
     if (schema != null) {
       byte[] patch = newHistory == null ? CatalogPatch.between(before, after) : null;
-      records.addFirst(
+      Frame.append(
+          records,
           patch == null
               ? new SchemaChange(commitTs, encodedCatalog)
               : new SchemaChange(commitTs, patch, true, emptyIndexes));
     }
+    writes.appendRecords(records);
+    seal.touched().forEach(id -> Frame.append(records, new Touch(commitTs, id)));
     if (seal.micros() != 0
-        && (!records.isEmpty() || Math.abs(seal.micros() - loggedMicros) > CLOCK_PERIOD_MICROS)) {
+        && (records.size() > 0 || Math.abs(seal.micros() - loggedMicros) > CLOCK_PERIOD_MICROS)) {
       loggedMicros = seal.micros();
-      records.add(new Clock(commitTs, loggedMicros));
+      Frame.append(records, new Clock(commitTs, loggedMicros));
     }
-    Frame frame = Frame.of(commitTs - 1, seal.closedTs(), records);
+    Frame frame = new Frame(commitTs - 1, seal.closedTs(), 0, records.toBytes());
+
     awaitFewerThan(MAX_IN_FLIGHT);
     synchronized (this) {
       seal.deltas().forEach(this::noteStored);
@@ -445,7 +447,7 @@ public final class Intake {
               tenure,
               frame,
               seal.commits(),
-              records.isEmpty() ? 0 : commitTs,
+              records.size() == 0 ? 0 : commitTs,
               schema != null || writes.isBulk(),
               encodedCatalog,
               List.of(),
@@ -660,7 +662,7 @@ public final class Intake {
     @Nullable RowKey readDurable(@Nullable RowKey after, int maxBytes, Delta into) {
       RowKey[] last = new RowKey[1];
       Set<RowKey> marked = new HashSet<>();
-      into.setMarked(marked);
+      into.setMarked(marked::contains);
       boolean isEnd =
           forEachDurable(
               into.table(),

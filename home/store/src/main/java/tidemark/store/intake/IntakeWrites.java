@@ -1,18 +1,20 @@
 package tidemark.store.intake;
 
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Allowance;
+import tidemark.core.ByteWriter;
 import tidemark.core.Crew;
+import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.RowChange;
 import tidemark.log.RowChange.IndexKeys;
@@ -53,7 +55,20 @@ final class IntakeWrites {
       long kept,
       byte @Nullable [] stored,
       List<Write> longValues) {
-    RowChange asPatch() {
+    /** It errs high. */
+    long listedBytes() {
+      long bytes = length(change.oldRow()) + length(change.newRow());
+      for (IndexKeys keys : change.keys()) {
+        boolean hasMoved = !Arrays.equals(keys.oldKey(), keys.newKey());
+        bytes += 6 + length(keys.newKey()) + (hasMoved ? length(keys.oldKey()) : 0);
+      }
+      return bytes + 24;
+    }
+
+    RowChange asLogged() {
+      if (kept == 0) {
+        return change;
+      }
       RowPatch patch =
           new RowPatch(
               kept,
@@ -70,13 +85,46 @@ final class IntakeWrites {
     }
   }
 
+  /** Some neighbouring keys' steps, with all that one thread can work out for them by itself. */
+  private static final class Slice {
+    final List<Step> steps;
+    final RowWrites writes = new RowWrites();
+    final List<RowKey> marked = new ArrayList<>();
+    final ByteWriter records;
+    long listedBytes;
+
+    Slice(Delta delta, List<Step> steps, boolean isListed) {
+      this.steps = steps;
+      Table table = delta.table();
+      // An outline's ranges come from the keys that are written, and a draft rewrites the marks.
+      boolean mayKeepEntries = isListed && delta.draft() == null;
+      for (Step step : steps) {
+        Indexing indexing =
+            mayKeepEntries && step.change.oldRow() != null
+                ? Indexing.ofUpdate(table, step.wasMarked)
+                : Indexing.afresh(table, step.stored);
+        step.longValues.forEach(writes::add);
+        writes.add(step.change, step.stored, indexing);
+        if (indexing != Indexing.COPIES && step.stored != null) {
+          marked.add(step.key);
+        }
+        listedBytes += step.listedBytes();
+      }
+      records = new ByteWriter(isListed ? (int) Math.min(listedBytes, MAX_LISTED_BYTES) : 0);
+      if (isListed && listedBytes <= MAX_LISTED_BYTES) {
+        steps.forEach(step -> Frame.append(records, step.asLogged()));
+      }
+    }
+  }
+
   private final Crew crew;
   private final long commitTs;
   private final Allowance editBudget;
   private final long nowNanos;
   private final RowWrites writes = new RowWrites();
   private final List<Draft> drafts = new ArrayList<>();
-  private final List<LogRecord> records = new ArrayList<>();
+  private final List<ByteWriter> listed = new ArrayList<>();
+  private final List<Touch> touches = new ArrayList<>();
   private final List<Outline.Extent> extents = new ArrayList<>();
   private final List<Supplier<Outline>> outlines = new ArrayList<>();
   private CompletableFuture<List<LogRecord>> outlined =
@@ -144,56 +192,47 @@ final class IntakeWrites {
     List<RowKey> keys = OrderedLookup.sorted(delta.keys());
     Draft draft = delta.draft();
     List<RowKey> overruled = draft == null ? List.of() : overrule(draft, keys, head);
-    List<Step> steps = new ArrayList<>(keys.size());
-    crew.map(Crew.slices(keys, KEYS_PER_SLICE), slice -> steps(delta, slice, head))
-        .forEach(steps::addAll);
-    List<RowChange> changes = new ArrayList<>(steps.size());
-    long bytes = 0;
-
-    for (Step step : steps) {
-      RowChange change = step.change;
-
-      changes.add(change);
-      bytes += length(change.oldRow()) + length(change.newRow());
-      for (IndexKeys moved : change.keys()) {
-        bytes += 8 + length(moved.newKey());
-      }
-      step.longValues.forEach(writes::add);
-      if (step.kept != 0) {
-        patches.put(change, step.asPatch());
-      }
-    }
     boolean isDrafted = draft != null && !draft.extent().isEmpty();
-    boolean isListed =
-        isLogged && !isDrafted && !delta.isMostlyBulk() && listedBytes + bytes <= MAX_LISTED_BYTES;
-    // An outline's ranges come from the keys that are written, and a draft rewrites the marks.
-    write(delta, steps, /* mayKeepEntries= */ isListed && draft == null);
-    if (isLogged && changes.isEmpty() && !isDrafted) {
-      records.add(new Touch(commitTs, delta.primaryIndexId()));
+    boolean mayBeListed = isLogged && !isDrafted && !delta.isMostlyBulk();
+    List<Slice> slices =
+        crew.map(
+            Crew.slices(keys, KEYS_PER_SLICE),
+            some -> new Slice(delta, steps(delta, some, head), mayBeListed));
+    long bytes = slices.stream().mapToLong(slice -> slice.listedBytes).sum();
+    boolean isListed = mayBeListed && listedBytes + bytes <= MAX_LISTED_BYTES;
+    if (mayBeListed && !isListed) {
+      slices = crew.map(slices, slice -> new Slice(delta, slice.steps, /* isListed= */ false));
+    }
+    List<RowKey> marked = new ArrayList<>();
+    for (Slice slice : slices) {
+      writes.addAll(slice.writes);
+      marked.addAll(slice.marked);
+    }
+    delta.setMarked(key -> Collections.binarySearch(marked, key, OrderedLookup.ORDER) >= 0);
+    if (isLogged && bytes == 0 && !isDrafted) {
+      touches.add(new Touch(commitTs, delta.primaryIndexId()));
     } else if (isListed) {
       listedBytes += bytes;
-      records.addAll(changes);
+      slices.forEach(slice -> listed.add(slice.records));
     } else if (isLogged) {
-      Outline.Extent extent = draft == null ? new Outline.Extent(delta.table()) : draft.extent();
-      extents.add(extent);
-      outlines.add(() -> new Outline(extent, changes, draft, overruled, editBudget, nowNanos));
+      outline(delta, slices, overruled);
     }
   }
 
-  private void write(Delta delta, List<Step> steps, boolean mayKeepEntries) {
-    Table table = delta.table();
-    Set<RowKey> marked = new HashSet<>();
-    for (Step step : steps) {
-      Indexing indexing =
-          mayKeepEntries && step.change.oldRow() != null
-              ? Indexing.ofUpdate(table, step.wasMarked)
-              : Indexing.afresh(table, step.stored);
-      writes.add(step.change, step.stored, indexing);
-      if (indexing != Indexing.COPIES && step.stored != null) {
-        marked.add(step.key);
+  private void outline(Delta delta, List<Slice> slices, List<RowKey> overruled) {
+    List<RowChange> changes = new ArrayList<>();
+    for (Slice slice : slices) {
+      for (Step step : slice.steps) {
+        changes.add(step.change);
+        if (step.kept != 0) {
+          patches.put(step.change, step.asLogged());
+        }
       }
     }
-    delta.setMarked(marked);
+    Draft draft = delta.draft();
+    Outline.Extent extent = draft == null ? new Outline.Extent(delta.table()) : draft.extent();
+    extents.add(extent);
+    outlines.add(() -> new Outline(extent, changes, draft, overruled, editBudget, nowNanos));
   }
 
   /** Puts back the head's rows over what was drafted for these keys, and gives those that were. */
@@ -245,13 +284,10 @@ final class IntakeWrites {
     return run;
   }
 
-  List<LogRecord> records() {
-    List<LogRecord> all = new ArrayList<>(records);
-    all.addAll(outlined.join());
-    if (!patches.isEmpty()) {
-      all.replaceAll(record -> patches.getOrDefault(record, record));
-    }
-    return all;
+  void appendRecords(ByteWriter out) {
+    listed.forEach(part -> out.raw(part.array(), 0, part.size()));
+    touches.forEach(touch -> Frame.append(out, touch));
+    outlined.join().forEach(record -> Frame.append(out, patches.getOrDefault(record, record)));
   }
 
   private List<Step> steps(Delta delta, List<RowKey> keys, Intake.Head head) {

@@ -16,6 +16,9 @@ import tidemark.store.rows.StorageKeys;
  * holds neighbouring keys. Where they turn out to be scattered, looking each one up is quicker.
  */
 final class OrderedLookup implements AutoCloseable {
+  static final Comparator<RowKey> ORDER =
+      (one, other) -> Arrays.compareUnsigned(one.bytes(), other.bytes());
+
   /** So many steps cost about as much as a seek. */
   private static final int STEPS_PER_SEEK = 8;
 
@@ -35,7 +38,7 @@ final class OrderedLookup implements AutoCloseable {
   }
 
   static List<RowKey> sorted(Collection<RowKey> keys) {
-    return keys.stream().sorted(Comparator.comparing(RowKey::bytes, StorageKeys.ORDER)).toList();
+    return keys.stream().sorted(ORDER).toList();
   }
 
   /** False if the key is better looked up. */

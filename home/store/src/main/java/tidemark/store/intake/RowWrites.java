@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.Crew;
@@ -27,12 +28,16 @@ final class RowWrites {
   record Write(byte[] key, byte[] row) {}
 
   private static final Comparator<Write> ORDER =
-      Comparator.comparing(Write::key, StorageKeys.ORDER);
+      (one, other) -> Arrays.compareUnsigned(one.key, other.key);
 
   /** Fewer are sorted in less time than it takes to wake a thread. */
   private static final int MIN_SHARED_BYTES = 64 << 10;
 
-  private final List<Write> writes = new ArrayList<>();
+  private final Map<Integer, List<Write>> byIndex = new TreeMap<>();
+
+  /** They are later than all of those. */
+  private final List<Write> ungrouped = new ArrayList<>();
+
   private long bytes;
 
   /** Null if the rows are equal. */
@@ -121,8 +126,25 @@ final class RowWrites {
   }
 
   void add(Write write) {
-    writes.add(write);
+    ungrouped.add(write);
     bytes += write.key.length + write.row.length;
+  }
+
+  /** It is cheapest on the thread that made them. Their keys must be {@link StorageKeys}. */
+  void groupByIndex() {
+    ungrouped.forEach(write -> writesTo(StorageKeys.indexId(write.key)).add(write));
+    ungrouped.clear();
+  }
+
+  void addAll(RowWrites later) {
+    groupByIndex();
+    later.groupByIndex();
+    later.byIndex.forEach((indexId, writes) -> writesTo(indexId).addAll(writes));
+    bytes += later.bytes;
+  }
+
+  private List<Write> writesTo(int indexId) {
+    return byIndex.computeIfAbsent(indexId, _ -> new ArrayList<>());
   }
 
   long bytes() {
@@ -133,11 +155,8 @@ final class RowWrites {
    * As a sorted {@link Chunk}, which costs a replica a third less, and which its threads can share.
    */
   byte[] inline(Crew crew) {
-    Map<Integer, List<Write>> byIndex = new TreeMap<>();
-    for (Write write : writes) {
-      byIndex.computeIfAbsent(StorageKeys.indexId(write.key), _ -> new ArrayList<>()).add(write);
-    }
-    ByteWriter out = new ByteWriter((int) bytes + 4 * writes.size());
+    groupByIndex();
+    ByteWriter out = new ByteWriter((int) (bytes + bytes / 8));
     (bytes < MIN_SHARED_BYTES ? Crew.NONE : crew)
         .map(List.copyOf(byIndex.values()), RowWrites::encodeSorted)
         .forEach(part -> out.raw(part.array(), 0, part.size()));
@@ -154,7 +173,9 @@ final class RowWrites {
   }
 
   SortedChunks pack(int chunkBytes) {
-    Write[] sorted = writes.toArray(Write[]::new);
+    Write[] sorted =
+        Stream.concat(byIndex.values().stream().flatMap(List::stream), ungrouped.stream())
+            .toArray(Write[]::new);
     Arrays.parallelSort(sorted, ORDER);
     Packer packer = new Packer(chunkBytes);
     forEachLast(Arrays.asList(sorted), packer::add);
