@@ -54,6 +54,9 @@ final class Copier implements AutoCloseable {
   /** For the steps whose few rows wait for their seal without a worker. */
   final Semaphore parked = new Semaphore(256);
 
+  /** For the {@link SortedRound}s, which each take memory and disk. */
+  final Semaphore sorters = new Semaphore(2);
+
   private final Link followed;
   private final Intake intake;
   private final Demands demands;

@@ -1,13 +1,13 @@
 package tidemark.postgres.mirror;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
@@ -16,6 +16,7 @@ import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowKey;
+import tidemark.store.intake.RowSorter;
 
 /**
  * Merges a table's copy with its stream. Any thread may use it.
@@ -31,16 +32,42 @@ import tidemark.store.intake.RowKey;
  */
 final class Merge extends Reading {
   private static final int BYTES_PER_PARTIAL = 1_000;
+  private static final int BYTES_PER_TOUCHED_KEY = 100;
 
-  /** One snapshot's reading. It is opened before the snapshot is taken. */
+  /**
+   * The reading of one snapshot, or of a {@link SortedRound}'s many. It is opened before any is
+   * taken.
+   */
   final class Window implements AutoCloseable {
     private final Set<RowKey> touched = new HashSet<>(sinceSeal);
     private final long firstSeal = seals;
 
+    /** Null unless it is a round's. */
+    private final @Nullable Runnable onClose;
+
+    private Window(@Nullable Runnable onClose) {
+      this.onClose = onClose;
+    }
+
+    /** Whether the stream's changes take more than its memory, divided by this. */
+    boolean isFullBy(int divisor) {
+      synchronized (Merge.this) {
+        return touched.size() > maxTouched / divisor || partials.size() > maxPartials / 2 / divisor;
+      }
+    }
+
+    boolean isOpen() {
+      synchronized (Merge.this) {
+        return windows.contains(this);
+      }
+    }
+
     @Override
     public void close() {
       synchronized (Merge.this) {
-        windows.remove(this);
+        if (windows.remove(this) && onClose != null) {
+          onClose.run();
+        }
       }
     }
   }
@@ -50,6 +77,8 @@ final class Merge extends Reading {
 
   private final Intake intake;
   private final long maxPartials;
+  private final long maxTouched;
+  private final long runBytes;
   private final List<Window> windows = new ArrayList<>();
   private final Map<RowKey, Partial> partials = new LinkedHashMap<>();
   private Set<RowKey> sinceSeal = new HashSet<>();
@@ -60,6 +89,8 @@ final class Merge extends Reading {
   Merge(Intake intake, long maxBytes) {
     this.intake = intake;
     maxPartials = maxBytes / BYTES_PER_PARTIAL;
+    maxTouched = maxBytes / BYTES_PER_TOUCHED_KEY;
+    runBytes = maxBytes / 8;
   }
 
   /**
@@ -68,6 +99,11 @@ final class Merge extends Reading {
    */
   void begin() {
     hasBegun = true;
+  }
+
+  /** How much a {@link SortedRound} may sort in memory at a time. */
+  long runBytes() {
+    return runBytes;
   }
 
   boolean hasBegun() {
@@ -102,25 +138,55 @@ final class Merge extends Reading {
   synchronized void onSealed() {
     sinceSeal = new HashSet<>();
     seals++;
+    windows.stream()
+        .filter(window -> window.onClose != null && window.isFullBy(1))
+        .toList()
+        .forEach(Window::close);
   }
 
-  synchronized Window open() {
-    Window window = new Window();
+  Window open() {
+    return open(null);
+  }
+
+  /** One with a listener is closed early if the stream fills it. It then stores nothing. */
+  synchronized Window open(@Nullable Runnable onClose) {
+    Window window = new Window(onClose);
     windows.add(window);
+    if (isAbandoned()) {
+      window.close();
+    }
     return window;
   }
 
-  /** Stores rows of a window's snapshot, which the stream must have passed. */
-  void store(Window window, Delta rows) {
-    store(window, rows, new CopiedRows(rows));
+  @Override
+  synchronized void abandon() {
+    super.abandon();
+    List.copyOf(windows).forEach(Window::close);
+  }
+
+  /** Stores rows of a window's snapshots, which the stream must have passed. */
+  void store(Window window, Delta rows, Function<Delta, CopiedRows> toWrites) {
+    store(window, rows, toWrites, toWrites.apply(rows));
+  }
+
+  /** Their rows must have been stored through the same window. */
+  synchronized void store(Window window, RowSorter.Entries entries) {
+    if (window.isOpen()) {
+      intake.copy(
+          window.touched.isEmpty() ? entries.all() : entries.without(window.touched::contains));
+    }
   }
 
   /**
    * The stream has seldom touched any of a large table's rows, and they then go as they were read.
    */
-  private synchronized void store(Window window, Delta rows, CopiedRows asRead) {
+  private synchronized void store(
+      Window window, Delta rows, Function<Delta, CopiedRows> toWrites, CopiedRows asRead) {
+    if (!window.isOpen()) {
+      return;
+    }
     int readRows = rows.size();
-    Map<RowKey, byte[]> completed = new HashMap<>();
+    Delta completed = new Delta(rows.table());
     for (RowKey key : partials.isEmpty() ? Set.<RowKey>of() : rows.keys()) {
       Partial partial = partials.get(key);
       if (partial != null && partial.nextSeal < window.firstSeal) {
@@ -130,11 +196,13 @@ final class Merge extends Reading {
         partials.remove(key);
       }
     }
-    window.touched.forEach(rows::forget);
-    boolean isAsRead = rows.size() == readRows && completed.isEmpty();
-    completed.forEach(rows::put);
-    if (!isAbandoned() && rows.size() > 0) {
-      intake.copy(isAsRead ? asRead : new CopiedRows(rows));
+    rows.forgetAll(window.touched);
+    rows.forgetAll(completed.keys());
+    if (rows.size() > 0) {
+      intake.copy(rows.size() == readRows ? asRead : toWrites.apply(rows));
+    }
+    if (completed.size() > 0) {
+      intake.copy(new CopiedRows(completed));
     }
   }
 

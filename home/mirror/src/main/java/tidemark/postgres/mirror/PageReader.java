@@ -48,6 +48,10 @@ final class PageReader {
     isKeyless = mirrored.isKeyless();
   }
 
+  Table table() {
+    return table;
+  }
+
   /** Ends the transaction that {@link #lock} began, and gives how many rows it read. */
   long read(Link link, Selection selection, Sink sink) throws SQLException, InterruptedException {
     Map<RowKey, Integer> equalRows = new HashMap<>();

@@ -20,7 +20,7 @@ abstract class Reading {
     return failure;
   }
 
-  final synchronized void abandon() {
+  synchronized void abandon() {
     isAbandoned = true;
   }
 

@@ -1,5 +1,7 @@
 package tidemark.postgres.mirror;
 
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -8,11 +10,14 @@ import java.util.Locale;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.postgres.catalog.Followable.Leaf;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.connect.Link;
+import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowKey;
@@ -24,6 +29,11 @@ import tidemark.store.intake.RowKey;
 final class TableCopy {
   /** Few rows wait for their seal without a worker, or each small table would take a whole seal. */
   private static final int MAX_PARKED_BYTES = 64 << 10;
+
+  /** Storage sorts less than this about as cheaply by itself. */
+  private static final int MIN_SORTED_RUNS = 4;
+
+  private static final long SORTER_POLL_NANOS = 100 * Scheduler.MILLIS;
 
   private final Copier copier;
   private final MirroredTable table;
@@ -39,6 +49,7 @@ final class TableCopy {
   private int ranges;
   private int readRanges;
   private long rows;
+  private int maxRoundRanges = Integer.MAX_VALUE;
 
   TableCopy(Copier copier, MirroredTable table, Intake intake, LongAdder copiedRows) {
     this.copier = copier;
@@ -83,8 +94,73 @@ final class TableCopy {
       ranges = all.size();
     }
     onRead(0, 0);
-    for (int i = 0; i < Copier.LANES; i++) {
-      readNext();
+    readRest();
+  }
+
+  private synchronized void readRest() {
+    Path folder = intake.scratchFolder();
+    long roundBytes = Math.min(unread.size(), maxRoundRanges) * Selection.RANGE_BYTES;
+    if (folder == null || roundBytes <= MIN_SORTED_RUNS * merge.runBytes()) {
+      for (int i = 0; i < Copier.LANES; i++) {
+        readNext();
+      }
+    } else {
+      // The pause gives the tables that wait for a sorter their turn.
+      copier.schedule(merge, SORTER_POLL_NANOS, _ -> maybeStartRound(folder));
+    }
+  }
+
+  private void maybeStartRound(Path folder) {
+    if (!copier.sorters.tryAcquire()) {
+      readRest();
+      return;
+    }
+    try {
+      new SortedRound(copier, table, intake, reader, folder, new Round()).start();
+    } catch (UncheckedIOException _) {
+      copier.sorters.release();
+      new Round().onGivenUp(List.of());
+    }
+  }
+
+  private final class Round implements SortedRound.Owner {
+    private int sortedRanges;
+    private long sortedRows;
+
+    @Override
+    public @Nullable Selection nextRange(int taken) {
+      synchronized (TableCopy.this) {
+        return taken < maxRoundRanges ? unread.poll() : null;
+      }
+    }
+
+    @Override
+    public void onSorted(long count) {
+      copiedRows.add(count);
+      synchronized (TableCopy.this) {
+        sortedRows += count;
+        // Storing is the other half of the work.
+        showProgress(readRanges + ++sortedRanges / 2, rows + sortedRows);
+      }
+    }
+
+    @Override
+    public void onStored(int count) {
+      synchronized (TableCopy.this) {
+        onRead(count, sortedRows);
+        // A round that the stream or the disk kept this short gained nothing.
+        maxRoundRanges = count <= Copier.LANES ? 0 : maxRoundRanges;
+        readRest();
+      }
+    }
+
+    @Override
+    public void onGivenUp(List<Selection> taken) {
+      synchronized (TableCopy.this) {
+        taken.reversed().forEach(unread::addFirst);
+        maxRoundRanges = taken.size() / 4;
+        readRest();
+      }
     }
   }
 
@@ -108,11 +184,15 @@ final class TableCopy {
   private synchronized void onRead(int rangeCount, long rowCount) {
     readRanges += rangeCount;
     rows += rowCount;
-    int percent = ranges == 0 ? 100 : (int) (100L * readRanges / ranges);
-    table.setProgress(String.format(Locale.ROOT, "%d%% copied, %,d rows", percent, rows));
+    showProgress(readRanges, rows);
     if (readRanges == ranges) {
       copier.schedule(merge, 0, this::complete);
     }
+  }
+
+  private synchronized void showProgress(int doneRanges, long doneRows) {
+    int percent = ranges == 0 ? 100 : (int) (100L * doneRanges / ranges);
+    table.setProgress(String.format(Locale.ROOT, "%d%% copied, %,d rows", percent, doneRows));
   }
 
   private void complete(Link link) throws SQLException, InterruptedException {
@@ -200,7 +280,7 @@ final class TableCopy {
     copier.awaitSeal(merge, /* isUrgent= */ true, isLocked);
     for (Delta piece : pieces) {
       intake.awaitRoomToCopy();
-      merge.store(window, piece);
+      merge.store(window, piece, CopiedRows::new);
     }
   }
 }

@@ -9,7 +9,16 @@ public final class CopiedRows {
   final byte[] writes;
 
   public CopiedRows(Delta delta) {
+    this(delta, IntakeWrites.ofCopied(delta, /* isPrimaryOnly= */ false));
+  }
+
+  CopiedRows(Delta delta, byte[] writes) {
     this.delta = delta;
-    writes = IntakeWrites.ofCopied(delta);
+    this.writes = writes;
+  }
+
+  /** Their entries in the other indexes must follow, from a {@link RowSorter}. */
+  public static CopiedRows inPrimaryIndex(Delta delta) {
+    return new CopiedRows(delta, IntakeWrites.ofCopied(delta, /* isPrimaryOnly= */ true));
   }
 }

@@ -106,9 +106,9 @@ public final class Delta {
     return bulkRows >= MIN_OUTLINED_ROWS && bulkRows > rows.size() / 2;
   }
 
-  /** Says nothing of the key any more. */
-  public void forget(RowKey key) {
-    rows.remove(key);
+  /** Says nothing of these keys any more. It walks the smaller of the two sets. */
+  public void forgetAll(Set<RowKey> keys) {
+    rows.keySet().removeAll(keys);
   }
 
   /** Takes from a later delta, if that is of the same table, the rows of the keys that it has. */
@@ -147,7 +147,7 @@ public final class Delta {
     return bytes;
   }
 
-  Table table() {
+  public Table table() {
     return table;
   }
 

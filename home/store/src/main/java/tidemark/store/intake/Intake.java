@@ -1,5 +1,6 @@
 package tidemark.store.intake;
 
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -252,6 +253,11 @@ public final class Intake {
     watchers.remove(draft.overtaking);
     abandonedRuns.addAll(draft.runIds());
     draft.runIds().clear();
+  }
+
+  /** See {@link Storage#scratchFolder}. */
+  public @Nullable Path scratchFolder() {
+    return storage.scratchFolder();
   }
 
   /** Whether so much is on its way that a seal which can wait had better. */

@@ -3,9 +3,11 @@ package tidemark.store.intake;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
@@ -110,6 +112,7 @@ final class IntakeWrites {
         }
         listedBytes += step.listedBytes();
       }
+      writes.groupByIndex();
       records = new ByteWriter(isListed ? (int) Math.min(listedBytes, MAX_LISTED_BYTES) : 0);
       if (isListed && listedBytes <= MAX_LISTED_BYTES) {
         steps.forEach(step -> Frame.append(records, step.asLogged()));
@@ -140,18 +143,23 @@ final class IntakeWrites {
   }
 
   /** A {@link Chunk} of rows that replace nothing but themselves. */
-  static byte[] ofCopied(Delta delta) {
-    Table table = delta.table();
+  static byte[] ofCopied(Delta delta, boolean isPrimaryOnly) {
     RowWrites writes = new RowWrites();
-    for (RowKey key : delta.keys()) {
-      byte[] row = Objects.requireNonNull(delta.row(key));
-      writes.addEverywhere(
-          table,
-          key,
-          row,
-          stored(table, key, row, (at, value) -> writes.add(new Write(at, value))));
-    }
+    delta.forEach(
+        (key, row) ->
+            addAfresh(delta.table(), key, Objects.requireNonNull(row), isPrimaryOnly, writes));
     return writes.inline(Crew.NONE);
+  }
+
+  private static void addAfresh(
+      Table table, RowKey key, byte[] row, boolean isPrimaryOnly, RowWrites writes) {
+    byte[] stored = stored(table, key, row, (at, value) -> writes.add(new Write(at, value)));
+    if (isPrimaryOnly) {
+      int id = table.primaryKey().id();
+      writes.addEntry(id, key.bytes(), id, key.bytes(), stored, Indexing.afresh(table, stored));
+    } else {
+      writes.addEverywhere(table, key, row, stored);
+    }
   }
 
   /**
@@ -176,7 +184,7 @@ final class IntakeWrites {
     return writes.inline(Crew.NONE);
   }
 
-  private static byte[] stored(
+  static byte[] stored(
       Table table, RowKey key, byte[] row, BiConsumer<byte[], byte[]> onLongValue) {
     return row.length < LeanRow.LONG_BYTES
         ? row
@@ -208,6 +216,9 @@ final class IntakeWrites {
       writes.addAll(slice.writes);
       marked.addAll(slice.marked);
     }
+    if (!isLogged) {
+      addUnchanged(delta, slices);
+    }
     delta.setMarked(key -> Collections.binarySearch(marked, key, OrderedLookup.ORDER) >= 0);
     if (isLogged && bytes == 0 && !isDrafted) {
       touches.add(new Touch(commitTs, delta.primaryIndexId()));
@@ -217,6 +228,24 @@ final class IntakeWrites {
     } else if (isLogged) {
       outline(delta, slices, overruled);
     }
+  }
+
+  /**
+   * A copy may have got such a row only as far as the primary index, and leaves the rest to the
+   * stream.
+   */
+  private void addUnchanged(Delta delta, List<Slice> slices) {
+    if (slices.stream().mapToInt(slice -> slice.steps.size()).sum() == delta.size()) {
+      return;
+    }
+    Set<RowKey> changed = new HashSet<>();
+    slices.forEach(slice -> slice.steps.forEach(step -> changed.add(step.key)));
+    delta.forEach(
+        (key, row) -> {
+          if (row != null && !LeanRow.isLean(row) && !changed.contains(key)) {
+            addAfresh(delta.table(), key, row, /* isPrimaryOnly= */ false, writes);
+          }
+        });
   }
 
   private void outline(Delta delta, List<Slice> slices, List<RowKey> overruled) {

@@ -69,6 +69,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   private final Gaps gaps = new Gaps();
   private final Surveyor surveyor = new Surveyor(this, gaps);
   private final ThreadCrew crew = new ThreadCrew();
+  private final Path directory;
   private final RocksDB db;
   private final WriteOptions unlogged;
 
@@ -93,6 +94,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
   }
 
   public RocksStorage(Path directory, long cacheBytes, Use use) throws IOException {
+    this.directory = directory;
     OwnerOnly.folder(directory);
     RocksDB.loadLibrary();
     Cache cache = own(new HyperClockCache(cacheBytes, 0, -1, false));
@@ -200,6 +202,11 @@ public final class RocksStorage implements Storage, AutoCloseable {
   @Override
   public Crew crew() {
     return crew;
+  }
+
+  @Override
+  public Path scratchFolder() {
+    return directory;
   }
 
   @Override

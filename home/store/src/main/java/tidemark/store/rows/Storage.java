@@ -1,5 +1,6 @@
 package tidemark.store.rows;
 
+import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Crew;
 
@@ -49,6 +50,11 @@ public interface Storage {
   /** For look-ups and edits that are too many for one thread. */
   default Crew crew() {
     return Crew.NONE;
+  }
+
+  /** A folder on the same disk, for files that are no part of it. Null if it has no disk. */
+  default @Nullable Path scratchFolder() {
+    return null;
   }
 
   /** Blocks while more edits would risk holding up those of every other thread. */

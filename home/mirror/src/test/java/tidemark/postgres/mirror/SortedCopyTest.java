@@ -1,0 +1,67 @@
+package tidemark.postgres.mirror;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.stream.StreamLimits;
+
+/** With little memory, a table of a few megabytes is sorted on the disk, in several rounds. */
+class SortedCopyTest extends MirrorTest {
+  private static final int ROWS = 60_000;
+
+  private static final List<String> CHANGES =
+      List.of(
+          "UPDATE t SET a = a WHERE %s",
+          "UPDATE t SET a = a + 1 WHERE %s",
+          "UPDATE t SET note = left(note, 20 + a %% 400), b = b - 1 WHERE %s",
+          "UPDATE t SET id = -id WHERE %s",
+          "DELETE FROM t WHERE %s");
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 150})
+  void everyIndexIsRightThoughTheRowsChangeMeanwhile(int rowsPerChange) throws Exception {
+    app.run(
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b int, note text, body text)",
+        "ALTER TABLE t ALTER body SET STORAGE EXTERNAL",
+        """
+        INSERT INTO t SELECT g * 7919 %% %1$d + 1, g %% 1000, -g, repeat(md5(g::text), 1 + g %% 14),
+          CASE WHEN g %% 50 = 0 THEN repeat(md5(g::text), 300) END FROM generate_series(1, %1$d) g
+        """
+            .formatted(ROWS),
+        "CREATE INDEX ON t (a)",
+        "CREATE INDEX ON t (b)");
+    AtomicBoolean isServed = new AtomicBoolean();
+    Client writer = connect("app");
+    CompletableFuture<Void> writes =
+        inBackground(
+            () -> {
+              SplittableRandom random = new SplittableRandom(1);
+              while (!isServed.get()) {
+                int id = 1 + random.nextInt(ROWS);
+                int kind = random.nextInt(random.nextInt(20) == 0 ? CHANGES.size() : 3);
+                writer.run(
+                    CHANGES
+                        .get(kind)
+                        .formatted("id >= %d AND id < %d".formatted(id, id + rowsPerChange)));
+                Thread.sleep(10);
+              }
+              return null;
+            });
+    startHome(
+        1,
+        new MirrorSettings(
+            url(), TableFilter.ALL, new StreamLimits(ROWS, 8 << 20, Long.MAX_VALUE)));
+    home.awaitServed("SELECT id FROM t WHERE id = 1");
+    isServed.set(true);
+    writes.join();
+    new HeldRows(home, "t").catchUpAndCompare();
+    assertEquals(List.of("public.t:0"), home.verify());
+    assertEquals(0, home.count("postgres_wrong_rows"));
+  }
+}
