@@ -38,6 +38,7 @@ public final class Assembler {
   private final Queue<Preview> previews = new ConcurrentLinkedQueue<>();
   private final Backlog backlog = new Backlog();
   private final Floods floods = new Floods();
+  private final Surges surges = new Surges();
   private @Nullable UnfinishedChanges current;
   private boolean isInBlock;
   private long otherBytes;
@@ -109,6 +110,10 @@ public final class Assembler {
         nowNanos)) {
       reportShedding();
     }
+    Long surging = surges.endWindow(backlog.pace(limits.backlogNanos()), nowNanos);
+    if (surging != null && floods.rest(surging, backlog.serverBytesPerNano(), nowNanos)) {
+      reportShedding();
+    }
     for (UnfinishedChanges transaction : open.values()) {
       transaction
           .endWindow()
@@ -172,6 +177,7 @@ public final class Assembler {
     layouts.putAll(transaction.layouts);
     in.get();
     transaction.forEachTable(floods::onRows);
+    transaction.forEachTable(surges::onRows);
     return transaction.commit(in.getLong(), in.getLong(), in.getLong());
   }
 

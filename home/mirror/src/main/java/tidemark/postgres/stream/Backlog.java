@@ -27,6 +27,7 @@ final class Backlog {
   private long windowServerPosition;
   private double serverBytesPerNano;
   private int pressedWindows;
+  private long growthBytes;
 
   /** Any thread may call it. */
   void onServer(long position, Snapshot snapshot) {
@@ -46,6 +47,11 @@ final class Backlog {
     long serverPosition = server.position;
     boolean isPressed =
         serverPosition - windowServerPosition > (readPosition - windowPosition) * 0.6;
+    // The server is heard from unevenly, so one window says little.
+    growthBytes =
+        growthBytes * 3 / 4
+            + (serverPosition - windowServerPosition)
+            - (readPosition - windowPosition);
     pressedWindows = isPressed ? pressedWindows + 1 : 0;
     serverBytesPerNano =
         (double) (serverPosition - windowServerPosition) / (nowNanos - windowNanos);
@@ -67,6 +73,17 @@ final class Backlog {
   /** Whether the server keeps writing nearly as fast as the stream reads, or faster. */
   boolean isPressed() {
     return pressedWindows >= PRESSED_WINDOWS;
+  }
+
+  /** As of the last window, given the backlog that sites can well bear. */
+  Surges.Pace pace(long bearableNanos) {
+    if (nanos() < bearableNanos / 6) {
+      return Surges.Pace.KEEPING_UP;
+    }
+    if (growthBytes <= 0) {
+      return Surges.Pace.GAINING;
+    }
+    return nanos() > bearableNanos ? Surges.Pace.FAR_BEHIND : Surges.Pace.LOSING;
   }
 
   boolean isRunning(int xid) {

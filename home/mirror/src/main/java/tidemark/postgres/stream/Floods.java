@@ -11,7 +11,7 @@ import tidemark.core.Scheduler;
  * rests until the server writes far less WAL than it did, or else for a fixed time.
  */
 final class Floods {
-  /** Smaller commits are the application's usual work, on the tables that it also reads. */
+  /** Smaller commits are the application's usual work, and are left to {@link Surges}. */
   private static final int BATCH_ROWS = 100;
 
   private static final long MAX_REST_NANOS = 30 * Scheduler.SECONDS;
@@ -50,12 +50,16 @@ final class Floods {
     boolean hasChanged = rests.values().removeIf(rest -> rest.endsAt(serverBytesPerNano, nowNanos));
     for (Map.Entry<Long, Integer> rows : rowsInWindow.entrySet()) {
       if (isLosing && rows.getValue() >= Backlog.BUSY_ROWS) {
-        hasChanged |=
-            rests.putIfAbsent(rows.getKey(), new Rest(serverBytesPerNano, nowNanos)) == null;
+        hasChanged |= rest(rows.getKey(), serverBytesPerNano, nowNanos);
       }
     }
     rowsInWindow.clear();
     return hasChanged;
+  }
+
+  /** Whether it was not resting yet. */
+  boolean rest(long table, double serverBytesPerNano, long nowNanos) {
+    return rests.putIfAbsent(table, new Rest(serverBytesPerNano, nowNanos)) == null;
   }
 
   Set<Long> resting() {

@@ -87,13 +87,56 @@ class BacklogTest {
     assertEquals(Set.of(), resting);
   }
 
+  @Test
+  void smallCommitsThatOutrunTheStreamRestTheirTable() {
+    keepUp(100, 3_000);
+    smallCommits(2, ROWS_PER_TICK, 600);
+    assertEquals(Set.of(), resting);
+    smallCommits(2, ROWS_PER_TICK, 700);
+    assertEquals(Set.of(TABLE), resting);
+  }
+
+  @Test
+  void aBusyTableIsNotBlamedWhenSomethingElseSlowsTheStream() {
+    keepUp(ROWS_PER_TICK, 3_000);
+    smallCommits(1, ROWS_PER_TICK / 2, 10_000);
+    assertEquals(Set.of(), resting);
+  }
+
+  @Test
+  void aNewOrStalledStreamHasTimeToGetGoing() {
+    written = 300_000;
+    smallCommits(1.2, ROWS_PER_TICK, 10_000);
+    keepUp(100, 3_000);
+    nanos += 3 * Scheduler.SECONDS;
+    written += 300_000;
+    smallCommits(1.2, ROWS_PER_TICK, 10_000);
+    assertEquals(Set.of(), resting);
+    smallCommits(1.2, ROWS_PER_TICK, 21_000);
+    assertEquals(Set.of(TABLE), resting);
+  }
+
+  private void keepUp(int rowsPerTick, int millis) {
+    read = written;
+    smallCommits((double) rowsPerTick / ROWS_PER_TICK, rowsPerTick, millis);
+  }
+
+  private void smallCommits(double speed, int rowsPerTick, int millis) {
+    for (int tick = 0; tick < millis / 10; tick++) {
+      tick(speed, XID + 1);
+      for (int rows = 0; rows < rowsPerTick; rows += 10) {
+        commit(10);
+      }
+    }
+  }
+
   /** Blocks of one transaction, while the server writes so many times as fast as it sends. */
   private void stream(double speed, int millis, boolean isRunning) {
     for (int tick = 0; tick < millis / 10; tick++) {
       tick(speed, isRunning ? XID : XID + 1);
       send(message('S').putInt(XID));
       send(describe(message('R').putInt(XID)));
-      rows(message('I').putInt(XID).putInt((int) TABLE));
+      rows(message('I').putInt(XID).putInt((int) TABLE), ROWS_PER_TICK);
       send(message('E'));
     }
   }
@@ -101,11 +144,15 @@ class BacklogTest {
   private void batches(double speed, int millis) {
     for (int tick = 0; tick < millis / 10; tick++) {
       tick(speed, XID + 1);
-      send(message('B').putLong(0).putLong(0).putInt(XID));
-      send(describe(message('R')));
-      rows(message('I').putInt((int) TABLE));
-      send(message('C').put((byte) 0).putLong(0).putLong(0).putLong(0));
+      commit(ROWS_PER_TICK);
     }
+  }
+
+  private void commit(int rows) {
+    send(message('B').putLong(0).putLong(0).putInt(XID));
+    send(describe(message('R')));
+    rows(message('I').putInt((int) TABLE), rows);
+    send(message('C').put((byte) 0).putLong(0).putLong(0).putLong(0));
   }
 
   private void tick(double speed, long firstUnfinishedXid) {
@@ -129,8 +176,8 @@ class BacklogTest {
         .put((byte) 0);
   }
 
-  private void rows(ByteBuffer message) {
-    for (int i = 0; i < ROWS_PER_TICK; i++) {
+  private void rows(ByteBuffer message, int count) {
+    for (int i = 0; i < count; i++) {
       read++;
       send(message);
     }
