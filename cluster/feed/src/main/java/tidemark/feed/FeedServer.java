@@ -42,6 +42,7 @@ public final class FeedServer {
   private static final Logger LOG = LoggerFactory.getLogger(FeedServer.class);
   private static final int MAX_PROOFS_UNDER_WAY = 4096;
   private static final int RECENT_MARKS = 8192;
+  private static final int UNPROVED_BYTES = 256 << 10;
 
   /** A cache that has missed more tenures than this cannot go on with what it has in memory. */
   private static final int PROVED_EPOCHS = 16;
@@ -61,6 +62,7 @@ public final class FeedServer {
   private final LiveStream live;
   private final LogServer log;
   private int proofsUnderWay;
+  private long bytesSinceProof;
   private @Nullable Consumer<String> onSetBack;
 
   public FeedServer(Scheduler scheduler, Network network, CommitLog database, Metrics metrics) {
@@ -138,6 +140,7 @@ public final class FeedServer {
       if (recentMarks.size() > RECENT_MARKS) {
         recentMarks.removeFirst();
       }
+      bytesSinceProof += frame.encoded().length;
       Frame trimmed = shaper.admit(frame);
       log.remember(history.id(), trimmed);
       live.add(history, trimmed);
@@ -153,6 +156,7 @@ public final class FeedServer {
     switch (message) {
       case Probe probe -> {
         long arrivalMicros = scheduler.wallMicros();
+        maybeStreamUnproved(from, probe, history);
         prove(closedTs -> answer(from, probe, closedTs, arrivalMicros));
       }
       case Discover discover ->
@@ -202,6 +206,7 @@ public final class FeedServer {
         Reply.of(
             closedTs -> {
               proofsUnderWay--;
+              bytesSinceProof = 0;
               // A mirror can start a new history meanwhile, whose timestamps prove nothing of the
               // old.
               History now = database.history();
@@ -226,6 +231,30 @@ public final class FeedServer {
                         && database.lacks(mark));
   }
 
+  /**
+   * A mirror that is catching up gives no proofs, and its sites should not have to fetch all of
+   * that afterwards.
+   */
+  private void maybeStreamUnproved(Peer relay, Probe probe, History history) {
+    if (bytesSinceProof > UNPROVED_BYTES
+        && outbox.self().name().equals(database.leader())
+        && !database.isListening()
+        && history.epochs().has(probe.epoch(), probe.positionTs())
+        && !hasSeenAnotherRun(probe, history.epochs(), database.closedTs())) {
+      stream(relay, probe, history);
+    }
+  }
+
+  private void stream(Peer relay, Probe probe, History history) {
+    if (leases.renew(relay, probe.followers())) {
+      LOG.info("Streaming the log to {}", relay.name());
+      live.open(relay.site());
+      if (history.epochs().has(probe.epoch(), probe.positionTs())) {
+        log.pushIfSmall(relay, history, probe.positionTs());
+      }
+    }
+  }
+
   private void answer(Peer relay, Probe probe, long closedTs, long arrivalMicros) {
     History history = Objects.requireNonNull(database.history());
     Epochs epochs = history.epochs();
@@ -243,13 +272,7 @@ public final class FeedServer {
       }
       return;
     }
-    if (leases.renew(relay, probe.followers())) {
-      LOG.info("Streaming the log to {}", relay.name());
-      live.open(relay.site());
-      if (isOnThisLog) {
-        log.pushIfSmall(relay, history, probe.positionTs());
-      }
-    }
+    stream(relay, probe, history);
     if (isOnThisLog
         && !fault(relay.site()).stalled()
         && shaper.onProgress(relay, probe.positionTs())) {

@@ -3,7 +3,6 @@ package tidemark.feed;
 import static tidemark.feed.FeedMessage.WHOLE_LOG;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.LongAdder;
@@ -19,7 +18,6 @@ import tidemark.feed.FeedMessage.NoPiece;
 import tidemark.feed.FeedMessage.Piece;
 import tidemark.feed.FeedMessage.Reason;
 import tidemark.log.Frame;
-import tidemark.log.LogRecord;
 import tidemark.net.Departures;
 import tidemark.net.Peer;
 import tidemark.origin.CommitLog;
@@ -36,14 +34,18 @@ final class LogServer {
 
   /**
    * Log that is cut and compressed for one site each second. That is done on the thread which
-   * confirms writes, and they must not wait for a site that is catching up.
+   * confirms writes, and they must not wait for a site that is catching up. But a site can catch up
+   * only if this is well above the rate of the log, which is 25 MB a second at 120,000 short rows.
    */
-  private static final double SITE_BYTES_PER_SECOND = 32 << 20;
+  private static final double SITE_BYTES_PER_SECOND = 96 << 20;
+
+  private static final double ALL_SITES_BYTES_PER_SECOND = 200 << 20;
 
   /** A piece of the log on its way to a cache. One that was pushed has a made-up fetch. */
   record Sent(Peer to, Fetch fetch) {}
 
   private final Map<String, Allowance> allowances = new HashMap<>();
+  private final Allowance ofAllSites = new Allowance();
   private final Scheduler scheduler;
   private final CommitLog database;
   private final Outbox outbox;
@@ -119,6 +121,7 @@ final class LogServer {
         || !history.epochs().has(fetch.epoch(), fetch.afterTs())
         || fetch.afterTs() >= database.closedTs()
         || faults.apply(to.site()).blocks(fetch.partition())
+        || !ofAllSites.isOpen(ALL_SITES_BYTES_PER_SECOND, scheduler.nowNanos())
         || !allowance.isOpen(SITE_BYTES_PER_SECOND, scheduler.nowNanos())) {
       refuse(to, fetch, Reason.TRY_LATER);
       return;
@@ -129,13 +132,18 @@ final class LogServer {
     int maxBytes = fetch.partition() == WHOLE_LOG ? pieceBytes : REPAIR_READ_FACTOR * pieceBytes;
     Frame recent = recent(history, fetch.afterTs(), fetch.throughTs(), maxBytes);
     if (recent != null) {
-      allowance.take(recent.encoded().length);
+      charge(allowance, recent.encoded().length);
       send(to, fetch, history, recent);
     } else if (readsUnderWay == MAX_READS_UNDER_WAY) {
       refuse(to, fetch, Reason.TRY_LATER);
     } else {
       readStored(to, fetch, history, maxBytes, allowance);
     }
+  }
+
+  private void charge(Allowance ofSite, int bytes) {
+    ofSite.take(bytes);
+    ofAllSites.take(bytes);
   }
 
   private boolean isOnItsWay(Peer to, Fetch fetch) {
@@ -157,7 +165,7 @@ final class LogServer {
   /** Charges the most that the read can bring, and gives back what it did not. */
   private void readStored(
       Peer to, Fetch fetch, History history, int maxBytes, Allowance allowance) {
-    allowance.take(maxBytes);
+    charge(allowance, maxBytes);
     readsUnderWay++;
     database.readLog(
         fetch.afterTs(),
@@ -165,7 +173,7 @@ final class LogServer {
         Reply.of(
             stored -> {
               readsUnderWay--;
-              allowance.take(stored.encoded().length - maxBytes);
+              charge(allowance, stored.encoded().length - maxBytes);
               if (isOnItsWay(to, fetch)) {
                 return;
               }
@@ -175,7 +183,7 @@ final class LogServer {
             },
             error -> {
               readsUnderWay--;
-              allowance.take(-maxBytes);
+              charge(allowance, -maxBytes);
               boolean lost = error.state().equals(SqlState.READ_REFUSED);
               refuse(to, fetch, lost ? Reason.LOST : Reason.TRY_LATER);
             }));
@@ -207,17 +215,10 @@ final class LogServer {
     if (frame.closedTs() <= fetch.throughTs()) {
       return frame;
     }
-    List<LogRecord> records = frame.records();
-    int kept = 0;
-    while (kept < records.size() && records.get(kept).commitTs() <= fetch.throughTs()) {
-      kept++;
-    }
-    long closedTs = fetch.throughTs();
-    if (fetch.partition() == WHOLE_LOG) {
-      closedTs = kept == records.size() ? frame.closedTs() : records.get(kept).commitTs() - 1;
-    }
-    byte[] encoded = Frame.of(frame.afterTs(), closedTs, records.subList(0, kept)).encoded();
-    return new Frame(frame.afterTs(), closedTs, frame.withheld(), encoded);
+    Frame kept = frame.through(fetch.throughTs());
+    return fetch.partition() == WHOLE_LOG
+        ? kept
+        : new Frame(kept.afterTs(), fetch.throughTs(), kept.withheld(), kept.encoded());
   }
 
   private void refuse(Peer to, Fetch fetch, Reason reason) {

@@ -95,7 +95,9 @@ final class LogShaper {
 
   /** A frame with patches in place of the updates that leave long values alone. */
   Frame trimmed(Frame frame) {
-    return trim(frame, frame.records());
+    return frame.longestRecordBytes() < limits.omittedBytes()
+        ? frame
+        : trim(frame, frame.records());
   }
 
   private Frame trim(Frame frame, List<LogRecord> records) {

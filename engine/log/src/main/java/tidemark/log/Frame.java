@@ -1,6 +1,7 @@
 package tidemark.log;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -62,6 +63,27 @@ public record Frame(long afterTs, long closedTs, long withheld, byte[] encoded) 
     }
     List<LogRecord> later = records().stream().filter(record -> record.commitTs() > ts).toList();
     return new Frame(ts, closedTs, withheld, RecordCodec.encode(later));
+  }
+
+  /** Without the records after a timestamp. It still closes all up to the first of those. */
+  public Frame through(long ts) {
+    for (ByteReader in = new ByteReader(encoded); in.remaining() > 0; RecordCodec.skip(in)) {
+      long commitTs = new ByteReader(encoded, in.position(), Long.BYTES).int64();
+      if (commitTs > ts) {
+        return new Frame(afterTs, commitTs - 1, withheld, Arrays.copyOf(encoded, in.position()));
+      }
+    }
+    return this;
+  }
+
+  public int longestRecordBytes() {
+    int longest = 0;
+    for (ByteReader in = new ByteReader(encoded); in.remaining() > 0; ) {
+      int start = in.position();
+      RecordCodec.skip(in);
+      longest = Math.max(longest, in.position() - start);
+    }
+    return longest;
   }
 
   /** This frame with the row changes of some partitions cut down to their summaries. */

@@ -67,8 +67,10 @@ final class RecordCodec {
   }
 
   static LogRecord read(ByteReader in) {
-    long commitTs = in.int64();
-    int kind = in.int8();
+    return read(in.int64(), in.int8(), in);
+  }
+
+  private static LogRecord read(long commitTs, int kind, ByteReader in) {
     if (kind < Frame.PARTITIONS) {
       return readChange(commitTs, kind, null, in);
     }
@@ -92,6 +94,27 @@ final class RecordCodec {
       case CLOCK -> new Clock(commitTs, in.int64());
       default -> throw ByteReader.malformed();
     };
+  }
+
+  /** Passes over a record, and makes no garbage of a row change. */
+  static void skip(ByteReader in) {
+    long commitTs = in.int64();
+    int kind = in.int8();
+    if (kind >= Frame.PARTITIONS) {
+      read(commitTs, kind, in);
+      return;
+    }
+    in.varLong();
+    for (int keys = in.varInt(); keys > 0; keys--) {
+      skipOptionals(1 + (in.varInt() & 1), in);
+    }
+    skipOptionals(2, in);
+  }
+
+  private static void skipOptionals(int count, ByteReader in) {
+    for (int i = 0; i < count; i++) {
+      in.skip(Math.max(0, in.varInt() - 1));
+    }
   }
 
   private static RowChange readChange(
