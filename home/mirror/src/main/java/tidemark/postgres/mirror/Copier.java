@@ -6,12 +6,12 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,7 +40,7 @@ final class Copier implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
   private static final long LOCKED_PAUSE_NANOS = 500 * Scheduler.MILLIS;
-  private static final long CROWDED_PAUSE_NANOS = 100 * Scheduler.MILLIS;
+
   private static final Duration STALL_PAUSE = Duration.ofMillis(100);
   private static final int IDLE_SECONDS = 2;
 
@@ -63,7 +63,7 @@ final class Copier implements AutoCloseable {
   private final LongAdder copiedRows;
   private final ScheduledExecutorService workers;
 
-  private final AtomicInteger hauling = new AtomicInteger();
+  private final Hauls hauls;
 
   // Guarded by this.
   private final ArrayDeque<Link> idle = new ArrayDeque<>();
@@ -83,6 +83,8 @@ final class Copier implements AutoCloseable {
 
     var _ =
         workers.scheduleWithFixedDelay(this::tidy, IDLE_SECONDS, IDLE_SECONDS, TimeUnit.SECONDS);
+    hauls = new Hauls(workers, LANES);
+    var _ = workers.scheduleWithFixedDelay(this::countReads, 1, 1, TimeUnit.SECONDS);
   }
 
   long nowNanos() {
@@ -150,20 +152,25 @@ final class Copier implements AutoCloseable {
     later(delayNanos, () -> run(reading, step));
   }
 
-  /** Likewise, for one of many steps that each take a good part of a second. */
-  void scheduleLong(Reading reading, Step step) {
-    workers.execute(() -> haul(reading, step));
+  /** Likewise, for one of many steps that each take a good part of a second. See {@link Hauls}. */
+  void scheduleLong(Reading reading, List<Long> leaves, int stepsLeft, Step step) {
+    hauls.add(new Hauls.Haul(leaves, stepsLeft, () -> run(reading, step)));
   }
 
-  private void haul(Reading reading, Step step) {
+  private void countReads() {
+    if (!hauls.isContested()) {
+      return;
+    }
+    Link link = null;
+    boolean isSound = false;
     try {
-      if (hauling.incrementAndGet() > LANES) {
-        later(CROWDED_PAUSE_NANOS, () -> scheduleLong(reading, step));
-      } else {
-        run(reading, step);
-      }
+      link = borrow();
+      hauls.countReads(link);
+      isSound = true;
+    } catch (SQLException e) {
+      LOG.debug("Cannot count the tables' reads", e);
     } finally {
-      hauling.decrementAndGet();
+      giveBack(link, isSound);
     }
   }
 

@@ -377,7 +377,8 @@ final class TableCheck {
 
   /** Takes steps until there are none, several at a time if it is urgent. */
   private void runAll(Supplier<Copier.@Nullable Step> steps, Runnable next) {
-    int lanes = isUrgent ? Copier.LANES : 1;
+    // Some long steps must be waiting, or each turn that ends would go to another table.
+    int lanes = hasLongSteps() ? Copier.LANES + 2 : isUrgent ? Copier.LANES : 1;
     synchronized (this) {
       busyLanes = lanes;
     }
@@ -406,11 +407,19 @@ final class TableCheck {
           long queryNanos = copier.nowNanos() - startNanos - homeNanos - sealNanos;
           copier.later(restNanos(queryNanos, homeNanos), next);
         };
-    if (isUrgent && ranges.size() > RANGES_PER_STEP) {
-      copier.scheduleLong(comparison, timed);
+    if (hasLongSteps()) {
+      List<Long> awaited =
+          comparison.trustsStore()
+              ? List.of()
+              : leaves.stream().map(leaf -> leaf.table().oid()).toList();
+      copier.scheduleLong(comparison, awaited, unread.size() / RANGES_PER_STEP, timed);
     } else {
       copier.schedule(comparison, 0, timed);
     }
+  }
+
+  private synchronized boolean hasLongSteps() {
+    return isUrgent && ranges.size() > RANGES_PER_STEP;
   }
 
   private long restNanos(long queryNanos, long atHomeNanos) {
