@@ -300,7 +300,11 @@ final class Following implements Upstream.Follower {
       tables = current;
       setEmpty(false);
       Sealer sealer =
-          new Sealer(stream, new StoreTarget(stream, current, intake, counters, settings), demands, offset);
+          new Sealer(
+              stream,
+              new StoreTarget(stream, current, intake, counters, settings),
+              demands,
+              offset);
       fruitlessStreams++;
       if (sealer.rejoin()) {
         isNewest = true;

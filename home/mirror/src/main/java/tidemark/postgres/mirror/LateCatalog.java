@@ -1,16 +1,20 @@
 package tidemark.postgres.mirror;
 
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.RoleTraces;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Name;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.catalog.ServerCatalog.Role;
 import tidemark.postgres.catalog.TableTraces;
+import tidemark.postgres.catalog.TableVerdict;
 
 /**
  * Judges a catalog that was read after its seal's heartbeat, against the one that was read before
@@ -18,6 +22,19 @@ import tidemark.postgres.catalog.TableTraces;
  * view, grant or policy over earlier rows would give an answer that PostgreSQL never gave.
  */
 final class LateCatalog {
+  /** A reading of the catalog, with what was made of its tables. */
+  record Judged(ServerCatalog server, List<TableVerdict> verdicts) {
+    Map<Long, Followable> followable() {
+      Map<Long, Followable> sources = new LinkedHashMap<>();
+      for (TableVerdict verdict : verdicts) {
+        if (verdict instanceof Followable source) {
+          sources.put(source.table().oid(), source);
+        }
+      }
+      return sources;
+    }
+  }
+
   private LateCatalog() {}
 
   /** The tables on whose answers a difference may bear. It errs wide. */
@@ -40,6 +57,25 @@ final class LateCatalog {
                     || uncovered.contains(table.name().name()))
         .map(Relation::oid)
         .collect(Collectors.toSet());
+  }
+
+  /** Likewise, for any difference between a reading and the next. */
+  static Set<Long> unsettledTables(List<Judged> readings) {
+    Set<Long> all = new HashSet<>();
+    for (int i = 1; i < readings.size(); i++) {
+      all.addAll(unsettledTables(readings.get(i - 1).server, readings.get(i).server));
+      Map<Long, Followable> earlier = readings.get(i - 1).followable();
+      readings
+          .get(i)
+          .followable()
+          .forEach(
+              (oid, source) -> {
+                if (!source.isAsBefore(earlier.get(oid))) {
+                  all.add(oid);
+                }
+              });
+    }
+    return all;
   }
 
   private static boolean gainsNothing(Role role, ServerCatalog earlier) {

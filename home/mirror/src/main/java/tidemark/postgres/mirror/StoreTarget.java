@@ -95,7 +95,6 @@ final class StoreTarget implements Target {
       throws InterruptedException {
     tables.endWithholding();
     store(ts, commits, place, onDurable);
-    tables.onSealed();
     stirs.clear();
   }
 
@@ -111,7 +110,16 @@ final class StoreTarget implements Target {
       machine.sleep(CROWDED_PAUSE);
     }
     store(ts, commits, place, onDurable);
-    tables.onSealed();
+    return true;
+  }
+
+  @Override
+  public boolean maybeSealLate(long ts, int commits, ResumePoint place, LongConsumer onDurable)
+      throws InterruptedException {
+    if (!tables.tryWithholding()) {
+      return false;
+    }
+    store(ts, commits, place, onDurable);
     return true;
   }
 
@@ -144,6 +152,7 @@ final class StoreTarget implements Target {
         batch = tables.without(failure, batch, place.walOffset());
       }
     }
+    tables.onSealed();
     gatheredBytes = 0;
     forgoneSeals = 0;
     counters.seals().increment();

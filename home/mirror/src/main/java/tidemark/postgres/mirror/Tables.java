@@ -9,7 +9,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -90,7 +89,10 @@ final class Tables {
     BEYOND,
     /** It may be later than any commit before the next heartbeat. */
     AHEAD,
-    /** Likewise, but those commits are being sealed, with no name leading to any table. */
+    /**
+     * Likewise, but those commits are being sealed, with no name leading to a table on which that
+     * may bear.
+     */
     WITHHOLDING,
     /** A heartbeat that followed it has been sealed. */
     PASSED
@@ -128,6 +130,9 @@ final class Tables {
   private volatile List<TableVerdict> verdicts;
   private boolean isRearranged = true;
   private Standing standing = Standing.AHEAD;
+
+  /** From the last one that a sealed heartbeat followed; none if there is no such one. */
+  private final List<LateCatalog.Judged> readings = new ArrayList<>();
 
   /** The tables that the catalog may show as they were after the heartbeat of the coming seal. */
   private final Set<Long> aheadOfStream = new HashSet<>();
@@ -227,8 +232,12 @@ final class Tables {
       withheld.addAll(LateCatalog.unsettledTables(server, newer));
     }
     server = newer;
+
     standing = isAhead ? Standing.BEYOND : Standing.AHEAD;
     verdicts = judgements.on(newer);
+    if (!readings.isEmpty()) {
+      readings.add(new LateCatalog.Judged(newer, verdicts));
+    }
     isRearranged = true;
     Map<Long, Followable> sources = followable();
     aheadOfStream.clear();
@@ -304,15 +313,22 @@ final class Tables {
     return standing == Standing.PASSED || standing == Standing.WITHHOLDING;
   }
 
-  /** Serves nothing until the next heartbeat. The changes of altered tables wait for that. */
+  /**
+   * It lasts until a heartbeat follows the catalog. The changes of altered tables wait for that.
+   */
   boolean tryWithholding() {
+    if (standing == Standing.WITHHOLDING) {
+      return true;
+    }
     List<MirroredTable> altered = all.stream().filter(MirroredTable::isAltered).toList();
     if (!altered.stream().allMatch(MirroredTable::isCopied)) {
       return false;
     }
-    LOG.info("Serving no table until the stream has caught up");
+
     altered.forEach(table -> aheadOfStream.add(table.oid()));
-    withheld.addAll(server.tables().keySet());
+    withheld.addAll(
+        readings.isEmpty() ? server.tables().keySet() : LateCatalog.unsettledTables(readings));
+    LOG.info("Withholding {} tables until the stream has caught up", withheld.size());
     standing = Standing.WITHHOLDING;
     isRearranged = true;
     return true;
@@ -422,7 +438,7 @@ final class Tables {
       tableDrafts.onSealed(byLeaf::get);
       return;
     }
-    standing = standing == Standing.BEYOND ? Standing.AHEAD : Standing.PASSED;
+    onHeartbeatSealed();
     raiseHorizons();
     noticeReadIndexes();
     if (isRearranged) {
@@ -440,6 +456,17 @@ final class Tables {
     restless.forEach(comparisons::maybeRepair);
     selfCheck.onSealed(all, restless::add);
     tableDrafts.onSealed(byLeaf::get);
+  }
+
+  private void onHeartbeatSealed() {
+    if (standing == Standing.BEYOND) {
+      standing = Standing.AHEAD;
+      readings.subList(0, Math.max(0, readings.size() - 2)).clear();
+    } else {
+      standing = Standing.PASSED;
+      readings.clear();
+      readings.add(new LateCatalog.Judged(server, verdicts));
+    }
   }
 
   private void noticeReadIndexes() {
@@ -586,13 +613,7 @@ final class Tables {
   }
 
   private Map<Long, Followable> followable() {
-    Map<Long, Followable> sources = new LinkedHashMap<>();
-    for (TableVerdict verdict : verdicts) {
-      if (verdict instanceof Followable source) {
-        sources.put(source.table().oid(), source);
-      }
-    }
-    return sources;
+    return new LateCatalog.Judged(server, verdicts).followable();
   }
 
   private void add(MirroredTable table) {

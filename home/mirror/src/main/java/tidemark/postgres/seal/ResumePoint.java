@@ -1,6 +1,6 @@
 package tidemark.postgres.seal;
-import java.util.List;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;

@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.Snapshot;
@@ -38,6 +39,19 @@ public final class Sealer {
 
   private static final long MAX_ATTEMPTS_NANOS = 300 * Scheduler.MILLIS;
 
+  /**
+   * Waiting for a heartbeat that follows the catalog would double a lag, and sites could not bear
+   * twice this.
+   */
+  private static final long LATE_NANOS = 600 * Scheduler.MILLIS;
+
+  /** What becomes of the heartbeats from before the last reading of the catalog. */
+  private enum LateBeats {
+    SEALED_IF_OLD,
+    SEALED,
+    DISCARDED
+  }
+
   /** How this server's positions become timestamps. */
   public interface Offset {
     /** One that puts a position after a timestamp. It fails if the connection cannot have one. */
@@ -53,6 +67,7 @@ public final class Sealer {
   private final List<Integer> unseen = new ArrayList<>();
 
   private int commits;
+  private LateBeats lateBeats = LateBeats.DISCARDED;
 
   /** The end of the last commit that the stream has delivered. */
   private long streamedPosition;
@@ -117,11 +132,18 @@ public final class Sealer {
       StreamedCommit last = takeInUpTo(beat.heartbeat(), sighting);
       sighting = awaitVisible(sighting);
       boolean hasChanged = !sighting.hash().equals(target.fingerprint().hash());
+      boolean isLate = isLate(beat);
+      if (isLate && !hasChanged) {
+        lateBeats = maybeSealLate(last, beat) ? LateBeats.SEALED : LateBeats.DISCARDED;
+        return;
+      }
       if (hasChanged) {
+        lateBeats = isLate ? LateBeats.DISCARDED : lateBeats;
         long startNanos = source.nanos();
         boolean isLast =
-            isChangingSteadily
-                || (attempt >= MAX_ATTEMPTS && startNanos - firstNanos > MAX_ATTEMPTS_NANOS);
+            !isLate
+                && (isChangingSteadily
+                    || (attempt >= MAX_ATTEMPTS && startNanos - firstNanos > MAX_ATTEMPTS_NANOS));
         target.readCatalog(isLast);
         readNanos = source.nanos();
         charge(startNanos);
@@ -132,6 +154,7 @@ public final class Sealer {
         }
       }
       isChangingSteadily = hasChanged;
+      lateBeats = hasChanged ? LateBeats.DISCARDED : LateBeats.SEALED_IF_OLD;
       close(last, beat);
       return;
     }
@@ -141,13 +164,25 @@ public final class Sealer {
   private Beat awaitBeat() throws SQLException, InterruptedException {
     while (true) {
       Beat beat = source.nextBeat(demands);
-      if (beat != null && beat.sentNanos() - readNanos > 0) {
+      if (beat != null && (!isLate(beat) || isWorthSealingLate(beat))) {
         if (beat.position() > streamedPosition) {
           return beat;
         }
         demands.hurry();
       }
     }
+  }
+
+  private boolean isLate(Beat beat) {
+    return beat.sentNanos() - readNanos <= 0;
+  }
+
+  private boolean isWorthSealingLate(Beat beat) {
+    return switch (lateBeats) {
+      case SEALED_IF_OLD -> source.nanos() - beat.sentNanos() > LATE_NANOS;
+      case SEALED -> true;
+      case DISCARDED -> false;
+    };
   }
 
   private Fingerprint.Sighting look() throws SQLException {
@@ -189,15 +224,19 @@ public final class Sealer {
    * Only a heartbeat may move the offset. A new stream takes the anchor's id for one that is no
    * older than the last heartbeat's.
    */
-  private void maybeSealEarly(StreamedCommit commit) throws InterruptedException {
+  private void maybeSealEarly(StreamedCommit commit) throws SQLException, InterruptedException {
+    long walOffset = target.place().walOffset();
     long ts = commit.endPosition() + walOffset;
     Anchor last = target.place().anchor();
-    if (isOnNewServer || ts <= target.closedTs() || last == null || commit.xid() - last.xid() < 0) {
+    if (ts <= target.closedTs()
+        || last == null
+        || commit.xid() - last.xid() < 0
+        || offset.beyond(commit.endPosition(), target.closedTs()) != walOffset) {
       return;
     }
     Anchor anchor = commit.anchor();
     if (target.maybeSealEarly(
-        ts, commits, new ResumePoint(walOffset, anchor), _ -> source.confirm(anchor))) {
+        ts, commits, new ResumePoint(walOffset, anchor), _ -> confirm(anchor))) {
       commits = 0;
     }
   }
@@ -221,11 +260,30 @@ public final class Sealer {
         heartbeat.endPosition() + walOffset,
         commits,
         new ResumePoint(walOffset, anchor),
-        closedTs -> {
-          target.onceSynced(() -> source.confirm(anchor));
-          demands.onProved(beat.sentNanos());
-          demands.answer(beat.taken(), closedTs);
-        });
+        proving(anchor, beat));
     commits = 0;
+  }
+
+  private boolean maybeSealLate(StreamedCommit heartbeat, Beat beat)
+      throws SQLException, InterruptedException {
+    long walOffset = offset.beyond(heartbeat.endPosition(), target.closedTs());
+    ResumePoint place = new ResumePoint(walOffset, heartbeat.anchor());
+    boolean isSealed =
+        target.maybeSealLate(
+            heartbeat.endPosition() + walOffset, commits, place, proving(heartbeat.anchor(), beat));
+    commits = isSealed ? 0 : commits;
+    return isSealed;
+  }
+
+  private LongConsumer proving(Anchor anchor, Beat beat) {
+    return closedTs -> {
+      confirm(anchor);
+      demands.onProved(beat.sentNanos());
+      demands.answer(beat.taken(), closedTs);
+    };
+  }
+
+  private void confirm(Anchor anchor) {
+    target.onceSynced(() -> source.confirm(anchor));
   }
 }

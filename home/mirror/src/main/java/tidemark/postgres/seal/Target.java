@@ -47,4 +47,13 @@ public interface Target {
    */
   boolean maybeSealEarly(long ts, int commits, ResumePoint place, LongConsumer onDurable)
       throws InterruptedException;
+
+  /**
+   * Seals at a heartbeat that may be older than the catalog, without serving the tables on which
+   * that could bear.
+   *
+   * @return whether it could
+   */
+  boolean maybeSealLate(long ts, int commits, ResumePoint place, LongConsumer onDurable)
+      throws InterruptedException;
 }

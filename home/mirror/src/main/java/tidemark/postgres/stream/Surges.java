@@ -17,7 +17,7 @@ final class Surges {
   /** The usual rates are those of about the last half minute in which the stream kept up. */
   private static final double KEPT_EACH_WINDOW = 0.995;
 
-  private static final long LOSING_NANOS = 750 * Scheduler.MILLIS;
+  private static final long LOSING_NANOS = 300 * Scheduler.MILLIS;
   private static final long STALL_NANOS = 600 * Scheduler.MILLIS;
 
   /** The backlog of a stall, or of a new stream, is nobody's fault for this long. */

@@ -35,7 +35,6 @@ class LaggingMigrationsTest extends MirrorTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the heartbeats were lost")
   void theHeartbeatsSinceAMigrationAreStillSealed() throws Exception {
     serveSmallTable();
     List<String> seals = sealsAfterALateReading("UPDATE t SET n = -1", "UPDATE t SET n = 10");

@@ -47,6 +47,7 @@ final class ModelStore implements Target {
   State durable = new State(0, new ResumePoint(0, null), Map.of());
   long seals;
   long earlySeals;
+  long lateSeals;
   long servedTables;
   long catalogReads;
 
@@ -162,6 +163,14 @@ final class ModelStore implements Target {
       earlySeals++;
     }
     return isCatalogPassed;
+  }
+
+  @Override
+  public boolean maybeSealLate(long ts, int commits, ResumePoint place, LongConsumer onDurable) {
+    mayBeAhead = true;
+    seal(ts, commits, place, onDurable);
+    lateSeals++;
+    return true;
   }
 
   /** As in the real one, the rows count once a later heartbeat has been sealed. */

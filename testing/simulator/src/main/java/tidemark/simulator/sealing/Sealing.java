@@ -31,6 +31,7 @@ public final class Sealing {
   private static final Logger LOG = LoggerFactory.getLogger(Sealing.class);
   private static final List<Kind> UNUSUAL = List.of(Kind.MIGRATION, Kind.GRANT, Kind.MESSAGE);
   private static final int TROUBLED_STEPS = 3_000;
+  private static final int STEPS_PER_STALL = 200;
   private static final int MAX_HEARTBEATS = 2;
   private static final int MAX_STEPS = 2 * TROUBLED_STEPS;
 
@@ -82,6 +83,7 @@ public final class Sealing {
     }
     counts.put("seals", store.seals);
     counts.put("early seals", store.earlySeals);
+    counts.put("late seals", store.lateSeals);
     counts.put("tables judged", store.servedTables);
     counts.put("catalog reads", store.catalogReads);
     count("runs");
@@ -134,7 +136,9 @@ public final class Sealing {
     for (int i = random.nextInt(1, 5); i > 0; i--) {
       steps++;
       Promise.SERVICE_RETURNS.require(steps < MAX_STEPS, () -> "the tables are not served again");
-      nanos += random.nextLong(10 * Scheduler.MILLIS);
+      nanos +=
+          random.nextLong(
+              steps % STEPS_PER_STALL == 0 ? 2 * Scheduler.SECONDS : 10 * Scheduler.MILLIS);
       work();
       if (random.nextInt(3) == 0) {
         store.persistOne();
