@@ -110,7 +110,8 @@ public final class Assembler {
         nowNanos)) {
       reportShedding();
     }
-    Long surging = surges.endWindow(backlog.pace(limits.backlogNanos()), nowNanos);
+    Long surging =
+        surges.endWindow(backlog.pace(limits.backlogNanos()), backlog.overload(), nowNanos);
     if (surging != null && floods.rest(surging, backlog.serverBytesPerNano(), nowNanos)) {
       reportShedding();
     }

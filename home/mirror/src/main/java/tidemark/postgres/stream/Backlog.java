@@ -27,7 +27,9 @@ final class Backlog {
   private long windowServerPosition;
   private double serverBytesPerNano;
   private int pressedWindows;
-  private long growthBytes;
+  // The server is heard from unevenly, so these take in a few windows.
+  private long recentlyWritten;
+  private long recentlyRead;
 
   /** Any thread may call it. */
   void onServer(long position, Snapshot snapshot) {
@@ -47,11 +49,10 @@ final class Backlog {
     long serverPosition = server.position;
     boolean isPressed =
         serverPosition - windowServerPosition > (readPosition - windowPosition) * 0.6;
-    // The server is heard from unevenly, so one window says little.
-    growthBytes =
-        growthBytes * 3 / 4
-            + (serverPosition - windowServerPosition)
-            - (readPosition - windowPosition);
+    if (windowServerPosition != 0) {
+      recentlyWritten = recentlyWritten * 3 / 4 + serverPosition - windowServerPosition;
+      recentlyRead = recentlyRead * 3 / 4 + readPosition - windowPosition;
+    }
     pressedWindows = isPressed ? pressedWindows + 1 : 0;
     serverBytesPerNano =
         (double) (serverPosition - windowServerPosition) / (nowNanos - windowNanos);
@@ -80,10 +81,15 @@ final class Backlog {
     if (nanos() < bearableNanos / 6) {
       return Surges.Pace.KEEPING_UP;
     }
-    if (growthBytes <= 0) {
+    if (overload() <= 1) {
       return Surges.Pace.GAINING;
     }
     return nanos() > bearableNanos ? Surges.Pace.FAR_BEHIND : Surges.Pace.LOSING;
+  }
+
+  /** How many times as fast as the stream reads the server has lately written. */
+  double overload() {
+    return (double) recentlyWritten / Math.max(1, recentlyRead);
   }
 
   boolean isRunning(int xid) {

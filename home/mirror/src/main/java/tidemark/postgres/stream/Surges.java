@@ -26,6 +26,12 @@ final class Surges {
   /** Resting a table that has gained fewer rows than this in a second would not help. */
   private static final double MIN_RISE = 20_000;
 
+  /** More rows a second than any server can send, so the backlog will not pass by itself. */
+  private static final double HOPELESS_RISE = 250_000;
+
+  /** A lesser surge, or a slow spell at home, mostly ends before a comparison would. */
+  private static final long PATIENCE_NANOS = 60 * Scheduler.SECONDS;
+
   /** How a window has left the stream. */
   enum Pace {
     KEEPING_UP,
@@ -40,6 +46,7 @@ final class Surges {
   private Tally losing = new Tally();
   private @Nullable Long windowNanos;
   private long graceNanos = GRACE_NANOS;
+  private long behindNanos;
 
   private static final class Tally {
     final Map<Long, Double> rows = new HashMap<>();
@@ -62,11 +69,16 @@ final class Surges {
     rowsInWindow.merge(table, rows, Integer::sum);
   }
 
-  /** Gives the table that should rest, or null. */
-  @Nullable Long endWindow(Pace pace, long nowNanos) {
+  /**
+   * Gives the table that should rest, or null.
+   *
+   * @param overload how many times as fast as the stream the server is writing
+   */
+  @Nullable Long endWindow(Pace pace, double overload, long nowNanos) {
     long nanos = windowNanos == null ? 0 : nowNanos - windowNanos;
     windowNanos = nowNanos;
     graceNanos = nanos > STALL_NANOS ? GRACE_NANOS : graceNanos - nanos;
+    behindNanos = pace == Pace.KEEPING_UP ? 0 : behindNanos + nanos;
     switch (pace) {
       case KEEPING_UP -> {
         // In its first window a stream has not been measured yet.
@@ -79,13 +91,14 @@ final class Surges {
     }
     rowsInWindow.clear();
     return pace == Pace.FAR_BEHIND && graceNanos <= 0 && losing.nanos >= LOSING_NANOS
-        ? takeCulprit()
+        ? takeCulprit(
+            behindNanos < PATIENCE_NANOS ? Math.max(MIN_RISE, HOPELESS_RISE / overload) : MIN_RISE)
         : null;
   }
 
-  private @Nullable Long takeCulprit() {
+  private @Nullable Long takeCulprit(double leastRise) {
     Long culprit = null;
-    double mostRise = MIN_RISE;
+    double mostRise = leastRise;
     for (long table : losing.rows.keySet()) {
       double rise = losing.perSecond(table) - usual.perSecond(table);
       if (rise > mostRise) {

@@ -90,9 +90,9 @@ class BacklogTest {
   @Test
   void smallCommitsThatOutrunTheStreamRestTheirTable() {
     keepUp(100, 3_000);
-    smallCommits(2, ROWS_PER_TICK, 600);
+    smallCommits(4, ROWS_PER_TICK, 200);
     assertEquals(Set.of(), resting);
-    smallCommits(2, ROWS_PER_TICK, 700);
+    smallCommits(4, ROWS_PER_TICK, 500);
     assertEquals(Set.of(TABLE), resting);
   }
 
@@ -106,13 +106,20 @@ class BacklogTest {
   @Test
   void aNewOrStalledStreamHasTimeToGetGoing() {
     written = 300_000;
-    smallCommits(1.2, ROWS_PER_TICK, 10_000);
+    smallCommits(3, ROWS_PER_TICK, 3_000);
     keepUp(100, 3_000);
     nanos += 3 * Scheduler.SECONDS;
     written += 300_000;
-    smallCommits(1.2, ROWS_PER_TICK, 10_000);
+    smallCommits(3, ROWS_PER_TICK, 3_000);
     assertEquals(Set.of(), resting);
-    smallCommits(1.2, ROWS_PER_TICK, 21_000);
+  }
+
+  @Test
+  void aMildSurgeIsBorneForAMinute() {
+    keepUp(100, 3_000);
+    smallCommits(1.5, ROWS_PER_TICK, 55_000);
+    assertEquals(Set.of(), resting);
+    smallCommits(1.5, ROWS_PER_TICK, 7_000);
     assertEquals(Set.of(TABLE), resting);
   }
 
