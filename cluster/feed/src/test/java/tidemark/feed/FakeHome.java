@@ -50,6 +50,7 @@ final class FakeHome {
   History history;
   long closedTs = EPOCH_MICROS;
   long clockShiftMicros;
+  boolean isCatchingUp;
   long keptMicros = Long.MAX_VALUE / 2;
   double writesPerMilli = 0.2;
 
@@ -247,7 +248,7 @@ final class FakeHome {
 
     @Override
     public void prove(Reply<Long> reply) {
-      if (leader == index) {
+      if (leader == index && !isCatchingUp) {
         proofs.add(reply);
       } else {
         reply.fail(new SqlException(Database.UNAVAILABLE, "not the leader"));

@@ -238,6 +238,20 @@ class LogDeliveryTest {
   }
 
   @Test
+  void aLeaderThatIsCatchingUpPushesItsLogThoughItProvesNothing() {
+    Scene scene = Scene.of(2);
+    scene.home.writesPerMilli = 8;
+    scene.world.runFor(SECONDS / 2);
+    double fetched = sentBytes(scene, "catch_up");
+    scene.home.isCatchingUp = true;
+    scene.world.runFor(3 * SECONDS);
+    scene.home.isCatchingUp = false;
+    scene.world.runFor(2 * SECONDS);
+    scene.assertSettled();
+    assertEquals(fetched, sentBytes(scene, "catch_up"));
+  }
+
+  @Test
   void aRestoreMakesEveryNodeJoinTheNewHistoryThoughItsTimestampsAreLower() {
     Scene scene = Scene.of(3);
     scene.world.links().setWeather(Weather.CALM, new Weather(0, 0, 0.5, SECONDS));

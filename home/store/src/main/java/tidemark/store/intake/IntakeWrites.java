@@ -59,7 +59,7 @@ final class IntakeWrites {
       List<Write> longValues) {
     /** It errs high. */
     long listedBytes() {
-      long bytes = length(change.oldRow()) + length(change.newRow());
+      long bytes = (long) length(change.oldRow()) + length(change.newRow());
       for (IndexKeys keys : change.keys()) {
         boolean hasMoved = !Arrays.equals(keys.oldKey(), keys.newKey());
         bytes += 6 + length(keys.newKey()) + (hasMoved ? length(keys.oldKey()) : 0);
