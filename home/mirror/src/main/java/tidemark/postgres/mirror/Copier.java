@@ -42,6 +42,7 @@ final class Copier implements AutoCloseable {
   private static final long LOCKED_PAUSE_NANOS = 500 * Scheduler.MILLIS;
 
   private static final Duration STALL_PAUSE = Duration.ofMillis(100);
+  private static final Duration BACKLOG_PAUSE = Duration.ofMillis(10);
   private static final int IDLE_SECONDS = 2;
 
   /** One step of a copy. */
@@ -141,6 +142,13 @@ final class Copier implements AutoCloseable {
               _ -> later(0, next),
               _ -> later(STALL_PAUSE.toNanos(), () -> afterSeal(reading, isUrgent, next))));
     }
+  }
+
+  void awaitRoom() throws InterruptedException {
+    while (intake.areReplicasBehind()) {
+      url.machine().sleep(BACKLOG_PAUSE);
+    }
+    intake.awaitRoomToCopy();
   }
 
   void later(long delayNanos, Runnable task) {

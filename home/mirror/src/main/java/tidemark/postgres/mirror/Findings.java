@@ -59,7 +59,7 @@ final class Findings implements AutoCloseable {
       return;
     }
     long startNanos = copier.nowNanos();
-    intake.awaitRoomToCopy();
+    copier.awaitRoom();
     boolean isBulk = !comparison.trustsStore() && areMany();
     try (Draft draft = isBulk ? intake.draft(table) : null) {
       if (draft != null) {

@@ -40,7 +40,7 @@ final class IndexBuild extends Reading {
   }
 
   private void extend(@Nullable RowKey after) throws InterruptedException {
-    intake.awaitRoomToCopy();
+    copier.awaitRoom();
     RowKey last = intake.extendIndex(table, index, after);
     if (last == null) {
       isWhole = true;

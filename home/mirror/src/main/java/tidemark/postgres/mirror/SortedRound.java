@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,6 @@ import org.slf4j.LoggerFactory;
 import tidemark.postgres.connect.Link;
 import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
-import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowSorter;
 
 /**
@@ -56,7 +56,6 @@ final class SortedRound {
 
   private final Copier copier;
   private final MirroredTable table;
-  private final Intake intake;
   private final Merge merge;
   private final PageReader reader;
   private final Owner owner;
@@ -67,18 +66,13 @@ final class SortedRound {
   // Guarded by this.
   private final List<Selection> taken = new ArrayList<>();
   private final List<Selection> retried = new ArrayList<>();
+  private CompletableFuture<Boolean> lastRowsStored = CompletableFuture.completedFuture(true);
 
   /** Throws {@link UncheckedIOException} if it can have no file. */
-  SortedRound(
-      Copier copier,
-      MirroredTable table,
-      Intake intake,
-      PageReader reader,
-      Path folder,
-      Owner owner) {
+  SortedRound(Copier copier, MirroredTable table, PageReader reader, Path folder, Owner owner) {
+
     this.copier = copier;
     this.table = table;
-    this.intake = intake;
     this.reader = reader;
     this.owner = owner;
     merge = table.merge();
@@ -110,7 +104,7 @@ final class SortedRound {
 
   private void storeIndexes() {
     int secondaries = reader.table().indexes().size() - 1;
-    inLanes(1, _ -> _ -> storeRows(), () -> storeSecondaries(secondaries));
+    inLanes(Copier.LANES, _ -> _ -> storeRows(), () -> storeSecondaries(secondaries));
   }
 
   private void storeSecondaries(int last) {
@@ -153,11 +147,33 @@ final class SortedRound {
     return range;
   }
 
+  /**
+   * Lanes work out the writes side by side, and store them in turn, so that storage's files do not
+   * overlap.
+   */
   private boolean storeRows() throws InterruptedException {
-    Delta rows = sorter.nextRows();
-    if (rows != null) {
-      intake.awaitRoomToCopy();
-      merge.store(window, rows, CopiedRows::inPrimaryIndex);
+    CompletableFuture<Boolean> stored = new CompletableFuture<>();
+    CompletableFuture<Boolean> turn;
+    Delta rows;
+    synchronized (this) {
+      rows = sorter.nextRows();
+      turn = lastRowsStored;
+      lastRowsStored = stored;
+    }
+    try {
+      if (rows != null) {
+        merge.store(
+            window,
+            rows,
+            delta -> {
+              CopiedRows writes = CopiedRows.inPrimaryIndex(delta);
+              turn.join();
+              return writes;
+            });
+        copier.awaitRoom();
+      }
+    } finally {
+      stored.complete(true);
     }
     return rows != null;
   }
@@ -165,7 +181,7 @@ final class SortedRound {
   private boolean storeEntries(int index) throws InterruptedException {
     RowSorter.Entries entries = sorter.nextEntries(index);
     if (entries != null) {
-      intake.awaitRoomToCopy();
+      copier.awaitRoom();
       merge.store(window, entries);
     }
     return entries != null;

@@ -116,7 +116,7 @@ final class TableCopy {
       return;
     }
     try {
-      new SortedRound(copier, table, intake, reader, folder, new Round()).start();
+      new SortedRound(copier, table, reader, folder, new Round()).start();
     } catch (UncheckedIOException _) {
       copier.sorters.release();
       new Round().onGivenUp(List.of());
@@ -279,7 +279,7 @@ final class TableCopy {
       throws SQLException, InterruptedException {
     copier.awaitSeal(merge, /* isUrgent= */ true, isLocked);
     for (Delta piece : pieces) {
-      intake.awaitRoomToCopy();
+      copier.awaitRoom();
       merge.store(window, piece, CopiedRows::new);
     }
   }

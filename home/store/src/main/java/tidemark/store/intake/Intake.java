@@ -65,7 +65,7 @@ public final class Intake {
   private static final int MAX_BYTES_IN_FLIGHT = 8 << 20;
 
   /** Copies leave room, since each seal waits for the batches ahead of it. */
-  private static final int MAX_COPIES_IN_FLIGHT = 3;
+  private static final int MAX_COPIES_IN_FLIGHT = 5;
 
   /** Copies hold up nothing while they are this small together, and share a batch. */
   private static final int SMALL_BYTES = 64 << 10;
@@ -266,13 +266,16 @@ public final class Intake {
     return inFlight.size() >= MAX_IN_FLIGHT / 2;
   }
 
-  /** Blocks until copied rows would hold up neither the seals nor the replicas. */
+  /** Whether bulk work should wait for the other replicas. */
+  public boolean areReplicasBehind() {
+    checkOpen();
+    return replicas.isBacklogged();
+  }
+
+  /** Blocks until copied rows would hold up neither the seals nor the storage. */
   public void awaitRoomToCopy() throws InterruptedException {
     storage.awaitRoom();
-    while (replicas.isBacklogged()) {
-      checkOpen();
-      Thread.sleep(10);
-    }
+
     synchronized (this) {
       while (!isOver && bytesInFlight >= SMALL_BYTES && inFlight.size() >= MAX_COPIES_IN_FLIGHT) {
         wait();

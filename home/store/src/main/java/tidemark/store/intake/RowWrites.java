@@ -156,6 +156,9 @@ final class RowWrites {
    */
   byte[] inline(Crew crew) {
     groupByIndex();
+    if (byIndex.size() == 1) {
+      return encodeSorted(byIndex.values().iterator().next()).toBytes();
+    }
     ByteWriter out = new ByteWriter((int) (bytes + bytes / 8));
     (bytes < MIN_SHARED_BYTES ? Crew.NONE : crew)
         .map(List.copyOf(byIndex.values()), RowWrites::encodeSorted)
