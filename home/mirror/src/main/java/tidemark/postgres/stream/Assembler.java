@@ -179,7 +179,9 @@ public final class Assembler {
     in.get();
     transaction.forEachTable(floods::onRows);
     transaction.forEachTable(surges::onRows);
-    return transaction.commit(in.getLong(), in.getLong(), in.getLong());
+    StreamedCommit commit = transaction.commit(in.getLong(), in.getLong(), in.getLong());
+    backlog.onCommit(commit.anchor().micros());
+    return commit;
   }
 
   private void abort(int xid, int subxid) {

@@ -30,10 +30,19 @@ final class Backlog {
   // The server is heard from unevenly, so these take in a few windows.
   private long recentlyWritten;
   private long recentlyRead;
+  private long recentNanos;
+  private long recentCommitNanos;
+  private long commitMicros;
+  private long windowCommitMicros;
 
   /** Any thread may call it. */
   void onServer(long position, Snapshot snapshot) {
     server = new Server(position, snapshot);
+  }
+
+  /** The stream has brought a commit that was made then, by the server's clock. */
+  void onCommit(long micros) {
+    commitMicros = micros;
   }
 
   /** Whether this ends a window, over which the stream's speed was measured anew. */
@@ -53,6 +62,11 @@ final class Backlog {
       recentlyWritten = recentlyWritten * 3 / 4 + serverPosition - windowServerPosition;
       recentlyRead = recentlyRead * 3 / 4 + readPosition - windowPosition;
     }
+    if (windowCommitMicros != 0) {
+      recentNanos = recentNanos / 2 + nowNanos - windowNanos;
+      recentCommitNanos = recentCommitNanos / 2 + (commitMicros - windowCommitMicros) * 1_000;
+    }
+    windowCommitMicros = commitMicros;
     pressedWindows = isPressed ? pressedWindows + 1 : 0;
     serverBytesPerNano =
         (double) (serverPosition - windowServerPosition) / (nowNanos - windowNanos);
@@ -81,15 +95,20 @@ final class Backlog {
     if (nanos() < bearableNanos / 6) {
       return Surges.Pace.KEEPING_UP;
     }
-    if (overload() <= 1) {
+    if (recentlyWritten <= recentlyRead) {
       return Surges.Pace.GAINING;
     }
     return nanos() > bearableNanos ? Surges.Pace.FAR_BEHIND : Surges.Pace.LOSING;
   }
 
-  /** How many times as fast as the stream reads the server has lately written. */
+  /**
+   * How many times as fast as the stream reads the server has lately written. Bytes alone would
+   * mislead, since each row takes many more of them just after a checkpoint.
+   */
   double overload() {
-    return (double) recentlyWritten / Math.max(1, recentlyRead);
+    return Math.min(
+        (double) recentlyWritten / Math.max(1, recentlyRead),
+        (double) recentNanos / Math.max(1, recentCommitNanos));
   }
 
   boolean isRunning(int xid) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.ByteBuffer;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Scheduler;
 import tidemark.postgres.catalog.Snapshot;
@@ -23,6 +24,8 @@ class BacklogTest {
   private long nanos;
   private long read;
   private long written;
+  private int bytesPerRow = 1;
+  private final TreeMap<Long, Long> writtenNanos = new TreeMap<>();
 
   @Test
   void aTransactionThatOutrunsTheStreamRestsItsTableUntilItEnds() {
@@ -123,6 +126,16 @@ class BacklogTest {
     assertEquals(Set.of(TABLE), resting);
   }
 
+  @Test
+  void theWholePagesAfterACheckpointAreNoSurge() {
+    keepUp(100, 3_000);
+    smallCommits(1.2, ROWS_PER_TICK, 3_000);
+    smallCommits(30, ROWS_PER_TICK, 600);
+    bytesPerRow = 30;
+    smallCommits(30, ROWS_PER_TICK, 600);
+    assertEquals(Set.of(), resting);
+  }
+
   private void keepUp(int rowsPerTick, int millis) {
     read = written;
     smallCommits((double) rowsPerTick / ROWS_PER_TICK, rowsPerTick, millis);
@@ -159,12 +172,18 @@ class BacklogTest {
     send(message('B').putLong(0).putLong(0).putInt(XID));
     send(describe(message('R')));
     rows(message('I').putInt((int) TABLE), rows);
-    send(message('C').put((byte) 0).putLong(0).putLong(0).putLong(0));
+    send(
+        message('C')
+            .put((byte) 0)
+            .putLong(0)
+            .putLong(0)
+            .putLong(writtenNanos.ceilingEntry(Math.min(read, written)).getValue() / 1_000));
   }
 
   private void tick(double speed, long firstUnfinishedXid) {
     nanos += TICK_NANOS;
     written += (long) (speed * ROWS_PER_TICK);
+    writtenNanos.put(written, nanos);
     assembler.onServer(written, new Snapshot(firstUnfinishedXid, Set.of()));
   }
 
@@ -185,7 +204,7 @@ class BacklogTest {
 
   private void rows(ByteBuffer message, int count) {
     for (int i = 0; i < count; i++) {
-      read++;
+      read += bytesPerRow;
       send(message);
     }
   }
