@@ -24,4 +24,16 @@ public record FeedLimits(
   public FeedLimits(long homeBacklogBytes, long siteBacklogBytes, long earlyBytes, int pieceBytes) {
     this(homeBacklogBytes, siteBacklogBytes, earlyBytes, pieceBytes, 1 << 10, 16 << 10);
   }
+
+  /**
+   * A busy log goes on arriving while a gap is fetched, and what cannot be held must be fetched
+   * too.
+   */
+  public static FeedLimits forCache(long memoryBytes) {
+    return new FeedLimits(
+        DEFAULT.homeBacklogBytes,
+        DEFAULT.siteBacklogBytes,
+        Math.max(DEFAULT.earlyBytes, memoryBytes / 8),
+        DEFAULT.pieceBytes);
+  }
 }

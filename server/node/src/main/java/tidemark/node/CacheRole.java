@@ -15,6 +15,7 @@ import tidemark.core.Keys;
 import tidemark.core.Scheduler;
 import tidemark.disk.Disk;
 import tidemark.disk.DiskSettings;
+import tidemark.feed.FeedLimits;
 import tidemark.feed.SiteFeed;
 import tidemark.frontend.uplink.Uplink;
 import tidemark.net.Peer;
@@ -93,7 +94,8 @@ final class CacheRole implements Role {
             wiring.network(),
             wiring.settings().replicas(),
             wiring.random(),
-            wiring.metrics());
+            wiring.metrics(),
+            FeedLimits.forCache(settings.memoryBytes()));
     cache =
         new CacheNode(
             scheduler,
