@@ -20,6 +20,8 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [The mirror's write path](write-path.md)
 - [A mirror without a quorum](a-mirror-without-a-quorum.md)
 - [Finding the home nodes, and replacing one](finding-home-nodes.md)
+- [Backlogs under heavy writing](backlogs.md)
+- [Sorting the first copy](first-copy.md)
 - [References in secondary indexes](references.md)
 - [Keeping the application's migrations working](doing-no-harm.md)
 - [Failovers, restores and the tokens that cross them](failover-and-restore.md)

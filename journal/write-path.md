@@ -168,16 +168,63 @@ We would take the second way, like this:
 
 `Intake`, `Applier` and the entries need no change for this. Ingested files fit it better than they fit Raft, since a checkpoint is already how rows reach a node that lacks them.
 
+## Five sites
+
+These have commits of four rows, 2M rows, one cache and 1,000 reads a second at each site, and 1% loss. [Backlogs](backlogs.md) and [the first copy](first-copy.md) have entries of their own.
+
+### A cache's disk
+
+Rewriting a block costs about 60 µs, and can take in some 28 changes, so the floor is 2 to 3 µs for each index. The writer took 7, for two reasons that we had not expected:
+
+- A step counted as hurried only from its thousandth change. Each of the first thousand found its shelf over the usual allowance, and folded a block.
+- A save retires the shelves that it writes, and that much waste called for the next save.
+
+Changes now gather by shelf, the hurry lasts through a lull, a save must free more than it writes, and three helpers share the packing. Each is one run with two indexes held, and we did not time the four apart.
+
+| commits a second | the writer's µs a row, before | after | its helpers' | MB written a second, before | after |
+|---|---|---|---|---|---|
+| 3,000 | 23 | 8 | none | 15 | 1 |
+| 15,000 | 15 | 5.6 | 6 | 79 | 24 |
+| 30,000 | it fell behind | 4.5 | 3.5 | | 35 |
+
+### The other changes
+
+| change | by itself |
+|---|---|
+| A frame of 16 KB or more is compressed once for all sites | With early seals, the leader's protocol thread fell from 0.63 to 0.69 of a core to 0.21 at 30,000, although the table was given up for 4 of those 14 s. |
+| Each slice of a seal encodes its own records and gathers its own writes | The sealer went from 6.7 to 5.3 µs a row, together with the next change, in one run each on a busy machine. Without that it takes 4.5 on a quiet one. |
+| Decoding on every core from 1,000 rows | Taken back. On a full machine its threads waited three times as long as they ran. |
+| A site's stream saves up unused intervals | Not timed by itself. Seals 10 ms apart each used to wait for a part of the next interval. |
+| A flood is delayed by what fills the socket's buffer, and not by 25 ms | The sender took 6.4 µs a row against 6.2, at 22,000. With no delay it took 11.8 against 8.6 to 9.9, at 15,000. |
+
+### Together
+
+Three alternate runs of each on a quiet machine of 32 cores, with nothing pinned. Staleness is beyond the link's 125 ms, in ms.
+
+| commits a second | before: p50 / p99 | after | reads' p99, after |
+|---|---|---|---|
+| 3,000 | 10 to 14 / 32 to 38 | 6 to 10 / 23 to 27 | 2 to 3 ms |
+| 15,000 | 47 to 60 / 300 to 525 | 31 to 34 / 72 to 95 | 4 ms |
+| 30,000 | reads left the sites | reads left the sites | |
+
+**Five sites at 30,000 do not fit this machine,** which had 26 cores busy and every thread waiting. With eight cores each for PostgreSQL and the leader, and no disks, PostgreSQL made only 24,000 to 27,000 on a host that took cores away.
+The median staleness was then 0.22 to 0.28 s against 1.1 to 1.4 before. After 40 s the lag rose to 1.9 s, home was serving fetches, and 136 reads were refused at one site. We do not know why.
+
+One site with a disk held 30,000 in two runs of 8 s, with a p99 of 3 and 4 ms and a staleness of 32 to 38 / 58 to 187. These were the busiest threads:
+
+| thread | cores | full at, rows a second |
+|---|---|---|
+| PostgreSQL's sender | 0.87 to 0.90 | about 140,000 |
+| The sealer | 0.55 | 220,000, less its waits for the crew |
+| A cache's disk writer | 0.53 | 225,000, likewise |
+| A cache's log | 0.47 | 255,000 |
+| The applier | 0.30 | 400,000, likewise |
+
+So the sender is the limit on this hardware, and twice these writes are beyond it.
+
 ## What is next
 
-In the order of what we expect to gain:
-
-1. **A first copy that does not compact as it goes.** Each node would sort some 64 MB of pieces at a time into one file for each index, keep those outside the tree, and merge and ingest them once at the end. The stream's changes to that table must stay above them. That writes each byte twice, where it is now about eight times.
-2. **A cache's disk writer** takes 12 to 16 µs a row on one thread, so it is full at about 70,000 rows a second, well before home. Half of that is rewriting its pages. Give each index a writer, or let more changes gather for each rewrite.
-3. **Look-ups for a fetch on several threads,** when they wait for the disk. See [references](references.md#what-it-costs). They need threads other than the sealer's.
-4. **The sealer's own 5 µs a row** is now level with PostgreSQL's sender. In a profile, decoding was 12% of it, encoding the frame 11% and gathering the writes 15%. Each slice could encode its own records, and the next
-   seal could be decoded while this one's rows are looked up.
-5. **Staleness at the tail.** The period of 10 ms and the 10 ms between a far site's frames add up. In a flood the stream's 25 ms come on top.
-6. **One table that outruns the mirror** still takes the others along if its commits are small, since `Floods` counts only commits of 100 rows. The sender is then the limit, so only unpublishing the table helps.
-7. **Each site's frame is compressed separately,** on the leader's one protocol thread. All figures here are for one site. Sites that get the same frame could share the message.
-8. **After a lost slot,** give the most read tables back first.
+1. **Staleness at the tail** is still over 20 ms. At 15,000 commits a second the flood's delay is most of the median, although the sender could do without it there.
+2. **Look-ups for a fetch on several threads,** when they wait for the disk. See [references](references.md#what-it-costs).
+3. **Home's own recent log,** for its kept results, took a sixth of the protocol thread, and goes on for good after one query.
+4. **A cache keeps 16 MB of log for its neighbours,** and serves as much a second, which is less than the log's rate at 30,000. Only sites of one cache have been tried.
