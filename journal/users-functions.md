@@ -47,3 +47,6 @@ have changed `TimeZone`.
 `OrdinarySqlTest` draws queries, writes and migrations from one file of forms: bodies in three spellings, owners, paths,
 revoked rights, overloads and a moved extension. It found no difference in 8,000 queries. Fifty odd calls written against the finished code found two:
 PL/pgSQL's own `found` hides a parameter of that name, and `current_setting(DISTINCT ...)` was answered where PostgreSQL fails.
+
+At its usual length it missed a planted fault, in which plans outlived changes to their functions' tables. Most of its migrations alter
+a function, which ends all plans anyway. `ProofTest` now has those steps.
