@@ -8,6 +8,7 @@ import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
+import tidemark.core.Opaque;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.KeyForm;
 
@@ -25,8 +26,9 @@ sealed interface Bounds {
   /** Of integers or dates, with both ends. */
   record Between(long low, long high) implements Bounds {}
 
+  /** A value that sites only carry is no key, though an index of {@code citext} is made from it. */
   static Bounds exactly(@Nullable Object value) {
-    return new Among(List.of(Keys.of(value)));
+    return value instanceof Opaque ? Any.VALUE : new Among(List.of(Keys.of(value)));
   }
 
   /** Bounds that hold wherever both of these do. */
