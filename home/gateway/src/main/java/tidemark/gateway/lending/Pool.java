@@ -39,6 +39,7 @@ import tidemark.gateway.passwords.Tickets;
 import tidemark.gateway.session.FixedAtLogin;
 import tidemark.gateway.session.Residue;
 import tidemark.gateway.session.SessionState;
+import tidemark.gateway.tokens.SealRequests;
 import tidemark.gateway.tokens.Timeline;
 import tidemark.gateway.tokens.Tokens;
 import tidemark.passthrough.wire.FramedMessage;
@@ -64,17 +65,6 @@ public final class Pool {
   private static final int MAX_WAITING = 50_000;
   private static final long MAX_WAITING_BYTES = 128 << 20;
   private static final int MAX_DIALLING = 8;
-
-  /** How long a session is likely to come back for what it left on its connection. */
-  private static final long RETURN_NANOS = Scheduler.SECONDS;
-
-  /** For so long, a server or a limit that had no room is taken to have none. */
-  private static final long FULL_NANOS = 2 * RETURN_NANOS;
-
-  /** A seal costs PostgreSQL a commit, so reads share one. */
-  private static final long READ_SEAL_NANOS = 10 * Scheduler.MILLIS;
-
-  private static final long REDIAL_NANOS = 100 * Scheduler.MILLIS;
 
   /** A connection that is being made, for one who has waited since then. */
   private record Call(WaitQueue.Line line, long sinceNanos) {}
@@ -108,11 +98,14 @@ public final class Pool {
   public final ExternalLogins external = new ExternalLogins();
   public final Tickets tickets;
   public final Allowance allowance;
+  public final Reservations reservations;
+  public final SealRequests seals;
 
   public final LastValues lastValues = new LastValues(this);
   public final Statements statements = new Statements();
   public final WaitQueue<Borrower> queue;
   private final LockWaits lockWaits;
+  private final Rebuffs rebuffs;
   private final ReadLimit readLimit;
 
   private final String database;
@@ -127,13 +120,6 @@ public final class Pool {
   /** The longest idle first. */
   private final SequencedSet<ServerConnection> idle = new LinkedHashSet<>();
 
-  /** When each last refused a connection, if that was lately. */
-  private final Map<ConnectionLimit, Long> limitsMet = new HashMap<>();
-
-  /** By role, how many more connections may be kept for a session that could ask for its id. */
-  private final Map<String, Integer> reservationsLeft = new HashMap<>();
-
-  private final Set<String> sitesToHurry = new HashSet<>();
   private final LongAdder loans;
   private final LongAdder shed;
   public final LongAdder longWaits;
@@ -142,17 +128,13 @@ public final class Pool {
   /** Connections in any state, from dialling to closing. */
   private int count;
 
-  /** Why the last call found no primary; null once one has answered. */
-  private @Nullable String outage;
-
   /** By role, when a statement of a writer's last ended, if that was lately. */
   private final Map<String, Long> progress = new HashMap<>();
 
   private long progressNanos;
-  private long turnedAwayUntilNanos;
-  private long nextDialNanos;
+
   private long nextComplaintNanos;
-  private boolean isPacingSeals;
+
   private boolean willServe;
 
   /** Whether some role may lack the right to call it, which hurrying a statement takes. */
@@ -180,6 +162,9 @@ public final class Pool {
     database = url.database();
     random = url.machine().random();
     this.allowance = allowance;
+    reservations = new Reservations(allowance::size);
+    seals = new SealRequests(scheduler, timeline);
+    rebuffs = new Rebuffs(scheduler::nowNanos);
     progressNanos = scheduler.nowNanos() - WaitQueue.MAX_WAIT_NANOS;
     watches = new CatalogWatches(scheduler, url, settings.stateless(), this::complain);
 
@@ -217,38 +202,10 @@ public final class Pool {
     return login.database().equals(database);
   }
 
-  /**
-   * Its session has come back for what an earlier transaction left. Each such call earns its role
-   * two reservations, so a role that seldom asks keeps few connections from others.
-   */
-  public void onSequencesRead(ServerConnection connection) {
-    connection.reservedNanos = 0;
-    reservationsLeft.merge(
-        connection.login.user(), 2, (left, more) -> Math.min(left + more, 2 * allowance.size()));
-  }
-
-  /** Spares the session's next read the wait for a seal. */
-  public void hurry(String site, boolean atOnce) {
-    if (atOnce) {
-      timeline.hurry(site);
-    } else if (sitesToHurry.add(site) && !isPacingSeals) {
-      hurryForReads();
-    }
-  }
-
   /** No catalog has the timestamp of a position that cannot be placed. */
   public long timestampOf(ServerConnection connection, long position) {
     long ts = tokens.exactly(connection.residue().server, position);
     return ts == 0 ? Long.MAX_VALUE : ts;
-  }
-
-  private void hurryForReads() {
-    isPacingSeals = !sitesToHurry.isEmpty();
-    if (isPacingSeals) {
-      sitesToHurry.forEach(timeline::hurry);
-      sitesToHurry.clear();
-      scheduler.schedule(READ_SEAL_NANOS, this::hurryForReads);
-    }
   }
 
   public void borrow(Borrower borrower) {
@@ -274,7 +231,7 @@ public final class Pool {
   public int topicOf(FirstMessages firstMessages, PostgresLogin login) {
     return firstMessages.topic(statements, watches.mirrored.graph())
         + (isMirrored(login) ? 0 : login.database().hashCode())
-        + (external.has(login) || limitsMet.containsKey(ConnectionLimit.ofRole(login))
+        + (external.has(login) || rebuffs.remembers(ConnectionLimit.ofRole(login))
             ? login.user().hashCode()
             : 0);
   }
@@ -326,12 +283,9 @@ public final class Pool {
    */
   public void giveBack(ServerConnection connection, boolean usedSequences) {
     endLoan(connection);
-    long nowNanos = scheduler.nowNanos();
-    connection.releasedNanos = nowNanos;
-    if (usedSequences && reservationsLeft.containsKey(connection.login.user())) {
-      reservationsLeft.computeIfPresent(
-          connection.login.user(), (_, left) -> left > 1 ? left - 1 : null);
-      connection.reservedNanos = nowNanos + RETURN_NANOS;
+    connection.releasedNanos = scheduler.nowNanos();
+    if (usedSequences) {
+      reservations.maybeReserve(connection);
     }
     if (connection.isRetired) {
       lastValues.saveAndLeave(connection, this::onGone);
@@ -369,7 +323,7 @@ public final class Pool {
 
   /** What is to be expected of the connections for which a borrower waits. */
   public WaitQueue.Outlook outlookOf(Borrower borrower) {
-    if (outage != null) {
+    if (rebuffs.outage() != null) {
       return WaitQueue.Outlook.NO_PRIMARY;
     }
     boolean isMoving =
@@ -391,12 +345,12 @@ public final class Pool {
   /** Ends a pinned session if a borrower has waited long for the room that such ones take. */
   private void maybeMakeRoom(Borrower borrower) {
     PostgresLogin login = borrower.opening().login();
-    ConnectionLimit limit = limitOn(login);
+    ConnectionLimit limit = rebuffs.limitOn(login);
     boolean lacksRoom =
         queue.isCrowdedOut(borrower) || (!canDialFor(login) && spareFor(login) == null);
     // The room that an ended session leaves is of no use until a connection can be made in it.
     if (!lacksRoom
-        || outage != null
+        || rebuffs.outage() != null
         || allowance.mayGrow()
         || dialling.size() >= MAX_DIALLING
         || lockWaits.holdsBack(borrower.topic())
@@ -430,19 +384,7 @@ public final class Pool {
     return lockWaits.holdsBack(borrower.topic())
         || (!isMirrored(login) && haveOthersTheirShare())
         || (external.newestFor(login) == null && mayYetGetOne(login) && freeFor(borrower) == null)
-        || (limitOn(login) != null && spareFor(login) == null && freeFor(borrower) == null);
-  }
-
-  /** The limit, if any, that has just refused such a login a connection. */
-  private @Nullable ConnectionLimit limitOn(PostgresLogin login) {
-    if (limitsMet.isEmpty()) {
-      return null;
-    }
-    long oldestNanos = scheduler.nowNanos() - FULL_NANOS;
-    return Stream.of(ConnectionLimit.ofRole(login), ConnectionLimit.ofDatabase(login))
-        .filter(limit -> limitsMet.getOrDefault(limit, oldestNanos) > oldestNanos)
-        .findFirst()
-        .orElse(null);
+        || (rebuffs.limitOn(login) != null && spareFor(login) == null && freeFor(borrower) == null);
   }
 
   /** For a login whose tokens have all expired. Others may keep theirs for good. */
@@ -506,13 +448,9 @@ public final class Pool {
     connection.close(() -> onDiscarded(connection));
   }
 
-  /** The room that a session has given up is tried at once, whatever PostgreSQL last said. */
   private void onDiscarded(ServerConnection connection) {
     if (pinned.onGone(connection)) {
-      long nowNanos = scheduler.nowNanos();
-      nextDialNanos = nowNanos;
-      limitsMet.replaceAll(
-          (limit, metNanos) -> limit.counts(connection.login) ? nowNanos - FULL_NANOS : metNanos);
+      rebuffs.onRoomMadeBy(connection.login);
     }
     onGone();
   }
@@ -728,11 +666,11 @@ public final class Pool {
   }
 
   private boolean canDialFor(PostgresLogin login) {
-    return canDial() && external.newestFor(login) != null && limitOn(login) == null;
+    return canDial() && external.newestFor(login) != null && rebuffs.limitOn(login) == null;
   }
 
   private boolean mayDial() {
-    return scheduler.nowNanos() >= nextDialNanos && (outage == null || dialling.isEmpty());
+    return rebuffs.isDialDue() && (rebuffs.outage() == null || dialling.isEmpty());
   }
 
   /** The session's last connection, or else the one that is least likely to be missed. */
@@ -789,7 +727,7 @@ public final class Pool {
   }
 
   private @Nullable ServerConnection spareFor(PostgresLogin login) {
-    return idleUnder(limitOn(login))
+    return idleUnder(rebuffs.limitOn(login))
         .filter(each -> each.reservedNanos <= scheduler.nowNanos())
         .min(
             Comparator.comparing(
@@ -850,7 +788,7 @@ public final class Pool {
         exchanges::add,
         Reply.of(
             connection -> {
-              outage = null;
+              rebuffs.onPrimaryAnswered();
               onReady(connection, borrower);
             },
             error -> {
@@ -858,10 +796,12 @@ public final class Pool {
                 external.onExpired(login, scheduler.nowNanos());
               }
               ConnectionLimit limit = exchanges.isEmpty() ? null : exchanges.getLast().limitMet;
-              outage = error.state().startsWith("57") ? error.getMessage() : null;
-              if (outage != null) {
-                onNoPrimary(borrower);
-              } else if (limit != null && (limit.isOfRole() || !isMirrored(login))) {
+              if (error.state().startsWith("57")) {
+                onNoPrimary(borrower, error);
+                return;
+              }
+              rebuffs.onPrimaryAnswered();
+              if (limit != null && (limit.isOfRole() || !isMirrored(login))) {
                 // To the pool, the mirrored database is as good as the whole server.
 
                 onLimitMet(borrower, limit, error);
@@ -892,18 +832,18 @@ public final class Pool {
   }
 
   /** Statements wait through a restart or a switchover, and keep their places. */
-  private void onNoPrimary(Borrower borrower) {
+  private void onNoPrimary(Borrower borrower, SqlException error) {
     long sinceNanos = sinceNanos(borrower);
     if (stopsDialling(borrower)) {
       queue.putBack(borrower, sinceNanos);
     }
-    nextDialNanos = scheduler.nowNanos() + REDIAL_NANOS;
+    rebuffs.onNoPrimary(error.getMessage());
     onGone();
   }
 
   /** Whether other gateways may have the room that it lacks. They are asked to give that up. */
   private boolean asksOthersForRoom() {
-    turnedAwayUntilNanos = scheduler.nowNanos() + FULL_NANOS + RETURN_NANOS;
+    rebuffs.askOthersForRoom();
     return !allowance.isAlone();
   }
 
@@ -926,14 +866,14 @@ public final class Pool {
     }
     if (isFull) {
       complain("PostgreSQL has no connection to spare: " + error.getMessage());
-      nextDialNanos = scheduler.nowNanos() + FULL_NANOS;
+      rebuffs.onServerFull();
     }
     onGone();
   }
 
   private void onLimitMet(Borrower borrower, ConnectionLimit limit, SqlException error) {
     complain("PostgreSQL has no connection to spare: " + error.getMessage());
-    if (limitsMet.put(limit, scheduler.nowNanos()) == null) {
+    if (rebuffs.onLimitMet(limit)) {
       queue.all().stream()
           .filter(each -> limit.counts(each.opening().login()))
           .forEach(Borrower::changeLine);
@@ -955,14 +895,14 @@ public final class Pool {
 
   private void tick() {
     long nowNanos = scheduler.nowNanos();
-    limitsMet.values().removeIf(metNanos -> nowNanos - metNanos > MAX_IDLE_NANOS);
+    rebuffs.forgetOld();
     progress.values().removeIf(nanos -> nowNanos - nanos > WaitQueue.MAX_WAIT_NANOS);
     int unshared = (int) idle.stream().filter(ServerConnection::isPrivate).count();
     allowance.update(
         count,
         lent.size() + unshared + dialling.size() + queue.size(),
         held(),
-        nowNanos < turnedAwayUntilNanos);
+        rebuffs.isAskingOthers());
     watches.tick(() -> connectedLogins().map(PostgresLogin::database).collect(Collectors.toSet()));
     lockWaits.update(lent.size() - pinned.size(), this::onLockWait);
     if (lockWaits.count() > 0) {
@@ -1037,12 +977,13 @@ public final class Pool {
   public SqlException tooLate() {
     return notSent(
         Objects.requireNonNullElse(
-            outage, "it has waited too long, first for home and then for a connection"));
+            rebuffs.outage(), "it has waited too long, first for home and then for a connection"));
   }
 
   private String whyNotServed(Borrower borrower) {
-    if (outage != null) {
-      return outage;
+    String cause = rebuffs.outage();
+    if (cause != null) {
+      return cause;
     }
 
     if (borrower.topic() == WaitQueue.HURRIED || lockWaits.holdsBack(borrower.topic())) {

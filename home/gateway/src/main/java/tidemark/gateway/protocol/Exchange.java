@@ -790,7 +790,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       if (soFar != null && pool.watchOf(connection).blindSpots() == blindSpotsAtStart) {
         hasLookedSinceRun = true;
         owner.tell(soFar.message());
-        pool.hurry(site, false);
+        pool.seals.askFor(site);
       }
       finishGroup(ready);
       owner.proceed();
@@ -810,12 +810,12 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
               if (state.isReadBack && finding.note().doings().mayHaveWritten()) {
                 pool.timeline.hurryTo(site, finding.note().token());
               } else {
-                pool.hurry(site, false);
+                pool.seals.askFor(site);
               }
               pool.lastValues.onSettled(state.session, finding.consequences());
               boolean usedSequences = finding.consequences().has(Effect.ADVANCES_SEQUENCES);
               if (finding.consequences().has(Effect.RECALLS_SEQUENCES) && !usedSequences) {
-                pool.onSequencesRead(connection);
+                pool.reservations.onSequencesRead(connection);
               }
               onSettled(finding.note(), usedSequences);
             },

@@ -212,7 +212,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   private void onChecked(Note answer) {
     if (answer instanceof Note.Admitted admitted && admitted.run().token() != 0) {
       // The session's first read waits for that token.
-      pool.hurry(site, false);
+      pool.seals.askFor(site);
     }
     endWith(answer);
   }
@@ -488,7 +488,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     tell(state().settled(token, Doings.NOTHING, null).message());
     tell(answer.getLast());
     tell(FramedMessage.of('Z', out -> out.int8('I')));
-    pool.hurry(site, false);
+    pool.seals.askFor(site);
     proceed();
   }
 

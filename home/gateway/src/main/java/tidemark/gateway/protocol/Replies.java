@@ -135,7 +135,7 @@ final class Replies {
   }
 
   private Note covered(long token) {
-    pool.hurry(site, true);
+    pool.timeline.hurry(site);
     return new Note.Covered(token);
   }
 

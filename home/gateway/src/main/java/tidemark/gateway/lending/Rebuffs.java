@@ -1,0 +1,99 @@
+package tidemark.gateway.lending;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.gateway.passwords.ConnectionLimit;
+import tidemark.passthrough.wire.PostgresLogin;
+
+/** Why PostgreSQL has lately given the pool no connection, and so when it is worth asking again. */
+final class Rebuffs {
+
+  /** For so long, a server or a limit that had no room is taken to have none. */
+  private static final long FULL_NANOS = 2 * Scheduler.SECONDS;
+
+  /** The other gateways keep no idle connections until after the next try. */
+  private static final long ASKING_NANOS = FULL_NANOS + Scheduler.SECONDS;
+
+  private static final long REMEMBERED_NANOS = 60 * Scheduler.SECONDS;
+  private static final long REDIAL_NANOS = 100 * Scheduler.MILLIS;
+
+  private final LongSupplier clock;
+
+  /** When each last refused a connection. */
+  private final Map<ConnectionLimit, Long> limitsMet = new HashMap<>();
+
+  private @Nullable String outage;
+  private long nextDialNanos;
+  private long askingUntilNanos;
+
+  Rebuffs(LongSupplier clock) {
+    this.clock = clock;
+  }
+
+  boolean isDialDue() {
+    return clock.getAsLong() >= nextDialNanos;
+  }
+
+  /** Why the last call found no primary; null once one has answered. */
+  @Nullable String outage() {
+    return outage;
+  }
+
+  void onNoPrimary(String cause) {
+    outage = cause;
+    nextDialNanos = clock.getAsLong() + REDIAL_NANOS;
+  }
+
+  void onPrimaryAnswered() {
+    outage = null;
+  }
+
+  void onServerFull() {
+    nextDialNanos = clock.getAsLong() + FULL_NANOS;
+  }
+
+  /** Says whether that is news. */
+  boolean onLimitMet(ConnectionLimit limit) {
+    return limitsMet.put(limit, clock.getAsLong()) == null;
+  }
+
+  boolean remembers(ConnectionLimit limit) {
+    return limitsMet.containsKey(limit);
+  }
+
+  /** The limit, if any, that has just refused such a login a connection. */
+  @Nullable ConnectionLimit limitOn(PostgresLogin login) {
+    if (limitsMet.isEmpty()) {
+      return null;
+    }
+    long oldestNanos = clock.getAsLong() - FULL_NANOS;
+    return Stream.of(ConnectionLimit.ofRole(login), ConnectionLimit.ofDatabase(login))
+        .filter(limit -> limitsMet.getOrDefault(limit, oldestNanos) > oldestNanos)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The room that a session has given up is tried at once, whatever PostgreSQL last said. */
+  void onRoomMadeBy(PostgresLogin login) {
+    long nowNanos = clock.getAsLong();
+    nextDialNanos = nowNanos;
+    limitsMet.replaceAll(
+        (limit, metNanos) -> limit.counts(login) ? nowNanos - FULL_NANOS : metNanos);
+  }
+
+  void askOthersForRoom() {
+    askingUntilNanos = clock.getAsLong() + ASKING_NANOS;
+  }
+
+  boolean isAskingOthers() {
+    return clock.getAsLong() < askingUntilNanos;
+  }
+
+  void forgetOld() {
+    limitsMet.values().removeIf(metNanos -> clock.getAsLong() - metNanos > REMEMBERED_NANOS);
+  }
+}
