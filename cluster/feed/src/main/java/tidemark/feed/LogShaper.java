@@ -34,6 +34,9 @@ final class LogShaper {
   /** The longest that a smaller budget is given to show its effect. */
   private static final long SETTLING_NANOS = 3 * Scheduler.SECONDS;
 
+  /** With its spare packets, a log takes up to this many times its size. */
+  private static final int FAR_MORE = 3;
+
   private final class Site {
     final Arrears arrears = new Arrears();
     final LogBudget budget = new LogBudget(limits.leastBytesPerSecond());
@@ -127,6 +130,7 @@ final class LogShaper {
     boolean tooHeavy =
         site.arrears.isStuck(relay.name(), lagNanos(positionTs, nowNanos), nowNanos)
             && network.isFull(relay.site())
+            && !hasCarriedFarMore(relay.site(), nowNanos)
             && (positionTs >= site.halvedAtTs || nowNanos - site.halvedNanos > SETTLING_NANOS);
     if (!tooHeavy
         && (!site.budget.isLimited() || nowNanos - site.reviewedNanos < REVIEW_PERIOD_NANOS)) {
@@ -152,6 +156,18 @@ final class LogShaper {
                     now.getValue().compareTo(before.getOrDefault(now.getKey(), Detail.ROWS)) > 0);
     reductions.add(lighter ? 1 : 0);
     return lighter;
+  }
+
+  /**
+   * If so, something else has filled the link, such as a cold site's rows. A lighter log would have
+   * the site drop those and fetch them again.
+   */
+  private boolean hasCarriedFarMore(String site, long nowNanos) {
+    double logRate =
+        weights.bytesPerSecond(nowNanos).values().stream()
+            .mapToDouble(rates -> rates.getOrDefault(Detail.ROWS, 0.0))
+            .sum();
+    return network.carriedBytesPerSecond(site) > FAR_MORE * logRate;
   }
 
   private long lagNanos(long positionTs, long nowNanos) {

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import tidemark.core.Scheduler;
+import tidemark.net.Network.Lane;
+import tidemark.net.Network.Service;
 
 /** Hands a node's messages to itself over without a socket. */
 public final class LoopbackNetwork implements Network {
@@ -45,6 +47,11 @@ public final class LoopbackNetwork implements Network {
   @Override
   public void withdraw(byte[] message) {
     network.withdraw(message);
+  }
+
+  @Override
+  public double carriedBytesPerSecond(String site) {
+    return network.carriedBytesPerSecond(site);
   }
 
   @Override

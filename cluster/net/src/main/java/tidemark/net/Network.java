@@ -89,6 +89,11 @@ public interface Network {
     return false;
   }
 
+  /** The most that the link to another site has lately been seen to deliver; 0 if unknown. */
+  default double carriedBytesPerSecond(String site) {
+    return 0;
+  }
+
   /** For the next moments, that site needs its bulk sooner even if all else is a little delayed. */
   default void hurryBulk(String site) {}
 }

@@ -223,6 +223,11 @@ public final class ClusterNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public double carriedBytesPerSecond(String site) {
+    return farSites.carriedBytesPerSecond(site);
+  }
+
+  @Override
   public boolean isFull(String site) {
     return farSites.isFull(site);
   }

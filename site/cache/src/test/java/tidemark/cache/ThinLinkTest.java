@@ -120,6 +120,23 @@ class ThinLinkTest {
   }
 
   @Test
+  void theLogIsNotLightenedForALinkThatHasJustCarriedFarMore() {
+    load("doc", 100, 2_000);
+    cap();
+    IntConsumer heavyWrite =
+        i ->
+            scene.writeLater(
+                "UPDATE doc SET body = '%s' WHERE id = %d".formatted(text(8_000), i % 100));
+    scene.world.links().setCarried(100 * CAPACITY);
+    run(5, heavyWrite);
+    assertEquals(0, scene.summarizedTables());
+
+    scene.world.links().setCarried(CAPACITY);
+    run(5, heavyWrite);
+    assertEquals(1, scene.summarizedTables());
+  }
+
+  @Test
   void aTableWarmsAtTheLinksSpeedWhileLargeRepliesGoFirst() {
     load("doc", 4_000, 2_000);
     cap();

@@ -31,6 +31,7 @@ public final class Links {
   private final Map<List<String>, Long> busyUntilNanos = new HashMap<>();
   private final Map<String, Long> capacities = new HashMap<>();
   private final Map<List<String>, Pipe> pipes = new LinkedHashMap<>();
+  private double carriedBytesPerSecond;
   private final List<BiPredicate<Peer, Peer>> cuts = new ArrayList<>();
   private Weather insideSites = Weather.CALM;
   private Weather betweenSites = Weather.CALM;
@@ -135,6 +136,15 @@ public final class Links {
 
   void withdraw(byte[] message) {
     pipes.values().forEach(pipe -> pipe.withdraw(message));
+  }
+
+  /** Has every link report that it delivered so much a moment ago. */
+  public void setCarried(double bytesPerSecond) {
+    carriedBytesPerSecond = bytesPerSecond;
+  }
+
+  double carriedBytesPerSecond() {
+    return carriedBytesPerSecond;
   }
 
   boolean isFull(String fromSite, String toSite) {

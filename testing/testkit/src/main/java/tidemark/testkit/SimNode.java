@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import tidemark.core.Scheduler;
 import tidemark.net.Network;
+import tidemark.net.Network.Lane;
+import tidemark.net.Network.Service;
 import tidemark.net.Peer;
 
 /** One life of one node: its thread, its clock and its end of the network. */
@@ -95,6 +97,11 @@ public final class SimNode implements Scheduler, Network {
   @Override
   public void withdraw(byte[] message) {
     world.links().withdraw(message);
+  }
+
+  @Override
+  public double carriedBytesPerSecond(String site) {
+    return world.links().carriedBytesPerSecond();
   }
 
   @Override

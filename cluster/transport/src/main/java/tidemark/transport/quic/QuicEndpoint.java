@@ -208,6 +208,11 @@ public final class QuicEndpoint implements AutoCloseable {
     queuedBodies.withdraw(body);
   }
 
+  public double carriedBytesPerSecond(String site) {
+    SitePath path = paths.get(site);
+    return path == null ? 0 : path.carriedBytesPerSecond();
+  }
+
   public boolean isFull(String site) {
     SitePath path = paths.get(site);
     return path != null && path.isFull(System.nanoTime());

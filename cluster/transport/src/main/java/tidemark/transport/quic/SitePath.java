@@ -45,6 +45,8 @@ public final class SitePath {
   /** Longer than it takes to grow back into a queue after a cut. */
   private static final long FULL_MEMORY_NANOS = 3 * Scheduler.SECONDS;
 
+  private static final long CARRIED_HALF_LIFE_NANOS = 2 * Scheduler.SECONDS;
+
   private static final double MIN_BULK_RATE = 128 << 10;
   private static final double FIRST_BULK_RATE = 8 << 20;
   private static final double MAX_BULK_RATE = 256 << 20;
@@ -86,6 +88,7 @@ public final class SitePath {
   private long hurriedProofNanos;
   private long overflowedNanos;
   private double provenCapacity;
+  private double carriedRate;
   private long hurriedUntilNanos;
   private long previousQueueNanos;
 
@@ -136,6 +139,8 @@ public final class SitePath {
     if (interval == null) {
       return;
     }
+    double fading = Math.pow(0.5, (double) interval.nanos() / CARRIED_HALF_LIFE_NANOS);
+    carriedRate = Math.max(meter.usualDeliveryRate(), carriedRate * fading);
     if (interval.overflowing() || interval.lossy() || interval.queueNanos() > BLOATED_QUEUE_NANOS) {
       onOverflow(nowNanos);
     }
@@ -246,6 +251,11 @@ public final class SitePath {
   /** Whether the link has lately made this node send less, or holds the log back now. */
   synchronized boolean isFull(long nowNanos) {
     return fullUntilNanos - nowNanos > 0 || (pacedLive && isProven(nowNanos));
+  }
+
+  /** The most that has come through, fading with time. */
+  synchronized double carriedBytesPerSecond() {
+    return carriedRate;
   }
 
   synchronized void hurry(long nowNanos) {
