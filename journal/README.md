@@ -71,6 +71,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Rows on a cache's disk](rows-on-disk.md)
 - [Coming back warm](warm-restart.md)
 - [A cold site under full traffic](cold-start.md)
+- [Warming, whatever the tables' shape](warming.md)
 - [Packing a block once](packing-once.md)
 - [What a hit costs](hit-path.md)
 - [What a read costs in front of PostgreSQL](cost-of-a-routed-read.md)
