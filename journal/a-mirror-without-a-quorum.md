@@ -68,6 +68,16 @@ Three home nodes and a cache 80 ms away, on a shared machine. **The three runs a
 | Cut off | 2.35 s | 0.85 s | 1.31 and 1.35 s |
 
 No read failed in any. After a kill, most of the time goes on the next leader's start: its first reading of PostgreSQL's catalog, on code that it has never run.
-**That is still too slow when the node is short of cores.** With two cores for each home node, 14,000 commits a second and other work on the machine, the first seal took about 3.5 s in one run, and 9,263 reads were refused.
+
+On a quiet machine, each home node had two cores and followed 14,000 commits a second, while a site 250 ms away read 3,000 times a second. The builds ran in turn, three times each.
+The later one also spreads writes over the gateways and reads the catalog faster, and we did not measure the election by itself.
+
+| after the leader is killed | 00d04479 | 22ef2a34 |
+|---|---|---|
+| Reads that failed | 1, 1,407 and 57,266. The last run was overloaded before the kill. | None |
+| Seconds until all was calm | 19, 23 and over 31 | 5, 5 and 6 |
+
+**The aim of under a second is missed at that load.** The site's proofs still ran out, and reads fell back to PostgreSQL for 1 to 3 s. With other work on the same cores, one earlier run had 9,263 reads refused.
+When the killed node returned, the slowest writes took 2 s for a moment in at least two runs. We did not find out why. It was then catching up, and its gateway was cold.
 
 `HomeFaultsTest` holds fourteen ordinary faults to none of the three prices. Random runs add lost, wiped, set-back and stalled disks, and cuts that leave two leaders within reach of the sites.

@@ -24,6 +24,7 @@ A configured address may lead through a router that translates addresses, or thr
 That fails once all of them have been corrected and only a cache's list is old. So a node keeps its configured address while that answers. After 3 s of silence it tries the two in turn, but only if it has reached some home node at that node's own address.
 
 An address with no name is asked on a network of its own, since connections and certificates go by names. A cache that has only such addresses waits before it builds its parts, because a dozen of them assume a list that is not empty.
+Home nodes that know each other only so cannot tell that one is missing. Two that start before the one with the latest copy therefore lead at once, which can cost a comparison.
 
 ## Forgetting
 
