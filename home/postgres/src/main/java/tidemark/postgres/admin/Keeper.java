@@ -128,6 +128,7 @@ public final class Keeper implements AutoCloseable {
       Fingerprint known = server.fingerprint();
       while (!nudges.tryAcquire(PERIOD_NANOS, TimeUnit.NANOSECONDS)
           && steps.isEmpty()
+          && !catalog.isRetryDue()
           && server.publication() != null
           && tripwires.look(known).hash().equals(known.hash())) {
         watch(link, slot);
