@@ -52,7 +52,8 @@ Each is one run with one site, 250 ms away.
 **The last is the sender's roofline.** It takes 0.87 of a core at that rate, so a gap of 4 to 6 s closes slowly whatever home does. Meanwhile 14% of the reads of those 26 s were refused.
 
 **A site that was cut off for 8 s at 30,000 was still behind 15 s later.** The gap crosses at the pace of bulk, which begins at 8 MB a second, and a cache held only 48 MB of the live frames behind a gap, so it had to fetch those again.
-It may now hold an eighth of its `memory`. What that gains has not been measured.
+It may now hold an eighth of its `memory`. That was not enough: at 15,000 the site was still out after 16 s, and its stream had lapsed three times. Each live frame that arrived delivered another megabyte of the backlog, so the relay's probes were late.
+Now only the queued turn delivers, and the site was back 8 s after the cut ended. Each is one run on a busy machine, and 30,000 has not been tried again.
 
 ## A table that outruns the stream
 

@@ -177,7 +177,10 @@ final class JoinedLog {
       return;
     }
     track.frames.add(frame);
-    deliver();
+    // Or else each live frame that arrives during a catch-up would take a whole turn.
+    if (!turnQueued) {
+      deliver();
+    }
     if (track == log) {
       log.filler.expect(frame.closedTs());
     }
