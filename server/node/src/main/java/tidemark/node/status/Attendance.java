@@ -53,14 +53,18 @@ final class Attendance {
     this.metrics = metrics;
     this.sendRoster = sendRoster;
     roster.merge(store.found());
-    // Replicas are expected before they have ever reported.
+    expectHomeNodes();
+    countMissing();
+    scheduler.repeat(SHARE_NANOS, this::share);
+    scheduler.repeat(SAVE_NANOS, () -> store.save(roster.entries()));
+  }
+
+  /** They are expected before they have ever reported, and their list may grow. */
+  private void expectHomeNodes() {
     roster.merge(
         replicas.stream()
             .map(peer -> new Roster.Entry(peer.name(), peer.site(), true, 0, false))
             .toList());
-    countMissing();
-    scheduler.repeat(SHARE_NANOS, this::share);
-    scheduler.repeat(SAVE_NANOS, () -> store.save(roster.entries()));
   }
 
   void onReport(Peer from, byte[] report) {
@@ -90,6 +94,7 @@ final class Attendance {
 
   /** Called once a second. */
   void tick() {
+    expectHomeNodes();
     long nowNanos = scheduler.nowNanos();
     leftNanos.values().removeIf(atNanos -> nowNanos - atNanos >= SILENT_NANOS);
     // Saving when a node falls silent keeps the time at which it did.
