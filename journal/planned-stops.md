@@ -15,6 +15,15 @@ A statement must get an answer or an error within 5 s, so any longer stop of Pos
 The command must reach home with some proof of its right. It opens a replication connection as home's role, with the notice as its name, and the leader finds that in `pg_stat_activity`. The name of an ordinary connection would not do, because applications often share home's role and choose their own names.
 So the command needs only the URL that `check` takes, and can run on the database's machine. The leader repeats its word to each node ten times a second, so a pause ends within 3 s if that node dies.
 
+## A resume that ended nothing
+
+A leader that has been replaced goes on repeating its pause, so that the pause outlasts an election. But only the leader looks for notices. On three real home nodes we paused for 22 s, froze the leader for 2 s and resumed.
+The command reported success, and every write still waited the whole 22 s. Without the freeze they went on at once.
+
+Now a node that hears a notice overrules the one that it was obeying. Every message names the last few that were overruled, so a former leader learns of it from any cache, even if it was frozen at the time.
+We did not order the notices by their times, which come from the operator's clock, nor by a counter, which starts again when home does. Either could have dropped a new pause in silence.
+A leader that never heard the first pause still cannot overrule it, and it then runs until its time is up or `resume` is given again.
+
 ## Measured
 
 Each is one run, with 200 reads and 40 writes a second at 80 ms. The application's pool gives up after 3 s, and its timeouts are not counted as errors.

@@ -154,7 +154,7 @@ public final class Node {
     scheduler.call(
         () ->
             new PauseRelay(
-                scheduler, network, role::replicas, role::isStopPlanned, frontend::setPaused));
+                scheduler, network, role::replicas, role::plannedStop, frontend::setPaused));
     QueryStatistics queries = frontend.queries();
     queries.gatherWith(scheduler.call(() -> new SiteQueries(scheduler, network, role, queries)));
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics, queries));

@@ -3,13 +3,17 @@ package tidemark.node;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
 import tidemark.net.Network;
 import tidemark.net.Peer;
+import tidemark.postgres.admin.PlannedStop;
 
 /**
  * Carries a planned stop of PostgreSQL from the home node that has heard of it to every node. That
@@ -23,34 +27,47 @@ final class PauseRelay {
   /** For how long a question or a word counts. */
   private static final long LEASE_NANOS = 3 * Scheduler.SECONDS;
 
+  private static final int MAX_OVERRULED = 4;
+
   private static final byte ASK = 0;
   private static final byte WAIT = 1;
   private static final byte GO_ON = 2;
 
   private final Scheduler scheduler;
   private final Network network;
-  private final BooleanSupplier isStopPlanned;
+  private final Supplier<@Nullable PlannedStop> ownStop;
   private final Consumer<Boolean> setPaused;
 
   /** Home cannot dial a far site, so it tells those who have lately asked. */
   private final Map<Peer, Long> askedNanos = new HashMap<>();
+
+  /**
+   * The notices that a later one has ended. Only the leader hears a notice, so every message names
+   * these for the sake of a former one.
+   */
+  private final NavigableSet<Long> overruled = new TreeSet<>();
+
+  private long ownNotice;
+
+  /** The last for which this node has had statements wait; 0 if there was none. */
+  private long obeyedNotice;
 
   private long plannedNanos;
   private long heardNanos;
   private boolean isPaused;
 
   /**
-   * @param isStopPlanned whether this very node has been told of one
+   * @param ownStop what this very node has been told, if it is a home node
    */
   PauseRelay(
       Scheduler scheduler,
       Network network,
       Supplier<List<Peer>> homeNodes,
-      BooleanSupplier isStopPlanned,
+      Supplier<@Nullable PlannedStop> ownStop,
       Consumer<Boolean> setPaused) {
     this.scheduler = scheduler;
     this.network = network;
-    this.isStopPlanned = isStopPlanned;
+    this.ownStop = ownStop;
     this.setPaused = setPaused;
     plannedNanos = scheduler.nowNanos() - LEASE_NANOS;
     network.listen(Network.Service.PAUSE, this::onMessage);
@@ -59,10 +76,14 @@ final class PauseRelay {
   }
 
   private void onMessage(Peer from, byte[] message) {
-    int kind = new ByteReader(message).int8();
+    ByteReader in = new ByteReader(message);
+    int kind = in.int8();
+    long notice = in.varLong();
+    in.list(ByteReader::varLong).forEach(this::overrule);
     if (kind == ASK) {
       askedNanos.put(from, scheduler.nowNanos());
-    } else {
+    } else if (!overruled.contains(notice)) {
+      obeyedNotice = kind == WAIT ? notice : obeyedNotice;
       heardNanos = scheduler.nowNanos();
       pause(kind == WAIT);
     }
@@ -71,13 +92,35 @@ final class PauseRelay {
   private void tick() {
     long nowNanos = scheduler.nowNanos();
     askedNanos.values().removeIf(asked -> nowNanos - asked > LEASE_NANOS);
-    boolean isPlanned = isStopPlanned.getAsBoolean();
+    PlannedStop stop = ownStop.get();
+    if (stop != null) {
+      spread(stop, nowNanos);
+    }
+    if (nowNanos - heardNanos > LEASE_NANOS) {
+      pause(false);
+    }
+  }
+
+  private void spread(PlannedStop stop, long nowNanos) {
+    if (stop.noticeId() != ownNotice) {
+      ownNotice = stop.noticeId();
+      plannedNanos = nowNanos;
+      if (obeyedNotice != 0 && obeyedNotice != ownNotice) {
+        overrule(obeyedNotice);
+      }
+    }
+    overruled.forEach(stop::overrule);
+    boolean isPlanned = stop.isOn();
     plannedNanos = isPlanned ? nowNanos : plannedNanos;
     if (nowNanos - plannedNanos < LEASE_NANOS) {
       askedNanos.keySet().forEach(node -> send(node, isPlanned ? WAIT : GO_ON));
     }
-    if (nowNanos - heardNanos > LEASE_NANOS) {
-      pause(false);
+  }
+
+  private void overrule(long notice) {
+    overruled.add(notice);
+    if (overruled.size() > MAX_OVERRULED) {
+      overruled.removeFirst();
     }
   }
 
@@ -89,6 +132,8 @@ final class PauseRelay {
   }
 
   private void send(Peer to, byte kind) {
-    network.send(to, Network.Service.PAUSE, Network.Lane.REQUEST, new byte[] {kind});
+    ByteWriter out = new ByteWriter().int8(kind).varLong(ownNotice);
+    out.list(List.copyOf(overruled), (notice, into) -> into.varLong(notice));
+    network.send(to, Network.Service.PAUSE, Network.Lane.REQUEST, out.toBytes());
   }
 }

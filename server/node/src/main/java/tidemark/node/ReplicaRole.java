@@ -32,6 +32,7 @@ import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.postgres.accord.Accord;
 import tidemark.postgres.accord.OffsetFile;
+import tidemark.postgres.admin.PlannedStop;
 import tidemark.postgres.admin.StandbyChecks;
 import tidemark.postgres.admin.StandbyRisk;
 import tidemark.postgres.admin.StandbySlot;
@@ -344,13 +345,13 @@ public final class ReplicaRole {
     }
 
     @Override
-    public boolean isStopPlanned() {
+    public @Nullable PlannedStop plannedStop() {
       if (postgres == null) {
-        return false;
+        return null;
       }
       // The mirror notices sooner, but another node may lead by now.
       postgres.plannedStop().onServer(postgres.url().primaryChoice().reachedServer());
-      return postgres.plannedStop().isOn();
+      return postgres.plannedStop();
     }
 
     @Override

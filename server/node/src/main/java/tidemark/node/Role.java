@@ -5,6 +5,7 @@ import tidemark.cache.read.Practice;
 import tidemark.frontend.uplink.Uplink;
 import tidemark.node.status.Observed;
 import tidemark.origin.Backend;
+import tidemark.postgres.admin.PlannedStop;
 import tidemark.sql.catalog.Catalog;
 
 /** What differs between a cache and a database replica. */
@@ -38,9 +39,9 @@ interface Role extends Observed {
     return backend().obstacle();
   }
 
-  /** Whether an operator has told this node that PostgreSQL is about to stop. */
-  default boolean isStopPlanned() {
-    return false;
+  /** What an operator has told this node of a stop of PostgreSQL; null if it cannot be told. */
+  default @Nullable PlannedStop plannedStop() {
+    return null;
   }
 
   /** Other nodes can now reach it. */

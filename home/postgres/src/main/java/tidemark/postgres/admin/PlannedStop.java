@@ -38,7 +38,8 @@ public final class PlannedStop {
     }
   }
 
-  private synchronized void obey(StopNotice found, String run) {
+  /** Takes up a notice that was found on this run of a primary. */
+  public synchronized void obey(StopNotice found, String run) {
     if (!found.equals(notice)) {
       LOG.info("Statements that need PostgreSQL wait for up to {} s", found.longest().toSeconds());
       notice = found;
@@ -56,6 +57,18 @@ public final class PlannedStop {
     if (untilNanos - System.nanoTime() > HEAD_START_NANOS) {
       LOG.info("PostgreSQL is back, so statements go on");
       untilNanos = System.nanoTime() + HEAD_START_NANOS;
+    }
+  }
+
+  /** That of the last notice that it has taken up; 0 if there was none. */
+  public synchronized long noticeId() {
+    return notice == null ? 0 : notice.id();
+  }
+
+  /** Another home node has heard a later notice than this one. */
+  public synchronized void overrule(long id) {
+    if (id == noticeId()) {
+      untilNanos = System.nanoTime();
     }
   }
 
