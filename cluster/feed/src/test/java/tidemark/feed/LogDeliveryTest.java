@@ -238,6 +238,22 @@ class LogDeliveryTest {
   }
 
   @Test
+  void aFrameTooLargeForAFullLinkIsFetched() {
+    Scene scene = Scene.of(2);
+    scene.world.links().setCapacity(Scene.SITE, 1 << 20);
+    scene.home.writesPerMilli = 0;
+    scene.home.burst = 6_000;
+    scene.world.runFor(SECONDS);
+    double fetched = sentBytes(scene, "catch_up");
+    double pushed = sentBytes(scene, "live");
+    scene.home.burst = 20_000;
+    scene.world.runFor(5 * SECONDS);
+    scene.assertSettled();
+    assertTrue(sentBytes(scene, "catch_up") > fetched + 400_000);
+    assertTrue(sentBytes(scene, "live") < pushed + 400_000);
+  }
+
+  @Test
   void aLeaderThatIsCatchingUpPushesItsLogThoughItProvesNothing() {
     Scene scene = Scene.of(2);
     scene.home.writesPerMilli = 8;

@@ -17,6 +17,7 @@ import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.cache.fetch.CacheSettings;
 import tidemark.core.Scheduler;
@@ -373,16 +374,17 @@ class DiskTest {
     assertEquals(0, readAll(0, 40, 100));
   }
 
-  @Test
-  void aFullDiskCostsANodeWithEnoughMemoryNothing() {
+  /** Many changes are written at once, and a few wait for the next save. */
+  @ParameterizedTest
+  @CsvSource({"night >= 20, 0", "night = 40, 15000"})
+  void aFullDiskCostsANodeWithEnoughMemoryNothing(String changed, int unnoticedMillis) {
     warm(1, AMPLE);
     disk().setFull(true);
-    scene.write("UPDATE nights SET price = price + 1 WHERE night = 40");
+    scene.write("UPDATE nights SET price = price + 1 WHERE " + changed);
     scene.pass(3_000);
 
     assertEquals(0, readAll(0, 40, 101));
-    // It finds out when it next saves.
-    scene.pass(15_000);
+    scene.pass(unnoticedMillis);
     assertEquals(0, readAll(0, 40, 101));
     assertTrue(metric("tidemark_disk_failures_total") > 0);
     disk().setFull(false);
