@@ -258,6 +258,7 @@ among [the known issues](../README.md#known-issues).
 - [The checker placed every commit wrongly once bare positions had become safe](bug-checker-took-a-bare-position.md)
 - [The count of refused reads was wrong in both directions](bug-refused-reads-miscounted.md)
 - [The Django recipe took a connection for every request](bug-django-held-a-connection.md)
+- [The first copy of a table with long values ran home out of memory](bug-sorted-copy-of-long-values.md)
 - [The manual's advice after 08007 could apply a write twice](bug-unsafe-advice-on-unknown-outcomes.md)
 - [The mirror did not verify a server that the pool refused, and the pool refused servers that the mirror took](bug-two-sets-of-tls-rules.md)
 - [The pool's own queries waited for a safe snapshot](bug-own-queries-were-deferrable.md)

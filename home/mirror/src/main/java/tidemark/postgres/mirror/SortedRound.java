@@ -28,7 +28,7 @@ import tidemark.store.intake.RowSorter;
 final class SortedRound {
   private static final Logger LOG = LoggerFactory.getLogger(SortedRound.class);
 
-  /** A merge takes some 32 KB of memory for each. */
+  /** A merge takes some 32 KB of memory for each, and one row. */
   private static final int MAX_RUNS = 600;
 
   /** Storing may take several times as long as reading did. */
@@ -41,6 +41,9 @@ final class SortedRound {
   interface Owner {
     /** Null if there is no other for this round. */
     @Nullable Selection nextRange(int taken);
+
+    void storeUnsorted(Merge.Window window, List<Delta> pieces, boolean isLocked)
+        throws SQLException, InterruptedException;
 
     void onSorted(long rows);
 
@@ -125,7 +128,7 @@ final class SortedRound {
     }
     try {
       PageReader.lock(link, range.leaf());
-      owner.onSorted(reader.read(link, range, (pieces, _) -> sort(pieces)));
+      owner.onSorted(reader.read(link, range, this::take));
     } catch (SQLException e) {
       synchronized (this) {
         retried.add(range);
@@ -139,7 +142,7 @@ final class SortedRound {
     if (!retried.isEmpty()) {
       return retried.removeLast();
     }
-    boolean isFull = sorter.bytes() > maxBytes || window.isFullBy(READING_PART_OF_WINDOW);
+    boolean isFull = isSorterFull() || window.isFullBy(READING_PART_OF_WINDOW);
     Selection range = isFull && !taken.isEmpty() ? null : owner.nextRange(taken.size());
     if (range != null) {
       taken.add(range);
@@ -232,10 +235,26 @@ final class SortedRound {
     }
   }
 
+  private boolean isSorterFull() {
+    return sorter.bytes() > maxBytes || sorter.longestRowsBytes() > merge.runBytes();
+  }
+
+  /** A range's pages can lead to any amount of long values, so it may not all fit. */
+  private void take(List<Delta> pieces, boolean isLocked)
+      throws SQLException, InterruptedException {
+    int sorted = 0;
+    while (sorted < pieces.size() && !isSorterFull()) {
+      sort(pieces.get(sorted++));
+    }
+    if (sorted < pieces.size()) {
+      owner.storeUnsorted(window, pieces.subList(sorted, pieces.size()), isLocked);
+    }
+  }
+
   /** It throws nothing, since the link may be in the middle of a statement. */
-  private void sort(List<Delta> pieces) {
+  private void sort(Delta piece) {
     try {
-      pieces.forEach(sorter::add);
+      sorter.add(piece);
     } catch (UncheckedIOException e) {
       giveUp(e);
     }

@@ -135,6 +135,12 @@ final class TableCopy {
     }
 
     @Override
+    public void storeUnsorted(Merge.Window window, List<Delta> pieces, boolean isLocked)
+        throws SQLException, InterruptedException {
+      store(window, pieces, isLocked);
+    }
+
+    @Override
     public void onSorted(long count) {
       copiedRows.add(count);
       synchronized (TableCopy.this) {

@@ -1,11 +1,17 @@
 package tidemark.postgres.mirror;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAccumulator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.postgres.catalog.TableFilter;
@@ -53,15 +59,60 @@ class SortedCopyTest extends MirrorTest {
               }
               return null;
             });
-    startHome(
-        1,
-        new MirrorSettings(
-            url(), TableFilter.ALL, new StreamLimits(ROWS, 8 << 20, Long.MAX_VALUE)));
+    startWithLittleMemory();
     home.awaitServed("SELECT id FROM t WHERE id = 1");
     isServed.set(true);
     writes.join();
     new HeldRows(home, "t").catchUpAndCompare();
     assertEquals(List.of("public.t:0"), home.verify());
     assertEquals(0, home.count("postgres_wrong_rows"));
+  }
+
+  /**
+   * PostgreSQL keeps long values apart, so a few of the table's own pages can lead to any amount.
+   */
+  @Test
+  void longValuesDoNotTakeARoundBeyondItsBounds() throws Exception {
+    app.run(
+        "CREATE TABLE t (id int PRIMARY KEY, a int, body text)",
+        "ALTER TABLE t ALTER body SET STORAGE EXTERNAL",
+        """
+        INSERT INTO t SELECT -g, g, (SELECT string_agg(md5(n::text), '') FROM generate_series(1, 16000) n)
+        FROM generate_series(1, 100) g
+        """,
+        "INSERT INTO t SELECT g, g, repeat('x', 200) FROM generate_series(1, 30000) g",
+        "CREATE INDEX ON t (a)");
+    Client earlierWriter = connect("app");
+    earlierWriter.run("BEGIN", "DELETE FROM t WHERE id = 1");
+    startWithLittleMemory();
+    LongAccumulator mostBytes = new LongAccumulator(Math::max, 0);
+    home.beforeStreamCall = _ -> mostBytes.accumulate(bytesInSortingFiles());
+    earlierWriter.run("COMMIT");
+    home.awaitServed("SELECT id FROM t WHERE id = 2");
+
+    assertTrue(mostBytes.get() > 0 && mostBytes.get() < 20 << 20, mostBytes + " bytes were sorted");
+    assertMirrored("SELECT count(*), sum(length(body)) FROM t WHERE a < 1000");
+    assertEquals(List.of("public.t:0"), home.verify());
+  }
+
+  private void startWithLittleMemory() throws Exception {
+    startHome(
+        1,
+        new MirrorSettings(
+            url(), TableFilter.ALL, new StreamLimits(ROWS, 8 << 20, Long.MAX_VALUE)));
+  }
+
+  /** They have no names, so only their descriptors lead to them. */
+  private static long bytesInSortingFiles() {
+    long bytes = 0;
+    for (File descriptor : new File("/proc/self/fd").listFiles()) {
+      try {
+        String target = Files.readSymbolicLink(descriptor.toPath()).toString();
+        bytes += target.matches(".*/runs\\d+ \\(deleted\\)") ? descriptor.length() : 0;
+      } catch (IOException _) {
+        // It has been closed meanwhile.
+      }
+    }
+    return bytes;
   }
 }

@@ -77,6 +77,8 @@ public final class RowSorter implements AutoCloseable {
 
   private long unwrittenBytes;
   private long bytes;
+  private int longestUnwrittenBytes;
+  private long longestRowsBytes;
 
   public RowSorter(Table table, Path folder, long runBytes) {
     this.table = table;
@@ -86,7 +88,10 @@ public final class RowSorter implements AutoCloseable {
 
   public void add(Delta rows) {
     if (rows.size() > 0) {
-      writeRun(gather(sorted(rows)));
+      int[] longest = {0};
+      rows.forEach(
+          (_, row) -> longest[0] = Math.max(longest[0], Objects.requireNonNull(row).length));
+      writeRun(gather(sorted(rows), longest[0]));
     }
   }
 
@@ -118,11 +123,12 @@ public final class RowSorter implements AutoCloseable {
   }
 
   /** Gives a run's worth, if there is that much. */
-  private synchronized List<List<byte[]>> gather(List<byte[]> chunks) {
+  private synchronized List<List<byte[]>> gather(List<byte[]> chunks, int longestBytes) {
     long added = chunks.stream().mapToLong(chunk -> chunk.length).sum();
     unwritten.add(chunks);
     unwrittenBytes += added;
     bytes += added;
+    longestUnwrittenBytes = Math.max(longestUnwrittenBytes, longestBytes);
     return unwrittenBytes < runBytes ? List.of() : takeUnwritten();
   }
 
@@ -130,6 +136,8 @@ public final class RowSorter implements AutoCloseable {
     List<List<byte[]>> taken = unwritten;
     unwritten = new ArrayList<>();
     unwrittenBytes = 0;
+    longestRowsBytes += longestUnwrittenBytes;
+    longestUnwrittenBytes = 0;
     return taken;
   }
 
@@ -149,6 +157,11 @@ public final class RowSorter implements AutoCloseable {
   /** All that has been added, before compression. */
   public synchronized long bytes() {
     return bytes;
+  }
+
+  /** The longest row of each run, together. Merging the runs may need all of those in memory. */
+  public synchronized long longestRowsBytes() {
+    return longestRowsBytes;
   }
 
   /** The next rows in the order of the primary index, or null. */
