@@ -86,6 +86,7 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
   public Map<String, String> startedWith = Map.of();
 
   public boolean isRetired;
+  public long lentNanos;
   public long releasedNanos;
 
   /** Until when only its last session may have it. */

@@ -12,6 +12,9 @@ public final class Allowance {
   /** Until PostgreSQL has said what {@code max_connections} is. */
   private static final int FIRST_TOTAL = 4;
 
+  /** What a home node has beside its pool. The first one's fit into the fifth that is left over. */
+  private static final int EACH_NODES_OWN = 6;
+
   /** A peak of demand counts for so long, so that connections do not move at every lull. */
   private static final long PEAK_NANOS = 3 * Scheduler.SECONDS;
 
@@ -25,7 +28,7 @@ public final class Allowance {
   private int fixedTotal;
 
   private int maxConnections;
-  private Holding holding = new Holding(0, 0, 0, false);
+  private Holding holding = new Holding(0, 0, 0, 0, false);
   private Budget.Share share;
   private long peakNanos;
   private long sufficedNanos;
@@ -62,12 +65,12 @@ public final class Allowance {
 
   /** How many of so many connections that are pinned, or wait for locks, do not count. */
   int besides(int held) {
-    int room = fixedTotal > 0 ? 0 : maxConnections * 3 / 10;
+    int room = fixedTotal > 0 ? 0 : maxConnections * 3 / 10 - EACH_NODES_OWN * share.others();
     return Math.clamp(room - share.othersBesides(), 0, held);
   }
 
   boolean isAlone() {
-    return share.isAlone();
+    return share.others() == 0;
   }
 
   boolean isAnotherTurnedAway() {
@@ -85,18 +88,20 @@ public final class Allowance {
    * @param open its connections in any state
    * @param needed those that are in use, and one for each session that waits
    * @param held as for {@link #besides}
+   * @param longLent those that have been lent for long, the held ones among them
    */
-  void update(int open, int needed, int held, boolean isTurnedAway) {
+  void update(int open, int needed, int held, int longLent, boolean isTurnedAway) {
     long nowNanos = clock.getAsLong();
     int besides = besides(held);
+    int tied = Math.max(held, longLent) - besides;
     // No kind of work may have more than a part of the pool.
-    int wanted = 2 * Math.max(0, needed - besides);
+    int wanted = 2 * Math.max(0, needed - besides - tied);
     if (wanted >= holding.wanted() || nowNanos - peakNanos > PEAK_NANOS) {
       peakNanos = nowNanos;
     } else {
       wanted = holding.wanted();
     }
-    holding = new Holding(Math.max(0, open - besides), wanted, besides, isTurnedAway);
+    holding = new Holding(Math.max(0, open - besides), tied, wanted, besides, isTurnedAway);
     share = budget.share(total(), holding);
     sufficedNanos = size() >= wanted ? nowNanos : sufficedNanos;
   }

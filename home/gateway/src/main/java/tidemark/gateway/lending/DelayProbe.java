@@ -25,10 +25,16 @@ public final class DelayProbe implements AutoCloseable {
   private static final String NAP_NANOS =
       "SELECT (extract(epoch FROM clock_timestamp() - now()) * 1e9)::int8 FROM pg_sleep(0.0005)";
 
+  /** The weak locks that every statement takes on its tables are too many to look into. */
   private static final String LOCK_WAITS =
       """
-      SELECT pid, locktype = 'relation', (extract(epoch FROM now() - waitstart) * 1e9)::int8
-      FROM pg_locks WHERE NOT granted AND waitstart < now() - interval '40 ms'
+      SELECT pid, locktype = 'relation', (extract(epoch FROM now() - waitstart) * 1e9)::int8,
+        coalesce(holders, 0)
+      FROM (SELECT *, sum(pid) FILTER (WHERE granted) OVER (PARTITION BY locktype, database,
+            relation, page, tuple, transactionid::text, classid, objid, objsubid) AS holders
+          FROM pg_locks WHERE NOT granted OR (locktype <> 'virtualxid'
+            AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'))) AS locks
+      WHERE NOT granted AND waitstart < now() - interval '40 ms'
       """;
 
   /** The server sleeps in whole milliseconds. Less means that its clock was set back. */
@@ -60,7 +66,8 @@ public final class DelayProbe implements AutoCloseable {
     ask(
         open ->
             open.list(
-                LOCK_WAITS, row -> new Wait(row.getInt(1), row.getBoolean(2), row.getLong(3))),
+                LOCK_WAITS,
+                row -> new Wait(row.getInt(1), row.getBoolean(2), row.getLong(3), row.getLong(4))),
         List.of(),
         then);
   }

@@ -1,8 +1,10 @@
 package tidemark.gateway.lending;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
@@ -26,8 +28,11 @@ final class LockWaits {
    * A server process that has been waiting for a while.
    *
    * @param isForTable as opposed to a row, for which others of its topic may have no need
+   * @param holders differs once the lock has changed hands, which may be those of no loan of ours
    */
-  record Wait(int pid, boolean isForTable, long nanos) {}
+  record Wait(int pid, boolean isForTable, long nanos, long holders) {}
+
+  private record Waiter(int pid, int topic, long holders) {}
 
   /** What becomes of a statement that has no connection yet. */
   enum Verdict {
@@ -49,10 +54,13 @@ final class LockWaits {
   private final Map<Integer, Jam> byTopic = new HashMap<>();
   private final LongSupplier clock;
 
-  /** The topic of each process that waited at the last look. */
-  private Map<Integer, Integer> waiters = Map.of();
+  /** Those of the last look. */
+  private Set<Waiter> waiters = Set.of();
 
-  /** By topic, when one of its waits last ended, if that was lately. */
+  /**
+   * By topic, when one of its locks last changed hands, if that was lately. All who wait for a row
+   * then start anew, so the next look may find none.
+   */
   private final Map<Integer, Long> moved = new HashMap<>();
 
   private int count;
@@ -83,14 +91,13 @@ final class LockWaits {
           isAsking = false;
           byTopic.clear();
           count = 0;
-          Map<Integer, Integer> ended = new HashMap<>(waiters);
-          waiters = new HashMap<>();
+          Set<Waiter> ended = new HashSet<>(waiters);
+          waiters = new HashSet<>();
           for (Wait wait : waits) {
             Integer topic = onWait.apply(wait.pid);
             if (topic != null) {
               Jam jam = byTopic.computeIfAbsent(topic, _ -> new Jam());
-              ended.remove(wait.pid);
-              waiters.put(wait.pid, topic);
+              waiters.add(new Waiter(wait.pid, topic, wait.holders));
               count++;
               jam.waits++;
               jam.hopeless += wait.nanos > HOPELESS_NANOS ? 1 : 0;
@@ -98,15 +105,20 @@ final class LockWaits {
               jam.forTables += wait.isForTable ? 1 : 0;
             }
           }
-          ended.values().forEach(topic -> moved.put(topic, clock.getAsLong()));
-          moved.keySet().retainAll(byTopic.keySet());
-          moved.values().removeIf(nanos -> clock.getAsLong() - nanos > WaitQueue.MAX_WAIT_NANOS);
+          ended.removeAll(waiters);
+          ended.forEach(waiter -> moved.put(waiter.topic, clock.getAsLong()));
+          moved.keySet().removeIf(topic -> !moves(topic));
         });
   }
 
   /** Whether its locks are changing hands, so that each waiter's turn will come. */
   boolean moves(int topic) {
-    return moved.containsKey(topic);
+    return hasMovedWithin(topic, WaitQueue.MAX_WAIT_NANOS);
+  }
+
+  private boolean hasMovedWithin(int topic, long nanos) {
+    Long movedNanos = moved.get(topic);
+    return movedNanos != null && clock.getAsLong() - movedNanos <= nanos;
   }
 
   /** One topic may have three quarters of the pool, the next as much of the rest, and so on. */
@@ -122,7 +134,9 @@ final class LockWaits {
    */
   Verdict judge(int topic, boolean isCrowded) {
     Jam jam = count == 0 ? null : byTopic.get(topic);
-    if (jam == null || jam.longestNanos < BRIEF_NANOS || moves(topic)) {
+    if (jam == null
+        || jam.longestNanos < BRIEF_NANOS
+        || hasMovedWithin(topic, Math.min(jam.longestNanos, WaitQueue.MAX_WAIT_NANOS))) {
       return Verdict.WAIT;
     }
     boolean isHopeless = 2 * jam.hopeless >= jam.waits;

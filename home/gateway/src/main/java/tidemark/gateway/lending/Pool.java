@@ -62,6 +62,8 @@ public final class Pool {
   /** A private connection may have something that its session would lose with it. */
   private static final long MAX_PRIVATE_IDLE_NANOS = 3_600 * Scheduler.SECONDS;
 
+  private static final long LONG_LOAN_NANOS = Scheduler.SECONDS;
+
   private static final int MAX_WAITING = 50_000;
   private static final long MAX_WAITING_BYTES = 128 << 20;
   private static final int MAX_DIALLING = 8;
@@ -750,6 +752,7 @@ public final class Pool {
       return;
     }
     lent.put(connection, start(WaitQueue.Line.of(borrower)));
+    connection.lentNanos = scheduler.nowNanos();
     queue.onServed(borrower.need());
     loans.increment();
     if (connection.residue != null) {
@@ -847,6 +850,23 @@ public final class Pool {
     return !allowance.isAlone();
   }
 
+  /** A busy gateway has none idle to give up, so it gives a third of the others as they end. */
+  private void maybeGiveRoom() {
+    if (allowance.isAnotherTurnedAway() && lent.size() > 1 && rebuffs.tryToGiveRoom()) {
+      lent.keySet().stream()
+          .filter(each -> !pinned.contains(each) && isDispensable(each))
+          .toList()
+          .reversed()
+          .stream()
+          .limit(Math.ceilDiv(lent.size(), 3))
+          .forEach(this::retire);
+    }
+  }
+
+  private boolean isDispensable(ServerConnection connection) {
+    return !connection.isPrivate() && !external.has(connection.login);
+  }
+
   private void onDialFailed(Borrower borrower, PostgresLogin login, SqlException error) {
     boolean hasExpired = error.state().startsWith("28") && external.has(login);
     if (hasExpired) {
@@ -867,6 +887,9 @@ public final class Pool {
     if (isFull) {
       complain("PostgreSQL has no connection to spare: " + error.getMessage());
       rebuffs.onServerFull();
+      if (lent.isEmpty() && idle.isEmpty() && !allowance.isAlone()) {
+        rebuffs.awaitHandover();
+      }
     }
     onGone();
   }
@@ -902,7 +925,10 @@ public final class Pool {
         count,
         lent.size() + unshared + dialling.size() + queue.size(),
         held(),
+        (int)
+            lent.keySet().stream().filter(it -> nowNanos - it.lentNanos > LONG_LOAN_NANOS).count(),
         rebuffs.isAskingOthers());
+    maybeGiveRoom();
     watches.tick(() -> connectedLogins().map(PostgresLogin::database).collect(Collectors.toSet()));
     lockWaits.update(lent.size() - pinned.size(), this::onLockWait);
     if (lockWaits.count() > 0) {
@@ -946,9 +972,7 @@ public final class Pool {
   }
 
   private long maxIdleNanos(ServerConnection connection) {
-    if (allowance.isAnotherTurnedAway()
-        && !connection.isPrivate()
-        && !external.has(connection.login)) {
+    if (allowance.isAnotherTurnedAway() && isDispensable(connection)) {
       return 0;
     }
     if (!isMirrored(connection.login)) {

@@ -18,6 +18,9 @@ final class Rebuffs {
   /** The other gateways keep no idle connections until after the next try. */
   private static final long ASKING_NANOS = FULL_NANOS + Scheduler.SECONDS;
 
+  /** By when another gateway that was asked for room has made some. */
+  private static final long HANDOVER_NANOS = 300 * Scheduler.MILLIS;
+
   private static final long REMEMBERED_NANOS = 60 * Scheduler.SECONDS;
   private static final long REDIAL_NANOS = 100 * Scheduler.MILLIS;
 
@@ -29,6 +32,7 @@ final class Rebuffs {
   private @Nullable String outage;
   private long nextDialNanos;
   private long askingUntilNanos;
+  private long owesRoomUntilNanos;
 
   Rebuffs(LongSupplier clock) {
     this.clock = clock;
@@ -54,6 +58,23 @@ final class Rebuffs {
 
   void onServerFull() {
     nextDialNanos = clock.getAsLong() + FULL_NANOS;
+    owesRoomUntilNanos = nextDialNanos;
+  }
+
+  /** The server is full, and it has no connection there but other gateways may. */
+  void awaitHandover() {
+    nextDialNanos = clock.getAsLong() + HANDOVER_NANOS;
+  }
+
+  /** True once for each time that it has just found the server full. It leaves that room alone. */
+  boolean tryToGiveRoom() {
+    long nowNanos = clock.getAsLong();
+    if (nowNanos >= owesRoomUntilNanos) {
+      return false;
+    }
+    owesRoomUntilNanos = nowNanos;
+    nextDialNanos = nowNanos + FULL_NANOS;
+    return true;
   }
 
   /** Says whether that is news. */

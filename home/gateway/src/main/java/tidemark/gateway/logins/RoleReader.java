@@ -57,6 +57,7 @@ final class RoleReader {
           AND NOT current_setting('is_superuser')::boolean AND pg_has_role(r.oid, 'USAGE')),
         r.oid, coalesce(m.groups, '{}'), rolcanlogin AND (rolsuper OR rolconnlimit <> 0),
         coalesce(s.stamp, 0), rolconnlimit >= 0
+          OR (SELECT datconnlimit >= 0 FROM pg_database WHERE datname = current_database())
       FROM pg_roles r
       LEFT JOIN (SELECT setrole, sum(xmin::text::bigint) AS stamp FROM pg_db_role_setting
         GROUP BY 1) s ON setrole = r.oid

@@ -28,7 +28,7 @@ public final class Budget {
    * @param othersBesides see {@link Holding#besides}
    * @param isAnotherTurnedAway whether its idle connections may be keeping another from any
    */
-  public record Share(int size, int othersBesides, boolean isAnotherTurnedAway, boolean isAlone) {}
+  public record Share(int size, int othersBesides, boolean isAnotherTurnedAway, int others) {}
 
   private record Heard(Holding holding, long nanos) {}
 
@@ -54,11 +54,16 @@ public final class Budget {
    */
   public synchronized Share share(int total, Holding now) {
     List<Holding> others = others();
-    int wanted = Math.clamp(now.wanted(), Math.ceilDiv(total, LEAST_PART), total);
+    int least = Math.ceilDiv(total, LEAST_PART);
+    int wanted = Math.clamp(now.wanted(), least, total);
     int left = total - others.stream().mapToInt(Holding::taken).sum();
-    int fair = Math.max(1, Math.min(left, fairPart(total, wanted, others)));
+    // A gateway's sessions gain nothing by connections that do not come free.
+    int untied = total - now.tied() - others.stream().mapToInt(Holding::tied).sum();
+    int due = Math.max(least, now.tied() + fairPart(Math.max(0, untied), wanted, others));
+    int fair = Math.max(1, Math.min(left, due));
     Holding next =
-        new Holding(Math.max(fair, now.taken()), wanted, now.besides(), now.isTurnedAway());
+        new Holding(
+            Math.max(fair, now.taken()), now.tied(), wanted, now.besides(), now.isTurnedAway());
     boolean isNews = next.taken() != own.taken() || (!others.isEmpty() && !next.equals(own));
     own = next;
     announced = Math.min(announced, own.taken());
@@ -69,7 +74,7 @@ public final class Budget {
         isBoardLost ? fair : Math.clamp(announced, 1, fair),
         others.stream().mapToInt(Holding::besides).sum(),
         others.stream().anyMatch(Holding::isTurnedAway),
-        others.isEmpty());
+        others.size());
   }
 
   /** The modest get what they want, the rest get equal parts, and so does what nobody wants. */

@@ -7,15 +7,18 @@ import java.util.regex.Pattern;
  * What one gateway takes of the {@link Budget}.
  *
  * @param taken the connections that it has, or may open without a further word
- * @param wanted how many it could use
+ * @param tied those of them that will not be free soon, as they are pinned or have been lent for
+ *     long
+ * @param wanted how many it could use beside the tied ones
  * @param besides those that are pinned or wait for locks, which have room of their own
  * @param isTurnedAway whether PostgreSQL has just refused it one for want of room
  */
-public record Holding(int taken, int wanted, int besides, boolean isTurnedAway) {
+public record Holding(int taken, int tied, int wanted, int besides, boolean isTurnedAway) {
 
-  static final Holding NONE = new Holding(0, 0, 0, false);
+  static final Holding NONE = new Holding(0, 0, 0, 0, false);
 
-  private static final Pattern TEXT = Pattern.compile("(\\d{1,6})/(\\d{1,6})\\+(\\d{1,6})(!?)");
+  private static final Pattern TEXT =
+      Pattern.compile("(\\d{1,6})-(\\d{1,6})/(\\d{1,6})\\+(\\d{1,6})(!?)");
 
   static Holding parse(String text) {
     Matcher parts = TEXT.matcher(text);
@@ -24,11 +27,12 @@ public record Holding(int taken, int wanted, int besides, boolean isTurnedAway) 
             Integer.parseInt(parts.group(1)),
             Integer.parseInt(parts.group(2)),
             Integer.parseInt(parts.group(3)),
-            !parts.group(4).isEmpty())
+            Integer.parseInt(parts.group(4)),
+            !parts.group(5).isEmpty())
         : NONE;
   }
 
   String text() {
-    return taken + "/" + wanted + "+" + besides + (isTurnedAway ? "!" : "");
+    return taken + "-" + tied + "/" + wanted + "+" + besides + (isTurnedAway ? "!" : "");
   }
 }

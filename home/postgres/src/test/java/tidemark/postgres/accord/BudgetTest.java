@@ -32,6 +32,14 @@ class BudgetTest {
   }
 
   @Test
+  void onlyConnectionsThatComeFreeAreSharedEqually() {
+    all.forEach(gateway -> gateway.wanted = 500);
+    first.tied = 21;
+    run(all);
+    assertEquals(List.of(34, 13, 13), sizes());
+  }
+
+  @Test
   void aFrozenGatewayCountsUntilItsConnectionsHaveGone() {
     all.forEach(gateway -> gateway.wanted = 500);
     run(all);
@@ -48,6 +56,7 @@ class BudgetTest {
   void racesOpenNoMoreThanTheTotal() {
     for (int round = 0; round < 2_000; round++) {
       all.get(random.nextInt(3)).wanted = random.nextInt(2 * TOTAL);
+      all.get(random.nextInt(3)).tied = random.nextInt(TOTAL / 2);
       step(all);
     }
   }
@@ -72,6 +81,7 @@ class BudgetTest {
   private final class Gateway {
     final String name;
     final Budget budget = new Budget(() -> 0);
+    int tied;
     int wanted;
     int open;
 
@@ -82,7 +92,7 @@ class BudgetTest {
 
     void step() {
       switch (random.nextInt(3)) {
-        case 0 -> open = budget.share(TOTAL, new Holding(open, wanted, 0, false)).size();
+        case 0 -> open = budget.share(TOTAL, new Holding(open, tied, wanted, 0, false)).size();
         case 1 -> board.put(name, budget.own());
         default -> {
           Map<String, Holding> others = new HashMap<>(board);

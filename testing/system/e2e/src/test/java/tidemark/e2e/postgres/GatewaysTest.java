@@ -13,6 +13,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,6 +89,67 @@ class GatewaysTest {
     List<Double> after = metric("loans_total");
     for (int i = 0; i < HOMES.size(); i++) {
       assertTrue(after.get(i) > before.get(i), after::toString);
+    }
+  }
+
+  @Test
+  void aGatewayWhoseThirdIsTiedUpGetsMoreFromBusyOnes() throws Exception {
+    logIn("batch", POOL / 3 + 1);
+    for (int i = 1; i < sessions.size(); i++) {
+      sessions
+          .get(i)
+          .jdbc()
+          .createStatement()
+          .execute(i % 2 == 0 ? "LISTEN news" : "BEGIN; " + INSERT);
+    }
+    int first = sessions.size();
+    logIn("web", first + 22);
+    AtomicBoolean mayStop = new AtomicBoolean();
+    List<Future<?>> writers = new ArrayList<>();
+    for (Session session : sessions.subList(first, sessions.size())) {
+      writers.add(
+          threads.submit(
+              () -> {
+                do {
+                  session.read(INSERT + " RETURNING pg_sleep(0.2)");
+                } while (!mayStop.get());
+                return true;
+              }));
+    }
+    try {
+      for (int i = 0; i < 10; i++) {
+        sessions.getFirst().read(INSERT + " RETURNING pg_sleep(0.2)");
+      }
+    } finally {
+      mayStop.set(true);
+    }
+    for (Future<?> writer : writers) {
+      writer.get();
+    }
+  }
+
+  @Test
+  void aDatabaseWithALimitOfItsOwnKeepsToOneGateway() throws Exception {
+    fronted.direct("CREATE ROLE shopper LOGIN PASSWORD 'secret' IN ROLE app");
+    fronted.direct("ALTER DATABASE shop CONNECTION LIMIT 90");
+    try {
+      logIn("shopper", 10);
+      // A gateway that is slow for a moment is passed over.
+      Eventually.expect(
+          "all loans to be one gateway's",
+          () -> {
+            List<Double> before = metric("loans_total");
+            for (Session session : sessions) {
+              session.write(INSERT);
+            }
+            List<Double> after = metric("loans_total");
+            return IntStream.range(0, HOMES.size())
+                    .filter(i -> after.get(i) > before.get(i))
+                    .count()
+                == 1;
+          });
+    } finally {
+      fronted.direct("ALTER DATABASE shop CONNECTION LIMIT -1");
     }
   }
 
