@@ -107,6 +107,8 @@ class TokenMakingTest {
     others.await(NEXT_SEALED, 400, given::add);
 
     assertFalse(others.isAhead(given.getFirst(), NEXT_SEALED, 400), "another node refuses it");
+    assertTrue(given.getLast() > given.getFirst());
+    assertTrue(others.isAhead(given.getLast() + 8, NEXT_SEALED, 400));
   }
 
   @Test

@@ -277,7 +277,7 @@ class HarmTest extends MirrorTest {
     assertEquals(database, app.select("SELECT database FROM pg_replication_slots"));
   }
 
-  /** Five more are the pool's, and one reads statistics now and then. */
+  /** Beside the mirror's ten, one posts the node's claim, and one reads statistics now and then. */
   @Test
   void manyCopiesShareAFewConnections() throws Exception {
     for (int i = 0; i < 100; i++) {
@@ -291,8 +291,8 @@ class HarmTest extends MirrorTest {
         () -> {
           String open =
               app.select(
-                  "SELECT count(*) FROM pg_stat_activity WHERE application_name ~ '^tidemark(?! home )' AND datname = current_database()");
-          assertTrue(Integer.parseInt(open) <= 11, open);
+                  "SELECT count(*) FROM pg_stat_activity WHERE application_name LIKE 'tidemark%' AND datname = current_database()");
+          assertTrue(Integer.parseInt(open) <= 12, open);
           return home.status().count(MirrorStatus.State.SERVED) == 100;
         });
   }

@@ -61,6 +61,30 @@ class OffsetsTest {
     }
   }
 
+  @Test
+  void aLoneSurvivorWaitsOnlyOnceForANewServer() {
+    Node survivor = new Node("a", Claim.NONE);
+    nodes.put("a", survivor);
+    for (int step = 1; step <= 400; step++) {
+      step("alone");
+      boolean isAgreed = survivor.offsets.agreed(server()) != 0;
+      assertTrue(isAgreed ? nowNanos > 2_100 * MILLIS : nowNanos < 2_300 * MILLIS, "step " + step);
+    }
+  }
+
+  @Test
+  void aMemberThatHasJustStartedCannotAnswerForItsLastProcessesProofs() {
+    NAMES.forEach(name -> nodes.put(name, new Node(name, Claim.NONE)));
+    nowNanos = 10 * SECONDS;
+    nodes.put("c", new Node("c", Claim.NONE));
+    nodes.values().forEach(node -> node.isLockedOut = true);
+    while (nowNanos < 13 * SECONDS) {
+      assertTrue(nowNanos > 12 * SECONDS || nodes.get("a").offsets.agreed(server()) == 0);
+      step("restarted");
+    }
+    assertNotEquals(0, nodes.get("a").offsets.agreed(server()));
+  }
+
   private String server() {
     return "run " + run;
   }

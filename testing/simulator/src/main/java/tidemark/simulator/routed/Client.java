@@ -79,7 +79,9 @@ final class Client {
     boolean mayCommit =
         status == 'I' || steps.stream().anyMatch(step -> step.meaning() == Step.Plain.COMMIT);
     context.diary.note("requests " + form, () -> name + " " + steps + " " + floors);
-    watch(steps, DEADLINE_NANOS, /* mayQueue= */ true);
+    boolean isLoneRead =
+        status == 'I' && steps.size() == 1 && steps.getFirst().meaning() instanceof Step.Read;
+    watch(steps, DEADLINE_NANOS, /* mayQueue= */ !isLoneRead);
     line.send(
         steps,
         form,
@@ -100,7 +102,7 @@ final class Client {
 
   /** So few clients make no queue that is longer than a second deadline. */
   private void watch(Object request, long nanos, boolean mayQueue) {
-    long progress = context.longWaits.progress();
+    LongWaits.Mark whenSent = context.longWaits.mark();
     int before = replies;
     SimNode node = line.door.node;
     int resumes = node.resumeCount();
@@ -111,8 +113,7 @@ final class Client {
           if (replies == before
               && !wasStopped
               && mayQueue
-              && context.longWaits.progress() > progress
-              && context.longWaits.excuseOne()) {
+              && context.longWaits.excuseOne(whenSent)) {
             watch(request, nanos, /* mayQueue= */ false);
           } else if (replies == before) {
             Promise.ANSWER_IN_TIME.require(wasStopped, () -> name + " has no answer to " + request);

@@ -240,6 +240,8 @@ class FailoverTokensTest {
     RawClient reader = openSnapshot(cluster);
     String shown = last(stalled, "BEGIN; UPDATE t SET n = 3; COMMIT; SHOW tidemark.token");
     assertEquals("40001", last(reader, "/* tidemark.token=%s */ %s".formatted(shown, READ)));
+    RawClient carrier = connect(cluster, Fronted.FAR);
+    assertEquals("3", last(carrier, "/* tidemark.token=%s */ %s".formatted(shown, READ)));
   }
 
   @Test
