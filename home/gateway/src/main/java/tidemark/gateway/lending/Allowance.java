@@ -66,7 +66,10 @@ public final class Allowance {
   /** How many of so many connections that are pinned, or wait for locks, do not count. */
   int besides(int held) {
     int room = fixedTotal > 0 ? 0 : maxConnections * 3 / 10 - EACH_NODES_OWN * share.others();
-    return Math.clamp(room - share.othersBesides(), 0, held);
+    // All may reach for it before they hear of each other, so beyond its part it takes one at a
+    // time.
+    int step = Math.max(room / (share.others() + 1), holding.besides() + 1);
+    return Math.clamp(Math.min(step, room - share.othersBesides()), 0, held);
   }
 
   boolean isAlone() {
