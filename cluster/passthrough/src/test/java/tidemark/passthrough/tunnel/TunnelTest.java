@@ -261,6 +261,22 @@ class TunnelTest {
   }
 
   @Test
+  @KnownBug(failsWith = "no error within 5 s")
+  void anAnswerThatStallsAgainAfterOneLatePartEndsWithinFiveSeconds() {
+    Rig rig = new Rig(1, Weather.CALM);
+    End far = rig.open(new byte[] {1});
+    far.isWaiting = true;
+    far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
+    rig.world.runFor(SECONDS);
+    End home = rig.accepted.getFirst();
+    home.isStalled = true;
+    rig.world.runFor(3_500 * MILLIS);
+    home.stream().write(new byte[] {2});
+    rig.world.runFor(500 * MILLIS);
+    assertTrue(far.hasEnded, "no error within 5 s");
+  }
+
+  @Test
   void aLaterRequestOfAStreamIsOverdueAsItsFirstIs() {
     Rig rig = new Rig(1, Weather.CALM);
     End waiting = rig.open(new byte[] {1});

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import tidemark.testkit.KnownBug;
 
 class BudgetTest {
 
@@ -37,6 +38,15 @@ class BudgetTest {
     first.tied = 21;
     run(all);
     assertEquals(List.of(34, 13, 13), sizes());
+  }
+
+  @Test
+  @KnownBug(failsWith = "idle gateways keep the rest")
+  void oneThatHasTiedUpFourFifthsStillGetsAFreeConnection() {
+    first.tied = 48;
+    first.wanted = 500;
+    run(all);
+    assertTrue(first.open > first.tied, "idle gateways keep the rest");
   }
 
   @Test

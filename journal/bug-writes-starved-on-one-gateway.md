@@ -1,0 +1,34 @@
+# Writes were refused on one gateway while the others' queues moved
+
+A write should wait its turn while the queue moves. Soon after sessions were spread over three gateways, each of these loads broke that on real processes. Running each again with one home node told which were due to the spreading.
+
+| load | before | with one home node | after |
+|---|---|---|---|
+| 120 transactions on one row, twice each, from 150 ms away | 124 of 240 refused | 119 | none |
+| 90 transactions on one advisory lock, from 250 ms away | 34 refused | not run | none |
+| `--pool-size 12`, four listeners or open transactions, and 30 writers | 10 sessions refused every time | none | none |
+| Other applications hold 64 of 100 connections, and one gateway has the rest | 30 of 280 refused | not run | none, and waits of up to 4.9 s |
+| The database has `CONNECTION LIMIT 30` | 21 of 407 refused, and later waits of 18 s | none | none, and waits of under 1 s |
+| 190 transactions on two rows, with default settings | all 97 ordinary connections taken | not run | 87 |
+
+## The causes
+
+**A busy row seemed stuck.** When its holder commits, all who wait for a row start their waits anew. The probe leaves out waits of under 40 ms, so one look found none, and `LockWaits` forgot that the topic had moved. Everyone who had waited 3 s was then shed.
+A move now counts for 3 s by the clock, which also ends it if PostgreSQL stops answering the probe. The early refusals heed only a move since the longest wait began, so an earlier lock does not excuse the next.
+
+**A gateway saw only its own waits end.** A lock that is handed on in order can pass among the other gateways' sessions for longer than 3 s. The probe now also tells who holds each lock.
+
+**The fair part counted connections that never come free.** A login's first four sessions go to the leader, and those are often the listeners. Under load each gateway got a third, and the leader's was all pinned.
+Each now posts how many of its connections are pinned or have been lent for over a second, and only the rest are divided.
+
+**Only idle connections were given up** for a gateway that PostgreSQL had turned away, and a busy gateway has none. One that has itself just found the server full now gives a third of its own. A database with a limit keeps to one gateway, as a role with a limit does.
+
+**The sum was too high.** Half for the pool, 30% for lock waits and pins, ten for the mirror and six for each of three nodes make 108 of 100. The further nodes' six now come out of the 30%.
+That alone still gave a peak of 77 pool connections for a budget of 68, since in a burst each gateway took all of that room before it heard of the others. Beyond its equal part, each now takes one more at a time, and the peak was 68.
+
+## What is left
+
+- Idle gateways keep a tenth each, so one whose pinned sessions fill the other four fifths refuses its sessions.
+- A share that dips for a moment closes idle connections. Five seconds after their inserts, 38 of 90 calls of `currval()` got `55000` in a pool that was not full, against 3 with one home node.
+- The simulator found a read that took over 5 s after five failovers and the loss of home. No offset was agreed, so its rows waited 2.1 s for a token, and then its end did. Rows that come just before the deadline pass for an answer that keeps coming.
+  `Lease` also takes an objection that waits behind such rows for a running statement, but mending that alone did not help.
