@@ -232,6 +232,7 @@ among [the known issues](../README.md#known-issues).
 - [Ordinary names sent every call of a query to PostgreSQL](bug-ordinary-names-passed-through.md)
 - [Our statement inside a migration ran operators from the search path](bug-search-path-in-a-migration.md)
 - [pg_upgrade refuses the slot](bug-pg-upgrade-refuses-the-slot.md)
+- [An upgrade threw the mirror away](bug-upgrade-threw-the-mirror-away.md)
 - [Ordinary settings stopped the mirror, and nothing said why](bug-stopped-by-a-setting.md)
 - [Pinned sessions gave way too seldom, too soon, and in vain](bug-pinned-sessions-gave-way-wrongly.md)
 - [Prepared statements lived longer or shorter than in PostgreSQL](bug-statement-lifetimes.md)

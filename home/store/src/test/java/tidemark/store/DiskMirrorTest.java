@@ -174,9 +174,9 @@ class DiskMirrorTest {
       Intake intake = leadersIntake();
       List<RowKey> keys = new ArrayList<>();
       try (Intake.Head head = intake.head()) {
-        head.forEachDurableKey(intake.catalog().tables().iterator().next(), null, keys::add);
+        intake.catalog().tables().forEach(table -> head.forEachDurableKey(table, null, keys::add));
       }
-      assertEquals(3, keys.size());
+      assertEquals(6, keys.size());
       assertFalse(Files.exists(root.resolve("db-1/raft")));
       stop("db-1");
     }

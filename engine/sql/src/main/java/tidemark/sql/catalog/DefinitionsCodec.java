@@ -54,7 +54,7 @@ final class DefinitionsCodec {
     writeNamed(definitions.reactions(), (each, to) -> to.list(each, Reaction::writeTo), out);
   }
 
-  static Definitions read(ByteReader in) {
+  static Definitions read(ByteReader in, boolean hasReactions) {
     return new Definitions(
         in.varInt(),
         readMap(
@@ -74,9 +74,9 @@ final class DefinitionsCodec {
         readMap(in, ByteReader::varLong, ByteReader::string),
         DifferingZones.readFrom(in),
         in.remaining() == 0 ? "" : in.string(),
-        in.remaining() == 0
-            ? Map.of()
-            : readMap(in, ByteReader::string, from -> from.list(Reaction::readFrom)));
+        hasReactions
+            ? readMap(in, ByteReader::string, from -> from.list(Reaction::readFrom))
+            : Map.of());
   }
 
   private static void writeRoutine(Routine routine, ByteWriter out) {

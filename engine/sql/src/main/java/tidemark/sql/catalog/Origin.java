@@ -13,7 +13,10 @@ import tidemark.core.ByteWriter;
  */
 public record Origin(String database, long walOffset, Definitions definitions) {
   /** To be raised when a release writes definitions differently. The first had none. */
-  private static final long FORM = 3;
+  private static final long FORM = 4;
+
+  /** That of release 0.2.0. */
+  private static final long FORM_WITHOUT_REACTIONS = 3;
 
   /** Offsets rise by whole leaps, and by at least one with each new server. */
   public static final long LEAP = 1L << 32;
@@ -46,14 +49,16 @@ public record Origin(String database, long walOffset, Definitions definitions) {
     DefinitionsCodec.write(definitions, out.string(database).varLong(walOffset).varLong(FORM));
   }
 
-  /** Definitions in another release's form are skipped, and the mirror reads them again. */
+  /** Definitions in any other form are skipped, and the mirror reads them again. */
   public static Origin readFrom(ByteReader in) {
     String database = in.string();
     long walOffset = in.varLong();
-    if (in.varLong() != FORM) {
+    long form = in.varLong();
+    if (form != FORM && form != FORM_WITHOUT_REACTIONS) {
       in.skip(in.remaining());
       return new Origin(database, walOffset, Definitions.NONE);
     }
-    return new Origin(database, walOffset, DefinitionsCodec.read(in));
+    return new Origin(
+        database, walOffset, DefinitionsCodec.read(in, /* hasReactions= */ form == FORM));
   }
 }
