@@ -142,9 +142,8 @@ public final class Binder {
     List<SortKey> keys = new ArrayList<>();
     for (Command.Sort sort : sorts) {
       keys.add(new SortKey(values.size(), sort.descending(), sort.nullsFirst()));
-      values.add(
-          Coercion.requireComparable(
-              compilation.collating.ordered(coercion.resolved(bind(sort.node())), scope)));
+      Expr value = compilation.parameterOrder.early(() -> coercion.resolved(bind(sort.node())));
+      values.add(Coercion.requireComparable(compilation.collating.ordered(value, scope)));
     }
     return new Ordering(values, keys);
   }
@@ -160,7 +159,7 @@ public final class Binder {
 
   private Expr compare(Node.Compare node) {
     Expr left = bind(node.left());
-    Expr right = bind(node.right());
+    Expr right = compilation.parameterOrder.rightSide(() -> bind(node.right()));
     if (node.comparison().isOrdering()
         && (left.type() == SqlType.JSONB || right.type() == SqlType.JSONB)) {
       return new LibraryCalls(compilation).call(node.comparison().symbol(), left, right);
@@ -358,7 +357,10 @@ public final class Binder {
   }
 
   private Expr quantified(Node.Quantified node) {
-    Expr left = bind(node.left());
+    Expr left =
+        node.right() instanceof Node.Subquery
+            ? compilation.parameterOrder.early(() -> bind(node.left()))
+            : bind(node.left());
     Expr right = bind(node.right());
     if (right.type() != SqlType.UNKNOWN && !right.type().isArray()) {
       throw new SqlException("42809", "op ANY/ALL (array) requires array on right side");

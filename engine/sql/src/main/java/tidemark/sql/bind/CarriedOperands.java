@@ -24,7 +24,9 @@ record CarriedOperands(Compilation compilation, Scope scope, Binder binder) {
 
   /** Null unless the node is a parameter that has been given a carried type. */
   @Nullable ServerType parameterTypeOf(Node node) {
-    return node instanceof Node.Parameter(int index) && isUndeclared(index)
+    return node instanceof Node.Parameter(int index)
+            && isUndeclared(index)
+            && compilation.parameterOrder.isSettled(index)
         ? compilation.vetting.carriedParameter(index)
         : null;
   }

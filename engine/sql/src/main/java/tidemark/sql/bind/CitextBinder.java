@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
+import tidemark.core.TypeModifier;
 import tidemark.core.opaque.ServerType;
 import tidemark.sql.ColumnSource;
 import tidemark.sql.Comparison;
@@ -83,9 +84,15 @@ record CitextBinder(CarriedOperands operands) {
           "sites cannot tell whether case counts in its comparison of " + type.name());
     }
     return nodes.stream()
-        .map(node -> compilation.collating.lower(text(node, type), List.of(), operands.scope()))
+        .map(node -> unlikeAnyKey(text(node, type)))
+        .map(text -> compilation.collating.lower(text, List.of(), operands.scope()))
         .map(compilation::hoist)
         .toList();
+  }
+
+  /** A cast that changes no value, so that {@code GROUP BY lower(x)} does not cover {@code x}. */
+  private static Expr unlikeAnyKey(Expr text) {
+    return new Scalar.Cast(text, text.type(), TypeModifier.NONE, false);
   }
 
   private Expr text(Node node, ServerType type) {

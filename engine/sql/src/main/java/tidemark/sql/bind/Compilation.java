@@ -88,6 +88,8 @@ public final class Compilation implements JoinContext {
   /** Whether it has a {@code FROM}. Only then does a run prove that the catalog is fresh. */
   public boolean readsTables;
 
+  final ParameterOrder parameterOrder;
+
   private final Shape shape;
   private final List<SqlType> parameterTypes;
   private final BitSet usedParameters = new BitSet();
@@ -107,6 +109,7 @@ public final class Compilation implements JoinContext {
   public Compilation(Catalog catalog, Shape shape) {
     this.catalog = catalog;
     this.shape = shape;
+    parameterOrder = new ParameterOrder(shape.sql(), catalog.origin() != null);
     parameterTypes = new ArrayList<>(shape.parameterTypes());
     maxExpressions =
         Math.min(
@@ -183,7 +186,8 @@ public final class Compilation implements JoinContext {
   /** The text of a parameter that has a carried type for PostgreSQL. It can have no other use. */
   Expr carriedParameter(int index, ServerType type) {
     if (!type.equals(vetting.carriedParameter(index))
-        && parameter(index).type() != SqlType.UNKNOWN) {
+        && (parameter(index).type() != SqlType.UNKNOWN
+            || parameterTypes.get(index) != SqlType.UNKNOWN)) {
       throw usedAsTwoTypes(index);
     }
     vetting.serverTypedParameters().put(index, type);
@@ -202,10 +206,12 @@ public final class Compilation implements JoinContext {
       parameterTypes.add(SqlType.UNKNOWN);
     }
     usedParameters.set(index);
-    return new Expr.Argument(index, parameterTypes.get(index));
+    boolean hasType = !isUndeclared(index) || parameterOrder.isSettled(index);
+    return new Expr.Argument(index, hasType ? parameterTypes.get(index) : SqlType.UNKNOWN);
   }
 
   Expr inferParameter(int index, SqlType type) {
+    parameterOrder.settle(index);
     SqlType earlier = parameterTypes.set(index, type);
     if (earlier != SqlType.UNKNOWN && earlier != type) {
       throw Errors.of("42P08", "inconsistent types deduced for parameter $%d", index + 1);

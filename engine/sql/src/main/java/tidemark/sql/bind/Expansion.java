@@ -81,6 +81,8 @@ final class Expansion {
     switch (node) {
       case Node.FunctionCall call when compilation.givesRows(call.name()) && !call.distinct() ->
           allowed.add(call);
+      // PostgreSQL may drop an argument that a function of the users' ignores, with its rows.
+      case Node.FunctionCall call when compilation.lookup.isInlined(call) -> {}
       case Node.FunctionCall call when !call.name().equals("coalesce") ->
           call.arguments().forEach(this::allow);
       case Node.Cast cast -> allow(cast.operand());

@@ -43,6 +43,7 @@ import tidemark.sql.function.Library;
 import tidemark.sql.plan.Refusal;
 import tidemark.sql.plan.Served;
 import tidemark.sql.syntax.Command.NamedTable;
+import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Node;
 import tidemark.sql.syntax.StatementScanner;
 
@@ -198,7 +199,15 @@ public final class NameLookup {
   /** Whether an operator, perhaps written with a schema, leads to those of a {@link #namedType}. */
   boolean findsOperatorsOf(ServerType type, @Nullable String written, String operator) {
     String found = search(written, each -> type.equals(schema(each).enums().get(type.name())));
-    return found != null && !schema(found).routines().contains(operator);
+    return found != null
+        && !schema(found).routines().contains(operator)
+        && (written != null || !asksForBuiltInOperator());
+  }
+
+  /** The parser drops the schema of {@code OPERATOR(pg_catalog.=)}. */
+  private boolean asksForBuiltInOperator() {
+    Lexemes words = Lexemes.of(text);
+    return words.has("operator") && words.has("pg_catalog");
   }
 
   /** Whether no function of the users' that has this name can take a value of the type. */
@@ -256,11 +265,11 @@ public final class NameLookup {
    * Null unless the call can only be to a function of the users'. Throws unless sites may run it.
    */
   @Nullable UserFunction function(Node.FunctionCall call) {
-    int dot = call.name().indexOf('.');
-    String name = call.name().substring(dot + 1);
-    if (definitions == null || !isInlined(name, definitions)) {
+    if (definitions == null || !isInlined(call)) {
       return null;
     }
+    int dot = call.name().indexOf('.');
+    String name = call.name().substring(dot + 1);
     String written = dot < 0 ? null : call.name().substring(0, dot);
     Collection<String> inReach = written == null ? schemasInReach() : List.of(written);
     List<UserFunction> rivals =
@@ -286,6 +295,11 @@ public final class NameLookup {
       throw Refusal.because("its role has no grant on the function " + name);
     }
     return function;
+  }
+
+  boolean isInlined(Node.FunctionCall call) {
+    return definitions != null
+        && isInlined(call.name().substring(call.name().indexOf('.') + 1), definitions);
   }
 
   /** Whether a call by this name is either bound through {@link #function}, or fails. */

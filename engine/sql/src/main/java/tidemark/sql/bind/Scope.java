@@ -18,6 +18,7 @@ import tidemark.sql.catalog.Table;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Relation;
 import tidemark.sql.exec.RowJson;
+import tidemark.sql.plan.Refusal;
 import tidemark.sql.syntax.Node;
 
 /** The columns that an expression can name. */
@@ -53,7 +54,16 @@ public final class Scope {
   /** Null unless this is a function's body, which sees no name of its caller's. */
   private @Nullable Signature signature;
 
-  private record Signature(String function, List<Field> parameters) {}
+  private record Signature(String function, List<Field> parameters) {
+    @Nullable Expr find(Node.ColumnName name) {
+      boolean isOwn = name.relation() == null || name.relation().equals(function);
+      return parameters.stream()
+          .filter(parameter -> isOwn && parameter.name.equals(name.column()))
+          .map(Field::value)
+          .findAny()
+          .orElse(null);
+    }
+  }
 
   /** A scope for a statement, or with an outer one, for a subquery. */
   public Scope(@Nullable Scope outer) {
@@ -190,7 +200,7 @@ public final class Scope {
     if (relation != null) {
       return fieldsOf(relation);
     }
-    if (outer == null) {
+    if (outer == null || signature != null) {
       throw missingRelation(star.relation());
     }
     List<Field> found = outer.expand(star);
@@ -259,12 +269,14 @@ public final class Scope {
   private @Nullable Expr lookUp(Node.ColumnName name) {
     String qualifier = name.relation();
     if (signature != null) {
-      boolean isOwn = qualifier == null || qualifier.equals(signature.function);
-      return signature.parameters.stream()
-          .filter(parameter -> isOwn && parameter.name.equals(name.column()))
-          .map(Field::value)
-          .findAny()
-          .orElse(null);
+      return signature.find(name);
+    }
+    if (mayBeParameter(name)
+        && find(Objects.requireNonNullElse(qualifier, name.column())) != null) {
+      throw Refusal.because(
+          "its function's parameter "
+              + name.column()
+              + " could be taken for a table's row or column");
     }
     Relation relation = qualifier == null ? null : find(qualifier);
     if (qualifier == null || relation != null) {
@@ -288,6 +300,16 @@ public final class Scope {
       throw Errors.of("42703", "column %s.%s does not exist", relation.alias(), name.column());
     }
     return outer == null ? null : referenced(outer.lookUp(name));
+  }
+
+  /**
+   * A table must not answer to such a name too. PostgreSQL prints a parameter as {@code f.x}, just
+   * as a column of a table {@code f}, and takes a bare {@code x} for the row of a table {@code x}.
+   */
+  private boolean mayBeParameter(Node.ColumnName name) {
+    return signature != null
+        ? signature.find(name) != null
+        : outer != null && outer.mayBeParameter(name);
   }
 
   private @Nullable Expr referenced(@Nullable Expr ofOuter) {

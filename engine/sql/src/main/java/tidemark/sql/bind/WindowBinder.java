@@ -58,7 +58,7 @@ record WindowBinder(
             kind,
             arguments,
             aggregate,
-            binder.bindAll(window.partitionBy()),
+            compilation.parameterOrder.early(() -> binder.bindAll(window.partitionBy())),
             binder.ordering(sorts),
             frame,
             window);

@@ -1,5 +1,6 @@
 package tidemark.sql.bind;
 
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -29,9 +30,11 @@ final class WithQueries {
   /** A query of the clause sees what the query that has the clause sees from outside. */
   private static final class Definition {
     private final Scope scope;
+    private final BitSet parameters;
     private int uses;
 
-    Definition(Scope scope) {
+    Definition(Scope scope, BitSet parameters) {
+      this.parameters = parameters;
       this.scope = scope;
     }
   }
@@ -48,7 +51,8 @@ final class WithQueries {
   }
 
   void define(List<Command.CommonTable> tables, Scope scope) {
-    tables.forEach(table -> definitions.put(table, new Definition(scope)));
+    tables.forEach(
+        table -> definitions.put(table, new Definition(scope, compilation.parameterOrder.mark())));
   }
 
   /** A query that nothing uses must still be valid, and may give parameters their types. */
@@ -66,6 +70,7 @@ final class WithQueries {
     Definition definition = definition(table);
     int chances = compilation.chances;
     Scope inner = definition.scope.detached();
+    compilation.parameterOrder.returnTo(definition.parameters);
     DerivedQuery query =
         new DerivedQuery(
             compilation,
