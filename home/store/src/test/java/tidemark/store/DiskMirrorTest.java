@@ -38,6 +38,7 @@ import tidemark.store.intake.Seal;
 import tidemark.store.intake.SlotSight;
 import tidemark.store.intake.Upstream;
 import tidemark.testkit.FreePorts;
+import tidemark.testkit.KnownBug;
 import tidemark.transport.ClusterNetwork;
 import tidemark.transport.loop.Addresses;
 import tidemark.transport.loop.EventLoopScheduler;
@@ -186,6 +187,25 @@ class DiskMirrorTest {
   void aFolderInUseIsRefused() throws IOException {
     startAll(1);
     assertThrows(IOException.class, new DataDirectory(root.resolve("db-1"))::lock);
+  }
+
+  @Test
+  @KnownBug(failsWith = "neither says that its name is taken")
+  void ofTwoNodesWithOneNameOneSaysSo() throws IOException, InterruptedException {
+    startAll(2);
+    Peer self = new Peer("db-2", "home", "127.0.0.1:" + FreePorts.one());
+    try (MirrorNode twin =
+        MirrorNode.start(
+            root.resolve("twin"),
+            self,
+            List.of(members.getFirst(), self),
+            new Silent("shop", HOSTS, "1"),
+            Metrics.NONE,
+            () -> usableBytes)) {
+      Thread.sleep(2_000);
+      String said = twin.store().database().obstacle() + database("db-2").obstacle();
+      assertTrue(said.contains("name"), "neither says that its name is taken");
+    }
   }
 
   @Test
