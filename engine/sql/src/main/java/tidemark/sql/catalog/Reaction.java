@@ -15,6 +15,9 @@ public sealed interface Reaction {
   int DELETE = 8;
   int UPDATE = 16;
 
+  /** It goes with the events of a trigger that runs in time to change its row. */
+  int BEFORE = 2;
+
   /** The name of a routine that can never be read. */
   String UNREADABLE = "";
 
@@ -32,7 +35,11 @@ public sealed interface Reaction {
    */
   record Cascade(
       int event, List<String> referenced, String table, List<String> referring, boolean deletes)
-      implements Reaction {}
+      implements Reaction {
+    public Cascade into(String other) {
+      return new Cascade(event, referenced, other, referring, deletes);
+    }
+  }
 
   /** The default of this column of a key may give a value that a row has had. */
   record RepeatingDefault(String column) implements Reaction {}

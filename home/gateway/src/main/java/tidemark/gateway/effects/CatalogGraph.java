@@ -70,6 +70,12 @@ public final class CatalogGraph {
   /** The user's routines that are marked immutable, and can be read. */
   final Set<String> immutables = new HashSet<>();
 
+  /**
+   * The calls in which a site looks for no write, as those of a stable routine. Once the graph is
+   * finished, it has only those that write all the same.
+   */
+  final Set<String> unsuspectedWriters = new HashSet<>(Set.of(ANYWHERE));
+
   final Set<String> relations = new HashSet<>();
 
   /** The relations that are no partition or view, which is what a site can have. */
@@ -133,6 +139,7 @@ public final class CatalogGraph {
         node(Use.CALL, name).effects.add(Effect.FOLDS_STATE);
       }
     }
+    unsuspectedWriters.removeIf(name -> walk(List.of(new Name(Use.CALL, name))).written.isEmpty());
     anywhere = walk(List.of(new Name(Use.CALL, ANYWHERE)));
     // Or else no answer could be kept, and no read could share a transaction.
     hasRoutinesAnywhere = anywhere.has(Effect.RUNS_ROUTINES);
@@ -265,6 +272,13 @@ public final class CatalogGraph {
     return !isKnown.test(position)
         && !isKnown.test(
             namesReachedBy(code).stream().mapToLong(name -> ages.of(name.name())).max().orElse(0));
+  }
+
+  /** Whether some code may write by an operator, a cast, a domain or a stable routine. */
+  public boolean hidesWritesOf(Code code) {
+    return !unsuspectedWriters.isEmpty()
+        && namesReachedBy(code).stream()
+            .anyMatch(name -> name.use() == Use.CALL && unsuspectedWriters.contains(name.name()));
   }
 
   Set<Name> namesReachedBy(Code code) {

@@ -243,6 +243,9 @@ final class GraphReader {
     if (language.endsWith("sql")) {
       code.effects.add(Effect.RUNS_ROUTINES);
     }
+    if (!volatility.equals("v") && language.endsWith("sql")) {
+      graph.unsuspectedWriters.add(name);
+    }
     if (volatility.equals("i") && !language.equals("c")) {
       graph.immutables.add(name);
     }

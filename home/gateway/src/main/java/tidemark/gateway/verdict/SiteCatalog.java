@@ -10,7 +10,7 @@ import tidemark.passthrough.wire.Note;
 
 /**
  * A site judges what a transaction overwrites by its own catalog, which trails a migration. So home
- * makes sure that nothing which the transaction sets off is newer than that.
+ * makes sure that nothing which the transaction sets off is newer than that, or left out of it.
  */
 public final class SiteCatalog {
   private SiteCatalog() {}
@@ -32,7 +32,8 @@ public final class SiteCatalog {
       return new Note.Doubt(Doings.ANYTHING);
     }
     Code code = transcript.codeWith(ask.query());
-    if (!graph.hasNewsFor(code, position -> tokenOf.applyAsLong(position) <= ask.catalogTs())) {
+    if (!graph.hidesWritesOf(code)
+        && !graph.hasNewsFor(code, position -> tokenOf.applyAsLong(position) <= ask.catalogTs())) {
       return null;
     }
     Doings doings = new Doings(graph.consequencesOf(code).written(), List.of(), false);

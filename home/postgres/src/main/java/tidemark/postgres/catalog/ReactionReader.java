@@ -59,7 +59,7 @@ final class ReactionReader {
         ARRAY(SELECT attname::text FROM pg_attribute WHERE attrelid = c.oid
           AND attnum = ANY (columns) AND NOT relispartition ORDER BY attnum), routine
       FROM (
-        SELECT tgrelid, tgtype & 28, tgattr::int2[], proname::text FROM pg_trigger
+        SELECT tgrelid, tgtype & 30, tgattr::int2[], proname::text FROM pg_trigger
           JOIN pg_proc p ON p.oid = tgfoid WHERE tgfoid >= 16384 AND tgenabled <> 'D'
         UNION ALL SELECT ev_class, CASE ev_type WHEN '2' THEN 16 WHEN '3' THEN 4 ELSE 8 END, NULL, ''
           FROM pg_rewrite WHERE ev_class >= 16384 AND ev_type <> '1'
@@ -202,6 +202,12 @@ final class ReactionReader {
         waysTo.getOrDefault(next.name, List.of()).stream()
             .filter(way -> !way.isView || next.reaction instanceof Reaction.Call)
             .forEach(way -> rest.add(new Named(way.outside, next.reaction)));
+        if (next.reaction instanceof Reaction.Cascade key) {
+          // A site knows a partition's rows by the name of the whole table.
+          waysTo.getOrDefault(key.table(), List.of()).stream()
+              .filter(way -> !way.isView)
+              .forEach(way -> rest.add(new Named(next.name, key.into(way.outside))));
+        }
       }
     }
     addBodies(all);

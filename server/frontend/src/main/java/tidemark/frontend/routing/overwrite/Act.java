@@ -29,6 +29,10 @@ sealed interface Act {
           counted.stream().filter(isKept).toList(), uncounted.stream().filter(isKept).toList());
     }
 
+    Write with(List<Overwrite> more) {
+      return new Write(counted, Stream.concat(uncounted.stream(), more.stream()).toList());
+    }
+
     /** What is left of it once PostgreSQL has answered. */
     Write after(String tag) {
       return tag.endsWith(" 0") ? new Write(List.of(), uncounted) : this;

@@ -75,22 +75,24 @@ final class Acts {
     Act course = courseOf(words);
     String verb = words.at(0).keyword();
     if (course != null) {
-      return course;
+      // A savepoint's name with Unicode escapes is not decoded.
+      boolean isRead = course instanceof Act.Plain || words.all().getLast().isName();
+      return isRead ? course : Act.Plain.ANYTHING;
     } else if (WRITING_NOTHING.contains(verb)) {
       return Act.Plain.NOTHING;
     } else if (targets == null || !malformed.isEmpty()) {
       return Act.Write.UNREADABLE;
-    } else if (!PLAIN.contains(verb)) {
-      return verb.matches("create|drop|do") && !mayOverwrite(words, targets)
-          ? new Act.Write(
-              List.of(), Aftermath.of(List.of(), programsIn(words), targets, setColumns))
-          : Act.Write.UNREADABLE;
+    }
+    boolean isPlain = PLAIN.contains(verb);
+    if (!isPlain && (!verb.matches("create|drop|do") || mayOverwrite(words, targets))) {
+      return Act.Write.UNREADABLE;
     }
     Mutations own = Mutations.in(words, targets, operands, setColumns);
     if (callsWriter(words, targets)) {
       return Act.Write.UNREADABLE;
     }
-    List<Overwrite> setOff = Aftermath.of(own.changes, List.of(), targets, setColumns);
+    List<Overwrite> setOff =
+        Aftermath.of(own.changes, isPlain ? List.of() : programsIn(words), targets, setColumns);
     return Mutations.isVerb(words.at(0))
         ? new Act.Write(own.overwrites, setOff)
         : new Act.Write(

@@ -65,8 +65,13 @@ final class Aftermath {
     Set<String> columns = new HashSet<>(change.columns());
     reactions(change.relation(), Reaction.Call.class)
         .filter(call -> isSetOff(call.events(), call.columns(), change, change.columns()))
-        .flatMap(call -> call(call.routine()).stream())
-        .forEach(trigger -> columns.addAll(reassign(change, trigger)));
+        .forEach(
+            call -> {
+              List<Program> programs = call(call.routine());
+              if ((call.events() & Reaction.BEFORE) != 0) {
+                programs.forEach(trigger -> columns.addAll(reassign(change, trigger)));
+              }
+            });
     reactions(change.relation(), Reaction.Cascade.class)
         .filter(key -> isSetOff(key.event(), key.referenced(), change, columns))
         .forEach(key -> cascade(change, key));

@@ -76,6 +76,10 @@ record Layout(int id, String name, Map<String, Field> columns, List<String> key)
         .toList();
   }
 
+  static boolean isKnown(String name, Targets targets) {
+    return entriesNamed(name, targets).findAny().isPresent();
+  }
+
   /** Whether the name may be of a view or a partition, whose rows are another table's. */
   static boolean mayStandForAnother(String name, Targets targets) {
     return entriesNamed(name, targets)

@@ -2,8 +2,11 @@ package tidemark.frontend.routing.overwrite;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +138,30 @@ final class Load {
 
   Stream<Layout> layouts() {
     return tables.stream().map(id -> Layout.of(id, targets)).filter(Objects::nonNull);
+  }
+
+  boolean knewAll(Set<String> names) {
+    return names.stream().allMatch(name -> Layout.isKnown(name, targets));
+  }
+
+  /** What a write may do by other names, to the tables and columns that have lost theirs. */
+  Stream<Overwrite> byNewNames(Targets now) {
+    if (now.catalog().version() == targets.catalog().version()) {
+      return Stream.empty();
+    }
+    return layouts()
+        .flatMap(read -> Stream.ofNullable(byNewNames(read, Layout.of(read.id(), now))));
+  }
+
+  private static @Nullable Overwrite byNewNames(Layout read, @Nullable Layout now) {
+    if (now == null || !now.name().equals(read.name())) {
+      return Overwrite.wholeRows(Overwrite.Kind.REPLACE, read.name(), Map.of());
+    }
+    Set<String> lost = new HashSet<>(read.columns().keySet());
+    lost.removeAll(now.columns().keySet());
+    return lost.isEmpty()
+        ? null
+        : new Overwrite(Overwrite.Kind.UPDATE, read.name(), lost, Map.of(), Map.of());
   }
 
   private List<Reading> readings(Given of) {

@@ -28,8 +28,7 @@ final class Mutations {
   private static final Set<String> VERBS = Set.of("insert", "update", "delete", "merge");
 
   /** After these a verb is a name, or a part of a locking clause or of another mutation. */
-  private static final Set<String> BEFORE_OTHER_USES =
-      Set.of(".", "as", "for", "key", "do", "then");
+  private static final Set<String> BEFORE_OTHER_USES = Set.of(".", "as", "for", "key", "do");
 
   private static final Set<String> AFTER_SET = Set.of("from", "where", "returning");
   private static final Set<String> AFTER_WHERE = Set.of("returning");
@@ -58,7 +57,7 @@ final class Mutations {
       Lexemes statement, Targets targets, Operands operands, Set<String> setColumns) {
     Mutations mutations = new Mutations(statement, targets, operands, setColumns);
     for (int i = 0; i < statement.size(); i++) {
-      if (isVerb(statement.at(i)) && !BEFORE_OTHER_USES.contains(statement.at(i - 1).keyword())) {
+      if (beginsMutation(statement, i)) {
         mutations.take(statement.until(i, Set.of()));
       } else if (statement.at(i).isName()
           && Layout.reactsToReads(statement.at(i).text(), targets)) {
@@ -77,6 +76,18 @@ final class Mutations {
 
   static boolean isVerb(Lexeme word) {
     return VERBS.contains(word.keyword());
+  }
+
+  private static boolean beginsMutation(Lexemes words, int at) {
+    if (!isVerb(words.at(at)) || BEFORE_OTHER_USES.contains(words.at(at - 1).keyword())) {
+      return false;
+    } else if (!words.at(at - 1).is("then")) {
+      return true;
+    }
+    // A statement in a branch of PL/pgSQL names its table, and a branch of a MERGE does not.
+    return words.at(at).is("update")
+        ? !words.at(at + 1).is("set") || words.at(at + 2).is("set")
+        : words.at(at + 1).keyword().matches("into|from");
   }
 
   private void take(Lexemes mutation) {

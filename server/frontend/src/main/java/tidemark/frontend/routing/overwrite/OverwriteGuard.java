@@ -244,9 +244,18 @@ public final class OverwriteGuard {
         catalogTs = catalogTs == 0 ? sight.closedTs() : Math.min(catalogTs, sight.closedTs());
         loadsBeforeWrite = loads.count();
       }
-      foreseen.put(run.request(), acts.stream().map(this::narrow).toList());
+      foreseen.put(
+          run.request(), acts.stream().map(act -> narrow(widen(act, text, targets))).toList());
     }
     written = foreseesUnreadable() ? null : written;
+  }
+
+  /** Writes and loads are matched by names, which a migration between them may have changed. */
+  private Act widen(Act act, @Nullable Text text, @Nullable Targets now) {
+    boolean mayWrite = act.mayWriteAnything() || (text != null && text.traits().writes);
+    return act instanceof Act.Write write && now != null && mayWrite
+        ? write.with(loads.all().stream().flatMap(load -> load.byNewNames(now)).distinct().toList())
+        : act;
   }
 
   /** Leaves out what can undo nothing, and marks the loads that the rest depends on. */
@@ -358,7 +367,10 @@ public final class OverwriteGuard {
   }
 
   public void onDoubt(Note.Doubt doubt) {
-    written = doubt.doings().written();
+    Set<String> named = doubt.doings().written();
+    // A name that a load did not know may be a new one of its own table's.
+    written =
+        named != null && loads.all().stream().allMatch(load -> load.knewAll(named)) ? named : null;
     doubtedNanos = client.routing.nowNanos() | 1;
   }
 

@@ -25,6 +25,11 @@ final class Program {
   private static final Set<String> BEFORE_TARGETS =
       Set.of(";", "begin", "then", "else", "loop", "into", "strict", "for", "foreach");
   private static final Set<String> AFTER_TARGET = Set.of(":", "=", "[");
+
+  /** An expression of these words and the names of events gives NEW, OLD or no row. */
+  private static final Set<String> OF_OWN_ROW =
+      Set.of("new old null coalesce case when then else end tg_op in = <> != ( , )".split(" "));
+
   private static final Lexeme EQUALS = new Lexeme(Lexer.Kind.SYMBOL, "=", "=");
 
   private final List<SqlException> malformed = new ArrayList<>(0);
@@ -69,7 +74,9 @@ final class Program {
   List<Lexemes> assignmentsToRow() {
     List<Lexemes> items = new ArrayList<>(0);
     for (int at = 0; at < words.size(); at++) {
-      if (isRow(words.at(at))) {
+      if (words.at(at).is("return") && !isOwnRow(words.until(at + 1, Set.of(";")))) {
+        items.add(new Lexemes(List.of(Lexeme.END)));
+      } else if (isRow(words.at(at))) {
         int end = words.endOfName(at);
         Lexeme column = end > at ? words.at(at + 2) : Lexeme.END;
         String before = words.at(startOfTargets(at) - 1).keyword();
@@ -82,6 +89,15 @@ final class Program {
       }
     }
     return items;
+  }
+
+  private static boolean isOwnRow(Lexemes value) {
+    return value.all().stream()
+        .allMatch(
+            word ->
+                word.isString()
+                    ? word.text().matches("INSERT|UPDATE|DELETE")
+                    : OF_OWN_ROW.contains(word.keyword()));
   }
 
   private static boolean isRow(Lexeme word) {

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.KnownBug;
@@ -86,6 +88,24 @@ class LostUpdatesTest {
       CREATE FUNCTION @__compute() RETURNS trigger LANGUAGE plpgsql
         AS $$ BEGIN EXECUTE format('UPDATE %I SET total = 1', '@'); RETURN NULL; END $$;
       CREATE TRIGGER compute AFTER INSERT ON @__toy EXECUTE FUNCTION @__compute();
+      CREATE TABLE @__event (kind int);
+      CREATE FUNCTION @__branch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+        IF NEW.kind = 1 THEN UPDATE @ SET total = NEW.kind WHERE id = 1;
+        ELSIF NEW.kind = 2 THEN DELETE FROM @_line WHERE cart = 1;
+        ELSIF NEW.kind = 3 THEN INSERT INTO @__bag VALUES ('o1', 1);
+        ELSIF NEW.kind = 4 THEN UPDATE @__child SET total = total + 1;
+        END IF; RETURN NULL; END $$;
+      CREATE TRIGGER branch AFTER INSERT ON @__event FOR EACH ROW EXECUTE FUNCTION @__branch();
+      CREATE FUNCTION @__swap() RETURNS trigger LANGUAGE plpgsql
+        AS $$ DECLARE other record; BEGIN other := NEW; other.total := 1; RETURN other; END $$;
+      CREATE TRIGGER swap BEFORE UPDATE OF name ON @__setting FOR EACH ROW EXECUTE FUNCTION @__swap();
+      CREATE TRIGGER late AFTER UPDATE ON @__setting FOR EACH ROW EXECUTE FUNCTION @__swap();
+      CREATE FUNCTION @__pass() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN RETURN CASE WHEN TG_OP = 'DELETE' THEN OLD ELSE coalesce(NEW, OLD) END; END $$;
+      CREATE TRIGGER pass BEFORE UPDATE ON @__setting FOR EACH ROW EXECUTE FUNCTION @__pass();
+      CREATE TABLE @__shelf (id int PRIMARY KEY, total int) PARTITION BY RANGE (id);
+      CREATE TABLE @__low PARTITION OF @__shelf (FOREIGN KEY (id) REFERENCES @__parent ON DELETE CASCADE ON UPDATE CASCADE) DEFAULT;
+      CREATE TABLE @__stub (id int DEFAULT @__stable());
       """;
 
   private static final String RESET_REACTIONS =
@@ -95,6 +115,7 @@ class LostUpdatesTest {
       INSERT INTO @__parent VALUES (1), (2);
       INSERT INTO @__child VALUES (1, 0, 1), (2, 0, 2);
       INSERT INTO @__toy VALUES (1, 0, 2);
+      INSERT INTO @__shelf VALUES (1, 0);
       INSERT INTO @__bag VALUES ('o1', 0);
       INSERT INTO @__setting VALUES (1, 'a', 0);
       INSERT INTO @__serial (total) VALUES (0);
@@ -146,9 +167,17 @@ class LostUpdatesTest {
   private static final String ADD_TO_ITEM = "UPDATE @__item SET total = total + 10";
   private static final String BAG = "SELECT total FROM @__bag WHERE owner = 'o1'";
   private static final String REMOVE_PARENT = "DELETE FROM @__parent WHERE id = 1";
+  private static final String SETTING = "SELECT * FROM @__setting";
+  private static final String ADD_TO_SETTING = "UPDATE @__setting SET total = total + 10";
 
   private static final List<Story> LOSING =
       List.of(
+          story(TOTAL, ADD, "INSERT INTO @__event VALUES (1)"),
+          story(LINES, ADD_LINE, "INSERT INTO @__event VALUES (2)"),
+          story(BAG, "DELETE FROM @__bag", "INSERT INTO @__event VALUES (3)"),
+          story(SETTING, ADD_TO_SETTING, "UPDATE @__setting SET name = 'a'"),
+          story("SELECT * FROM @__shelf", "UPDATE @__shelf SET total = 10", REMOVE_PARENT),
+          story(TOTAL, ADD, "INSERT INTO @__stub DEFAULT VALUES"),
           story(TOTAL, ADD, "INSERT INTO @_order VALUES (nextval('ids'))"),
           story(TOTAL, ADD, "INSERT INTO @__sales VALUES (1)"),
           story(TOTAL, ADD, "INSERT INTO @__ticket DEFAULT VALUES"),
@@ -272,6 +301,8 @@ class LostUpdatesTest {
 
   private static final List<Story> HARMLESS =
       List.of(
+          story(CHILD, ADD_TO_CHILD, "INSERT INTO @__event VALUES (4)"),
+          story(SETTING, ADD_TO_SETTING, ADD_TO_SETTING),
           story(TOTAL, ADD, ADD_TO_ITEM),
           story(ITEM, ADD_TO_ITEM, ADD_TO_ITEM),
           story(CHILD, ADD_TO_CHILD, "DELETE FROM @__parent WHERE id = 2"),
@@ -343,7 +374,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 15;
+  private static final int TABLES = STORIES.size() + 21;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -500,6 +531,58 @@ class LostUpdatesTest {
           () -> !fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("0"));
       shop.home.run("COMMIT");
       assertEquals("40001", errorsIn(shop.far.until("Z")));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE @ RENAME TO @_new|SELECT|UPDATE @_new SET total = 1",
+        "ALTER TABLE @ RENAME TO @_new; CREATE VIEW @ AS TABLE @_new|SELECT pg_sleep(1)|" + SAVE,
+        "ALTER TABLE @ RENAME total TO amount|SELECT pg_sleep(1)|UPDATE @ SET amount = 1"
+      })
+  void itHoldsForWhatIsRenamedAfterTheRead(String migrationAndWrites) throws Exception {
+    List<String> steps = List.of(migrationAndWrites.split("[|]"));
+    try (Shop shop = new Shop()) {
+      shop.readStale(TOTAL, ADD, Form.QUERIES);
+      assertEquals("", errorsIn(shop.home.run(shop.sql(steps.getFirst()))));
+      assertEquals("40001", errorsIn(shop.finish(steps.subList(1, 3), Form.QUERIES)));
+    }
+  }
+
+  @Test
+  void itHoldsForAnInsertInsideADefinition() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStale(TOTAL, ADD, Form.QUERIES);
+      String write =
+          "CREATE TEMP TABLE made AS WITH one AS (INSERT INTO @_order VALUES (1) RETURNING *) TABLE one";
+      assertEquals("40001", errorsIn(shop.finish(List.of(write), Form.QUERIES)));
+    }
+  }
+
+  @Test
+  void itHoldsAfterARollbackToANameWithEscapes() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStale(TOTAL, ADD, Form.QUERIES);
+      List<String> writes = List.of(SAVE, "SAVEPOINT a", "ROLLBACK TO U&\"!0061\" UESCAPE '!'");
+      assertEquals("40001", errorsIn(shop.finish(writes, Form.QUERIES)));
+    }
+  }
+
+  @Test
+  void itHoldsForAnOperatorThatWrites() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.home.run(
+          shop.sql("CREATE OPERATOR <~> (FUNCTION = @_set, LEFTARG = int, RIGHTARG = int)"));
+      try {
+        // Only the second try is sure to have a catalog with the operator.
+        for (Form form : List.of(Form.PREPARED, Form.QUERIES)) {
+          shop.readStale(TOTAL, ADD, form);
+          assertEquals("40001", errorsIn(shop.finish(List.of("SELECT 1 <~> 1"), form)));
+        }
+      } finally {
+        shop.home.run("DROP OPERATOR <~> (int, int)");
+      }
     }
   }
 
