@@ -268,9 +268,10 @@ public sealed interface Note {
    *
    * @param catalogTs if not 0, the site has judged the writes by its catalog of this timestamp
    * @param query the text of that message, if it is a Query that does more than commit
+   * @param commitOffset if not 0, the text from there on is its only COMMIT, and can be run apart
    */
-  record Prove(long catalogTs, String query) implements Note {
-    public static final Prove ONLY_READS = new Prove(0, "");
+  record Prove(long catalogTs, String query, int commitOffset) implements Note {
+    public static final Prove ONLY_READS = new Prove(0, "", 0);
   }
 
   /**
@@ -395,7 +396,8 @@ public sealed interface Note {
       case Seen seen ->
           seen.collisions.writeTo(out.int8('V').varLong(seen.token).varLong(seen.floorTs));
       case Presume presume -> out.int8('P').string(presume.sql).bool(presume.opensTransaction);
-      case Prove ask -> out.int8('?').varLong(ask.catalogTs).string(ask.query);
+      case Prove ask ->
+          out.int8('?').varLong(ask.catalogTs).string(ask.query).varLong(ask.commitOffset);
       case Doubt doubt -> doubt.doings.writeTo(out.int8('~'));
       case Guard guard -> out.int8('g').string(guard.sql).varLong(guard.token);
       case Objection objection -> out.int8('O').string(objection.sql).bool(objection.isLasting);
@@ -469,7 +471,7 @@ public sealed interface Note {
       case 'F' -> new Failed(in.varLong(), Collisions.readFrom(in));
       case 'V' -> new Seen(in.varLong(), in.varLong(), Collisions.readFrom(in));
       case 'P' -> new Presume(in.string(), in.bool());
-      case '?' -> new Prove(in.varLong(), in.string());
+      case '?' -> new Prove(in.varLong(), in.string(), Math.toIntExact(in.varLong()));
       case '~' -> new Doubt(Doings.readFrom(in));
       case 'g' -> new Guard(in.string(), in.varLong());
       case 'O' -> new Objection(in.string(), in.bool());

@@ -123,6 +123,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether a look at the catalog has begun since the last statement ran. */
   private boolean hasLookedSinceRun;
 
+  /** The proof that is due again between the group's Query and its COMMIT; null if none is. */
+  private Note.@Nullable Prove beforeCommit;
+
   private long floorTs;
   private long closedTsAtStart;
   private long blindSpotsAtStart;
@@ -308,7 +311,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       endGroup(
           clearances.inQuery(
               pool.lastValues.answerInPlace(
-                  message, connection, state.session, transcript()::namedConsequences)));
+                  withoutCommit(message),
+                  connection,
+                  state.session,
+                  transcript()::namedConsequences)));
       keepFromIdling(message);
     } else {
       presumed.dropNext();
@@ -318,6 +324,27 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       }
     }
     return true;
+  }
+
+  /** A migration may commit while the writes run, as when they wait for its lock. */
+  private FramedMessage withoutCommit(FramedMessage query) {
+    if (beforeCommit != null
+        && status == 'T'
+        && group.portals() != Group.Portals.CLIENTS
+        && query.isLast()
+        && FramedMessage.string(query.body()).equals(beforeCommit.query())) {
+      return FramedMessage.query(beforeCommit.query().substring(0, beforeCommit.commitOffset()));
+    }
+    beforeCommit = null;
+    return query;
+  }
+
+  private void commitOnceProved(Note.Prove ask) {
+    beforeCommit = null;
+    FramedMessage commit = FramedMessage.query(ask.query().substring(ask.commitOffset()));
+    prove(ask);
+    // All that can be awaited by then is the site's veto.
+    errands.afterAll(() -> send(awaited.isEmpty() ? commit : FramedMessage.SYNC, Sent.CLIENTS));
   }
 
   /** Whether the message that was last added has to wait, or the session has ended for it. */
@@ -484,7 +511,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       case Note.Guard guard -> guard(guard);
       case Note.Presume presume -> weigh(presume);
       case Note.Prove ask when awaited.skips() || (presumed.isEmpty() && isCatalogProved(ask)) -> {}
-      case Note.Prove ask when awaited.isEmpty() -> prove(ask);
+      case Note.Prove ask when awaited.isEmpty() -> {
+        beforeCommit = ask.commitOffset() == 0 ? null : ask;
+        prove(ask);
+      }
       case Note.Prove _ -> {
         group.awaitProof();
         drain();
@@ -664,6 +694,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     if (type == 'Z' && group.isInOurBlock()) {
       endOurBlock(message.status() == 'T');
+      return;
+    }
+    if (type == 'Z' && beforeCommit != null && message.status() == 'T') {
+      commitOnceProved(beforeCommit);
       return;
     }
     if (type == 'Z' && request != null && request.type() != 'S' && mayBeLeftOpen(message)) {
@@ -846,7 +880,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       transcript.endGroup();
     }
     cancel.end();
-
+    beforeCommit = null;
     group = new Group();
     drains = false;
   }

@@ -363,7 +363,9 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     long catalogTs = overwrites.reliedCatalogTs();
     if (catalogTs != 0) {
       boolean doesMore = commit.type == 'Q' && !commit.text().traits().isInert;
-      outbound.note(new Note.Prove(catalogTs, doesMore ? commit.text().sql : ""));
+      String query = doesMore ? commit.text().sql : "";
+      int commitOffset = doesMore ? commit.text().traits().offsetOfLoneCommit(query) : 0;
+      outbound.note(new Note.Prove(catalogTs, query, commitOffset));
     } else if (settlement.presumptions.hasAny()) {
       outbound.note(Note.Prove.ONLY_READS);
     }

@@ -374,7 +374,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 21;
+  private static final int TABLES = STORIES.size() + 22;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -520,12 +520,21 @@ class LostUpdatesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
   void itHoldsForATriggerThatIsMadeWhileOneQueryWritesAndCommits() throws Exception {
+    makeTriggerDuring("UPDATE @_line SET total = 1 RETURNING id; COMMIT;");
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void itHoldsForATriggerThatIsMadeWhileAQueryRunsThatGoesOnAfterItsCommit() throws Exception {
+    makeTriggerDuring("UPDATE @_line SET total = 1; COMMIT; SELECT 1");
+  }
+
+  private static void makeTriggerDuring(String query) throws Exception {
     try (Shop shop = new Shop()) {
       shop.readStale(TOTAL, ADD, Form.QUERIES);
       shop.home.run(shop.sql("BEGIN; " + LATE_TRIGGER));
-      shop.far.send(RawClient.query(shop.sql("UPDATE @_line SET total = 1; COMMIT")));
+      shop.far.send(RawClient.query(shop.sql(query)));
       Eventually.expect(
           "the write to wait",
           () -> !fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("0"));
