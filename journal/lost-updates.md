@@ -89,7 +89,7 @@ its key a changed row looks like one that went and one that came, so each stale 
 The site's catalog trails a migration, and a trigger that was made just before the write went unseen. So a commit that follows a load which may be stale
 names the timestamp of that catalog, and home holds it against the time since which each name that the transaction reaches has had its code. That takes a look at PostgreSQL, unless the
 write's reply has just had one. Home could refuse at once, but it learns of a migration up to a second late, and would fail transactions whose reads were fresh. So it holds the commit and
-tells the site, which takes its second looks and rules. Only those commits pay, with two more trips. A simple query that both writes and commits is checked before it runs, which leaves a migration that commits meanwhile.
+tells the site, which takes its second looks and rules. Only those commits pay, with two more trips. A simple query that both writes and commits is checked before it runs, and [again before a final `COMMIT`](bug-branch-of-a-trigger.md#a-trigger-that-is-made-during-the-query).
 
 These still fail after a stale read though they may lose nothing: a trigger that sets a column of another row than the stale one by `WHERE id = NEW.cart`,
 one that computes a column afresh, as from `sum()`, one with `EXECUTE`, and any rule.

@@ -374,7 +374,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 22;
+  private static final int TABLES = STORIES.size() + 23;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -580,9 +580,23 @@ class LostUpdatesTest {
 
   @Test
   void itHoldsForAnOperatorThatWrites() throws Exception {
+    overwriteByOperator(SAVE);
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void itHoldsForAnOperatorThatComputesItsWrite() throws Exception {
+    overwriteByOperator("EXECUTE lower('UP' || 'DATE @ SET total = 1')");
+  }
+
+  private static void overwriteByOperator(String statement) throws Exception {
     try (Shop shop = new Shop()) {
       shop.home.run(
-          shop.sql("CREATE OPERATOR <~> (FUNCTION = @_set, LEFTARG = int, RIGHTARG = int)"));
+          shop.sql(
+              "CREATE FUNCTION @_operate(key int, n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN %s; RETURN n; END $$"
+                  .formatted(statement)));
+      shop.home.run(
+          shop.sql("CREATE OPERATOR <~> (FUNCTION = @_operate, LEFTARG = int, RIGHTARG = int)"));
       try {
         // Only the second try is sure to have a catalog with the operator.
         for (Form form : List.of(Form.PREPARED, Form.QUERIES)) {
@@ -590,7 +604,9 @@ class LostUpdatesTest {
           assertEquals("40001", errorsIn(shop.finish(List.of("SELECT 1 <~> 1"), form)));
         }
       } finally {
-        shop.home.run("DROP OPERATOR <~> (int, int)");
+        // This way home knows of it before the next test's transaction begins.
+        shop.far.run("ROLLBACK");
+        shop.far.run("DROP OPERATOR <~> (int, int)");
       }
     }
   }

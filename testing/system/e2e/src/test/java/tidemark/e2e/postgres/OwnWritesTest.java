@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
 
 /**
  * What a site answers in a transaction that has written. Each statement also goes straight to
@@ -231,6 +232,18 @@ class OwnWritesTest {
         assertEquals('E', session.far.status);
         session.run("ROLLBACK");
       }
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "42P03")
+  void aPortalsNameIsStillTakenAfterARollbackToALaterSavepoint() throws Exception {
+    try (Twins session = new Twins(0, fronted.port(Fronted.FAR))) {
+      session.send("BEGIN", "bound");
+      for (String sql : List.of("SAVEPOINT a", WRITE, "ROLLBACK TO a")) {
+        session.send(sql, "");
+      }
+      session.send(OTHER_ROW, "bound");
     }
   }
 
