@@ -51,6 +51,7 @@ among [the known issues](../README.md#known-issues).
 - [A direct writer's token crashed the Node helper, and no helper took one](bug-helpers-and-positions.md)
 - [A domain's default kept `lastval()` from being carried](bug-lastval-beside-a-domain.md)
 - [A first copy never ended while a small partition kept changing](bug-first-copy-never-ended.md)
+- [A function named as its table let rows past a policy](bug-names-in-functions.md)
 - [A function that runs any text ended its sessions](bug-function-that-runs-any-text.md)
 - [A function that was called as a field was not followed](bug-function-as-field.md)
 - [A good token got `22023` after a synchronous failover](bug-good-token-after-failover.md)
@@ -84,6 +85,7 @@ among [the known issues](../README.md#known-issues).
 - [A new lone home node refused caches that list three, and status did not say so](bug-lone-home-refuses-caches-in-silence.md)
 - [A new serial column took over the counter of one that was rolled back](bug-counter-of-a-rolled-back-sequence.md)
 - [A new session had its role's defaults of a moment ago](bug-defaults-of-a-moment-ago.md)
+- [A parameter that was used twice got another type than in PostgreSQL](bug-order-of-parameters.md)
 - [A role's default for the bound on staleness was dropped in silence](bug-own-settings-as-defaults.md)
 - [A login trigger's run was not treated as a transaction of its session](bug-the-run-of-a-login-trigger.md)
 - [A node read some settings as something else, with no word](bug-settings-read-as-something-else.md)
