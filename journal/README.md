@@ -25,6 +25,8 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [References in secondary indexes](references.md)
 - [Keeping the application's migrations working](doing-no-harm.md)
 - [Failovers, restores and the tokens that cross them](failover-and-restore.md)
+- [Agreeing on offsets without a quorum](agreeing-on-offsets.md)
+- [Sharing the gateways' work, and waiting one's turn](sharing-the-gateways-work.md)
 - [Adopting a primary: what tells a copy of its disk from the real one](adopting-a-primary.md)
 - [Large transactions in PostgreSQL](large-transactions.md)
 - [Drafting a large transaction before its commit](drafts.md)

@@ -29,7 +29,7 @@ The nodes also ask each other over the network. A claim may make tokens and seal
 2. Or it has stood in PostgreSQL for 2.1 s. A node keeps its right only for 2 s after it last looked, so by then each has either seen it or stopped. Proofs have run out too.
 3. Or another node says that it has it agreed, which lends the rest of that node's lease.
 
-The first makes an ordinary restart cost a few tens of milliseconds, and works while PostgreSQL refuses home's own role. The second needs no peer. With neither, each reply waits 2.1 s, as it did.
+The first makes an ordinary restart cost no wait of its own, and works while PostgreSQL refuses home's own role. The second needs no peer. With neither, each reply waits 2.1 s, as it did.
 
 The wall clock only keeps timestamps from falling when nobody remembers how far they had come. It is used by a node that has just started, or was away, and finds no claim. A node that has watched a short restart adds one leap, since a site
 must foresee the offset for a `SHOW tidemark.token` that waits through it.
@@ -54,3 +54,4 @@ which would have let an ignorant node's belief in a copy spread to the others.
 
 `OffsetsTest` plays 300 histories of pauses, cuts, lost memory and wrong clocks. It fails if the notice is 1.5 s or the lease 3 s. It does not fail without the check that the *other* members have run for 2.1 s, which rests on the argument above.
 The simulator runs the same classes, and found that a reply which waited for its token in the midst of a group was taken for a running statement, and so passed 5 s.
+It did not catch, in 200 seeds, a planted bug that used one server's offset for the next, since the board is read again within moments. `TokenMakingTest` catches that one.

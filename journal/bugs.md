@@ -303,3 +303,4 @@ among [the known issues](../README.md#known-issues).
 - [With many roles or policies, each temporary table delayed the seals](bug-temporary-tables-and-many-roles.md)
 - [Without a locale, `--exclude bücher` excluded nothing](bug-arguments-without-a-locale.md)
 - [Writes and settings that the pool's scan did not see](bug-unseen-writes-and-settings.md)
+- [Writes were refused on one gateway while the others' queues moved](bug-writes-starved-on-one-gateway.md)

@@ -1,0 +1,63 @@
+# Sharing the gateways' work, and waiting one's turn
+
+## The problem
+
+Every cache sent everything to the leader's gateway. Its death therefore failed every write that was under way, and its one thread was the limit while the other two idled. Each gateway also took half of `max_connections` for itself,
+so after a failover two of them could fill PostgreSQL.
+
+A write that had waited 3 s for a connection was refused, although PostgreSQL or PgBouncer would have let it wait. Of 200 far clients of `pgbench`, 74 were aborted. Beside long transactions, seven of a bystander's nine single writes failed.
+
+## Who goes where
+
+| option | against it |
+|---|---|
+| Each statement to the least busy gateway | A gateway has what a session has left behind, such as `lastval()`. |
+| Each cache to one gateway | A site with one cache still has one thread, and loses all its writes at once. |
+| The leader until it is busy | Pools connect while it is idle, and sessions must not move later. |
+| **Each session to one gateway, in turn** | Chosen. |
+
+A login's first four sessions at a cache keep to the leader, so that many small tenants do not each need a connection on every node. So do all sessions of a login whose connections are few or hard to replace: those with a limit of their own, an expiring password or a login trigger.
+A gateway whose answers trail another's by half a second gets no new statements. We compare them with each other since a lost packet or a slow link delays all alike.
+
+Home rations reads under overload, and at first only the leader was asked. It would have granted what it served itself, a third, to all of a cache's reads. Each gateway is now asked for its part.
+
+## One budget
+
+| option | against it |
+|---|---|
+| A fixed third each | A login that keeps to the leader would lose two thirds of its pool. |
+| Leases over the network | A frozen node's connections stay open, and a lease that runs out forgets them. |
+| Count connections in `pg_stat_activity` | Nothing marks a client's connection as ours. |
+| **Each posts what it takes, beside [its offset](agreeing-on-offsets.md)** | Chosen. That entry lasts exactly as long as the node's connections do. |
+
+A tester then [starved writes in three ways](bug-writes-starved-on-one-gateway.md) that one pool had not allowed. Spreading also costs `currval()`: 5 s after an insert it failed 38 times in 90, against 3 with one home node, since idle connections close when a share dips. That is open.
+
+## The queue
+
+A write waits for up to a minute while the queue *moves*. Our first thought was to count connections that come free. But transactions of twenty far writes free none for 3 s, so any statement that ends on a writer's connection counts, as does a lock that changes hands.
+Open transactions leave a ninth of the pool to single statements. While no primary answers, statements keep their places for 3.5 s, and one call is tried every 100 ms.
+
+These are one run each, 150 ms away, on a busy machine.
+
+| | before | after |
+|---|---|---|
+| 200 clients of `pgbench` at scale 20 | 74 aborted | None, at 43 commits a second |
+| A single write beside 200 transactions of twenty | 7 of 9 failed | None of 154, in 156 ms |
+
+## The rate is not shown
+
+The target is 30,000 autocommitted writes a second through a site, adding under 3 ms. **We have not shown that, nor any gain in rate.**
+
+- On twelve shared cores, 8,000 a second held with a p99 of 377 ms at 250 ms, and 11,600 got through when more were asked. The gateways had 31 to 37 connections each. PostgreSQL took 209 µs a write, so its three cores end near 14,000.
+- On 32 cores, in three alternating runs, 00d04479 got 4,400 to 5,500 through when 30,000 were asked, and this design 4,300 to 4,600. The host took 8 to 10 cores from the first and 15 to 18 from the second meanwhile, so the runs decide nothing. No insert was lost.
+
+A gateway's thread took about 105 µs a write in the first run, so three would be full just short of the target. The profile is flat: 20% sends to PostgreSQL, 12% judges the transaction, 11% takes messages from the network, and 8% over these works out a text's consequences again and again.
+Its QUIC thread took another 55 µs. Three gateways batch a third as well as one, and each takes looks of its own.
+
+Each node still has one thread for its pool. A pool for each thread would need five more connections of its own, and would cut the budget into pieces too small for its reserves. We would rather move the sockets' system calls to other threads, and keep a text's consequences with its catalog.
+
+## Leads
+
+- A returning node made some writes take 2 s under load. Its gateway gets its sessions back at once, with cold code and no connections.
+- On starved cores, the fault check's last read of 19,000 rows was twice passed through and took 9 s to cross the link, and longer in a third run. Nine runs of the code from before the gateways and the mirror were parted had no such case, and nine after had one.
+  The same result takes 0.3 s on a calm link, and also just after a cut. We guessed that packets lost in a cut pass for a full link, and had the sampler skip such times. We could not bring the fault about again with or without that, and left it out.
