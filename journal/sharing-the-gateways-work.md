@@ -44,17 +44,30 @@ These are one run each, 150 ms away, on a busy machine.
 | 200 clients of `pgbench` at scale 20 | 74 aborted | None, at 43 commits a second |
 | A single write beside 200 transactions of twenty | 7 of 9 failed | None of 154, in 156 ms |
 
-## The rate is not shown
+## The rate
 
-The target is 30,000 autocommitted writes a second through a site, adding under 3 ms. **We have not shown that, nor any gain in rate.**
+The target is 30,000 autocommitted writes a second through a site, adding under 3 ms. **One short run reached the rate, but added 10 ms.**
 
+- On a quiet machine with `fsync` off, PostgreSQL had ten cores, home twelve and the cache five. 30,100 a second held for 4 s with a p99 of 295 ms at 250 ms. A lone writer's median was 260 ms, and 254 at 12,000. Each gateway's thread took 0.73 of a core. 00d04479 has no such run.
 - On twelve shared cores, 8,000 a second held with a p99 of 377 ms at 250 ms, and 11,600 got through when more were asked. The gateways had 31 to 37 connections each. PostgreSQL took 209 µs a write, so its three cores end near 14,000.
 - On 32 cores, in three alternating runs, 00d04479 got 4,400 to 5,500 through when 30,000 were asked, and this design 4,300 to 4,600. The host took 8 to 10 cores from the first and 15 to 18 from the second meanwhile, so the runs decide nothing. No insert was lost.
 
-A gateway's thread took about 105 µs a write in the first run, so three would be full just short of the target. The profile is flat: 20% sends to PostgreSQL, 12% judges the transaction, 11% takes messages from the network, and 8% over these works out a text's consequences again and again.
+A gateway's thread took 73 µs a write on the quiet machine, and 105 on the shared cores. The profile is flat: 20% sends to PostgreSQL, 12% judges the transaction, 11% takes messages from the network, and 8% over these works out a text's consequences again and again.
 Its QUIC thread took another 55 µs. Three gateways batch a third as well as one, and each takes looks of its own.
 
 Each node still has one thread for its pool. A pool for each thread would need five more connections of its own, and would cut the budget into pieces too small for its reserves. We would rather move the sockets' system calls to other threads, and keep a text's consequences with its catalog.
+
+## The main job
+
+These are three alternating runs against each release, on quiet cores, with all the changes of that time: the travel workload, one cache of four cores, 80 ms, 1% loss, 400 writes a second through it, and no tokens. No answer was wrong.
+
+| | 29fffaec | c7923c7b | 00d04479 |
+|---|---|---|---|
+| p99 at 40,000 reads a second, ms | 2.8 to 3.2 | 2.1 to 2.5 | 7.2 to 8.0 |
+| Highest rate, thousands | 153, 138, 134 | 149, 170, 157 | Not sought |
+| p99 at half of that, ms | 0.6, 0.7, 0.6 | 1.1, 0.7, 2.3 | |
+
+We have not looked into why the rate is lower than c7923c7b's.
 
 ## Leads
 
