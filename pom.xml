@@ -4,7 +4,7 @@
 
   <groupId>tidemark</groupId>
   <artifactId>tidemark-parent</artifactId>
-  <version>0.2.0-SNAPSHOT</version>
+  <version>0.3.0</version>
   <packaging>pom</packaging>
   <name>Tidemark</name>
 

@@ -5,7 +5,7 @@
   <parent>
     <groupId>tidemark</groupId>
     <artifactId>tidemark-parent</artifactId>
-    <version>0.2.0-SNAPSHOT</version>
+    <version>0.3.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tidemark-bench</artifactId>
