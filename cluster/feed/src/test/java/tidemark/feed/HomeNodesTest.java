@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.core.Scheduler.SECONDS;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import tidemark.net.HomeNodes;
 import tidemark.net.HomeNodesExchange;
@@ -19,6 +21,7 @@ class HomeNodesTest {
   private static final Peer CACHE = new Peer("home-1", "home", "10.0.0.9:7400");
 
   private final World world = new World(1);
+  private final Map<Peer, SimNode> running = new HashMap<>();
 
   @Test
   void oneNodeLeadsToTheRestAndToNewcomersUntilThoseAreForgotten() {
@@ -26,6 +29,8 @@ class HomeNodesTest {
     start(SECOND, FIRST, SECOND);
     HomeNodes cache = start(CACHE, SECOND);
     Peer third = new Peer("db-3", "home", "10.0.0.3:7400");
+    assertFalse(first.admit(third));
+    first.configure(List.of(FIRST, SECOND, third));
     assertTrue(first.admit(third));
     assertFalse(first.admit(new Peer("eu-1", "eu", "10.1.0.1:7400")));
     assertFalse(first.admit(CACHE));
@@ -41,6 +46,29 @@ class HomeNodesTest {
     assertTrue(first.admit(third));
     world.runFor(3 * SECONDS);
     assertEquals(List.of(SECOND, FIRST, third), cache);
+  }
+
+  @Test
+  void aNameThatNoSettingHasIsShutOutThoughTheNodesRestartInTurn() {
+    Peer third = new Peer("db-3", "home", "10.0.0.3:7400");
+    Peer accomplice = new Peer("db-4", "home", "10.0.0.4:7400");
+    start(FIRST, FIRST, SECOND, third);
+    start(SECOND, FIRST, SECOND, third);
+    HomeNodes lost = start(third, FIRST, SECOND, third, accomplice);
+    HomeNodes cache = start(CACHE, FIRST);
+    world.runFor(3 * SECONDS);
+    assertEquals(List.of(FIRST, SECOND, third, accomplice), cache);
+
+    HomeNodes first = start(FIRST, FIRST, SECOND);
+    world.runFor(3 * SECONDS);
+    assertFalse(lost.isShutOut());
+    start(SECOND, FIRST, SECOND);
+    world.runFor(3 * SECONDS);
+
+    assertEquals(List.of(FIRST, SECOND), first);
+    assertEquals(List.of(FIRST, SECOND), cache);
+    assertFalse(first.admit(third) || first.trusts("db-3") || first.trusts("db-4"));
+    assertTrue(lost.isShutOut());
   }
 
   @Test
@@ -63,19 +91,14 @@ class HomeNodesTest {
     assertEquals(List.of(FIRST, moved), cache);
   }
 
-  private static final class Trusting implements HomeNodes.Trust {
-    @Override
-    public boolean isCertified(String name) {
-      return !name.equals(CACHE.name());
-    }
-
-    @Override
-    public void extendTo(String name) {}
-  }
-
   private HomeNodes start(Peer self, Peer... given) {
+    if (running.containsKey(self)) {
+      running.get(self).kill();
+    }
     SimNode node = world.start(self);
-    HomeNodes nodes = new HomeNodes(self, List.of(given), new Trusting(), node.wallMicros());
+    running.put(self, node);
+    HomeNodes nodes =
+        new HomeNodes(self, List.of(given), HomeNodes.Admission.LISTED, node.wallMicros());
     new HomeNodesExchange(node, nodes).keepAsking(node, () -> {});
     return nodes;
   }

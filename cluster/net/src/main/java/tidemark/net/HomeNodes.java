@@ -10,25 +10,25 @@ import java.util.ListIterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.Spliterator;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 
 /**
  * The home nodes, at the addresses by which this node reaches them. The list begins as it was
- * configured, follows what those nodes say, and is never empty. Any thread may use it, and an
+ * configured, follows what those nodes say, and never becomes empty. Any thread may use it, and an
  * iterator or a stream sees one state of it.
  */
 public final class HomeNodes extends AbstractList<Peer> {
   static final int MAX_NODES = 16;
-  private static final int MAX_NAMES = 1024;
+  static final int MAX_NAMES = 1024;
 
-  /** Whom certificates let speak as a home node. */
-  public interface Trust {
-
-    /** Whether a node of this name has shown a home node's certificate. */
-    boolean isCertified(String name);
-
-    void extendTo(String name);
+  /** Who may be a home node. */
+  public enum Admission {
+    /** Without certificates, anyone could take a listed name anyway. */
+    ANYONE,
+    /** A key alone is not enough, since nothing revokes one. See {@link Vouching}. */
+    LISTED
   }
 
   /**
@@ -48,33 +48,104 @@ public final class HomeNodes extends AbstractList<Peer> {
     }
   }
 
+  /**
+   * What one home node knows.
+   *
+   * @param setting the names that its own setting gives or leads to
+   * @param isComplete false while it has not asked its addresses who is there
+   */
+  public record Answer(
+      List<Word> words,
+      String name,
+      List<String> setting,
+      boolean isComplete,
+      boolean keepsAskerOut) {
+    public List<Peer> nodes() {
+      return words.stream().filter(word -> !word.isForgotten).map(Word::peer).toList();
+    }
+
+    byte[] encode() {
+      ByteWriter out = new ByteWriter().list(words, Word::writeTo).string(name);
+      return out.list(setting, (each, to) -> to.string(each))
+          .bool(isComplete)
+          .bool(keepsAskerOut)
+          .toBytes();
+    }
+
+    static Answer decode(byte[] bytes) {
+      ByteReader in = new ByteReader(bytes);
+      return new Answer(
+          in.list(Word::readFrom), in.string(), in.list(ByteReader::string), in.bool(), in.bool());
+    }
+  }
+
   private final Peer self;
-  private final Trust trust;
-  private final Map<String, Peer> configured = new HashMap<>();
+  private final Admission admission;
+  private final boolean hasUnnamedAddresses;
 
   // All guarded by this.
+  private final Map<String, Peer> configured = new HashMap<>();
+  private final Vouching vouching = new Vouching();
   private final Map<String, Word> words = new LinkedHashMap<>();
 
   /** Those that are tried at their own address, and not at the configured one. */
   private final Set<String> moved = new HashSet<>();
 
+  /** Those that have asked to join since the last search began. */
+  private final Set<String> knocking = new HashSet<>();
+
+  /** Those that a search has not found. Null until the first has ended. */
+  private @Nullable Set<String> sought;
+
+  /** Whether each of the others, in its last answer, kept this node out. */
+  private final Map<String, Boolean> refusals = new HashMap<>();
+
+  private volatile boolean isShutOut;
+  private volatile Set<String> vouched = Set.of();
   private volatile List<Peer> current = List.of();
 
   /**
+   * @param given if it has no names, the list is empty until a search has found some
    * @param startMicros by the wall clock, which mostly puts this process's word after any earlier
    */
-  public HomeNodes(Peer self, List<Peer> given, Trust trust, long startMicros) {
+  public HomeNodes(Peer self, List<Peer> given, Admission admission, long startMicros) {
     this.self = self;
-    this.trust = trust;
+    this.admission = admission;
+    hasUnnamedAddresses = given.stream().anyMatch(peer -> Peer.isUnnamed(peer.name()));
+    configure(given);
+    words.replace(self.name(), new Word(self, startMicros, false));
+  }
+
+  /** Takes up the names in this node's setting, in place of the earlier ones. */
+  public synchronized void configure(List<Peer> given) {
+    configured.clear();
     for (Peer peer : given) {
-      configured.put(peer.name(), peer);
-      put(isSelf(peer) ? new Word(self, startMicros, false) : new Word(peer, 0, false));
+      if (!Peer.isUnnamed(peer.name())) {
+        configured.put(peer.name(), peer);
+        words.putIfAbsent(peer.name(), new Word(peer, 0, false));
+      }
     }
+    vouching.setNamed(configured.keySet());
+    refresh();
+  }
+
+  /** Whether a certificate of this name speaks for a home node. */
+  public boolean trusts(String name) {
+    return vouched.contains(name) || has(name);
+  }
+
+  /** Whether all the others that have answered keep this node out. */
+  public boolean isShutOut() {
+    return isShutOut;
   }
 
   /** Adds a node at its own word. False if it may not be a home node, or there are too many. */
   public synchronized boolean admit(Peer newcomer) {
-    if (newcomer.site().equals(self.site()) && trust.isCertified(newcomer.name())) {
+    if (!mayJoin(newcomer.name())) {
+      if (knocking.size() < MAX_NAMES) {
+        knocking.add(newcomer.name());
+      }
+    } else if (newcomer.site().equals(self.site())) {
       Word last = words.get(newcomer.name());
       learn(List.of(new Word(newcomer, last == null ? 1 : last.version + 1, false)));
     }
@@ -94,7 +165,7 @@ public final class HomeNodes extends AbstractList<Peer> {
   }
 
   /** Takes in what a home node knows. */
-  synchronized void learn(List<Word> news) {
+  private void learn(List<Word> news) {
     for (Word word : news) {
       Word last = words.get(word.peer.name());
       if (last == null ? words.size() >= MAX_NAMES : word.version <= last.version) {
@@ -110,18 +181,57 @@ public final class HomeNodes extends AbstractList<Peer> {
     }
   }
 
-  /** Takes up nodes, or new addresses for them, until the nodes themselves have spoken. */
-  synchronized void relist(List<Peer> found) {
-    for (Peer peer : found) {
-      if (!isSelf(peer) && (has(peer.name()) || size() < MAX_NODES)) {
+  /** What this node answers to one that asks. */
+  synchronized Answer answer(String asker) {
+    boolean isComplete = !hasUnnamedAddresses || sought != null;
+    boolean isJudged = !hasUnnamedAddresses || (sought != null && sought.contains(asker));
+    return new Answer(
+        words.values().stream()
+            .filter(word -> word.isForgotten || mayJoin(word.peer.name()))
+            .toList(),
+        self.name(),
+        vouching.own(),
+        isComplete,
+        isJudged && !mayJoin(asker));
+  }
+
+  synchronized void onAnswer(String from, Answer answer) {
+    vouching.onSetting(from, answer.setting, answer.isComplete);
+    refusals.put(from, answer.keepsAskerOut);
+    learn(answer.words);
+    refresh();
+  }
+
+  /** Whether a home node should ask the addresses that have no names who is there. */
+  public synchronized boolean wantsSearch() {
+    return has(self.name()) && (sought == null || !knocking.isEmpty());
+  }
+
+  /** Gives what to run when the search has ended. */
+  public synchronized Runnable beginSearch() {
+    Set<String> names = Set.copyOf(knocking);
+    knocking.clear();
+    return () -> {
+      synchronized (this) {
+        sought = names;
+      }
+    };
+  }
+
+  /**
+   * Takes up the nodes that one at a configured address knows.
+   *
+   * @param isLost whether their addresses replace those known, until the nodes themselves speak
+   */
+  public synchronized void onFound(Answer answer, boolean isLost) {
+    vouching.onFound(answer.name);
+    vouching.onSetting(answer.name, answer.setting, answer.isComplete);
+    for (Peer peer : answer.nodes()) {
+      if (!isSelf(peer) && (has(peer.name()) ? isLost : size() < MAX_NODES)) {
         moved.add(peer.name());
         put(new Word(peer, 0, false));
       }
     }
-  }
-
-  synchronized List<Word> words() {
-    return List.copyOf(words.values());
   }
 
   /** Whether it is reached at the address that it gives for itself. */
@@ -140,19 +250,29 @@ public final class HomeNodes extends AbstractList<Peer> {
 
   private void put(Word word) {
     words.put(word.peer.name(), word);
-    trust.extendTo(word.peer.name());
+    if (word.isForgotten) {
+      vouching.strike(word.peer.name());
+    }
     refresh();
   }
 
+  private boolean mayJoin(String name) {
+    return admission == Admission.ANYONE || vouched.contains(name);
+  }
+
   private void refresh() {
-    current =
+    vouched = vouching.all();
+    List<Peer> next =
         words.values().stream()
-            .filter(word -> !word.isForgotten)
+            .filter(word -> !word.isForgotten && mayJoin(word.peer.name()))
             .map(Word::peer)
             .map(
                 peer ->
                     moved.contains(peer.name()) ? peer : configured.getOrDefault(peer.name(), peer))
             .toList();
+    current = next.isEmpty() ? current : next;
+    refusals.keySet().removeIf(name -> !has(name));
+    isShutOut = !refusals.isEmpty() && !refusals.containsValue(false);
   }
 
   private boolean isSelf(Peer peer) {

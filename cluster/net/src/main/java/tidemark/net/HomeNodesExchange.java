@@ -1,12 +1,9 @@
 package tidemark.net;
 
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import tidemark.core.ByteReader;
-import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
 
 /** Keeps a node's {@link HomeNodes} current, by asking each of them for its own. */
@@ -39,28 +36,16 @@ public final class HomeNodesExchange {
     ask();
   }
 
-  /** Asks one node, which need not be listed, and passes on the nodes that it names. */
-  public static void askOnce(Network network, Peer node, Consumer<List<Peer>> then) {
+  /** Asks one node, which need not be listed, and passes on its answer. */
+  public static void askOnce(Network network, Peer node, Consumer<HomeNodes.Answer> then) {
     network.listen(
-        Network.Service.MEMBERS,
-        (_, answer) ->
-            then.accept(
-                decode(answer).stream()
-                    .filter(word -> !word.isForgotten())
-                    .map(HomeNodes.Word::peer)
-                    .toList()));
+        Network.Service.MEMBERS, (_, answer) -> then.accept(HomeNodes.Answer.decode(answer)));
     network.send(node, Network.Service.MEMBERS, Network.Lane.REQUEST, QUESTION);
   }
 
   /** Whether no other listed node has answered of late. */
   public boolean isLost() {
     return others().allMatch(peer -> unanswered.getOrDefault(peer.name(), 0) > PATIENCE_ROUNDS);
-  }
-
-  /** Takes in the nodes that were found at a configured address. */
-  public void onFound(List<Peer> found) {
-    nodes.relist(found);
-    onChange.run();
   }
 
   private void ask() {
@@ -80,16 +65,16 @@ public final class HomeNodesExchange {
     if (message.length > 0) {
       others()
           .filter(peer -> peer.name().equals(from.name()))
-          .forEach(peer -> onAnswer(peer, decode(message)));
+          .forEach(peer -> onAnswer(peer, HomeNodes.Answer.decode(message)));
     } else if (nodes.has(network.self().name())) {
-      byte[] answer = new ByteWriter().list(nodes.words(), HomeNodes.Word::writeTo).toBytes();
+      byte[] answer = nodes.answer(from.name()).encode();
       network.send(from, Network.Service.MEMBERS, Network.Lane.REQUEST, answer);
     }
   }
 
-  private void onAnswer(Peer from, List<HomeNodes.Word> words) {
+  private void onAnswer(Peer from, HomeNodes.Answer answer) {
     if (unanswered.replace(from.name(), 0) != null) {
-      nodes.learn(words);
+      nodes.onAnswer(from.name(), answer);
       reachesOwnAddresses |= nodes.isDirect(from);
       onChange.run();
     }
@@ -97,9 +82,5 @@ public final class HomeNodesExchange {
 
   private Stream<Peer> others() {
     return nodes.stream().filter(peer -> !peer.name().equals(network.self().name()));
-  }
-
-  private static List<HomeNodes.Word> decode(byte[] answer) {
-    return new ByteReader(answer).list(HomeNodes.Word::readFrom);
   }
 }

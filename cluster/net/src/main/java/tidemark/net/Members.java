@@ -12,6 +12,11 @@ public interface Members {
     return true;
   }
 
+  /** Whether the others' settings keep this node out. */
+  default boolean isShutOut() {
+    return false;
+  }
+
   /** Adds a node that mirrors the same database. False if it may not be a home node. */
   default boolean admit(Peer newcomer) {
     return false;

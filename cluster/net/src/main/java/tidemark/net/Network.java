@@ -1,5 +1,7 @@
 package tidemark.net;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Messages between nodes. A message may be lost, repeated, late or out of order, but never altered.
  * All calls, both ways, are on the node's scheduler thread. Peers are told apart by name, and a
@@ -42,7 +44,9 @@ public interface Network {
     /** The mirror's entries, between home nodes. */
     MIRROR,
     /** Which nodes are home's, and where they are. */
-    MEMBERS
+    MEMBERS,
+    /** Which primary each of two homes has, and which of them the caches use. */
+    HOMES
   }
 
   /** How a message crosses between sites. Inside a site all lanes are alike. */
@@ -67,6 +71,11 @@ public interface Network {
   }
 
   Peer self();
+
+  /** The address of a home node that had this one's name first, and so cuts it off; or null. */
+  default @Nullable String nameHolder() {
+    return null;
+  }
 
   void listen(Service service, Receiver receiver);
 

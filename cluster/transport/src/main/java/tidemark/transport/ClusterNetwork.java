@@ -25,6 +25,7 @@ import tidemark.transport.tls.Credentials;
 import tidemark.transport.wire.Complaints;
 import tidemark.transport.wire.Envelope;
 import tidemark.transport.wire.Listing;
+import tidemark.transport.wire.Namesakes;
 import tidemark.transport.wire.NetworkCounters;
 import tidemark.transport.wire.NetworkCounters.Drop;
 import tidemark.transport.wire.NodeContext;
@@ -68,6 +69,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
             scheduler,
             self,
             new Listing(),
+            new Namesakes(self),
             credentials,
             new Events(),
             new NetworkCounters(metrics),
@@ -182,6 +184,17 @@ public final class ClusterNetwork implements Network, AutoCloseable {
   }
 
   @Override
+  public @Nullable String nameHolder() {
+    Peer holder = node.namesakes().holder();
+    return holder == null ? null : holder.address();
+  }
+
+  /** A node that was turned away just now, since another has its name; or null. */
+  public @Nullable Peer namesake() {
+    return node.namesakes().refused();
+  }
+
+  @Override
   public void listen(Service service, Receiver receiver) {
     receivers.put(service, receiver);
   }
@@ -267,7 +280,14 @@ public final class ClusterNetwork implements Network, AutoCloseable {
   }
 
   private void connectKeptPeers() {
-    keptConnected.values().forEach(this::connectionTo);
+    Peer holder = node.namesakes().holder();
+    if (holder == null) {
+      keptConnected.values().forEach(this::connectionTo);
+    } else if (!closed) {
+      // For as long as it runs, it says again that the name is taken.
+      TcpConnection question = TcpConnection.dial(node, holder, /* side= */ null, 0);
+      node.scheduler().schedule(2 * Scheduler.SECONDS, question::close);
+    }
   }
 
   boolean isInSite(Peer peer) {
@@ -275,7 +295,9 @@ public final class ClusterNetwork implements Network, AutoCloseable {
   }
 
   boolean isCutFrom(Peer peer) {
-    return cut == Cut.ALL_NODES || (cut == Cut.OTHER_SITES && !isInSite(peer));
+    return cut == Cut.ALL_NODES
+        || nameHolder() != null
+        || (cut == Cut.OTHER_SITES && !isInSite(peer));
   }
 
   void receive(Peer from, Envelope message) {

@@ -35,6 +35,7 @@ final class SideNetwork implements Network, PeerConnection.Events {
             thread,
             node.self(),
             node.listing(),
+            node.namesakes(),
             node.credentials(),
             this,
             node.traffic(),
@@ -44,6 +45,11 @@ final class SideNetwork implements Network, PeerConnection.Events {
   @Override
   public Peer self() {
     return context.self();
+  }
+
+  @Override
+  public @Nullable String nameHolder() {
+    return main.nameHolder();
   }
 
   @Override

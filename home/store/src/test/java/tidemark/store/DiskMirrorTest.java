@@ -38,7 +38,6 @@ import tidemark.store.intake.Seal;
 import tidemark.store.intake.SlotSight;
 import tidemark.store.intake.Upstream;
 import tidemark.testkit.FreePorts;
-import tidemark.testkit.KnownBug;
 import tidemark.transport.ClusterNetwork;
 import tidemark.transport.loop.Addresses;
 import tidemark.transport.loop.EventLoopScheduler;
@@ -190,8 +189,7 @@ class DiskMirrorTest {
   }
 
   @Test
-  @KnownBug(failsWith = "neither says that its name is taken")
-  void ofTwoNodesWithOneNameOneSaysSo() throws IOException, InterruptedException {
+  void ofTwoNodesWithOneNameTheLaterStandsAside() throws IOException {
     startAll(2);
     Peer self = new Peer("db-2", "home", "127.0.0.1:" + FreePorts.one());
     try (MirrorNode twin =
@@ -202,9 +200,16 @@ class DiskMirrorTest {
             new Silent("shop", HOSTS, "1"),
             Metrics.NONE,
             () -> usableBytes)) {
-      Thread.sleep(2_000);
-      String said = twin.store().database().obstacle() + database("db-2").obstacle();
-      assertTrue(said.contains("name"), "neither says that its name is taken");
+      DiskCluster.eventually(
+          () ->
+              String.valueOf(twin.store().database().obstacle()).contains("has its name")
+                  ? 1
+                  : null);
+      awaitAllInStep();
+      seal("beside a twin");
+      stop("db-1");
+      assertEquals("beside a twin", position());
+      assertNull(twin.store().database().leader());
     }
   }
 

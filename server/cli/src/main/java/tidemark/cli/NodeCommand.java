@@ -183,8 +183,9 @@ abstract class NodeCommand implements Callable<Integer> {
   public final Integer call() throws IOException, InterruptedException {
     HeadStart.awaitLogging();
     HeapClaim.begin();
-    CompletableFuture<Reload> reload = new CompletableFuture<>();
-    Hangups.handle(() -> reload.join().run());
+    CompletableFuture<Node> started = new CompletableFuture<>();
+    Reload reload = new Reload(spec());
+    Hangups.handle(() -> reload.run(started.join()));
     NodeSettings settings = settings();
     check(settings);
     Node node = assemble(settings);
@@ -192,7 +193,7 @@ abstract class NodeCommand implements Callable<Integer> {
       Supervision.begin(node);
     }
     node.start();
-    reload.complete(new Reload(spec()));
+    started.complete(node);
     Runtime.getRuntime()
         .addShutdownHook(new Thread(name == null ? node::leave : node::stop, "drain"));
     Thread.currentThread().join();

@@ -1,5 +1,6 @@
 package tidemark.cli;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -8,6 +9,7 @@ import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
+import tidemark.node.Node;
 
 /** Reads a running node's settings again, from the same flags, environment and file. */
 final class Reload {
@@ -31,11 +33,14 @@ final class Reload {
   }
 
   /** Puts in force all that can change while the node runs, or nothing if a setting is bad. */
-  synchronized void run() {
+  synchronized void run(Node node) {
     try {
       NodeCommand fresh = read();
       fresh.check(fresh.settings());
-      Set<String> live = ((NodeCommand) started.userObject()).takeUp(fresh);
+      Set<String> live = new HashSet<>(((NodeCommand) started.userObject()).takeUp(fresh));
+      if (node.relist(fresh.settings().replicas())) {
+        live.add("db");
+      }
       List<String> waiting =
           started.options().stream()
               .filter(option -> differs(option, fresh.spec()))

@@ -7,10 +7,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Metrics;
+import tidemark.net.HomeNodes;
 import tidemark.net.HomeNodesExchange;
 import tidemark.net.Peer;
 import tidemark.transport.ClusterNetwork;
@@ -24,24 +27,26 @@ record HomeSearch(Peer self, List<Peer> seeds, Credentials credentials) {
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   /** Blocks until a home node has answered. */
-  List<Peer> await() {
+  void await(HomeNodes nodes) {
     while (true) {
-      List<Peer> found = ask();
-      if (!found.isEmpty()) {
-        return found;
+      ask(answer -> nodes.onFound(answer, /* isLost= */ true), /* wantsAll= */ false);
+      if (!nodes.isEmpty()) {
+        return;
       }
       LOG.warn(
           "Waiting for a home node to answer at {}", seeds.stream().map(Peer::address).toList());
     }
   }
 
-  /** Looks again whenever none of the listed nodes answers. */
-  void repeatWhileLost(EventLoopScheduler scheduler, HomeNodesExchange exchange) {
+  /** Looks again whenever none of the listed nodes answers, or an unlisted one wants to join. */
+  void repeat(EventLoopScheduler scheduler, HomeNodesExchange exchange, HomeNodes nodes) {
     Runnable look =
         () -> {
-          if (scheduler.call(exchange::isLost)) {
-            List<Peer> found = ask();
-            scheduler.execute(() -> exchange.onFound(found));
+          boolean isLost = scheduler.call(exchange::isLost);
+          if (isLost || nodes.wantsSearch()) {
+            Runnable end = nodes.beginSearch();
+            ask(answer -> nodes.onFound(answer, isLost), /* wantsAll= */ nodes.has(self.name()));
+            end.run();
           }
         };
     var _ =
@@ -51,20 +56,26 @@ record HomeSearch(Peer self, List<Peer> seeds, Credentials credentials) {
   }
 
   /** On connections of its own, since the node's know their peers by name. */
-  private List<Peer> ask() {
+  private void ask(Consumer<HomeNodes.Answer> onAnswer, boolean wantsAll) {
     List<Peer> targets =
         seeds.stream()
             .flatMap(HomeSearch::atEachAddress)
             .filter(peer -> !peer.address().equals(self.address()))
             .toList();
-    CompletableFuture<List<Peer>> answer = new CompletableFuture<>();
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    AtomicInteger awaited = new AtomicInteger(wantsAll ? targets.size() : 1);
+    Consumer<HomeNodes.Answer> take =
+        answer -> {
+          onAnswer.accept(answer);
+          if (awaited.decrementAndGet() == 0) {
+            ended.complete(true);
+          }
+        };
     try (EventLoopScheduler thread = new EventLoopScheduler("home-search");
         ClusterNetwork network = new ClusterNetwork(thread, self, credentials, Metrics.NONE)) {
       thread.execute(
-          () ->
-              targets.forEach(
-                  target -> HomeNodesExchange.askOnce(network, target, answer::complete)));
-      return answer.completeOnTimeout(List.of(), PATIENCE.toNanos(), TimeUnit.NANOSECONDS).join();
+          () -> targets.forEach(target -> HomeNodesExchange.askOnce(network, target, take)));
+      ended.completeOnTimeout(false, PATIENCE.toNanos(), TimeUnit.NANOSECONDS).join();
     }
   }
 

@@ -73,8 +73,7 @@ public final class Node {
 
   /** The warm-up runs beside the rest of the start, and ends before the clients' ports open. */
   private Node(NodeSettings given, RoleFactory roleFactory, Runnable warmUp) throws IOException {
-    List<Peer> seeds =
-        given.replicas().stream().filter(peer -> Peer.isUnnamed(peer.name())).toList();
+    List<Peer> seeds = unnamed(given.replicas());
     List<Peer> named = given.replicas().stream().filter(peer -> !seeds.contains(peer)).toList();
     warmedUp = HeadStart.afterParser(warmUp);
     PrometheusMetrics metrics = new PrometheusMetrics();
@@ -94,9 +93,13 @@ public final class Node {
     HomeNodes homeNodes =
         new HomeNodes(
             given.self(),
-            named.isEmpty() ? search.await() : named,
-            credentials,
+            given.replicas(),
+            secrets == null ? HomeNodes.Admission.ANYONE : HomeNodes.Admission.LISTED,
             ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
+    credentials.followHomeNodes(homeNodes::trusts);
+    if (named.isEmpty()) {
+      search.await(homeNodes);
+    }
     settings = given.withReplicas(homeNodes);
     EventLoopScheduler scheduler = new EventLoopScheduler(settings.self().name());
     ClusterNetwork network = new ClusterNetwork(scheduler, settings.self(), credentials, metrics);
@@ -244,8 +247,21 @@ public final class Node {
       exchange.keepAsking(wiring.scheduler(), connect);
     }
     if (!search.seeds().isEmpty()) {
-      search.repeatWhileLost(wiring.scheduler(), exchange);
+      search.repeat(wiring.scheduler(), exchange, wiring.homeNodes());
     }
+  }
+
+  /** Takes up a changed list of home nodes, on any thread. False if that needs a restart. */
+  public boolean relist(List<Peer> listed) {
+    if (role.hasFixedReplicas() || wiring.isAlone() || !unnamed(listed).equals(search.seeds())) {
+      return false;
+    }
+    wiring.homeNodes().configure(listed);
+    return true;
+  }
+
+  private static List<Peer> unnamed(List<Peer> listed) {
+    return listed.stream().filter(peer -> Peer.isUnnamed(peer.name())).toList();
   }
 
   private InetSocketAddress address(int port) {

@@ -30,7 +30,9 @@ final class QuicCaller implements QuicSession.Owner {
 
   @Override
   public void onEnvelope(QuicSession session, Envelope envelope) {
-    if (connection != null) {
+    if (node.namesakes().holder() != null) {
+      session.closeSoon();
+    } else if (connection != null) {
       connection.receive(envelope);
     } else if (envelope.tag() == Envelope.HELLO) {
       Peer peer = Hello.read(envelope, node.self(), node.listing());

@@ -107,7 +107,7 @@ public final class QuicEndpoint implements AutoCloseable {
   }
 
   private void accept(QuicChannel channel) {
-    if (sessions.size() >= MAX_SESSIONS) {
+    if (sessions.size() >= MAX_SESSIONS || node.namesakes().holder() != null) {
       var _ = channel.close();
     } else {
       install(channel, new QuicCaller(node, this));

@@ -29,6 +29,7 @@ import tidemark.transport.loop.SocketTypes;
 import tidemark.transport.wire.Envelope;
 import tidemark.transport.wire.FrameReader;
 import tidemark.transport.wire.Hello;
+import tidemark.transport.wire.Namesakes;
 import tidemark.transport.wire.NetworkCounters;
 import tidemark.transport.wire.NodeContext;
 import tidemark.transport.wire.PeerConnection;
@@ -50,6 +51,9 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private static final int KEEP_ALIVE_IDLE_SECONDS = 5;
 
+  /** Closing at once, with input unread, could lose a refusal on its way. */
+  private static final long REFUSAL_NANOS = Scheduler.SECONDS;
+
   private final FrameReader frames;
   private final List<Envelope> unsent = new ArrayList<>();
   private final Runnable flushTask = this::flush;
@@ -70,6 +74,11 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
   private volatile boolean proven;
 
   private boolean isForBulk;
+  private boolean isSeeking;
+  private Namesakes.@Nullable Run peersRun;
+
+  /** Null unless both ends may be home nodes. */
+  private Namesakes.@Nullable Claim claim;
 
   private long queuedBytes;
   private boolean closed;
@@ -116,6 +125,12 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
     TcpConnection connection = new TcpConnection(node, peer);
     if (purpose != null) {
       connection.send(purpose);
+    }
+    if (peer.site().equals(node.self().site())) {
+      connection.send(
+          Peer.isUnnamed(peer.name())
+              ? new Envelope(Envelope.SEEKING, new byte[0])
+              : node.namesakes().own().inEnvelope(Envelope.RUN));
     }
     connection.send(Hello.write(node.self(), peer, node.listing()));
     node.scheduler()
@@ -238,18 +253,25 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    checkNames();
     Envelope envelope;
     while (!closed && (envelope = frames.next(in)) != null) {
       if (peer == null && side == null && envelope.tag() == Envelope.SIDE) {
         side = envelope.sideService();
       } else if (peer == null && envelope.tag() == Envelope.FOR_BULK) {
         isForBulk = true;
+      } else if (peer == null && envelope.tag() == Envelope.SEEKING) {
+        isSeeking = true;
+      } else if (peersRun == null && envelope.tag() == Envelope.RUN) {
+        peersRun = Namesakes.Run.read(envelope);
+        if (proven) {
+          claimName(peer());
+        }
+      } else if (proven && envelope.tag() == Envelope.NAME_TAKEN && isAmongHomeNodes(peer())) {
+        node.namesakes().standAsideFor(Namesakes.Run.read(envelope));
+        close();
       } else if (peer == null) {
-        Peer caller = Hello.read(envelope, node.self(), node.listing());
-        prove(caller);
-        peer = caller;
-        frames.allow(Network.MAX_MESSAGE_BYTES);
-        accept(context.channel());
+        onHello(envelope, context.channel());
       } else if (!proven || !envelope.isMessage()) {
         throw ByteReader.malformed();
       } else if (early != null) {
@@ -257,6 +279,57 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
       } else {
         node.events().onMessage(this, envelope);
       }
+    }
+  }
+
+  private void onHello(Envelope hello, Channel socket) {
+    Peer caller = Hello.read(hello, node.self(), node.listing());
+    prove(caller);
+    claimName(caller);
+    if (closed) {
+      return;
+    }
+    if (peersRun != null) {
+      send(node.namesakes().own().inEnvelope(Envelope.RUN));
+    }
+    // Under its name, it would take the place of that node's own connection.
+    peer = isSeeking ? Peer.unnamed(caller.site(), caller.address()) : caller;
+    frames.allow(Network.MAX_MESSAGE_BYTES);
+    accept(socket);
+  }
+
+  private boolean isAmongHomeNodes(Peer other) {
+    return node.credentials().mayBeHomeNode(other.name())
+        && node.credentials().mayBeHomeNode(node.self().name());
+  }
+
+  private void claimName(Peer other) {
+    if (peersRun != null && isAmongHomeNodes(other)) {
+      claim = node.namesakes().claim(other.name(), peersRun);
+      checkNames();
+    }
+  }
+
+  /** Ends the connection if the name of either end belongs to another process. */
+  private void checkNames() {
+    Peer ownHolder = node.namesakes().holder();
+    if (ownHolder != null && !ownHolder.equals(peer)) {
+      close();
+    }
+    Namesakes.Run holder = claim == null || closed ? null : claim.renew();
+    if (holder != null) {
+      Channel socket = Objects.requireNonNull(channel);
+      var _ =
+          socket.writeAndFlush(
+              holder.inEnvelope(Envelope.NAME_TAKEN).writeFrame(socket.alloc().ioBuffer()));
+      node.scheduler()
+          .schedule(
+              REFUSAL_NANOS,
+              () -> {
+                var _ = socket.close();
+              });
+      channel = null;
+      close();
     }
   }
 
@@ -324,6 +397,9 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
       return;
     }
     closed = true;
+    if (claim != null) {
+      claim.end();
+    }
     node.traffic()
         .dropped(
             NetworkCounters.Drop.UNREACHABLE,

@@ -2,7 +2,7 @@ package tidemark.transport.tls;
 
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import java.util.Set;
+import java.util.function.Predicate;
 import org.bouncycastle.asn1.ASN1ObjectIdentifier;
 import org.bouncycastle.asn1.x500.RDN;
 import org.bouncycastle.asn1.x500.X500Name;
@@ -15,7 +15,7 @@ import tidemark.net.Peer;
  * the site, and its organizational unit is the role. One that states no role has the role that the
  * list of replicas gives to its name.
  */
-record CertificateRoles(Set<String> replicas) {
+record CertificateRoles(Predicate<String> replicas) {
   void requirePeer(X509Certificate certificate, Peer peer) throws CertificateException {
     if (Peer.isUnnamed(peer.name())) {
       if (!isOfHomeNode(certificate)) {
@@ -43,7 +43,7 @@ record CertificateRoles(Set<String> replicas) {
       throw new CertificateException("the certificate is for %s, not %s".formatted(holder, name));
     }
     String role = field(certificate, BCStyle.OU);
-    if (replicas.contains(name) && role != null && !role.equals(NodeRole.REPLICA.toString())) {
+    if (replicas.test(name) && role != null && !role.equals(NodeRole.REPLICA.toString())) {
       throw new CertificateException(
           "%s is a home node, but its certificate is a %s's: make it with `tidemark init --renew --replicas %s`"
               .formatted(name, role, name));
@@ -53,14 +53,14 @@ record CertificateRoles(Set<String> replicas) {
   /** Gives the replica's name. */
   String requireReplica(X509Certificate certificate) throws CertificateException {
     String holder = holder(certificate);
-    if (!replicas.contains(holder)) {
+    if (!replicas.test(holder)) {
       throw new CertificateException(holder + " is not one of the home nodes");
     }
     requireNode(certificate, holder);
     return holder;
   }
 
-  static boolean isOfHomeNode(X509Certificate certificate) {
+  private static boolean isOfHomeNode(X509Certificate certificate) {
     return NodeRole.REPLICA.toString().equals(field(certificate, BCStyle.OU));
   }
 

@@ -20,8 +20,7 @@ import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.Predicate;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -30,11 +29,10 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
-import tidemark.net.HomeNodes;
 import tidemark.net.Peer;
 
 /** How a node proves who it is, and checks who its peers are. Safe for any thread. */
-public final class Credentials implements HomeNodes.Trust {
+public final class Credentials {
   private static final String PROTOCOL = "tidemark";
 
   /** Begins nothing that TLS has the same key sign. */
@@ -47,27 +45,26 @@ public final class Credentials implements HomeNodes.Trust {
       SslContext tcpServer,
       SslContext tcpClient) {}
 
-  private final CertificateRoles roster;
-  private final Set<String> certifiedHomeNodes = ConcurrentHashMap.newKeySet();
+  private volatile CertificateRoles roster;
   private volatile @Nullable Identity identity;
 
   // Made when first needed, since a node uses at most one of them.
   private @Nullable QuicSslContext quicServer;
   private @Nullable QuicSslContext quicClient;
 
-  private Credentials(Set<String> replicas) {
-    roster = new CertificateRoles(new CopyOnWriteArraySet<>(replicas));
+  private Credentials(Predicate<String> replicas) {
+    roster = new CertificateRoles(replicas);
   }
 
   /** Anyone may connect. TCP is plain, and QUIC, which must encrypt, checks no certificate. */
   public static Credentials insecure() {
-    return new Credentials(Set.of());
+    return new Credentials(_ -> false);
   }
 
   /** Mutual TLS in a cluster with these replicas. Fails as {@link #replace} does. */
   public static Credentials of(String self, Set<String> replicas, String authority, Pem own)
       throws IOException {
-    Credentials credentials = new Credentials(replicas);
+    Credentials credentials = new Credentials(Set.copyOf(replicas)::contains);
     credentials.replace(self, authority, own);
     return credentials;
   }
@@ -185,23 +182,20 @@ public final class Credentials implements HomeNodes.Trust {
       X509Certificate shown =
           (X509Certificate) Objects.requireNonNull(tls).getSession().getPeerCertificates()[0];
       roster.requirePeer(shown, peer);
-      if (CertificateRoles.isOfHomeNode(shown)) {
-        certifiedHomeNodes.add(peer.name());
-      }
+
     } catch (CertificateException | SSLPeerUnverifiedException e) {
       throw new SqlException("28000", String.valueOf(e.getMessage()).replaceAll("\\p{Cntrl}", "?"));
     }
   }
 
-  @Override
-  public boolean isCertified(String name) {
-    return !Peer.isUnnamed(name)
-        && (!isSecure() || certifiedHomeNodes.contains(name) || roster.replicas().contains(name));
+  /** From now on these are the replicas. Any thread must be able to ask. */
+  public void followHomeNodes(Predicate<String> names) {
+    roster = new CertificateRoles(names);
   }
 
-  @Override
-  public void extendTo(String name) {
-    roster.replicas().add(name);
+  /** Without certificates, anyone may be one. */
+  public boolean mayBeHomeNode(String name) {
+    return !isSecure() || roster.replicas().test(name);
   }
 
   private Identity current() {

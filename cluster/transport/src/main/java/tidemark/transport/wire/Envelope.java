@@ -20,6 +20,15 @@ public record Envelope(int tag, byte[] body) {
   /** Comes before the hello of a far cache's connection that is for large messages. */
   public static final int FOR_BULK = 0xFC;
 
+  /** Tells which process of a node is at one end of a connection within a site. */
+  public static final int RUN = 0xFB;
+
+  /** Tells which other process has the receiver's name. Nothing follows it. */
+  public static final int NAME_TAKEN = 0xFA;
+
+  /** Comes before the hello of a connection that only asks who is at an address. */
+  public static final int SEEKING = 0xF9;
+
   private static final Service[] SERVICES = Service.values();
   private static final Lane[] LANES = Lane.values();
 

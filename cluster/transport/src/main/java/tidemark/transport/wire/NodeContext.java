@@ -9,6 +9,7 @@ public record NodeContext(
     EventLoopScheduler scheduler,
     Peer self,
     Listing listing,
+    Namesakes namesakes,
     Credentials credentials,
     PeerConnection.Events events,
     NetworkCounters traffic,

@@ -226,9 +226,10 @@ public final class Election implements ReplicatedLog {
       return;
     }
     boolean isClosed = log.state() == OwnLog.State.CLOSED;
-    if (hindrance != null && !isClosed) {
+    boolean isHindered = hindrance() != null;
+    if (isHindered && !isClosed) {
       log.close();
-    } else if (hindrance == null && isClosed && peers.tick() % REOPEN_TICKS == 0) {
+    } else if (!isHindered && isClosed && peers.tick() % REOPEN_TICKS == 0) {
       log.open(this);
     }
     peers.onTick();
@@ -328,8 +329,18 @@ public final class Election implements ReplicatedLog {
     }
   }
 
+  private @Nullable String hindrance() {
+    String holder = network.nameHolder();
+    if (holder != null) {
+      return "The home node at %s has its name. Stop one of the two".formatted(holder);
+    }
+    return members.isShutOut()
+        ? "The other home nodes' db settings leave it out. Add it to one of them, and reload that"
+        : hindrance;
+  }
+
   private String obstacle(Stage stage) {
-    String own = hindrance;
+    String own = hindrance();
     Map<String, Message.Standing> strangers = peers.strangers();
     if (own != null) {
       return own;
