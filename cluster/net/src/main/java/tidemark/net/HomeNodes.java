@@ -1,15 +1,11 @@
 package tidemark.net;
 
-import java.util.AbstractList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.ListIterator;
 import java.util.Map;
 import java.util.Set;
-import java.util.Spliterator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -19,7 +15,7 @@ import tidemark.core.ByteWriter;
  * configured, follows what those nodes say, and never becomes empty. Any thread may use it, and an
  * iterator or a stream sees one state of it.
  */
-public final class HomeNodes extends AbstractList<Peer> {
+public final class HomeNodes extends ChangingPeers {
   static final int MAX_NODES = 16;
   static final int MAX_NAMES = 1024;
 
@@ -279,30 +275,8 @@ public final class HomeNodes extends AbstractList<Peer> {
     return peer.name().equals(self.name());
   }
 
-  /** It wraps around, since the list may have shrunk after the caller took its size. */
   @Override
-  public Peer get(int index) {
-    List<Peer> now = current;
-    return now.get(index % now.size());
-  }
-
-  @Override
-  public int size() {
-    return current.size();
-  }
-
-  @Override
-  public Iterator<Peer> iterator() {
-    return current.iterator();
-  }
-
-  @Override
-  public ListIterator<Peer> listIterator() {
-    return current.listIterator();
-  }
-
-  @Override
-  public Spliterator<Peer> spliterator() {
-    return current.spliterator();
+  List<Peer> now() {
+    return current;
   }
 }

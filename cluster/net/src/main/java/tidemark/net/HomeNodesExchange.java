@@ -29,6 +29,18 @@ public final class HomeNodesExchange {
     network.listen(Network.Service.MEMBERS, this::onMessage);
   }
 
+  /** One for a cache's second home, which shares the network with this. */
+  public HomeNodesExchange beside(HomeNodes others) {
+    HomeNodesExchange second = new HomeNodesExchange(network, others);
+    network.listen(
+        Network.Service.MEMBERS,
+        (from, message) -> {
+          onMessage(from, message);
+          second.onMessage(from, message);
+        });
+    return second;
+  }
+
   /** Asks once a second from now on, and runs the task after any change that may have come. */
   public void keepAsking(Scheduler scheduler, Runnable task) {
     onChange = task;

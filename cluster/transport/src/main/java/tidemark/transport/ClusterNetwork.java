@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
@@ -20,6 +22,7 @@ import tidemark.transport.loop.Addresses;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.loop.SocketTypes;
 import tidemark.transport.quic.QuicEndpoint;
+import tidemark.transport.quic.TransitServer;
 import tidemark.transport.tcp.TcpConnection;
 import tidemark.transport.tls.Credentials;
 import tidemark.transport.wire.Complaints;
@@ -59,6 +62,8 @@ public final class ClusterNetwork implements Network, AutoCloseable {
   private volatile Cut cut = Cut.NONE;
   private volatile boolean acceptsFarSites;
   private volatile @Nullable Channel listener;
+  private volatile @Nullable TransitServer transit;
+  private volatile BiPredicate<Peer, Service> isSetAside = (_, _) -> false;
   private volatile boolean closed;
 
   /** Opens nothing until {@link #start} or the first message. */
@@ -129,6 +134,45 @@ public final class ClusterNetwork implements Network, AutoCloseable {
       }
     }
     connectKeptPeers();
+  }
+
+  /**
+   * Has far home nodes tried through the caches at these addresses too. Call it before any dial.
+   */
+  public void useTransits(List<String> addresses) {
+    farSites.setTransits(addresses);
+  }
+
+  /** Carries other caches' packets to the peers that are kept connected. It blocks. */
+  public void offerTransit(InetSocketAddress address) throws IOException {
+    transit = new TransitServer(node, this::keptPeer, address);
+  }
+
+  /** A caller that knows no names gets the one at its address, or else any. */
+  private @Nullable Peer keptPeer(String name) {
+    List<Peer> all = List.copyOf(keptConnected.values());
+    if (!Peer.isUnnamed(name) || all.isEmpty()) {
+      return keptConnected.get(name);
+    }
+    return all.stream()
+        .filter(peer -> Peer.unnamed(peer.site(), peer.address()).name().equals(name))
+        .findAny()
+        .orElse(all.get(ThreadLocalRandom.current().nextInt(all.size())));
+  }
+
+  /** The other sites through which some home node is reached now. */
+  public List<String> transitSites() {
+    return farSites.transitSites();
+  }
+
+  /** The addresses of the transits that lead to no home node. */
+  public List<String> silentTransits() {
+    return farSites.silentTransits();
+  }
+
+  /** Drops the messages to and from a peer for which this holds. Any thread asks it. */
+  public void setAside(BiPredicate<Peer, Service> test) {
+    isSetAside = test;
   }
 
   /** May be called from any thread. */
@@ -209,7 +253,7 @@ public final class ClusterNetwork implements Network, AutoCloseable {
       node.scheduler().execute(() -> deliver(self(), envelope));
       return;
     }
-    if (isCutFrom(to)) {
+    if (isCutFrom(to, service)) {
       node.traffic().dropped(Drop.CUT, 1);
       return;
     }
@@ -258,6 +302,10 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     if (listening != null && listening.isOpen()) {
       var _ = listening.close();
     }
+    TransitServer offered = transit;
+    if (offered != null) {
+      offered.close();
+    }
     farSites.close();
   }
 
@@ -294,14 +342,15 @@ public final class ClusterNetwork implements Network, AutoCloseable {
     return peer.site().equals(self().site());
   }
 
-  boolean isCutFrom(Peer peer) {
-    return cut == Cut.ALL_NODES
+  boolean isCutFrom(Peer peer, Service service) {
+    return isSetAside.test(peer, service)
+        || cut == Cut.ALL_NODES
         || nameHolder() != null
         || (cut == Cut.OTHER_SITES && !isInSite(peer));
   }
 
   void receive(Peer from, Envelope message) {
-    if (isCutFrom(from)) {
+    if (isCutFrom(from, message.service())) {
       node.traffic().dropped(Drop.CUT, 1);
     } else {
       node.traffic().received(from, message);

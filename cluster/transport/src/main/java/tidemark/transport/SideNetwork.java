@@ -63,7 +63,7 @@ final class SideNetwork implements Network, PeerConnection.Events {
     Envelope envelope = Envelope.of(service, lane, message);
     if (to.name().equals(self().name())) {
       main.threadOf(service).execute(() -> main.deliver(self(), envelope));
-    } else if (main.isCutFrom(to) || main.isClosed()) {
+    } else if (main.isCutFrom(to, service) || main.isClosed()) {
       context.traffic().dropped(Drop.CUT, 1);
     } else if (!main.isInSite(to)) {
       main.sendFar(context.scheduler(), to, envelope);

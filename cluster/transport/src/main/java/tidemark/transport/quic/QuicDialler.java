@@ -5,6 +5,7 @@ import io.netty.handler.codec.quic.QuicConnectionPathStats;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -25,6 +26,9 @@ import tidemark.transport.wire.PeerConnection;
  * <p>Silence may be a cut, a pause or a restart. So the old session stays while new handshakes
  * start, less often as the outage goes on, and whichever answers first is used. No handshake waits
  * out QUIC's own back-off, which has no useful bound.
+ *
+ * <p>The handshakes also go through each {@link Transit}. While one of those is in use, one a
+ * second tries this node's own link.
  */
 final class QuicDialler implements QuicSession.Owner {
   private static final Logger LOG = LoggerFactory.getLogger(QuicDialler.class);
@@ -33,8 +37,20 @@ final class QuicDialler implements QuicSession.Owner {
   private static final int MAX_WAITING_TICKS = 16;
   private static final int MAX_WAITING_BYTES = 16 << 20;
 
+  /** With no session to lose, the own link gets this long to answer first. */
+  private static final int HEAD_START_TICKS = 4;
+
+  /** Home replies on the session that greeted it last, so two hellos must not race. */
+  private static final int MIN_TRANSIT_TICKS = 16;
+
+  private static final int RETURN_PERIOD_TICKS = 8;
+
+  /** For what is still on its way through a transit that is left. */
+  private static final long LINGER_NANOS = 5 * Scheduler.SECONDS;
+
   private record Waiting(long sinceTick, Envelope message) {}
 
+  final List<Transit> transits;
   private final NodeContext node;
   private final QuicEndpoint endpoint;
   private final Executor thread;
@@ -47,6 +63,8 @@ final class QuicDialler implements QuicSession.Owner {
   private Silence silence = new Silence();
   private long ticks;
   private long ticksDown;
+  private long establishedTick;
+  private volatile Optional<String> transitSite = Optional.empty();
 
   /** How far into the outage the next handshake is due. */
   private long redialNanos;
@@ -60,20 +78,35 @@ final class QuicDialler implements QuicSession.Owner {
 
   private boolean sentSinceTick;
 
-  QuicDialler(NodeContext node, QuicEndpoint endpoint, EventLoop loop, Peer replica) {
+  QuicDialler(
+      NodeContext node,
+      QuicEndpoint endpoint,
+      EventLoop loop,
+      Peer replica,
+      List<String> transitAddresses) {
     this.node = node;
     this.endpoint = endpoint;
     this.thread = node.scheduler().guarding(loop);
     this.replica = replica;
     this.connection = new FarConnection(node, replica, thread, this::transmit);
+    transits =
+        transitAddresses.stream()
+            .map(address -> new Transit(node, endpoint, thread, address, replica))
+            .toList();
   }
 
   PeerConnection connection() {
     return connection;
   }
 
+  /** Any thread may ask. */
+  Optional<String> transitSite() {
+    return transitSite;
+  }
+
   void tick() {
     ticks++;
+    transits.forEach(Transit::tick);
     QuicConnectionPathStats stats = session == null ? null : session.stats();
     if (session != null && sender != null && stats != null) {
       if (silence.tick(stats.recv(), stats.rtt())) {
@@ -90,6 +123,9 @@ final class QuicDialler implements QuicSession.Owner {
         givenUp = false;
         ticksDown = 0;
         redialNanos = 0;
+        if (mayLeaveTransit() && ticks % RETURN_PERIOD_TICKS == 0) {
+          startHandshake();
+        }
         sentSinceTick = false;
         return;
       }
@@ -104,7 +140,14 @@ final class QuicDialler implements QuicSession.Owner {
     if (outageNanos >= redialNanos) {
       redialNanos += REDIAL.waitNanos(outageNanos);
       startHandshake();
+      if (session != null || ticksDown > HEAD_START_TICKS) {
+        transits.forEach(transit -> transit.maybeConnect(this));
+      }
     }
+  }
+
+  private boolean mayLeaveTransit() {
+    return transitSite.isPresent() && ticks - establishedTick >= MIN_TRANSIT_TICKS;
   }
 
   private void giveUp() {
@@ -165,11 +208,20 @@ final class QuicDialler implements QuicSession.Owner {
     established.requirePeer(replica);
     QuicSession old = session;
     QuicConnectionPathStats stats = old == null ? null : old.stats();
-    if (stats != null && !silence.isSuspect(stats.recv())) {
+    Transit transit = established.transit;
+    boolean isOldWell = stats != null && !silence.isSuspect(stats.recv());
+    if (isOldWell && !(transit == null && mayLeaveTransit())) {
       established.closeSoon();
       return;
     }
     session = established;
+    establishedTick = ticks;
+    if (transit != null) {
+      LOG.warn("Reaching {} through {}", replica.name(), transit.address);
+    } else if (transitSite.isPresent()) {
+      LOG.info("Reaching {} over this site's own link again", replica.name());
+    }
+    transitSite = Optional.ofNullable(transit).map(Transit::site);
     silence = new Silence();
     sender = established.startSending(endpoint.pathTo(replica.site()));
     List<Envelope> messages =
@@ -179,7 +231,7 @@ final class QuicDialler implements QuicSession.Owner {
     waitingBytes = 0;
     sender.send(messages);
     if (old != null) {
-      old.closeSoon();
+      node.scheduler().schedule(isOldWell ? LINGER_NANOS : 0, old::closeSoon);
     }
   }
 
@@ -194,6 +246,7 @@ final class QuicDialler implements QuicSession.Owner {
   public void onClosed(QuicSession closed) {
     if (closed.equals(session) && !endpoint.isClosed()) {
       session = null;
+      transitSite = Optional.empty();
       sender = null;
       giveUp();
     }

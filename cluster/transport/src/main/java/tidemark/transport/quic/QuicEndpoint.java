@@ -18,11 +18,11 @@ import io.netty.handler.codec.quic.QuicServerCodecBuilder;
 import io.netty.handler.codec.quic.SegmentedDatagramPacketAllocator;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -65,11 +65,12 @@ public final class QuicEndpoint implements AutoCloseable {
   private final Map<String, SitePath> paths = new ConcurrentHashMap<>();
   private final Set<QuicSession> sessions = ConcurrentHashMap.newKeySet();
   private final QueuedBodies queuedBodies = new QueuedBodies();
-  private final List<QuicDialler> diallers = new ArrayList<>();
+  private final List<QuicDialler> diallers = new CopyOnWriteArrayList<>();
   private final EventLoopGroup loops;
   private final EventLoop diallingLoop;
   private @Nullable ChannelFuture diallingSocket;
   private boolean isTicking;
+  private volatile List<String> transits = List.of();
   private volatile boolean closed;
 
   public QuicEndpoint(NodeContext node) {
@@ -110,13 +111,34 @@ public final class QuicEndpoint implements AutoCloseable {
     if (sessions.size() >= MAX_SESSIONS || node.namesakes().holder() != null) {
       var _ = channel.close();
     } else {
-      install(channel, new QuicCaller(node, this));
+      install(channel, new QuicCaller(node, this), /* transit= */ null);
     }
+  }
+
+  /** Gives the addresses of {@link TransitServer}s, for the connections that are dialled later. */
+  public void setTransits(List<String> addresses) {
+    transits = List.copyOf(addresses);
+  }
+
+  /** The other sites through which some home node is reached now. */
+  public List<String> transitSites() {
+    return diallers.stream().flatMap(dialler -> dialler.transitSite().stream()).distinct().toList();
+  }
+
+  /** The addresses of the transits that lead to no home node. */
+  public List<String> silentTransits() {
+    List<Transit> all = diallers.stream().flatMap(dialler -> dialler.transits.stream()).toList();
+    return all.stream()
+        .map(transit -> transit.address)
+        .distinct()
+        .filter(
+            address -> all.stream().allMatch(it -> it.isSilent() || !it.address.equals(address)))
+        .toList();
   }
 
   /** A connection that dials again by itself until it is stopped. */
   public PeerConnection dial(Peer replica) {
-    QuicDialler dialler = new QuicDialler(node, this, diallingLoop, replica);
+    QuicDialler dialler = new QuicDialler(node, this, diallingLoop, replica, transits);
     node.scheduler().guarding(diallingLoop).execute(() -> startTicking(dialler));
     return dialler.connection();
   }
@@ -145,19 +167,30 @@ public final class QuicEndpoint implements AutoCloseable {
 
   /** Starts one handshake. Called on the dialling thread. */
   void connect(InetSocketAddress address, QuicSession.Owner owner) {
-    if (diallingSocket == null) {
-      ChannelHandler codec =
-          configure(new QuicClientCodecBuilder())
-              .sslEngineProvider(quic -> node.credentials().quicClient().newEngine(quic.alloc()))
-              .build();
-      diallingSocket = SocketTypes.udp(diallingLoop, codec).bind(0);
+    if (diallingSocket == null || diallingSocket.cause() != null) {
+      diallingSocket = newDiallingSocket();
     }
-    ChannelFuture socket = diallingSocket;
+    connect(diallingSocket, address, owner, /* transit= */ null);
+  }
+
+  ChannelFuture newDiallingSocket() {
+    ChannelHandler codec =
+        configure(new QuicClientCodecBuilder())
+            .sslEngineProvider(quic -> node.credentials().quicClient().newEngine(quic.alloc()))
+            .build();
+    return SocketTypes.udp(diallingLoop, codec).bind(0);
+  }
+
+  void connect(
+      ChannelFuture socket,
+      InetSocketAddress address,
+      QuicSession.Owner owner,
+      @Nullable Transit transit) {
     socket.addListener(
         _ -> {
           if (!socket.isSuccess()) {
             node.complaints().report("cannot open a UDP socket", socket.cause());
-            diallingSocket = null;
+
             return;
           }
           var _ =
@@ -167,7 +200,7 @@ public final class QuicEndpoint implements AutoCloseable {
                       new ChannelInitializer<QuicChannel>() {
                         @Override
                         protected void initChannel(QuicChannel channel) {
-                          install(channel, owner);
+                          install(channel, owner, transit);
                         }
                       })
                   .streamHandler(QuicSession.STREAM_INITIALIZER)
@@ -182,8 +215,8 @@ public final class QuicEndpoint implements AutoCloseable {
         });
   }
 
-  private void install(QuicChannel channel, QuicSession.Owner owner) {
-    QuicSession session = new QuicSession(node, channel, owner, queuedBodies);
+  private void install(QuicChannel channel, QuicSession.Owner owner, @Nullable Transit transit) {
+    QuicSession session = new QuicSession(node, channel, owner, queuedBodies, transit);
     sessions.add(session);
     channel.closeFuture().addListener(_ -> sessions.remove(session));
     channel.pipeline().addLast(session);

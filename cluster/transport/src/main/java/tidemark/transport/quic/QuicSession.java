@@ -43,6 +43,9 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
     void onClosed(QuicSession session);
   }
 
+  /** Null if it takes this node's own link. */
+  final @Nullable Transit transit;
+
   private final NodeContext node;
   private final QuicChannel channel;
   private final Owner owner;
@@ -53,7 +56,13 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
   private boolean proven;
   private boolean closed;
 
-  QuicSession(NodeContext node, QuicChannel channel, Owner owner, QueuedBodies queuedBodies) {
+  QuicSession(
+      NodeContext node,
+      QuicChannel channel,
+      Owner owner,
+      QueuedBodies queuedBodies,
+      @Nullable Transit transit) {
+    this.transit = transit;
     this.queuedBodies = queuedBodies;
     this.node = node;
     this.channel = channel;

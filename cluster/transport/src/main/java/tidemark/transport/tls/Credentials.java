@@ -152,6 +152,15 @@ public final class Credentials {
    * Whether one of the replicas gave this for the claim. Without certificates, anyone may be one.
    */
   public boolean isSignedByReplica(byte[] claim, byte[] signed) {
+    return isSigned(claim, signed, /* mustBeReplica= */ true);
+  }
+
+  /** The same for any node of the cluster. */
+  public boolean isSignedByMember(byte[] claim, byte[] signed) {
+    return isSigned(claim, signed, /* mustBeReplica= */ false);
+  }
+
+  private boolean isSigned(byte[] claim, byte[] signed, boolean mustBeReplica) {
     if (!isSecure()) {
       return true;
     }
@@ -162,7 +171,10 @@ public final class Credentials {
               .generateCertPath(new ByteArrayInputStream(in.bytes()))
               .getCertificates()
               .toArray(X509Certificate[]::new);
-      replicaOf(chain);
+      current().trust().checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+      if (mustBeReplica) {
+        roster.requireReplica(chain[0]);
+      }
       Signature signature = Pem.signatureFor(chain[0].getPublicKey());
       signature.initVerify(chain[0].getPublicKey());
       signature.update(CLAIM);

@@ -1,0 +1,217 @@
+package tidemark.net;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Scheduler;
+
+/**
+ * The nodes of whichever of two homes a cache uses.
+ *
+ * <pre>
+ * starting -> the first  both have answered, or one has for a while
+ * either   -> the other  the other's primary follows this one's
+ * either   -> neither    it says that other caches have left it, and the other cannot be used
+ * </pre>
+ *
+ * Any thread may read the list and call {@link #bars}. The rest is for the network's thread. See
+ * journal/a-second-home.md.
+ */
+public final class HomeChoice extends ChangingPeers {
+  private static final Logger LOG = LoggerFactory.getLogger(HomeChoice.class);
+  private static final long PERIOD_NANOS = 500 * Scheduler.MILLIS;
+
+  /** A starting cache waits so long for a home that is farther away than the other. */
+  private static final int PATIENCE_ROUNDS = 6;
+
+  private static final int SILENT_ROUNDS = 20;
+
+  /** What is to outlast a restart about the home that is not used, whose nodes have those names. */
+  public record Memory(List<String> names, Precedence rival) {}
+
+  private static final class Home {
+    final HomeNodes nodes;
+    final List<String> givenNames;
+
+    /** The latest that it has shown. */
+    @Nullable Reign reign;
+
+    @Nullable Precedence rival;
+    boolean hasAnswered;
+    long answeredRound;
+    long primaryRound;
+
+    Home(HomeNodes nodes) {
+      this.nodes = nodes;
+      givenNames = nodes.stream().map(Peer::name).toList();
+    }
+
+    boolean isOutranked() {
+      return rival != null && !rival.yieldsTo(reign);
+    }
+
+    boolean isLeft() {
+      return rival != null && rival.isAfterMove() && isOutranked();
+    }
+  }
+
+  private final Home first;
+  private final Home second;
+  private Consumer<Memory> remember = _ -> {};
+  private long round;
+  private int roundsWaited;
+  private volatile @Nullable Home used;
+
+  public HomeChoice(HomeNodes first, HomeNodes second) {
+    this.first = new Home(first);
+    this.second = new Home(second);
+  }
+
+  /** Takes up what an earlier process knew, and names who keeps it from now on. */
+  public void recall(@Nullable Memory earlier, Consumer<Memory> keeper) {
+    remember = keeper;
+    for (Home home : List.of(first, second)) {
+      if (earlier != null && !Collections.disjoint(earlier.names, home.givenNames)) {
+        home.rival = earlier.rival;
+      }
+    }
+  }
+
+  public void start(Scheduler scheduler, Network network) {
+    network.listen(Network.Service.HOMES, this::onAnswer);
+    scheduler.repeat(PERIOD_NANOS, () -> ask(network));
+    ask(network);
+  }
+
+  /** Whether a message to or from a peer must be dropped, since its home is not in use. */
+  public boolean bars(Peer peer, Network.Service service) {
+    Home home = homeOf(peer);
+    return home != null
+        && !home.equals(used)
+        && service != Network.Service.HOMES
+        && service != Network.Service.MEMBERS;
+  }
+
+  /** The names that were given for a home that is not used, and does not answer. */
+  public List<String> silentHome() {
+    return unused(home -> round - home.answeredRound > SILENT_ROUNDS);
+  }
+
+  /** The same for one that has a primary. */
+  public List<String> passedOverHome() {
+    return unused(home -> home.isOutranked() && hasPrimary(home));
+  }
+
+  private List<String> unused(Predicate<Home> test) {
+    return Stream.of(first, second)
+        .filter(home -> !home.equals(used) && test.test(home))
+        .flatMap(home -> home.givenNames.stream())
+        .toList();
+  }
+
+  @Override
+  List<Peer> now() {
+    return Objects.requireNonNullElse(used, first).nodes.now();
+  }
+
+  private void ask(Network network) {
+    round++;
+    if (roundsWaited < PATIENCE_ROUNDS && (first.hasAnswered || second.hasAnswered)) {
+      roundsWaited++;
+    }
+    for (Home home : List.of(first, second)) {
+      byte[] question = HomeStanding.question(home.rival);
+      home.nodes.forEach(
+          peer -> network.send(peer, Network.Service.HOMES, Network.Lane.REQUEST, question));
+    }
+  }
+
+  private void onAnswer(Peer from, byte[] message) {
+    Home home = homeOf(from);
+    if (home == null) {
+      return;
+    }
+    HomeStanding.Answer answer = HomeStanding.Answer.decode(message);
+    home.hasAnswered = true;
+    home.answeredRound = round;
+    Reign shown = answer.reign();
+    if (shown != null) {
+      home.primaryRound = round;
+      home.reign = home.reign != null && home.reign.follows(shown) ? home.reign : shown;
+    }
+    Precedence told = answer.rival();
+    if (told != null && (told.isAfterMove() || !home.equals(used))) {
+      home.rival = told.over(home.rival);
+    }
+    if (shown != null && answer.hasTakenOver() && !home.isLeft()) {
+      // Other caches may have written there, whatever the other home has come to since.
+      leave(other(home), shown);
+    }
+    if ((first.hasAnswered && second.hasAnswered) || roundsWaited == PATIENCE_ROUNDS) {
+      choose();
+    }
+  }
+
+  private void choose() {
+    Home home = used;
+    if (home == null) {
+      home = first.isOutranked() && !second.isOutranked() ? second : first;
+    }
+    Home other = other(home);
+    if (home.isLeft()) {
+      use(other.isLeft() || other.reign == null ? null : other);
+      return;
+    }
+    if (home.reign != null) {
+      other.rival = new Precedence(home.reign, false).over(other.rival);
+    }
+    if (other.reign == null || !hasPrimary(other) || other.isOutranked()) {
+      use(home);
+    } else if (other.rival != null) {
+      leave(home, other.reign);
+      use(other);
+    } else {
+      // Nobody knows of another primary, so this one will do if it has ever been promoted.
+      use(other.reign.follows(new Reign(other.reign.system(), 1)) ? other : home);
+    }
+  }
+
+  private static void leave(Home home, Reign successor) {
+    home.rival = new Precedence(successor, true).over(home.rival);
+  }
+
+  private void use(@Nullable Home home) {
+    if (!Objects.equals(home, used)) {
+      LOG.warn("The home in use is now that of {}", home == null ? "no node" : home.givenNames);
+    }
+    if (home != null) {
+      home.rival = null;
+      Home other = other(home);
+      if (other.rival != null) {
+        remember.accept(new Memory(other.givenNames, other.rival));
+      }
+    }
+    used = home;
+  }
+
+  private boolean hasPrimary(Home home) {
+    return home.reign != null && round - home.primaryRound <= SILENT_ROUNDS;
+  }
+
+  private Home other(Home home) {
+    return home.equals(first) ? second : first;
+  }
+
+  private @Nullable Home homeOf(Peer peer) {
+    if (first.nodes.has(peer.name()) && !second.givenNames.contains(peer.name())) {
+      return first;
+    }
+    return second.nodes.has(peer.name()) ? second : null;
+  }
+}

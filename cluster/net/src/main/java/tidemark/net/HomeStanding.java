@@ -1,0 +1,90 @@
+package tidemark.net;
+
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.Scheduler;
+
+/**
+ * A home node's side of the {@link HomeChoice}. It says which primary it has, and repeats what
+ * caches have told it, for those that remember nothing. It runs on the network's thread.
+ */
+public final class HomeStanding {
+  /** A primary that has been away for longer may have become a standby again. */
+  private static final long REMEMBERED_NANOS = 30 * Scheduler.SECONDS;
+
+  /**
+   * What it answers.
+   *
+   * @param reign null if it has no primary
+   * @param rival null unless caches use a primary that this one does not follow
+   * @param hasTakenOver whether this one follows the last that caches said they use
+   */
+  record Answer(@Nullable Reign reign, @Nullable Precedence rival, boolean hasTakenOver) {
+    byte[] encode() {
+      ByteWriter out = new ByteWriter().list(Stream.ofNullable(reign).toList(), Reign::writeTo);
+      return writeRival(out, rival).bool(hasTakenOver).toBytes();
+    }
+
+    static Answer decode(byte[] bytes) {
+      ByteReader in = new ByteReader(bytes);
+      return new Answer(
+          in.list(Reign::readFrom).stream().findAny().orElse(null), readRival(in), in.bool());
+    }
+  }
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Supplier<@Nullable Reign> reached;
+  private @Nullable Reign reign;
+  private long reachedNanos;
+  private @Nullable Precedence rival;
+  private boolean wasRivalled;
+
+  /**
+   * @param reached gives null while no primary is in reach
+   */
+  public HomeStanding(Scheduler scheduler, Network network, Supplier<@Nullable Reign> reached) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.reached = reached;
+    network.listen(Network.Service.HOMES, this::onQuestion);
+  }
+
+  /** Null unless caches use another home. */
+  public @Nullable Precedence rival() {
+    return rival;
+  }
+
+  static byte[] question(@Nullable Precedence rival) {
+    return writeRival(new ByteWriter(), rival).toBytes();
+  }
+
+  private void onQuestion(Peer from, byte[] question) {
+    Precedence told = readRival(new ByteReader(question));
+    Reign now = reached.get();
+    if (now != null || scheduler.nowNanos() - reachedNanos > REMEMBERED_NANOS) {
+      reign = now;
+      reachedNanos = scheduler.nowNanos();
+    }
+    if (told != null) {
+      rival = told.over(rival);
+      wasRivalled = true;
+    }
+    if (rival != null && rival.yieldsTo(reign)) {
+      rival = null;
+    }
+    byte[] answer = new Answer(reign, rival, wasRivalled && rival == null).encode();
+    network.send(from, Network.Service.HOMES, Network.Lane.REQUEST, answer);
+  }
+
+  private static ByteWriter writeRival(ByteWriter out, @Nullable Precedence rival) {
+    return out.list(Stream.ofNullable(rival).toList(), Precedence::writeTo);
+  }
+
+  private static @Nullable Precedence readRival(ByteReader in) {
+    return in.list(Precedence::readFrom).stream().findAny().orElse(null);
+  }
+}
