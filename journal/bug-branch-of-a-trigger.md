@@ -14,7 +14,7 @@ These committed over home's commit in both of their tries. The first takes only 
 | An operator, a domain's default, or a stable function in a default, that writes | The site's catalog has only the volatile calls of tables and views. | Home knows which of these reach a mutation, and doubts the commit. |
 
 For the last kind we could have sent sites every stable function of a policy or a view. But one with `EXECUTE` would then fail `n = n + 1` on its table. Home's doubt costs trips, but only where such a function writes.
-One that writes only by code that home cannot read is still not seen, or every operator in another language would make all commits wait.
+One that writes only by code that home cannot read was [left for later](bug-code-after-the-last-look.md).
 
 **Why no test saw it.** Every trigger of the stories was a straight line.
 
@@ -28,7 +28,7 @@ One that writes only by code that home cannot read is still not seen, or every o
 | Put a check of the catalog into its text | It would fail beside any migration, even after fresh reads. Not built. |
 | **Home sends the last `COMMIT` apart, and looks in between** | It costs a look and a trip inside home, and only after a read that may be stale. |
 
-A syntax error anywhere in a query keeps all of it from running, so only a plain `COMMIT` at the end can be cut off. Other queries that write and commit remain a known issue.
+A syntax error anywhere in a query keeps all of it from running, so only a plain `COMMIT` at the end can be cut off. The other forms [came later](bug-code-after-the-last-look.md).
 
 ## What held
 

@@ -166,6 +166,7 @@ among [the known issues](../README.md#known-issues).
 - [A transaction's own token claimed writes that its snapshot lacked](bug-own-token-beyond-snapshot.md)
 - [A TRUNCATE under a join halted a cache](bug-index-put-back.md)
 - [A trigger's `IF ... THEN UPDATE` undid a commit](bug-branch-of-a-trigger.md)
+- [Code that ran after the last look, or that no call named, undid a commit](bug-code-after-the-last-look.md)
 - [A type that was made just before a reading of the catalog was not watched](bug-renamed-type-unseen.md)
 - [A user's function made a built-in one of its name seem steady](bug-overloaded-built-ins.md)
 - [A value with "current_setting" in it can end a session (open)](bug-data-that-names-current-setting.md)

@@ -267,11 +267,14 @@ public sealed interface Note {
    * The next message may commit, so what the site has presumed has to be proved.
    *
    * @param catalogTs if not 0, the site has judged the writes by its catalog of this timestamp
-   * @param query the text of that message, if it is a Query that does more than commit
-   * @param commitOffset if not 0, the text from there on is its only COMMIT, and can be run apart
+   * @param query the text of that message, if it is a Query that runs something before any commit
+   * @param commitOffset where that can be cut before its first commit, or its length if it has
+   *     none. It is 0 if it cannot be cut.
+   * @param commitsAtOnce whether the message is sure to commit before it runs anything else
    */
-  record Prove(long catalogTs, String query, int commitOffset) implements Note {
-    public static final Prove ONLY_READS = new Prove(0, "", 0);
+  record Prove(long catalogTs, String query, int commitOffset, boolean commitsAtOnce)
+      implements Note {
+    public static final Prove ONLY_READS = new Prove(0, "", 0, false);
   }
 
   /**
@@ -397,7 +400,11 @@ public sealed interface Note {
           seen.collisions.writeTo(out.int8('V').varLong(seen.token).varLong(seen.floorTs));
       case Presume presume -> out.int8('P').string(presume.sql).bool(presume.opensTransaction);
       case Prove ask ->
-          out.int8('?').varLong(ask.catalogTs).string(ask.query).varLong(ask.commitOffset);
+          out.int8('?')
+              .varLong(ask.catalogTs)
+              .string(ask.query)
+              .varLong(ask.commitOffset)
+              .bool(ask.commitsAtOnce);
       case Doubt doubt -> doubt.doings.writeTo(out.int8('~'));
       case Guard guard -> out.int8('g').string(guard.sql).varLong(guard.token);
       case Objection objection -> out.int8('O').string(objection.sql).bool(objection.isLasting);
@@ -471,7 +478,7 @@ public sealed interface Note {
       case 'F' -> new Failed(in.varLong(), Collisions.readFrom(in));
       case 'V' -> new Seen(in.varLong(), in.varLong(), Collisions.readFrom(in));
       case 'P' -> new Presume(in.string(), in.bool());
-      case '?' -> new Prove(in.varLong(), in.string(), Math.toIntExact(in.varLong()));
+      case '?' -> new Prove(in.varLong(), in.string(), Math.toIntExact(in.varLong()), in.bool());
       case '~' -> new Doubt(Doings.readFrom(in));
       case 'g' -> new Guard(in.string(), in.varLong());
       case 'O' -> new Objection(in.string(), in.bool());

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import tidemark.gateway.effects.Code.Name;
 import tidemark.gateway.effects.Code.Use;
 
@@ -35,6 +36,9 @@ public final class CatalogGraph {
   /** Operators, casts and domains can run their routines in any statement. */
   static final String ANYWHERE = "\0anywhere";
 
+  /** The volatile ones of operators and casts, with the compiled ones that those leave out. */
+  static final String COMPILED_ANYWHERE = "\0compiled anywhere";
+
   /** Stands for a relation. A computed name after a dot can call any routine that takes a row. */
   static final String FIELDS = "\0fields";
 
@@ -42,6 +46,12 @@ public final class CatalogGraph {
   static final String VOUCHED = "\0vouched ";
 
   static final int MAX_SETTINGS = 2_000;
+
+  /** Before a parenthesis these call nothing, since no routine can have such a name unquoted. */
+  private static final Set<String> NO_CALLS =
+      Set.of(
+          "all and any array as cast coalesce else exists from greatest in least not nullif on or returning row select then using values when where"
+              .split(" "));
 
   /** What that operator's word rules out. */
   private static final Set<Effect> VOUCHED_AGAINST =
@@ -72,9 +82,10 @@ public final class CatalogGraph {
 
   /**
    * The calls in which a site looks for no write, as those of a stable routine. Once the graph is
-   * finished, it has only those that write all the same.
+   * finished, it has only those that may write all the same.
    */
-  final Set<String> unsuspectedWriters = new HashSet<>(Set.of(ANYWHERE));
+  final Set<String> unsuspectedWriters =
+      new HashSet<>(Set.of(ANYWHERE, COMPILED_ANYWHERE, ON_DEFINITION));
 
   final Set<String> relations = new HashSet<>();
 
@@ -107,7 +118,7 @@ public final class CatalogGraph {
 
   /** One that knows nothing. */
   public CatalogGraph() {
-    this(new Stamps("", 0), 0);
+    this(new Stamps("", 0, 0), 0);
   }
 
   CatalogGraph(Stamps stamps, long position) {
@@ -139,7 +150,10 @@ public final class CatalogGraph {
         node(Use.CALL, name).effects.add(Effect.FOLDS_STATE);
       }
     }
-    unsuspectedWriters.removeIf(name -> walk(List.of(new Name(Use.CALL, name))).written.isEmpty());
+    boolean readsMayWrite =
+        mayWrite(nodes.keySet().stream().filter(CatalogGraph::isOfRead).toList(), false);
+    unsuspectedWriters.removeIf(
+        name -> !mayWrite(List.of(new Name(Use.CALL, name)), readsMayWrite));
     anywhere = walk(List.of(new Name(Use.CALL, ANYWHERE)));
     // Or else no answer could be kept, and no read could share a transaction.
     hasRoutinesAnywhere = anywhere.has(Effect.RUNS_ROUTINES);
@@ -149,6 +163,20 @@ public final class CatalogGraph {
     nodes.values().forEach(code -> code.settings.forEach(this::noteSetting));
     nodes.values().forEach(code -> code.localSettings.forEach(this::noteSetting));
     nodes.values().forEach(code -> code.possibleSettings.forEach(this::noteSetting));
+  }
+
+  private static boolean isOfRead(Name name) {
+    return name.use() == Use.READ;
+  }
+
+  /**
+   * @param readsMayWrite whether a mere read of some relation may, as by a view
+   */
+  private boolean mayWrite(List<Name> starts, boolean readsMayWrite) {
+    Consequences consequences = walk(starts);
+    return !Set.of().equals(consequences.written())
+        || consequences.has(Effect.RUNS_UNREAD_CODE)
+        || (readsMayWrite && consequences.has(Effect.NAMES_ANY_RELATION));
   }
 
   /** Any other call of such a routine may give it any command. */
@@ -274,11 +302,24 @@ public final class CatalogGraph {
             namesReachedBy(code).stream().mapToLong(name -> ages.of(name.name())).max().orElse(0));
   }
 
-  /** Whether some code may write by an operator, a cast, a domain or a stable routine. */
+  /** Whether some code may write where no site looks, as by an operator or a stable routine. */
   public boolean hidesWritesOf(Code code) {
-    return !unsuspectedWriters.isEmpty()
-        && namesReachedBy(code).stream()
-            .anyMatch(name -> name.use() == Use.CALL && unsuspectedWriters.contains(name.name()));
+    return unsuspectedWriters.contains(COMPILED_ANYWHERE)
+        || callsOf(code).anyMatch(unsuspectedWriters::contains);
+  }
+
+  /** Whether some code may have called a routine that neither graph has as it was then. */
+  public boolean mayMissCallsOf(Code code, CatalogGraph earlier) {
+    return stamps.hiddenRoutines != earlier.stamps.hiddenRoutines
+        && (code.has(Effect.USES_RARE_OPERATOR)
+            || hasRoutinesAnywhere
+            || callsOf(code).anyMatch(name -> !name.equals(ANYWHERE) && !NO_CALLS.contains(name)));
+  }
+
+  private Stream<String> callsOf(Code code) {
+    return namesReachedBy(code).stream()
+        .filter(name -> name.use() == Use.CALL || name.use() == Use.GIVE)
+        .map(Name::name);
   }
 
   Set<Name> namesReachedBy(Code code) {

@@ -175,6 +175,9 @@ public final class Code {
       } else {
         effects.add(Effect.NAMES_ANY_RELATION);
       }
+      if (use == Use.INSERT || use.changesRows()) {
+        effects.add(Effect.WRITES_ANYTHING);
+      }
     } else {
       names.add(new Name(use, name));
     }

@@ -7,6 +7,9 @@ public enum Effect {
   /** A trigger, rule, cascade or routine has a say in which rows change, or how. */
   WRITES_INDIRECTLY,
 
+  /** It may leave a trigger of the user's to run at the commit. */
+  DEFERS_TRIGGER,
+
   /** It changes one of PostgreSQL's own settings beyond its transaction. */
   CHANGES_SETTINGS,
 
@@ -67,6 +70,9 @@ public enum Effect {
 
   /** It calls a routine of the user's, whose plans stay on the connection. */
   RUNS_ROUTINES,
+
+  /** It has an operator beyond those of arithmetic, comparison and concatenation. */
+  USES_RARE_OPERATOR,
 
   /** It calls a routine that may catch an error, or that has a say in {@code lock_timeout}. */
   NOTICES_TIMEOUT,

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -93,7 +94,8 @@ final class GraphReader {
         SELECT ev_class, CASE ev_type WHEN '1' THEN 'view' ELSE 'rule' END,
           concat(ev_action, ev_qual), xmin FROM pg_rewrite WHERE ev_class >= 16384
         UNION ALL SELECT polrelid, 'read', concat(polqual, polwithcheck), xmin FROM pg_policy
-        UNION ALL SELECT tgrelid, 'rule', concat(':funcid ', tgfoid, ' ', tgqual), xmin
+        UNION ALL SELECT tgrelid, CASE WHEN tgdeferrable THEN 'deferred' ELSE 'rule' END,
+          concat(':funcid ', tgfoid, ' ', tgqual), xmin
           FROM pg_trigger WHERE NOT tgisinternal OR tgfoid >= 16384
         UNION ALL SELECT adrelid, CASE attgenerated WHEN '' THEN 'default' ELSE 'check' END,
           adbin::text, d.xmin FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
@@ -149,8 +151,13 @@ final class GraphReader {
       WHERE lanname NOT IN ('c', 'internal') OR provolatile = 'v' AND (lanname = 'internal' OR name <> 'anywhere')
       UNION ALL SELECT 'anywhere', conbin::text FROM pg_constraint WHERE contypid >= 16384 AND conbin IS NOT NULL
       UNION ALL SELECT 'anywhere', typdefaultbin::text FROM pg_type WHERE oid >= 16384 AND typdefaultbin IS NOT NULL
+      UNION ALL SELECT 'compiled', ':funcid ' || oid FROM pg_proc WHERE provolatile = 'v' AND oid IN (
+        SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 UNION SELECT castfunc FROM pg_cast WHERE oid >= 16384)
       UNION ALL SELECT evtevent, ':funcid ' || evtfoid FROM pg_event_trigger WHERE evtenabled <> 'D'
       """;
+
+  /** A site takes a routine of such a name to do nothing but make a key. */
+  private static final Pattern KEY_MAKERS = Pattern.compile("nextval|gen_random_uuid|uuid.*");
 
   private final CatalogGraph graph;
   private final NamePatterns stateless;
@@ -243,7 +250,10 @@ final class GraphReader {
     if (language.endsWith("sql")) {
       code.effects.add(Effect.RUNS_ROUTINES);
     }
-    if (!volatility.equals("v") && language.endsWith("sql")) {
+    if (!volatility.equals("v")
+        || language.isEmpty()
+        || row.getBoolean(10)
+        || KEY_MAKERS.matcher(name).matches()) {
       graph.unsuspectedWriters.add(name);
     }
     if (volatility.equals("i") && !language.equals("c")) {
@@ -319,6 +329,9 @@ final class GraphReader {
       case "default" -> graph.node(Use.INSERT, name).add(code);
       case "check" -> graph.node(Use.WRITE, name).add(code);
       default -> {
+        if (row.getString(2).equals("deferred")) {
+          code.effects.add(Effect.DEFERS_TRIGGER);
+        }
         widenUpdates(name);
         code.effects.add(Effect.WRITES_INDIRECTLY);
         graph.node(Use.WRITE, name).add(code);
@@ -375,6 +388,7 @@ final class GraphReader {
     String name =
         switch (owner) {
           case "anywhere" -> CatalogGraph.ANYWHERE;
+          case "compiled" -> CatalogGraph.COMPILED_ANYWHERE;
           case "login" -> CatalogGraph.ON_LOGIN;
           default ->
               owner.matches("\\d+")

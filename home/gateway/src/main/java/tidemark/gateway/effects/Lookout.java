@@ -175,7 +175,9 @@ public final class Lookout implements AutoCloseable {
       Ages ages = graph.ages;
       graph =
           GraphReader.read(
-              open, new CatalogGraph(new Stamps(ground, routineStirs), hashes.position), stateless);
+              open,
+              new CatalogGraph(new Stamps(ground, routineStirs, hiddenRoutines), hashes.position),
+              stateless);
       graph.ages = ages.next(server, graph.stamps.ofCode(), hashes.position);
       hash = newHash;
     }

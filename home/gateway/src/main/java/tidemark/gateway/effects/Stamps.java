@@ -28,7 +28,11 @@ final class Stamps {
   /** Counts the times that any routine may have changed, even a temporary one. */
   final long routineStirs;
 
-  Stamps(String ground, long routineStirs) {
+  /** Counts the times that a lasting one may have been altered or dropped. */
+  final long hiddenRoutines;
+
+  Stamps(String ground, long routineStirs, long hiddenRoutines) {
+    this.hiddenRoutines = hiddenRoutines;
     this.routineStirs = routineStirs;
     this.ground = ground;
   }

@@ -43,6 +43,8 @@ final class TextScan {
       words("( as default overriding select values with");
   private static final Set<String> AFTER_ROWS = words("; ) returning");
   private static final Set<String> OF_TRIGGER = words("function procedure");
+  private static final Set<String> COMMON_SYMBOLS =
+      words("( ) [ ] , . : :: + - * / % = <> != < <= > >= ||");
   private static final Set<String> TEXT_TYPES = words("text varchar");
 
   /** Stands for a string whose value is not known. */
@@ -145,6 +147,7 @@ final class TextScan {
       } else if (token.kind() == Lexer.Kind.SYMBOL) {
         // PostgreSQL may take it for white space, or for a part of a string.
         giveUpIf(!SYMBOL.matcher(token.text()).matches());
+        addIf(!COMMON_SYMBOLS.contains(token.text()), Effect.USES_RARE_OPERATOR);
       }
     }
     for (Lexeme token : targetsEveryName ? tokens.all() : List.<Lexeme>of()) {

@@ -31,6 +31,7 @@ final class Clearances {
   private final ArrayDeque<Boolean> blocks = new ArrayDeque<>();
   private List<Insertion> inserted = List.of();
   private String asked = "";
+  private int charactersCut;
 
   Clearances(ServerConnection connection, Preparations.Line line) {
     this.connection = connection;
@@ -72,6 +73,14 @@ final class Clearances {
     inserted = clearance.insertions();
     blocks.addAll(clearance.blocks());
     return FramedMessage.query(insert(sql, inserted));
+  }
+
+  /** The second part of a Query that has been cut in two, once the first has run. */
+  FramedMessage inRest(String whole, int offset) {
+    endGroup();
+    boolean isUtf8 = "UTF8".equals(connection.reported.get("client_encoding"));
+    charactersCut = isUtf8 ? characters(whole.substring(0, offset)) : offset;
+    return inQuery(FramedMessage.query(whole.substring(offset)));
   }
 
   /** A Parse holds one statement, so only what goes into a block can go into its text. */
@@ -142,7 +151,7 @@ final class Clearances {
 
   /** An error must point into the text that the client sent. */
   FramedMessage restore(FramedMessage reply) {
-    return inserted.isEmpty()
+    return (inserted.isEmpty() && charactersCut == 0)
             || reply.type() != 'E'
             || !reply.isLast()
             || reply.field('P').isEmpty()
@@ -153,6 +162,7 @@ final class Clearances {
   void endGroup() {
     inserted = List.of();
     blocks.clear();
+    charactersCut = 0;
   }
 
   private FramedMessage withOwnPosition(FramedMessage error) {
@@ -166,7 +176,7 @@ final class Clearances {
     for (String field = FramedMessage.string(body);
         !field.isEmpty();
         field = FramedMessage.string(body)) {
-      fields.add(field.charAt(0) == 'P' ? "P" + position : field);
+      fields.add(field.charAt(0) == 'P' ? "P" + (position + charactersCut) : field);
     }
     return FramedMessage.of(
         'E',

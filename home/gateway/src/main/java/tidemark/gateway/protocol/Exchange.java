@@ -13,6 +13,7 @@ import tidemark.gateway.effects.CatalogGraph;
 import tidemark.gateway.effects.Code;
 import tidemark.gateway.effects.Effect;
 import tidemark.gateway.effects.Lookout;
+import tidemark.gateway.effects.Statement;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.session.Restoration;
 import tidemark.gateway.session.SessionSql;
@@ -42,6 +43,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   private static final Pattern COUNTS_ROWS =
       Pattern.compile("INSERT|UPDATE|DELETE|MERGE|COPY|MOVE");
+
+  private static final String RUN_DEFERRED = "SET CONSTRAINTS ALL IMMEDIATE";
+  private static final String NO_TRANSACTION_BLOCK = "25P01";
 
   private static final Note LOST_STATE =
       new Note.Ended(
@@ -297,7 +301,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       return false;
     }
     if (!awaited.skips()) {
-      if (preparesForPresumed()) {
+      if (doubtsUncut(message) || preparesForPresumed()) {
         return false;
       }
       presumed.onRun();
@@ -326,25 +330,59 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     return true;
   }
 
-  /** A migration may commit while the writes run, as when they wait for its lock. */
-  private FramedMessage withoutCommit(FramedMessage query) {
-    if (beforeCommit != null
-        && status == 'T'
-        && group.portals() != Group.Portals.CLIENTS
-        && query.isLast()
-        && FramedMessage.string(query.body()).equals(beforeCommit.query())) {
-      return FramedMessage.query(beforeCommit.query().substring(0, beforeCommit.commitOffset()));
+  /**
+   * A migration may commit while a Query's writes run, as when they wait for its lock. If it cannot
+   * be cut for a look before its commit, the site has to take them to write anything.
+   */
+  private boolean doubtsUncut(FramedMessage query) {
+    Note.Prove ask = beforeCommit;
+    if (ask == null) {
+      return false;
     }
-    beforeCommit = null;
-    return query;
+    boolean isInBlock = status != 'I' && group.portals() != Group.Portals.CLIENTS;
+    if (isInBlock && ask.commitOffset() == ask.query().length()) {
+      beforeCommit = null;
+    } else if (!isInBlock || !canCut(query, ask)) {
+      beforeCommit = null;
+      object(new Note.Doubt(Doings.ANYTHING));
+      return true;
+    }
+    return false;
+  }
+
+  private static boolean canCut(FramedMessage query, Note.Prove ask) {
+    return ask.commitOffset() != 0
+        && query.isLast()
+        && FramedMessage.string(query.body()).equals(ask.query())
+        && Statement.readsAlikeAlways(ask.query().substring(ask.commitOffset()));
+  }
+
+  private FramedMessage withoutCommit(FramedMessage query) {
+    return beforeCommit == null
+        ? query
+        : FramedMessage.query(beforeCommit.query().substring(0, beforeCommit.commitOffset()));
   }
 
   private void commitOnceProved(Note.Prove ask) {
+    if (owesTriggers()) {
+      group.commit = Group.Commit.TRIGGERED;
+      sendUnseen(FramedMessage.query(RUN_DEFERRED), _ -> {});
+      return;
+    }
     beforeCommit = null;
-    FramedMessage commit = FramedMessage.query(ask.query().substring(ask.commitOffset()));
-    prove(ask);
+    FramedMessage rest = clearances.inRest(ask.query(), ask.commitOffset());
+    prove(new Note.Prove(ask.catalogTs(), "", 0, true));
     // All that can be awaited by then is the site's veto.
-    errands.afterAll(() -> send(awaited.isEmpty() ? commit : FramedMessage.SYNC, Sent.CLIENTS));
+    errands.afterAll(() -> send(awaited.isEmpty() ? rest : FramedMessage.SYNC, Sent.CLIENTS));
+  }
+
+  /** Whether a commit would run code after the look that is to prove what has run. */
+  private boolean owesTriggers() {
+    return group.commit == Group.Commit.NOT_BEGUN
+        && pool.watchOf(connection)
+            .graph()
+            .consequencesOf(transcript().code)
+            .has(Effect.DEFERS_TRIGGER);
   }
 
   /** Whether the message that was last added has to wait, or the session has ended for it. */
@@ -510,19 +548,39 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       case Note.Replay replay -> replay(replay);
       case Note.Guard guard -> guard(guard);
       case Note.Presume presume -> weigh(presume);
-      case Note.Prove ask when awaited.skips() || (presumed.isEmpty() && isCatalogProved(ask)) -> {}
-      case Note.Prove ask when awaited.isEmpty() -> {
-        beforeCommit = ask.commitOffset() == 0 ? null : ask;
-        prove(ask);
-      }
-      case Note.Prove _ -> {
-        group.awaitProof();
-        drain();
-        return false;
+      case Note.Prove ask -> {
+        return offerProof(mayCommitLoads(ask) ? ask : Note.Prove.ONLY_READS);
       }
       default -> throw ByteReader.malformed();
     }
     return true;
+  }
+
+  /** False if the transaction that has read in the site is over, or can only be rolled back. */
+  private boolean mayCommitLoads(Note.Prove ask) {
+    return group.commit != Group.Commit.PROVED
+        && !(status == 'E' && group.portals() != Group.Portals.CLIENTS && ask.query().isEmpty());
+  }
+
+  private boolean offerProof(Note.Prove ask) {
+    if (awaited.skips()) {
+      return true;
+    }
+    boolean owesTriggers = ask.commitsAtOnce() && owesTriggers();
+    if (!owesTriggers && presumed.isEmpty() && isCatalogProved(ask)) {
+      group.commit = ask.commitsAtOnce() ? Group.Commit.PROVED : group.commit;
+      return true;
+    } else if (awaited.isEmpty() && !owesTriggers) {
+      beforeCommit = ask.query().isEmpty() ? null : ask;
+      prove(ask);
+      return true;
+    } else if (awaited.isEmpty()) {
+      group.commit = Group.Commit.TRIGGERED;
+      clearances.runUnseen(RUN_DEFERRED);
+    }
+    group.awaitProof();
+    drain();
+    return false;
   }
 
   /** What it does outside the transaction could not be held back, so one that may write waits. */
@@ -561,7 +619,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private void prove(Note.Prove ask) {
     look(
         look -> {
-          Note.Doubt doubt = doubt(ask, look == null ? null : look.graph());
+          boolean isEarly = ask.commitsAtOnce() && owesTriggers();
+          Note.Doubt doubt = doubt(ask, look == null || isEarly ? null : look.graph());
+          group.commit = ask.commitsAtOnce() ? Group.Commit.PROVED : group.commit;
           if (doubt != null) {
             // The site must not refuse a transaction that has just committed.
             releaseCompletion();
@@ -699,6 +759,17 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     if (type == 'Z' && beforeCommit != null && message.status() == 'T') {
       commitOnceProved(beforeCommit);
       return;
+    }
+    if (type == 'Z' && group.commit == Group.Commit.FAILED && message.status() == 'E') {
+      group.close();
+      sendUnseen(FramedMessage.query("ROLLBACK"), _ -> {});
+      return;
+    }
+    if (group.commit == Group.Commit.TRIGGERED) {
+      group.commit = type == 'E' ? Group.Commit.FAILED : group.commit;
+      if (type == 'N' && message.field('C').equals(NO_TRANSACTION_BLOCK)) {
+        return;
+      }
     }
     if (type == 'Z' && request != null && request.type() != 'S' && mayBeLeftOpen(message)) {
       endQuery();

@@ -33,6 +33,17 @@ final class Group {
     CLIENTS
   }
 
+  /** How far a commit has come that the site has asked a proof for. It moves down this list. */
+  enum Commit {
+    NOT_BEGUN,
+    /** Its deferred triggers are being run ahead of it, so that the proof covers them. */
+    TRIGGERED,
+    /** One of those has failed, which ends the transaction as the commit would have. */
+    FAILED,
+    PROVED
+  }
+
+  Commit commit = Commit.NOT_BEGUN;
   private Phase phase = Phase.TAKING;
   private Portals portals = Portals.NONE;
 

@@ -32,6 +32,11 @@ public final class SiteCatalog {
       return new Note.Doubt(Doings.ANYTHING);
     }
     Code code = transcript.codeWith(ask.query());
+    if (graph.mayMissCallsOf(code, transcript.graphBefore)
+        || (!graph.agreesOn(code, transcript.graphBefore)
+            && transcript.graphBefore.hidesWritesOf(code))) {
+      return new Note.Doubt(Doings.ANYTHING);
+    }
     if (!graph.hidesWritesOf(code)
         && !graph.hasNewsFor(code, position -> tokenOf.applyAsLong(position) <= ask.catalogTs())) {
       return null;

@@ -21,11 +21,13 @@ final class Acts {
 
   /** These write no row but by the mutations and the calls among their words. */
   private static final Set<String> PLAIN =
-      wordsIn("select with values table ( insert update delete merge copy declare");
+      wordsIn("select with values table ( insert update delete merge copy declare fetch move");
 
   private static final Set<String> WRITING_NOTHING =
-      wordsIn(
-          "set reset show discard deallocate prepare fetch move close lock listen unlisten notify analyze comment grant revoke");
+      wordsIn("set reset show discard deallocate prepare close lock listen unlisten notify");
+
+  /** These write only by what home finds, such as an event trigger or the function of an index. */
+  private static final Set<String> LEFT_TO_HOME = wordsIn("analyze comment grant revoke");
 
   /** Without any of these, code that is written out in a statement can only insert. */
   private static final Set<String> OVERWRITING =
@@ -80,6 +82,8 @@ final class Acts {
       return isRead ? course : Act.Plain.ANYTHING;
     } else if (WRITING_NOTHING.contains(verb)) {
       return Act.Plain.NOTHING;
+    } else if (LEFT_TO_HOME.contains(verb)) {
+      return new Act.Write(List.of(), List.of());
     } else if (targets == null || !malformed.isEmpty()) {
       return Act.Write.UNREADABLE;
     }
@@ -112,7 +116,7 @@ final class Acts {
   }
 
   /** Null unless it begins or ends a transaction, or a part of one. */
-  private static @Nullable Act courseOf(Lexemes words) {
+  static @Nullable Act courseOf(Lexemes words) {
     String name = words.at(words.size() - 1).text();
     return switch (words.at(0).keyword()) {
       case "begin", "start" -> Act.Plain.BEGIN;
@@ -127,6 +131,10 @@ final class Acts {
 
   /** For a definition or a block, whose code is in its strings. */
   private static boolean mayOverwrite(Lexemes statement, Targets targets) {
+    // An operator, a cast or an aggregate names its function without calling it.
+    if (statement.at(0).is("create") && Program.namesWriter(statement, targets)) {
+      return true;
+    }
     Stream<Lexemes> bodies =
         statement.all().stream()
             .filter(Lexeme::isString)

@@ -67,7 +67,7 @@ public final class OverwriteGuard {
     REFUSE
   }
 
-  /** A Query or an Execute that has been sent. */
+  /** A Query, an Execute or a FunctionCall that has been sent. */
   private final class Sent implements Consumer<FramedMessage> {
     final ArrayDeque<Act> acts;
     final long loadsBefore = loads.count();
@@ -79,7 +79,7 @@ public final class OverwriteGuard {
     @Override
     public void accept(FramedMessage reply) {
       // A write whose rows are fetched in parts has run before it has a tag.
-      if ((reply.type() == 'C' || reply.type() == 's') && !acts.isEmpty()) {
+      if ("CsV".indexOf(reply.type()) >= 0 && !acts.isEmpty()) {
         onRun(acts.remove(), reply.type() == 'C' ? FramedMessage.string(reply.body()) : "");
       }
     }
@@ -357,13 +357,20 @@ public final class OverwriteGuard {
   }
 
   /**
-   * The timestamp of the catalog by which the group that is being sent may commit, and which home
-   * has to find current; 0 if no catalog could make it lose anything.
+   * What home has to prove before a message of the group that is being sent may commit. Null if no
+   * catalog could make it lose anything.
    */
-  public long reliedCatalogTs() {
+  public Note.@Nullable Prove proofBefore(WaitingMessage commit) {
     boolean mayBeStale =
         loads.all().stream().anyMatch(load -> load.number < loadsBeforeWrite && !load.isFresh());
-    return refusal == null && mayBeStale ? catalogTs : 0;
+    if (refusal != null || !mayBeStale || catalogTs == 0) {
+      return null;
+    }
+    RoutedStatement bound = commit.type == 'E' ? way.statementOf(commit.portal) : null;
+    Text text = commit.type == 'Q' ? commit.text() : bound == null ? null : bound.text;
+    return text == null
+        ? new Note.Prove(catalogTs, "", 0, commit.type == 'S' && client.state.status == 'I')
+        : FirstCommit.proofFor(text, catalogTs);
   }
 
   public void onDoubt(Note.Doubt doubt) {
@@ -403,7 +410,7 @@ public final class OverwriteGuard {
     return refusal != null && refusal.request.equals(request) ? refusal : null;
   }
 
-  /** What takes the replies to a Query or an Execute of the group that is being sent. */
+  /** What takes the replies to a message of the group that is being sent. */
   public Consumer<FramedMessage> onRun(WaitingMessage request) {
     List<Act> acts = foreseen.get(request);
     if (acts == null) {

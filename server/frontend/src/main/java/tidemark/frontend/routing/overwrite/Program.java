@@ -50,6 +50,12 @@ final class Program {
         .filter(name -> Harm.mayBeWriter(name, definitions));
   }
 
+  static boolean namesWriter(Lexemes code, Targets targets) {
+    Definitions definitions = Layout.definitionsOf(targets);
+    return code.all().stream()
+        .anyMatch(word -> word.isName() && Harm.mayBeWriter(word.text(), definitions));
+  }
+
   /** False if it may write where its words do not show, or they may mean something else. */
   boolean isReadable() {
     return malformed.isEmpty()

@@ -15,7 +15,7 @@ import tidemark.frontend.routing.text.Text;
 /** Finds what the messages of a group run, before any of them has been sent. */
 final class Runs {
   /**
-   * @param request a Query or an Execute
+   * @param request a Query, an Execute or a FunctionCall
    * @param text null if it is not known
    * @param bind null unless that is in the group too
    */
@@ -37,6 +37,7 @@ final class Runs {
     for (WaitingMessage request : group) {
       switch (request.type) {
         case 'Q' -> runs.add(new Run(request, request.text(), List.of(), null));
+        case 'F' -> runs.add(new Run(request, new Text("call", null), List.of(), null));
         case 'P' -> parsed.put(request.statement, request.text());
         case 'B' -> {
           Text text = parsed.get(request.statement);

@@ -279,7 +279,12 @@ final class Outbound {
       case 'C' -> close(request);
       case 'F' -> {
         refuseBefore(request);
-        pass(request, new Text("call", null), List.of());
+        bytes.raw(request.message.bytes());
+        Text call = new Text("call", null);
+        awaited.add(
+            'F',
+            new Sent(
+                call, null, "", expectsTransaction, List.of(), overwrites.onRun(request), false));
       }
       case 'S' -> {
         refuseBefore(request);

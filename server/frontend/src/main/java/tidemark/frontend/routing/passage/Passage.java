@@ -360,12 +360,9 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   }
 
   private void maybeAskForProof(WaitingMessage commit) {
-    long catalogTs = overwrites.reliedCatalogTs();
-    if (catalogTs != 0) {
-      boolean doesMore = commit.type == 'Q' && !commit.text().traits().isInert;
-      String query = doesMore ? commit.text().sql : "";
-      int commitOffset = doesMore ? commit.text().traits().offsetOfLoneCommit(query) : 0;
-      outbound.note(new Note.Prove(catalogTs, query, commitOffset));
+    Note.Prove proof = overwrites.proofBefore(commit);
+    if (proof != null) {
+      outbound.note(proof);
     } else if (settlement.presumptions.hasAny()) {
       outbound.note(Note.Prove.ONLY_READS);
     }

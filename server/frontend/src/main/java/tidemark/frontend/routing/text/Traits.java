@@ -61,8 +61,6 @@ public final class Traits {
   private static final Pattern STALENESS = Pattern.compile("(?i)max_staleness");
   private static final Pattern HIGH_ISOLATION = Pattern.compile("(?i)repeatable|serializable");
   private static final Pattern ISOLATION = Pattern.compile("(?i)isolation");
-  private static final Pattern PLAIN_COMMIT =
-      Pattern.compile("(?i)\\s*+(commit|end)(\\s++(work|transaction))?\\s*+");
   private static final int MAX_NAMES = 64;
 
   /** Whether every statement is a query or a {@code SHOW}. It may still call what writes. */
@@ -213,22 +211,6 @@ public final class Traits {
   public String statement(String sql, int index) {
     int end = statementEnds.get(index);
     return sql.substring(statementStarts.get(index), sql.charAt(end - 1) == ';' ? end - 1 : end);
-  }
-
-  /**
-   * Where a last statement begins that is a plain COMMIT, if none before it ends anything; or 0.
-   */
-  public int offsetOfLoneCommit(String sql) {
-    int last = statementEnds.size() - 1;
-    if (last < 1
-        || mayHideStatements
-        || copies
-        || !PLAIN_COMMIT.matcher(statement(sql, last)).matches()) {
-      return 0;
-    }
-    int offset = statementEnds.get(last - 1);
-    Traits before = of(sql.substring(0, offset));
-    return before.commits || before.endsTransaction ? 0 : offset;
   }
 
   public boolean copies() {

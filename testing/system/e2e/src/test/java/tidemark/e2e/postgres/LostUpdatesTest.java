@@ -12,6 +12,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -19,18 +20,21 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.testkit.KnownBug;
 
 /**
  * A transaction reads in the site just after a commit at home, and goes on to write. Each story has
  * tables of its own, for which {@code @} stands, so that they can run side by side.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class LostUpdatesTest {
   private static final String SCHEMA =
       """
@@ -106,6 +110,25 @@ class LostUpdatesTest {
       CREATE TABLE @__shelf (id int PRIMARY KEY, total int) PARTITION BY RANGE (id);
       CREATE TABLE @__low PARTITION OF @__shelf (FOREIGN KEY (id) REFERENCES @__parent ON DELETE CASCADE ON UPDATE CASCADE) DEFAULT;
       CREATE TABLE @__stub (id int DEFAULT @__stable());
+      """;
+
+  private static final String DEFERRED_TRIGGER =
+      """
+      CREATE FUNCTION @_spread() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN UPDATE @_line SET total = 1 / NEW.net; RETURN NULL; END $$;
+      CREATE CONSTRAINT TRIGGER spread AFTER UPDATE ON @_lot INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION @_spread()""";
+
+  /** Each saves the total if it is given 7. Whatever uses them is dropped with their schema. */
+  private static final String UNREAD_WRITERS =
+      """
+      CREATE SCHEMA unread;
+      CREATE FUNCTION unread.computed(n int) RETURNS int LANGUAGE plpgsql
+        AS $$ BEGIN EXECUTE lower('UP' || 'DATE @ SET total = 1 WHERE 7 = ') || n; RETURN n; END $$;
+      CREATE FUNCTION unread.named(n int) RETURNS int LANGUAGE plpgsql
+        AS $$ BEGIN EXECUTE format('UPDATE %I SET total = 1 WHERE 7 = %L', '@', n); RETURN n; END $$;
+      CREATE FUNCTION unread.steady(n int) RETURNS int STABLE LANGUAGE plpgsql
+        AS $$ BEGIN EXECUTE lower('SELECT unread.COMPUTED($1)') USING n; RETURN n; END $$;
       """;
 
   private static final String RESET_REACTIONS =
@@ -374,7 +397,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 23;
+  private static final int TABLES = STORIES.size() + 45;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -423,7 +446,9 @@ class LostUpdatesTest {
     fronted.close();
   }
 
+  /** It goes first, since what others drop can make a story's temporary function suspect. */
   @Test
+  @Order(1)
   void aTransactionFailsIfItWouldUndoACommitAndOnlyThen() throws Exception {
 
     List<Future<String>> checks = new ArrayList<>();
@@ -486,14 +511,7 @@ class LostUpdatesTest {
         assertEquals("40001", errorsIn(shop.finish(List.of(SAVE), Form.QUERIES)));
       }
 
-      shop.readStale(
-          TOTAL,
-          ADD,
-          List.of(),
-          read -> {
-            shop.far.send(extended(List.of(read), FramedMessage.FLUSH));
-            return shop.far.until("CE");
-          });
+      shop.readStale(TOTAL, ADD, List.of(), shop::readUpToFlush);
       assertEquals(
           "40001",
           errorsIn(shop.far.exchange(extended(List.of(shop.sql(SAVE)), FramedMessage.SYNC))));
@@ -519,27 +537,111 @@ class LostUpdatesTest {
     }
   }
 
-  @Test
-  void itHoldsForATriggerThatIsMadeWhileOneQueryWritesAndCommits() throws Exception {
-    makeTriggerDuring("UPDATE @_line SET total = 1 RETURNING id; COMMIT;");
-  }
-
-  @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
-  void itHoldsForATriggerThatIsMadeWhileAQueryRunsThatGoesOnAfterItsCommit() throws Exception {
-    makeTriggerDuring("UPDATE @_line SET total = 1; COMMIT; SELECT 1");
-  }
-
-  private static void makeTriggerDuring(String query) throws Exception {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE @_line SET total = 1 RETURNING id; COMMIT;",
+        "UPDATE @_line SET total = 1; COMMIT; SELECT 1",
+        "UPDATE @_line SET total = 1; /* and on */ END AND CHAIN",
+        "UPDATE @_line SET total = 1; COMMIT; NOTIFY saved"
+      })
+  void itHoldsForATriggerThatIsMadeWhileOneQueryWritesAndCommits(String query) throws Exception {
     try (Shop shop = new Shop()) {
       shop.readStale(TOTAL, ADD, Form.QUERIES);
-      shop.home.run(shop.sql("BEGIN; " + LATE_TRIGGER));
-      shop.far.send(RawClient.query(shop.sql(query)));
-      Eventually.expect(
-          "the write to wait",
-          () -> !fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("0"));
-      shop.home.run("COMMIT");
-      assertEquals("40001", errorsIn(shop.far.until("Z")));
+      assertEquals("40001", errorsIn(makeTriggerDuring(shop, RawClient.query(shop.sql(query)))));
+      assertEquals("10", fronted.direct(shop.sql(TOTAL)));
+    }
+  }
+
+  @Test
+  void itHoldsForATriggerThatIsMadeWhileAQueryEndsWhatAFlushKeptOpen() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStale(TOTAL, ADD, List.of(), shop::readUpToFlush);
+      FramedMessage write = RawClient.query(shop.sql("UPDATE @_line SET total = 1"));
+      assertEquals("40001", errorsIn(makeTriggerDuring(shop, write)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itHoldsForATriggerThatIsMadeWhileTheCommitRunsADeferredOne(boolean isExtended)
+      throws Exception {
+    FramedMessage[] commit =
+        isExtended
+            ? extended(List.of("COMMIT"), FramedMessage.SYNC)
+            : new FramedMessage[] {RawClient.query("COMMIT")};
+    try (Shop shop = new Shop()) {
+      shop.home.run(shop.sql(DEFERRED_TRIGGER));
+      shop.learnCatalog();
+      shop.readStale(TOTAL, ADD, Form.QUERIES);
+      shop.far.run(shop.sql("UPDATE @_lot SET net = 1"));
+      assertEquals("40001", errorsIn(makeTriggerDuring(shop, commit)));
+      assertEquals('I', shop.far.status);
+    }
+  }
+
+  private static List<String> makeTriggerDuring(Shop shop, FramedMessage... messages)
+      throws Exception {
+    shop.home.run(shop.sql("BEGIN; " + LATE_TRIGGER));
+    shop.far.send(messages);
+    FutureTask<List<String>> replies = new FutureTask<>(() -> shop.far.until("Z"));
+    Thread.startVirtualThread(replies);
+    Eventually.expect(
+        "the write to wait, or to be refused",
+        () ->
+            replies.isDone()
+                || !fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("0"));
+    shop.home.run("COMMIT");
+    return replies.get();
+  }
+
+  @Test
+  void aDeferredTriggerThatLosesNothingActsAsOnADirectConnection() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.home.run(shop.sql(DEFERRED_TRIGGER));
+      shop.learnCatalog();
+      for (Form form : List.of(Form.QUERIES, Form.ONE_QUERY, Form.ONE_PIPELINE)) {
+        for (int net = 0; net < 2; net++) {
+          shop.readStale(TOTAL, ADD, form);
+          List<String> replies = shop.finish(List.of("UPDATE @_lot SET net = " + net), form);
+          assertEquals(net == 0 ? "22012" : "", errorsIn(replies), form.name());
+          assertEquals('I', shop.far.status);
+          assertEquals(
+              net == 0 ? "5" : "1", fronted.direct(shop.sql("SELECT max(total) FROM @_line")));
+        }
+      }
+    }
+  }
+
+  @Test
+  void aQueryThatGoesOnAfterItsCommitIsAnsweredAsOnADirectConnection() throws Exception {
+    try (Shop shop = new Shop()) {
+      for (String rest :
+          List.of("COMMIT; SELECT 1", "COMMIT AND CHAIN", "END; BEGIN; SELECT nothing FROM @")) {
+        shop.readStale(TOTAL, ADD, Form.QUERIES);
+        compareWithDirect(shop, "UPDATE @ SET total = total + 1; " + rest);
+      }
+      shop.far.run("BEGIN; " + shop.prepare(TOTAL, Form.QUERIES));
+      compareWithDirect(shop, SAVE + "; COMMIT; SELEC");
+    }
+  }
+
+  private static void compareWithDirect(Shop shop, String query) throws IOException {
+    List<Object> through = List.of(shop.far.run(shop.sql(query)), shop.far.status);
+    shop.far.run("ROLLBACK");
+    shop.home.run("BEGIN");
+    assertEquals(List.of(shop.home.run(shop.sql(query)), shop.home.status), through);
+    shop.home.run("ROLLBACK");
+  }
+
+  @Test
+  void itHoldsForAFunctionThatIsGoneAgainBeforeTheCommit() throws Exception {
+    try (Shop shop = new Shop()) {
+      String make = "CREATE FUNCTION @_brief() RETURNS int RETURN @_set(1, 1)";
+      shop.readStale(TOTAL, ADD + "; " + make, Form.QUERIES);
+      assertEquals("", errorsIn(shop.far.run(shop.sql("SELECT @_brief()"))));
+      shop.home.run(shop.sql("DROP FUNCTION @_brief"));
+      assertEquals("40001", errorsIn(shop.far.run("COMMIT")));
     }
   }
 
@@ -584,9 +686,52 @@ class LostUpdatesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
   void itHoldsForAnOperatorThatComputesItsWrite() throws Exception {
     overwriteByOperator("EXECUTE lower('UP' || 'DATE @ SET total = 1')");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OPERATOR ~~~ (FUNCTION = unread.named, RIGHTARG = int)|SELECT ~~~ 7",
+        "CREATE FUNCTION unread.wrap(n int) RETURNS @_order RETURN ROW(unread.computed(n))::@_order;"
+            + " CREATE CAST (int AS @_order) WITH FUNCTION unread.wrap|SELECT 7::@_order",
+        "CREATE DOMAIN unread.sum AS int CHECK (unread.computed(VALUE) > 0)|SELECT 7::unread.sum",
+        "ALTER TABLE @_line ADD CHECK (unread.steady(total) > 0)|UPDATE @_line SET total = 7",
+        "CREATE FUNCTION @_saved(@_line) RETURNS int RETURN unread.computed(7)"
+            + "|UPDATE @_line l SET total = l.@_saved",
+        "|SELECT query_to_xml('SELECT @_set(1, 1)', true, true, '')",
+        "|CREATE OPERATOR ~~~ (FUNCTION = unread.named, RIGHTARG = int); SELECT ~~~ 7"
+      })
+  void itHoldsForAWriterThatNoCallNames(String definitionAndWrite) throws Exception {
+    List<String> steps = List.of(definitionAndWrite.split("[|]"));
+    try (Shop shop = new Shop()) {
+      assertEquals("", errorsIn(shop.home.run(shop.sql(UNREAD_WRITERS + steps.getFirst()))));
+      try {
+        // A session that has run such code reads nothing in the site.
+        try (Shop other = new Shop(0)) {
+          other.learnCatalog();
+        }
+        shop.readStale(TOTAL, ADD, Form.QUERIES);
+        assertEquals("40001", errorsIn(shop.finish(steps.subList(1, 2), Form.QUERIES)));
+      } finally {
+        shop.far.run("ROLLBACK; DROP SCHEMA unread CASCADE");
+      }
+    }
+  }
+
+  @Test
+  void itHoldsForAFunctionThatIsCalledByItsId() throws Exception {
+    try (Shop shop = new Shop()) {
+      byte[] one = {0, 0, 0, 1, '1'};
+      int id = Integer.parseInt(fronted.direct(shop.sql("SELECT '@_set'::regproc::oid")));
+      shop.readStale(TOTAL, ADD, Form.QUERIES);
+      shop.far.send(
+          FramedMessage.of(
+              'F', out -> out.bigEndian(id, 4).bigEndian(2, 4).raw(one).raw(one).bigEndian(0, 2)));
+      assertEquals("", errorsIn(shop.far.until("Z")));
+      assertEquals("40001", errorsIn(shop.far.run("COMMIT")));
+    }
   }
 
   private static void overwriteByOperator(String statement) throws Exception {
@@ -805,6 +950,16 @@ class LostUpdatesTest {
           () ->
               RawClient.valuesIn(send(List.of(sql), form)).equals(RawClient.valuesIn(home.run(sql)))
                   && isLocal());
+    }
+
+    /** Has home look at the catalog, and the site reach what it saw. */
+    void learnCatalog() throws IOException {
+      far.run(sql("UPDATE @ SET version = version + 1"));
+    }
+
+    List<String> readUpToFlush(String read) throws IOException {
+      far.send(extended(List.of(read), FramedMessage.FLUSH));
+      return far.until("CE");
     }
 
     /** Leaves a transaction open whose read has missed a change. */
