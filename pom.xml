@@ -34,6 +34,7 @@
     <module>site/disk</module>
     <module>site/cache</module>
     <module>server/frontend</module>
+    <module>server/forward</module>
     <module>server/node</module>
     <module>server/cli</module>
     <module>clients/java</module>

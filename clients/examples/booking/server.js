@@ -1,5 +1,6 @@
 // A booking page that keeps its visitor's token in a cookie. Run one beside each site:
 //   PGPORT=<the site's SQL port> node booking/server.js <HTTP port>
+// With --direct it is connected straight to PostgreSQL, and takes the bookings that sites forward.
 import { randomUUID } from 'node:crypto';
 import { createServer } from 'node:http';
 import { text } from 'node:stream/consumers';
@@ -10,6 +11,7 @@ import { notice, page } from './page.js';
 /** @typedef {{id: string, token: string}} Visitor */
 /** @typedef {{status: number, headers?: Record<string, string>, body?: string}} Reply */
 
+const IS_DIRECT = process.argv[3] === '--direct';
 const MAX_FORM_BYTES = 4096;
 const MAX_ATTEMPTS = 5;
 const MAX_DELETED_COOKIES = 16;
@@ -106,6 +108,25 @@ async function book(db, visitor, form) {
 }
 
 /**
+ * @param {Visitor} visitor
+ * @param {URLSearchParams} form
+ * @returns {Promise<Reply>}
+ */
+async function bookDirectly(visitor, form) {
+  const db = await pool.connect();
+  // A lost connection also fails the query, and an unheard error would end the process.
+  const ignore = () => {};
+  let hasFailed = true;
+  try {
+    const reply = await book(db.on('error', ignore), visitor, form);
+    hasFailed = false;
+    return reply;
+  } finally {
+    db.off('error', ignore).release(hasFailed);
+  }
+}
+
+/**
  * @param {import('node:http').IncomingMessage} request
  * @param {Visitor} visitor
  * @returns {Promise<Reply>}
@@ -113,12 +134,14 @@ async function book(db, visitor, form) {
 async function answer(request, visitor) {
   if (request.url?.split('?')[0] !== '/') return problem(404, 'There is no such page.');
   const posted = request.method === 'POST';
+  if (IS_DIRECT && !posted) return problem(404, 'Pages are served at the sites.');
   if (posted && !(Number(request.headers['content-length']) <= MAX_FORM_BYTES)) {
     return problem(413, 'The form is too large.');
   }
   const form = new URLSearchParams(posted ? await text(request) : '');
   for (let attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
     try {
+      if (IS_DIRECT) return await bookDirectly(visitor, form);
       return await withToken(pool, visitor, (db) =>
         posted ? book(db, visitor, form) : show(db, visitor),
       );

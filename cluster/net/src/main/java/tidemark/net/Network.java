@@ -31,6 +31,12 @@ public interface Network {
     QUERIES,
     /** Writes that have just been confirmed, between the nodes of a site. */
     WRITES,
+    /** HTTP requests for the application at home. */
+    APP,
+    /** Its responses. */
+    APP_REPLY,
+    /** Tokens that every read must reflect, between the caches of a site. */
+    FLOORS,
     /** Cancel requests that have reached another node of the site than their connection's. */
     CANCELS,
     /** The names of the time zones that a node has used, for the home nodes. */

@@ -2,6 +2,7 @@ package tidemark.gateway;
 
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.gateway.connection.GatewayLoop;
@@ -54,6 +55,11 @@ public final class GatewayServer implements AutoCloseable {
   /** See {@link PoolSettings#size}. Any thread may call it. */
   public void setPoolSize(int connections) {
     own.execute(() -> service.pool.allowance.setTotal(connections));
+  }
+
+  /** See {@link DirectWrites#cover}. Any thread may call it. */
+  public void coverDirectWrites(String site, LongConsumer then) {
+    service.directWrites.cover(site, then);
   }
 
   /** Sends the sites elsewhere, and lets their transactions finish. Not on the node's thread. */

@@ -31,6 +31,7 @@ public final class GatewayService {
   final Pool pool;
   final RoleWatch roles;
   final HomeEnd tunnel;
+  final DirectWrites directWrites;
 
   /**
    * @param credentials with certificates, roles that PostgreSQL lets in without a password are
@@ -69,6 +70,7 @@ public final class GatewayService {
         (peer, stream) -> new Lease(pool, profiles, convoys, checks, peer.site(), stream);
     tunnel = new HomeEnd(thread, network, url.machine().random(), pool.queue::grant, accept);
     tunnel.speakFor(new Hearsay(pool, accord.offsets, new Failovers(url)));
+    directWrites = new DirectWrites(thread, pool, url);
     accord.talkOver(thread, network);
   }
 }

@@ -88,6 +88,13 @@ final class CacheCommand extends NodeCommand {
       description = "Tables whose rows are never held.")
   private Set<String> excluded = Set.of();
 
+  @Option(
+      names = "--forward-port",
+      paramLabel = "PORT",
+      description =
+          "For HTTP requests that write, which go to the home nodes' --app. Default: none.")
+  private @Nullable Integer forwardPort;
+
   /** As a catalog names a table. */
   static final class TableName implements ITypeConverter<String> {
     @Override
@@ -142,6 +149,9 @@ final class CacheCommand extends NodeCommand {
     if (dataDir == null && diskBytes != null) {
       throw new UserError("--disk needs --data-dir");
     }
+    if (forwardPort != null) {
+      checkPort(forwardPort);
+    }
   }
 
   @Override
@@ -153,6 +163,14 @@ final class CacheCommand extends NodeCommand {
         threads,
         disk(),
         dataDir);
+  }
+
+  @Override
+  void start(Node node) throws IOException {
+    node.start();
+    if (forwardPort != null) {
+      node.forwardFrom(forwardPort);
+    }
   }
 
   private @Nullable Disk disk() {

@@ -13,6 +13,7 @@ import org.slf4j.bridge.SLF4JBridgeHandler;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tidemark.forward.home.AppAddress;
 import tidemark.gateway.lending.PoolSettings;
 import tidemark.home.HomeLimits;
 import tidemark.net.Peer;
@@ -80,6 +81,19 @@ final class DbCommand extends NodeCommand {
           "The most connections to PostgreSQL for clients' statements, from all home nodes together. Default: half of its max_connections, and 30%% more for those that are pinned or wait for locks.")
   private int poolSize;
 
+  @Option(
+      names = "--app",
+      paramLabel = "URL",
+      description =
+          "The application at home, as in http://10.0.0.9:8080, for the requests that caches take on --forward-port.")
+  private @Nullable String app;
+
+  @Option(
+      names = "--app-ca",
+      paramLabel = "FILE",
+      description = "The certificates by which to trust an https --app. Default: Java's own.")
+  private @Nullable Path appAuthorities;
+
   @Mixin private TableOptions tables = new TableOptions();
   @Mixin private RoutineOptions routines = new RoutineOptions();
 
@@ -136,10 +150,17 @@ final class DbCommand extends NodeCommand {
       throw new UserError("--site-reads must be at least 1");
     }
     var _ = url();
+    if (appAddress() != null && postgres == null) {
+      throw new UserError("--app needs --postgres");
+    }
   }
 
   private @Nullable PostgresUrl url() {
     return postgres == null ? null : PostgresUrl.parse(postgres);
+  }
+
+  private @Nullable AppAddress appAddress() {
+    return app == null ? null : AppAddress.parse(app, appAuthorities);
   }
 
   private HomeLimits limits() {
@@ -202,7 +223,11 @@ final class DbCommand extends NodeCommand {
     ThreadPlacement.favourClients(/* loops= */ 0);
     ReplicaRole replica =
         new ReplicaRole(
-            folder, limits(), mirrorSettings(), new PoolSettings(poolSize, routines.stateless()));
+            folder,
+            limits(),
+            mirrorSettings(),
+            new PoolSettings(poolSize, routines.stateless()),
+            appAddress());
     Node node = Node.replica(settings, replica);
     running = replica;
     Control.serve(

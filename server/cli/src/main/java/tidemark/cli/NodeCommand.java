@@ -164,6 +164,10 @@ abstract class NodeCommand implements Callable<Integer> {
   /** Makes the node, which does not listen yet. */
   abstract Node assemble(NodeSettings settings) throws IOException;
 
+  void start(Node node) throws IOException {
+    node.start();
+  }
+
   /** Its name when {@code --name} gives none. */
   String ownName(String host, int nodePort) {
     throw new UserError("--name is required");
@@ -192,7 +196,7 @@ abstract class NodeCommand implements Callable<Integer> {
     if (supervised) {
       Supervision.begin(node);
     }
-    node.start();
+    start(node);
     started.complete(node);
     Runtime.getRuntime()
         .addShutdownHook(new Thread(name == null ? node::leave : node::stop, "drain"));
@@ -272,7 +276,7 @@ abstract class NodeCommand implements Callable<Integer> {
     return secrets;
   }
 
-  private static int checkPort(int port) {
+  static int checkPort(int port) {
     if (port < 1 || port > 65_535) {
       throw new UserError("%d is not a port", port);
     }

@@ -59,6 +59,7 @@ public final class Node {
   private final Role role;
   private final Frontend frontend;
   private final Uplink wayHome;
+  private final @Nullable Forwarding forwarding;
   private final StatusExchange status;
   private final CompletableFuture<?> warmedUp;
 
@@ -145,6 +146,10 @@ public final class Node {
     if (settings.memoryBytes() >= LEAST_REHEARSING_BYTES) {
       role.practiseOn(new PracticeStage(frontend, sharedTokens));
     }
+    forwarding =
+        role.isReplica()
+            ? null
+            : new Forwarding(wiring, security, role.backend(), neighbours, sharedTokens);
     wayHome = newUplink(uplink, beside, sharedTokens);
     role.fallBackOn(wayHome);
     frontend.stayReadyWhile(role::canPassThrough);
@@ -230,6 +235,11 @@ public final class Node {
         settings.secrets() == null ? "no TLS and no passwords" : "TLS and passwords are required");
   }
 
+  /** Has a cache that has started take requests for the application at home. */
+  public void forwardFrom(int port) throws IOException {
+    Objects.requireNonNull(forwarding).listen(address(port));
+  }
+
   private void followHomeNodes(HomeNodesExchange exchange) {
     AtomicReference<List<Peer>> last = new AtomicReference<>(List.of());
     Runnable connect =
@@ -292,7 +302,11 @@ public final class Node {
   public void stop() {
     LOG.info("Asked to stop: failing /readyz, and then closing each connection when it is idle");
     frontend.withdraw().join();
-    frontend.drain().join();
+    CompletableFuture<Void> drained = frontend.drain();
+    if (forwarding != null) {
+      forwarding.close();
+    }
+    drained.join();
     role.close();
     LOG.info("Stopped");
   }

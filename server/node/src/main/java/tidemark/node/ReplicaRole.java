@@ -17,6 +17,8 @@ import tidemark.core.Rows;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.feed.FeedServer;
+import tidemark.forward.AppServer;
+import tidemark.forward.home.AppAddress;
 import tidemark.frontend.uplink.Uplink;
 import tidemark.gateway.GatewayServer;
 import tidemark.gateway.lending.PoolSettings;
@@ -71,6 +73,7 @@ public final class ReplicaRole {
   private volatile @Nullable Serving serving;
   private final @Nullable MirrorSettings postgres;
   private final PoolSettings poolSettings;
+  private final @Nullable AppAddress app;
   private @Nullable Mirror mirror;
   private @Nullable HostWatch hostWatch;
   private @Nullable Accord accord;
@@ -81,7 +84,9 @@ public final class ReplicaRole {
       Path dataDir,
       HomeLimits limits,
       @Nullable MirrorSettings postgres,
-      PoolSettings poolSettings) {
+      PoolSettings poolSettings,
+      @Nullable AppAddress app) {
+    this.app = app;
     this.poolSettings = poolSettings;
     this.postgres = postgres;
     this.dataDir = dataDir;
@@ -221,6 +226,7 @@ public final class ReplicaRole {
     private final HomeServer server;
     private final Backend backend;
     private final @Nullable GatewayServer pool;
+    private final @Nullable AppServer appServer;
     private final RosterFile roster;
     private final @Nullable StandbyChecks standbyChecks =
         postgres == null ? null : new StandbyChecks(postgres.url());
@@ -265,6 +271,10 @@ public final class ReplicaRole {
                   poolSettings,
                   wiring.network().credentials(),
                   wiring.metrics());
+      appServer =
+          app == null || pool == null
+              ? null
+              : new AppServer(wiring.network()::on, app, pool::coverDirectWrites, wiring.metrics());
     }
 
     @Override
@@ -396,6 +406,10 @@ public final class ReplicaRole {
 
     @Override
     public void close() {
+      if (appServer != null) {
+        // Its responses need the pool's tokens.
+        appServer.close();
+      }
       if (pool != null) {
         pool.close();
       }

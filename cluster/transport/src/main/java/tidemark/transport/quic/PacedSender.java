@@ -45,6 +45,7 @@ final class PacedSender {
   private final PacedQueue catchUp;
   private final PacedQueue shortAwaited;
   private final PacedQueue longAwaited;
+  private final PacedQueue forwarded;
   private final PacedQueue bulk;
   private final Pump urgent;
   private final Pump patient;
@@ -58,8 +59,9 @@ final class PacedSender {
     catchUp = new PacedQueue(Lane.AWAITED, 8, queuedBodies);
     shortAwaited = new PacedQueue(Lane.AWAITED, 4, queuedBodies);
     longAwaited = new PacedQueue(Lane.AWAITED, 1, queuedBodies);
+    forwarded = new PacedQueue(Lane.AWAITED, 1, queuedBodies);
     bulk = new PacedQueue(Lane.BULK, 1, queuedBodies);
-    urgent = new Pump(List.of(live, catchUp, shortAwaited, longAwaited));
+    urgent = new Pump(List.of(live, catchUp, shortAwaited, longAwaited, forwarded));
     patient = new Pump(List.of(bulk));
   }
 
@@ -84,9 +86,11 @@ final class PacedSender {
       case LIVE -> live;
       case BULK -> bulk;
       case REQUEST, AWAITED ->
-          message.service() == Service.FEED
-              ? catchUp
-              : isLong(message) ? longAwaited : shortAwaited;
+          switch (message.service()) {
+            case FEED -> catchUp;
+            case APP, APP_REPLY -> forwarded;
+            default -> isLong(message) ? longAwaited : shortAwaited;
+          };
     };
   }
 

@@ -71,6 +71,9 @@ final class Cluster {
       flags.add("--memory=" + options.dbMemoryBytes);
       flags.add("--data-dir=" + replica.dataDir());
       flags.addAll(options.tables.flags());
+      if (options.app != null) {
+        flags.add("--app=" + options.app);
+      }
       flags.add("--control-port=" + (replica.sqlPort() + DB_PORTS - 1));
       add(replica, JvmOptions.forDatabase(options.dbMemoryBytes), flags);
     }
@@ -112,6 +115,9 @@ final class Cluster {
     flags.add("--site=" + site);
     int caches = sites.stream().mapToInt(Site::caches).sum();
     Place place = place(name, CACHE, site, CACHE_PORTS);
+    if (place.forwardPort() != null) {
+      flags.add("--forward-port=" + place.forwardPort());
+    }
     if (!options.noDisk) {
       flags.add("--data-dir=" + place.dataDir());
     }
@@ -147,8 +153,9 @@ final class Cluster {
 
   private Place place(String name, String role, String site, int portCount) {
     Path log = dir.resolve("logs").resolve(name + ".log");
-    return new Place(
-        name, role, site, ports.take(portCount), dir.resolve("nodes").resolve(name), log);
+    int first = ports.take(portCount);
+    Integer forwardPort = role.equals(CACHE) && options.app != null ? ports.take(1) : null;
+    return new Place(name, role, site, first, forwardPort, dir.resolve("nodes").resolve(name), log);
   }
 
   private NodeProcess add(Place place, List<String> jvmOptions, List<String> flags) {

@@ -1,11 +1,13 @@
 package tidemark.cli.dev;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import tidemark.cli.UserError;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.PropertyNamingStrategies;
@@ -23,7 +25,14 @@ public record ClusterFile(List<Entry> nodes) {
 
   /** A node. A dead one keeps its last process id. */
   public record Entry(
-      String name, String role, String site, long pid, int sqlPort, int httpPort, String dataDir) {
+      String name,
+      String role,
+      String site,
+      long pid,
+      int sqlPort,
+      int httpPort,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer forwardPort,
+      String dataDir) {
 
     /** Asks the kernel, since anyone may have sent the signal. */
     @JsonIgnore

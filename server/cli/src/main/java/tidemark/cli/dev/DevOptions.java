@@ -18,6 +18,7 @@ import tidemark.cli.ByteSize;
 import tidemark.cli.NodeNames;
 import tidemark.cli.TableOptions;
 import tidemark.cli.UserError;
+import tidemark.forward.home.AppAddress;
 import tidemark.transport.emulator.LinkConditions;
 
 /** The shape of a development cluster, as its flags give it. */
@@ -109,6 +110,13 @@ final class DevOptions {
           "Run in front of this PostgreSQL database, with no sample data. Runs `postgres setup` first.")
   @Nullable String postgres = System.getenv("TIDEMARK_POSTGRES");
 
+  @Option(
+      names = "--app",
+      paramLabel = "URL",
+      description =
+          "The application at home. Each cache gets a port that forwards requests to it. Needs --postgres.")
+  @Nullable String app;
+
   @Mixin TableOptions tables = new TableOptions();
 
   @Option(
@@ -158,6 +166,12 @@ final class DevOptions {
   List<Site> sites() {
     if (dbNodes != 1 && dbNodes != 3) {
       throw new UserError("--db-nodes must be 1 or 3");
+    }
+    if (app != null) {
+      var _ = AppAddress.parse(app, null);
+      if (postgres == null) {
+        throw new UserError("--app needs --postgres");
+      }
     }
     if (!(lossPercent >= 0 && lossPercent <= 100)) {
       throw new UserError("--loss must be between 0 and 100");

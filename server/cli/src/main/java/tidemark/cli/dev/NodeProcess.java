@@ -33,7 +33,14 @@ final class NodeProcess {
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("starter").daemon().factory());
 
   /** Where a node is. Its SQL, HTTP and node ports are consecutive. */
-  record Place(String name, String role, String site, int sqlPort, Path dataDir, Path log) {
+  record Place(
+      String name,
+      String role,
+      String site,
+      int sqlPort,
+      @Nullable Integer forwardPort,
+      Path dataDir,
+      Path log) {
     int httpPort() {
       return sqlPort + 1;
     }
@@ -73,6 +80,7 @@ final class NodeProcess {
         current == null ? 0 : current.process.pid(),
         place.sqlPort,
         place.httpPort(),
+        place.forwardPort,
         place.dataDir.toString());
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongPredicate;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.origin.PendingWrites;
@@ -53,8 +54,10 @@ public final class SharedToken {
   private final AtomicReferenceArray<@Nullable Slot> slots =
       new AtomicReferenceArray<>(ANY_TABLE + 1);
   private final Neighbours neighbours;
+  private final LongUnaryOperator siteFloor;
 
-  SharedToken(Neighbours neighbours) {
+  SharedToken(Neighbours neighbours, LongUnaryOperator siteFloor) {
+    this.siteFloor = siteFloor;
     this.neighbours = neighbours;
   }
 
@@ -89,7 +92,8 @@ public final class SharedToken {
 
   /** What every statement has to reflect; 0 if nothing. */
   public long forAll(long nowNanos) {
-    return useful(slots.get(EVERY_TABLE), nowNanos).wholeTs;
+    return Math.max(
+        siteFloor.applyAsLong(nowNanos), useful(slots.get(EVERY_TABLE), nowNanos).wholeTs);
   }
 
   /** What covers every write; 0 if there has been none lately. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class SharedTokens {
   private final Supplier<@Nullable Catalog> catalog;
   private final Map<Role, SharedToken> tokens = new ConcurrentHashMap<>();
   private volatile @Nullable SharedToken echo;
+  private LongUnaryOperator siteFloor = _ -> 0;
 
   /** By number, those that were sent within the patience. */
   private final Map<Long, Notice> notices = new HashMap<>();
@@ -60,7 +62,19 @@ public final class SharedTokens {
 
   SharedToken of(Role role) {
     return tokens.computeIfAbsent(
-        role, _ -> new SharedToken((write, onHeard) -> tell(role, write, onHeard)));
+        role,
+        _ ->
+            new SharedToken(
+                (write, onHeard) -> tell(role, write, onHeard),
+                nanos -> siteFloor.applyAsLong(nanos)));
+  }
+
+  /**
+   * Has every role's reads also reflect the token that this gives for their time. Call it before
+   * the first.
+   */
+  public void standOn(LongUnaryOperator floor) {
+    siteFloor = floor;
   }
 
   /** Has a rehearsal's token note the writes of all roles at other nodes, or null for no more. */

@@ -29,7 +29,7 @@ class ArchitectureTest {
   /** It runs these too, and hands them their sockets and their threads as well. */
   private static final String[] SIMULATED_WITH_IO =
       packages(
-          "frontend.routing frontend.uplink gateway postgres.mirror postgres.connect postgres.accord");
+          "forward.link forward.site forward.home frontend.routing frontend.uplink gateway postgres.mirror postgres.connect postgres.accord");
 
   /** The real machine, and what the simulator has a model of instead. */
   private static final String REAL_EDGES =
@@ -54,7 +54,17 @@ class ArchitectureTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"sql", "transport", "store", "postgres", "gateway", "cache", "frontend"})
+  @ValueSource(
+      strings = {
+        "sql",
+        "transport",
+        "store",
+        "postgres",
+        "gateway",
+        "cache",
+        "frontend",
+        "forward"
+      })
   void aModulesPackagesFormNoCycle(String module) {
     JavaClasses classes = PRODUCT.that(JavaClass.Predicates.resideInAnyPackage(packages(module)));
     slices().matching("tidemark.(**)").should().beFreeOfCycles().check(classes);
@@ -83,8 +93,9 @@ class ArchitectureTest {
     "rows, core sql log origin",
     "disk, core sql log results origin rows",
     "cache, core sql log results origin net protocol rows disk",
+    "forward, core net transport passthrough",
     "frontend, core sql results origin net passthrough",
-    "node, core sql log results origin net protocol transport feed home store postgres rows disk cache frontend gateway"
+    "node, core sql log results origin net protocol transport feed home store postgres rows disk cache frontend forward gateway"
   })
   void aModuleUsesOnlyThoseBelowIt(String module, String below) {
     noClasses()

@@ -1,0 +1,212 @@
+package tidemark.forward.home;
+
+import static tidemark.core.Scheduler.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import tidemark.forward.link.Conduit;
+import tidemark.forward.link.Failure;
+import tidemark.forward.link.Hop;
+import tidemark.forward.link.Outcome;
+import tidemark.forward.link.Piece;
+
+/** One request at home. It is written to one connection, once. */
+final class AppCall implements Conduit.Owner {
+  private static final long RESPONSE_NANOS = 300 * SECONDS;
+
+  /** For a response that has begun, such as an event stream or a WebSocket. */
+  private static final long SILENCE_NANOS = 3_600 * SECONDS;
+
+  private enum Stage {
+    /** Nothing has been written to the application. */
+    CONNECTING,
+    AWAITING_HEAD,
+    /** In a body whose length was given, so that its client waits for the last byte. */
+    IN_SIZED_BODY,
+    /** In a body on any part of which its client may act. */
+    IN_OPEN_BODY,
+    WEB_SOCKET,
+    OVER
+  }
+
+  final Conduit conduit;
+
+  private final AppGateway gateway;
+  private final Coverage response;
+  private final List<Piece> unwritten = new ArrayList<>();
+  private Stage stage = Stage.CONNECTING;
+  private Piece.@Nullable Request head;
+  private @Nullable AppConnection connection;
+  private boolean isRequestWritten;
+  private boolean keepsConnection;
+
+  AppCall(AppGateway gateway, String site) {
+    this.gateway = gateway;
+    conduit = new Conduit(gateway.scheduler, gateway.room, this);
+    response = new Coverage(gateway.scheduler, gateway.tokens, site, conduit);
+  }
+
+  @Override
+  public void onPiece(Piece piece) {
+    if (connection != null) {
+      write(connection, piece);
+      return;
+    }
+    unwritten.add(piece);
+    if (piece instanceof Piece.Request request) {
+      head = request;
+      if (!request.headers().contains(HttpHeaderNames.HOST)) {
+        request.headers().add("Host", gateway.authority);
+      }
+      if (gateway.isFull()) {
+        fail(Failure.BUSY);
+      } else {
+        gateway.connections.take(this::onConnection);
+      }
+    }
+  }
+
+  private void onConnection(@Nullable AppConnection opened) {
+    if (opened == null) {
+      fail(Failure.NO_APPLICATION);
+    } else if (stage == Stage.OVER) {
+      gateway.connections.giveBack(opened);
+    } else {
+      stage = Stage.AWAITING_HEAD;
+      connection = opened;
+      opened.serve(this);
+      List.copyOf(unwritten).forEach(piece -> write(opened, piece));
+      unwritten.clear();
+    }
+  }
+
+  private void write(AppConnection to, Piece piece) {
+    int bytes = piece.bytes().length;
+    boolean isLast = piece instanceof Piece.End;
+    to.write(piece)
+        .addListener(
+            written -> {
+              isRequestWritten = isLast && written.isSuccess();
+              conduit.onTaken(bytes);
+            });
+  }
+
+  boolean wantsOnlyHead() {
+    return head != null && head.method().equals("HEAD");
+  }
+
+  void onResponsePart(Object part) {
+    if (part instanceof HttpObject decoded && decoded.decoderResult().isFailure()) {
+      fail(Failure.LOST_APPLICATION);
+    } else if (part instanceof HttpResponse given) {
+      onHead(given);
+    } else if (part instanceof ByteBuf bytes) {
+      response.send(new Piece.Body(ByteBufUtil.getBytes(bytes), true));
+    } else if (stage == Stage.IN_SIZED_BODY || stage == Stage.IN_OPEN_BODY) {
+      response.send(Piece.of((HttpContent) part, stage == Stage.IN_OPEN_BODY));
+      if (part instanceof LastHttpContent) {
+        end(Outcome.ANSWERED);
+      }
+    }
+    onRoom();
+  }
+
+  private void onHead(HttpResponse given) {
+    HttpResponseStatus status = given.status();
+    boolean upgrades = status.equals(HttpResponseStatus.SWITCHING_PROTOCOLS);
+    boolean mayUpgrade =
+        Hop.upgradesToWebSocket(given.headers())
+            && Hop.upgradesToWebSocket(Objects.requireNonNull(head).headers());
+    if (status.code() < 100
+        || status.code() > 999
+        || !Hop.isPlainlyFramed(given)
+        || (upgrades && !mayUpgrade)) {
+      fail(Failure.LOST_APPLICATION);
+      return;
+    }
+    Piece.Response piece =
+        new Piece.Response(
+            status.code(), status.reasonPhrase(), Hop.passOn(given.headers(), upgrades));
+    response.send(piece);
+    if (upgrades) {
+      stage = Stage.WEB_SOCKET;
+      Objects.requireNonNull(connection).becomeWebSocket();
+    } else if (!piece.isInterim()) {
+      stage = HttpUtil.isContentLengthSet(given) ? Stage.IN_SIZED_BODY : Stage.IN_OPEN_BODY;
+      keepsConnection = isRequestWritten && HttpUtil.isKeepAlive(given);
+    }
+  }
+
+  void onHangUp() {
+    if (stage == Stage.WEB_SOCKET) {
+      response.send(Piece.of(LastHttpContent.EMPTY_LAST_CONTENT, true));
+      end(Outcome.ANSWERED);
+    } else {
+      fail(Failure.LOST_APPLICATION);
+    }
+  }
+
+  @Override
+  public void onRoom() {
+    if (connection != null) {
+      connection.setReading(conduit.hasRoom());
+    }
+  }
+
+  @Override
+  public void onClogged() {
+    fail(Failure.CLOGGED);
+  }
+
+  @Override
+  public void onStreamEnd() {
+    end(Outcome.ABANDONED);
+    conduit.release();
+    gateway.forget(this);
+  }
+
+  void tick() {
+    if (conduit.isClogged()) {
+      onClogged();
+    } else if (conduit.silentNanos()
+        > (stage == Stage.AWAITING_HEAD ? RESPONSE_NANOS : SILENCE_NANOS)) {
+      fail(Failure.TIMED_OUT);
+    }
+  }
+
+  void fail(Failure failure) {
+    if (stage != Stage.OVER) {
+      boolean isUntold = stage == Stage.CONNECTING && failure.outcome() != Outcome.UNSENT;
+      Failure told = isUntold ? Failure.NO_APPLICATION : failure;
+      response.send(new Piece.Failed(told));
+      end(told.outcome());
+    }
+  }
+
+  private void end(Outcome outcome) {
+    if (stage == Stage.OVER) {
+      return;
+    }
+    stage = Stage.OVER;
+    gateway.outcomes.accept(outcome);
+    unwritten.clear();
+    conduit.stopReceiving();
+    if (connection != null && outcome == Outcome.ANSWERED && keepsConnection) {
+      gateway.connections.giveBack(connection);
+    } else if (connection != null) {
+      connection.close();
+    }
+    connection = null;
+  }
+}

@@ -1,0 +1,265 @@
+package tidemark.forward.site;
+
+import static tidemark.core.Scheduler.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+import tidemark.forward.link.Failure;
+import tidemark.forward.link.Hop;
+import tidemark.forward.link.Outcome;
+import tidemark.forward.link.Piece;
+
+/** A connection to the forwarding port. Its requests go home one after another. */
+final class ClientConnection extends ChannelInboundHandlerAdapter {
+  /** What it waits for, and for how many seconds. */
+  private enum Stage {
+    /** Longer than load balancers keep an idle connection, so that it is they who close it. */
+    IDLE(620),
+    IN_HEAD(10),
+    /** The request has limits of its own. */
+    FORWARDING(Integer.MAX_VALUE),
+    WEB_SOCKET(Integer.MAX_VALUE),
+    /** Closing while the client still sends would destroy the response on its way. */
+    LINGERING(2);
+
+    final long limitNanos;
+
+    Stage(int seconds) {
+      limitNanos = seconds * SECONDS;
+    }
+  }
+
+  private final ForwardPort port;
+  private final Channel channel;
+  private final Decoder decoder = new Decoder();
+  private final Encoder encoder = new Encoder();
+
+  /** What came behind the present request. Nothing more is read while there is any. */
+  private final ArrayDeque<Object> pipelined = new ArrayDeque<>();
+
+  private Stage stage = Stage.IDLE;
+  private long sinceNanos;
+  private @Nullable ForwardedRequest request;
+  private boolean wantsOnlyHead;
+  private boolean isFlushDue;
+
+  ClientConnection(ForwardPort port, Channel channel) {
+    this.port = port;
+    this.channel = channel;
+    sinceNanos = port.scheduler.nowNanos();
+    channel.pipeline().addLast(decoder, encoder, this);
+  }
+
+  private void enter(Stage next) {
+    stage = next;
+    sinceNanos = port.scheduler.nowNanos();
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object part) {
+    pipelined.add(part);
+    proceed();
+  }
+
+  private void proceed() {
+    while (!pipelined.isEmpty()
+        && !(stage == Stage.FORWARDING && request != null && request.isRead())) {
+      Object part = pipelined.remove();
+      try {
+        take(part);
+      } finally {
+        ReferenceCountUtil.release(part);
+      }
+    }
+    adjustReading();
+  }
+
+  void adjustReading() {
+    channel.config().setAutoRead(pipelined.isEmpty() && (request == null || request.hasRoom()));
+  }
+
+  private void take(Object part) {
+    if (request == null) {
+      if (stage != Stage.LINGERING && part instanceof HttpRequest head) {
+        begin(head);
+      }
+    } else if (part instanceof ByteBuf bytes) {
+      request.send(new Piece.Body(ByteBufUtil.getBytes(bytes), false));
+    } else if (part instanceof HttpContent content && content.decoderResult().isSuccess()) {
+      request.send(Piece.of(content, false));
+    } else {
+      request.onMalformedBody();
+    }
+  }
+
+  private void begin(HttpRequest head) {
+    wantsOnlyHead = head.method().equals(HttpMethod.HEAD);
+    port.onBegin();
+    Failure objection = port.isFull() ? Failure.BUSY : Heads.objectionTo(head);
+    if (objection == null) {
+      enter(Stage.FORWARDING);
+      request = new ForwardedRequest(port, this, head);
+      request.start(channel);
+    } else {
+      port.onEnd(objection.outcome());
+      refuse(objection);
+    }
+  }
+
+  void writeHead(HttpResponse head) {
+    var _ = writeSoon(head);
+  }
+
+  void writeWithoutBody(HttpResponse head) {
+    writeHead(head);
+    var _ = writeSoon(LastHttpContent.EMPTY_LAST_CONTENT);
+  }
+
+  ChannelFuture write(Piece piece) {
+    return writeSoon(
+        stage == Stage.WEB_SOCKET ? Unpooled.wrappedBuffer(piece.bytes()) : piece.toContent());
+  }
+
+  /** A head and its body leave in one packet. */
+  private ChannelFuture writeSoon(Object part) {
+    if (!isFlushDue) {
+      isFlushDue = true;
+      port.scheduler.execute(
+          () -> {
+            isFlushDue = false;
+            channel.flush();
+          });
+    }
+    return channel.write(part).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+  }
+
+  void becomeWebSocket() {
+    if (channel.isActive()) {
+      enter(Stage.WEB_SOCKET);
+      channel.pipeline().remove(encoder).remove(decoder);
+      proceed();
+    }
+  }
+
+  void onAnswered(boolean staysOpen) {
+    request = null;
+    if (staysOpen) {
+      enter(Stage.IDLE);
+      wantsOnlyHead = false;
+      proceed();
+    } else {
+      closeAfter(Unpooled.EMPTY_BUFFER);
+    }
+  }
+
+  void refuse(Failure failure) {
+    request = null;
+    closeAfter(Heads.responseTo(failure));
+  }
+
+  private void closeAfter(Object last) {
+    enter(Stage.LINGERING);
+    channel.writeAndFlush(last).addListener(_ -> shutOutput());
+    proceed();
+  }
+
+  private void shutOutput() {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    var _ =
+        tls != null
+            ? tls.closeOutbound()
+            : channel instanceof DuplexChannel socket ? socket.shutdownOutput() : channel.close();
+  }
+
+  /** Ends a response that has begun, so that no client can take it for whole. */
+  void reset() {
+    request = null;
+    enter(Stage.LINGERING);
+    channel.flush();
+    if (channel.isActive()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+      // From the first handler on, so that TLS announces no orderly end.
+      var _ = channel.pipeline().firstContext().close();
+    }
+  }
+
+  void tick() {
+    long spentNanos = port.scheduler.nowNanos() - sinceNanos;
+    if (request != null) {
+      request.tick();
+    } else if (stage == Stage.IN_HEAD && spentNanos > stage.limitNanos) {
+      refuse(Failure.SLOW_HEAD);
+    } else if (spentNanos > stage.limitNanos) {
+      var _ = channel.close();
+    }
+  }
+
+  /** One that is in use is left to learn from its next response, lest a request meet the close. */
+  void closeIfIdleFor(long nanos) {
+    if (stage == Stage.IDLE && port.scheduler.nowNanos() - sinceNanos >= nanos) {
+      var _ = channel.close();
+    }
+  }
+
+  void stop() {
+    if (request != null) {
+      request.stop();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    if (request != null) {
+      request.end(Outcome.ABANDONED);
+      request = null;
+    }
+    enter(Stage.LINGERING);
+    proceed();
+    port.forget(this);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    var _ = channel.close();
+  }
+
+  private final class Decoder extends HttpRequestDecoder {
+    Decoder() {
+      super(Hop.limits());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+      if (stage == Stage.IDLE) {
+        enter(Stage.IN_HEAD);
+      }
+      super.channelRead(context, bytes);
+    }
+  }
+
+  private final class Encoder extends HttpResponseEncoder {
+    @Override
+    protected boolean isContentAlwaysEmpty(HttpResponse head) {
+      return wantsOnlyHead || super.isContentAlwaysEmpty(head);
+    }
+  }
+}

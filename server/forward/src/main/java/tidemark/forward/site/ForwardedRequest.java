@@ -1,0 +1,194 @@
+package tidemark.forward.site;
+
+import static tidemark.core.Scheduler.MILLIS;
+import static tidemark.core.Scheduler.SECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import org.jspecify.annotations.Nullable;
+import tidemark.forward.link.Conduit;
+import tidemark.forward.link.Failure;
+import tidemark.forward.link.Outcome;
+import tidemark.forward.link.Piece;
+import tidemark.passthrough.tunnel.Stream;
+
+/** One request at its cache. It gets at most one stream, to one gateway. */
+final class ForwardedRequest implements Conduit.Owner {
+  /** For how long it waits while no gateway answers. */
+  private static final long PATIENCE_NANOS = 2 * SECONDS;
+
+  private static final long RETRY_NANOS = 50 * MILLIS;
+
+  private enum Stage {
+    UNSENT,
+    AWAITING_HEAD,
+    IN_BODY,
+    OVER
+  }
+
+  private final ForwardPort port;
+  private final ClientConnection client;
+  private final HttpRequest head;
+  private final Conduit conduit;
+  private final HeldResponse response;
+  private Stage stage = Stage.UNSENT;
+  private @Nullable Stream stream;
+  private boolean isRead;
+  private boolean keepsConnection;
+
+  ForwardedRequest(ForwardPort port, ClientConnection client, HttpRequest head) {
+    this.port = port;
+    this.client = client;
+    this.head = head;
+    conduit = new Conduit(port.scheduler, port.room, this);
+    response = new HeldResponse(port.floors, this::onRelease);
+  }
+
+  void start(Channel channel) {
+    conduit.send(Heads.forHome(head, channel));
+    open(port.scheduler.nowNanos() + PATIENCE_NANOS);
+  }
+
+  private void open(long deadlineNanos) {
+    if (stage != Stage.UNSENT) {
+      return;
+    }
+    stream = port.tunnel.open(port.tunnel.nextRoute(), conduit);
+    if (stream != null) {
+      stage = Stage.AWAITING_HEAD;
+      conduit.attach(stream);
+    } else if (port.scheduler.nowNanos() >= deadlineNanos) {
+      fail(Failure.NO_GATEWAY);
+    } else {
+      port.scheduler.schedule(RETRY_NANOS, () -> open(deadlineNanos));
+    }
+  }
+
+  void send(Piece piece) {
+    isRead |= piece instanceof Piece.End;
+    conduit.send(piece);
+  }
+
+  /** Whether the client has sent all of it. */
+  boolean isRead() {
+    return isRead;
+  }
+
+  boolean hasRoom() {
+    return conduit.hasRoom();
+  }
+
+  @Override
+  public void onRoom() {
+    client.adjustReading();
+  }
+
+  @Override
+  public void onPiece(Piece piece) {
+    response.add(piece);
+  }
+
+  private void onRelease(Piece piece) {
+    if (piece instanceof Piece.Response given) {
+      onHead(given);
+    } else if (piece instanceof Piece.Failed failed) {
+      fail(failed.failure());
+    } else {
+      int bytes = piece.bytes().length;
+      boolean isLast = piece instanceof Piece.End;
+      client.write(piece).addListener(written -> onWritten(bytes, isLast && written.isSuccess()));
+      if (isLast) {
+        closeStream();
+      }
+    }
+  }
+
+  private void onHead(Piece.Response given) {
+    HttpResponse passed = Heads.forClient(given);
+    if (given.isInterim()) {
+      if (!Heads.isOld(head)) {
+        client.writeWithoutBody(passed);
+      }
+      return;
+    }
+    stage = Stage.IN_BODY;
+    Heads.addCookie(passed, response.token());
+    if (given.switchesProtocols()) {
+      client.writeWithoutBody(passed);
+      client.becomeWebSocket();
+      return;
+    }
+    boolean endsByClosing = Heads.isOpenEnded(passed) && Heads.isOld(head);
+    HttpUtil.setTransferEncodingChunked(passed, Heads.isOpenEnded(passed) && !endsByClosing);
+    keepsConnection = isRead && HttpUtil.isKeepAlive(head) && !endsByClosing && !port.isDraining();
+    if (!keepsConnection || Heads.isOld(head)) {
+      passed.headers().add("Connection", keepsConnection ? "keep-alive" : "close");
+    }
+    client.writeHead(passed);
+  }
+
+  private void onWritten(int bytes, boolean isLast) {
+    conduit.onTaken(bytes);
+    if (isLast && end(Outcome.ANSWERED)) {
+      client.onAnswered(keepsConnection);
+    }
+  }
+
+  @Override
+  public void onClogged() {
+    fail(Failure.CLOGGED);
+  }
+
+  @Override
+  public void onStreamEnd() {
+    fail(Failure.LOST_GATEWAY);
+  }
+
+  void tick() {
+    if (conduit.isClogged()) {
+      onClogged();
+    }
+  }
+
+  void stop() {
+    fail(stage == Stage.UNSENT ? Failure.NO_GATEWAY : Failure.STOPPED);
+  }
+
+  /** The application may act on a head alone, so only a request that has not left is refused. */
+  void onMalformedBody() {
+    fail(conduit.hasSent() ? Failure.BROKEN_BODY : Failure.MALFORMED);
+  }
+
+  private void fail(Failure failure) {
+    boolean hasResponded = stage == Stage.IN_BODY;
+    if (!end(failure.outcome())) {
+      return;
+    }
+    if (hasResponded) {
+      client.reset();
+    } else {
+      client.refuse(failure);
+    }
+  }
+
+  /** False if it had ended already. */
+  boolean end(Outcome outcome) {
+    if (stage == Stage.OVER) {
+      return false;
+    }
+    stage = Stage.OVER;
+    port.onEnd(outcome);
+    response.drop();
+    conduit.release();
+    closeStream();
+    return true;
+  }
+
+  private void closeStream() {
+    if (stream != null) {
+      stream.close();
+    }
+  }
+}

@@ -1,0 +1,72 @@
+package tidemark.node;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.forward.ForwardServer;
+import tidemark.forward.floor.Floor;
+import tidemark.forward.floor.SiteFloors;
+import tidemark.frontend.security.Security;
+import tidemark.frontend.uplink.SharedTokens;
+import tidemark.net.Peer;
+import tidemark.origin.Backend;
+import tidemark.transport.loop.EventLoopScheduler;
+
+/** A cache's part in forwarded requests. It has a floor even if only its neighbours have a port. */
+final class Forwarding implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Forwarding.class);
+
+  private final Wiring wiring;
+  private final @Nullable Security security;
+  private final EventLoopScheduler thread = new EventLoopScheduler("floor");
+  private final SiteFloors floors;
+  private @Nullable ForwardServer server;
+
+  Forwarding(
+      Wiring wiring,
+      @Nullable Security security,
+      Backend cache,
+      Supplier<List<Peer>> neighbours,
+      SharedTokens reads) {
+    this.wiring = wiring;
+    this.security = security;
+    Floor floor = new Floor(thread);
+    reads.standOn(floor::at);
+    floors =
+        thread.call(
+            () ->
+                new SiteFloors(
+                    thread,
+                    wiring.network().on(thread),
+                    neighbours,
+                    token -> cache.catalogAt(token) != null,
+                    floor,
+                    new SecureRandom(),
+                    wiring.metrics()));
+  }
+
+  void listen(InetSocketAddress address) throws IOException {
+    thread.execute(floors::announce);
+    server =
+        new ForwardServer(
+            address,
+            wiring.network()::on,
+            wiring.homeNodes(),
+            (token, then) -> thread.execute(() -> floors.raise(token, then)),
+            security == null ? null : security::newTlsHandler,
+            wiring.metrics());
+    LOG.info("Requests to port {} go to the application at home", address.getPort());
+  }
+
+  @Override
+  public void close() {
+    if (server != null) {
+      server.close();
+    }
+  }
+}

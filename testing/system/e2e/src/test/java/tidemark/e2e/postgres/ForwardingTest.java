@@ -1,0 +1,236 @@
+package tidemark.e2e.postgres;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
+import tidemark.harness.Programs;
+import tidemark.harness.Session;
+import tidemark.testkit.FreePorts;
+import tidemark.testkit.Postgres;
+
+/**
+ * Requests that a far site sends to the application at home, which writes straight to PostgreSQL.
+ */
+class ForwardingTest {
+  private static final String COUNT = "SELECT n FROM tally";
+  private static final List<String> CACHES = List.of("eu-1", "eu-2");
+  private static final AtomicInteger BROKEN_RUNS = new AtomicInteger();
+
+  @TempDir static Path dir;
+
+  private static HttpServer home;
+  private static HttpServer far;
+  private static Fronted fronted;
+
+  private final HttpClient http =
+      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+  @BeforeAll
+  static void start() throws Exception {
+    home = serve(ForwardingTest::answerAtHome);
+    far = serve(exchange -> reply(exchange, "site"));
+    fronted =
+        Fronted.start(
+            dir,
+            Postgres.versions().getLast(),
+            "",
+            40,
+            8,
+            "CREATE TABLE tally (id int PRIMARY KEY, n int); INSERT INTO tally VALUES (1, 0)",
+            "--site-nodes=eu=2",
+            "--app=http://127.0.0.1:" + home.getAddress().getPort());
+    fronted.awaitLocal(COUNT);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    home.stop(0);
+    far.stop(0);
+    fronted.close();
+  }
+
+  @AfterEach
+  void hangUp() {
+    http.close();
+  }
+
+  private static HttpServer serve(HttpHandler handler) throws IOException {
+    HttpServer server =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), FreePorts.one()),
+            0,
+            "/",
+            handler);
+    server.start();
+    return server;
+  }
+
+  private static void answerAtHome(HttpExchange exchange) throws IOException {
+    String body = new String(exchange.getRequestBody().readAllBytes(), ISO_8859_1);
+    try {
+      switch (exchange.getRequestURI().getPath()) {
+        case "/count" -> {
+          fronted.direct("UPDATE tally SET n = n + 1");
+          reply(exchange, fronted.direct(COUNT));
+        }
+        case "/broken" -> {
+          BROKEN_RUNS.incrementAndGet();
+          restartTheCacheThatWaits();
+          reply(exchange, "too late");
+        }
+        default -> reply(exchange, "home" + body);
+      }
+    } catch (SQLException | InterruptedException e) {
+      throw new IOException(e);
+    }
+  }
+
+  private static void restartTheCacheThatWaits() throws IOException, InterruptedException {
+    for (String cache : CACHES) {
+      if (fronted.cluster().metric(cache, "tidemark_forward_open_requests") > 0) {
+        fronted.cluster().fault("kill", cache);
+        fronted.cluster().fault("start", cache);
+        fronted.cluster().awaitReady(cache);
+        return;
+      }
+    }
+  }
+
+  private static void reply(HttpExchange exchange, String text) throws IOException {
+    try (exchange) {
+      exchange.sendResponseHeaders(200, text.length());
+      exchange.getResponseBody().write(text.getBytes(ISO_8859_1));
+    }
+  }
+
+  private HttpResponse<String> send(int port, String method, String path, String body)
+      throws Exception {
+    return http.send(
+        HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path))
+            .timeout(Duration.ofMinutes(1))
+            .method(method, BodyPublishers.ofString(body))
+            .build(),
+        BodyHandlers.ofString());
+  }
+
+  private static int portOf(String cache) {
+    return Objects.requireNonNull(fronted.cluster().node(cache).forwardPort());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"heal", "stall eu"})
+  void aReadWithNoTokenShowsTheWriteAtEitherCache(String fault) throws Exception {
+    try (Session reader = fronted.far()) {
+      fronted.awaitLocal(COUNT);
+      fronted.cluster().fault(fault.split(" ", -1));
+      for (int i = 0; i < 10; i++) {
+        String count = send(portOf(CACHES.get(i % 2)), "POST", "/count", "").body();
+        assertEquals(count, reader.read(COUNT));
+      }
+    } finally {
+      fronted.cluster().fault("heal");
+    }
+  }
+
+  @Test
+  void bodiesBeyondEveryWindowArriveWhole() throws Exception {
+    String body = IntStream.range(0, 1_200_000).boxed().toList().toString();
+
+    assertTrue(send(portOf("eu-1"), "PUT", "/", body).body().equals("home" + body));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"nginx", "haproxy"})
+  void aBalancerRoutesByTheGivenRulesAndSendsNothingTwice(String name) throws Exception {
+    Path program = Path.of("/usr/sbin", name);
+    assumeTrue(Files.isExecutable(program), name + " is not installed");
+    int port = FreePorts.one();
+    Process balancer =
+        Programs.start(
+            name.equals("nginx") ? nginx(program, port) : haproxy(program, port),
+            dir.resolve(name + ".log"));
+    try {
+      Eventually.expect(name, () -> send(port, "GET", "/", "").body().equals("site"));
+      Eventually.expect("the caches", () -> send(port, "POST", "/", "!").body().equals("home!"));
+      assertEquals("home", send(port, "DELETE", "/", "").body());
+      assertEquals("home", send(port, "GET", "/oauth/back", "").body());
+      assertEquals("site", send(port, "POST", "/search", "").body());
+
+      BROKEN_RUNS.set(0);
+      assertEquals(502, send(port, "DELETE", "/broken", "").statusCode());
+      // The application has one thread, so this waits for the restart and for any second run.
+      send(home.getAddress().getPort(), "GET", "/", "");
+      assertEquals(1, BROKEN_RUNS.get());
+    } finally {
+      balancer.destroy();
+      balancer.waitFor();
+    }
+  }
+
+  private static ProcessBuilder nginx(Path program, int port) throws IOException {
+    StringBuilder config =
+        new StringBuilder(
+            "daemon off; master_process off; pid pid; events {} http { access_log off;");
+    for (String kind : List.of("client_body", "proxy", "fastcgi", "uwsgi", "scgi")) {
+      config.append(" %s_temp_path %s;".formatted(kind, kind));
+    }
+    Path file =
+        Files.writeString(dir.resolve("nginx.conf"), config + rules("nginx.conf", port) + "}");
+    return new ProcessBuilder(
+        program.toString(), "-e", "stderr", "-p", dir.toString(), "-c", file.toString());
+  }
+
+  private static ProcessBuilder haproxy(Path program, int port) throws IOException {
+    Path file = Files.writeString(dir.resolve("haproxy.cfg"), rules("haproxy.cfg", port));
+    return new ProcessBuilder(program.toString(), "-n", "100", "-f", file.toString());
+  }
+
+  /** With nothing changed but the addresses. */
+  private static String rules(String file, int port) throws IOException {
+    String rules =
+        Files.readString(Path.of("../../../deploy", file))
+            .replace("abns@", "abns@" + port)
+            .replace("10.1.0.8:80", "127.0.0.1:" + port)
+            .replace("10.1.0.9:8080", "127.0.0.1:" + far.getAddress().getPort());
+    for (int i = 0; i < CACHES.size(); i++) {
+      rules =
+          rules
+              .replace("10.1.0.%d:7490".formatted(i + 1), "127.0.0.1:" + portOf(CACHES.get(i)))
+              .replaceFirst(
+                  "port 7480", "port " + fronted.cluster().node(CACHES.get(i)).httpPort());
+    }
+    assertFalse(rules.contains("10.1.") || rules.contains("port 7480\n"), rules);
+    return rules;
+  }
+}
