@@ -52,6 +52,7 @@ import tidemark.frontend.routing.kept.KeptAnswers;
 import tidemark.frontend.routing.session.Audits;
 import tidemark.frontend.routing.session.ExportedSnapshots;
 import tidemark.frontend.routing.session.Routing;
+import tidemark.frontend.routing.session.StandbyUse;
 import tidemark.frontend.routing.state.LoadShapes;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.uplink.RehearsalUplink;
@@ -191,6 +192,11 @@ public final class Frontend {
                     new SplittableRandom(new SecureRandom().nextLong()))));
     Drill.maybeStart();
     sqlPorts.forEach((each, port) -> port.routeWith(Objects.requireNonNull(routings.get(each))));
+  }
+
+  /** Has a standby answer what the site cannot. Call it after that, and before it listens. */
+  public void consult(StandbyUse standby) {
+    routings.values().forEach(routing -> routing.standby = standby);
   }
 
   /**

@@ -100,7 +100,11 @@ public final class Postgres implements AutoCloseable {
 
   /** Starts a standby, whose {@code application_name} is {@code standby}. */
   public Postgres startStandby() throws IOException {
-    Postgres standby = allot(programs);
+    return startStandby(FreePorts.one());
+  }
+
+  public Postgres startStandby(int standbyPort) throws IOException {
+    Postgres standby = new Postgres(programs, allot(programs).folder, standbyPort);
     String primary = "host=127.0.0.1 user=tidemark application_name=standby port=" + port;
     standby.run("pg_basebackup", "-d", primary, "-D", "data", "-R", "-N", "-c", "fast");
     standby.resume();

@@ -145,6 +145,16 @@ public record FramedMessage(char type, byte[] bytes, boolean isFirst, boolean is
     return new SqlException(field('C'), field('M'));
   }
 
+  /** With its detail, its hint and the like. */
+  public SqlException asErrorWithFields() {
+    SqlException error = asError();
+    for (SqlException.Field field : SqlException.Field.values()) {
+      String value = field(field.code());
+      error = value.isEmpty() ? error : error.with(field, value);
+    }
+    return error;
+  }
+
   /** The values of a DataRow, in UTF-8. */
   public List<@Nullable String> values() {
     ByteBuffer body = body();

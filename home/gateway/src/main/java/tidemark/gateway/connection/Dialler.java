@@ -51,6 +51,7 @@ public final class Dialler {
   private final PostgresUrl url;
   private final Tls tls;
   private final boolean requiresPassword;
+  private final boolean wantsStandby;
 
   /** For what would hold up the pool's thread: name look-ups, files and password hashes. */
   private final Executor slowWork;
@@ -63,6 +64,17 @@ public final class Dialler {
    *     sees this node's address, so that would let in anyone who can reach a site.
    */
   public Dialler(GatewayThread scheduler, PostgresUrl url, boolean requiresPassword) {
+    this(scheduler, url, requiresPassword, false);
+  }
+
+  /** For a site's standby, and for logins that the primary has taken already. */
+  public static Dialler ofStandby(GatewayThread scheduler, PostgresUrl url) {
+    return new Dialler(scheduler, url, false, true);
+  }
+
+  private Dialler(
+      GatewayThread scheduler, PostgresUrl url, boolean requiresPassword, boolean wantsStandby) {
+    this.wantsStandby = wantsStandby;
     this.scheduler = scheduler;
     this.url = url;
     this.requiresPassword = requiresPassword;
@@ -382,8 +394,8 @@ public final class Dialler {
     }
 
     private void onReady(ServerConnection opened) {
-      if ("on".equals(opened.reported.get("in_hot_standby"))) {
-        tryNextHost(unreachable("it is a standby"));
+      if ("on".equals(opened.reported.get("in_hot_standby")) != wantsStandby) {
+        tryNextHost(unreachable(wantsStandby ? "it is no standby" : "it is a standby"));
       } else if (!Objects.requireNonNull(authentication).hasPassed) {
         tryNextHost(unreachable("it skipped the authentication"));
       } else if (!isOver) {

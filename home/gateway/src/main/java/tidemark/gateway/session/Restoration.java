@@ -33,7 +33,7 @@ public record Restoration(String sql, Map<String, String> roles) {
    *
    * @param startsInRole whether a reset gives it another role than that
    */
-  static Restoration between(
+  public static Restoration between(
       Map<String, String> from, Map<String, String> to, boolean startsInRole) {
     Map<String, String> roles = new HashMap<>(to);
     roles.keySet().removeIf(name -> !isOfRoles(name));

@@ -25,7 +25,7 @@ import tidemark.postgres.connect.Link;
  * them. It looks at both sides of every change of offset that Tidemark knows, and in between for
  * changes that only the server knows.
  */
-final class ZoneReader {
+public final class ZoneReader {
   /** Half a week. The shortest offset in any zone's history lasted for four days. */
   private static final long FINE_STEP_SECONDS = 302_400;
 
@@ -91,7 +91,7 @@ final class ZoneReader {
 
   private ZoneReader() {}
 
-  static String glance(Link link) throws SQLException {
+  public static String glance(Link link) throws SQLException {
     return link.one(GLANCE, row -> row.getString(1));
   }
 

@@ -169,7 +169,7 @@ public final class Link implements AutoCloseable {
   }
 
   /** Aurora refuses the WAL's functions until it is set up, and {@code check} must say how. */
-  private Map.Entry<String, Long> startAndTimeline() throws SQLException {
+  public Map.Entry<String, Long> startAndTimeline() throws SQLException {
     try {
       return one(PRIMARY, row -> Map.entry(row.getString(1), row.getLong(2)));
     } catch (SQLException e) {

@@ -181,7 +181,7 @@ final class HttpQuery {
           current.rowCount++;
         }
         case 'C' -> complete(FramedMessage.string(body));
-        case 'E' -> error = withFields(reply);
+        case 'E' -> error = reply.asErrorWithFields();
         case 'Z' -> {
           return true;
         }
@@ -189,15 +189,6 @@ final class HttpQuery {
       }
     }
     return false;
-  }
-
-  private static SqlException withFields(FramedMessage reply) {
-    SqlException error = reply.asError();
-    for (SqlException.Field field : SqlException.Field.values()) {
-      String value = reply.field(field.code());
-      error = value.isEmpty() ? error : error.with(field, value);
-    }
-    return error;
   }
 
   private void describe(ByteBuffer body) {

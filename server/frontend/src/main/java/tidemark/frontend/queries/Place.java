@@ -7,6 +7,7 @@ import tidemark.results.Source;
 public enum Place {
   NODE,
   SITE,
+  STANDBY,
   HOME,
   POSTGRES;
 
@@ -25,13 +26,14 @@ public enum Place {
     return switch (source) {
       case "node" -> NODE;
       case "site" -> SITE;
+      case "standby" -> STANDBY;
       case "home" -> HOME;
       default -> POSTGRES;
     };
   }
 
   boolean isLocal() {
-    return this == NODE || this == SITE;
+    return this == NODE || this == SITE || this == STANDBY;
   }
 
   @SuppressWarnings("EnumOrdinal") // It indexes counts, and the protocol version covers the order.

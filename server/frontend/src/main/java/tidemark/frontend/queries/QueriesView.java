@@ -43,7 +43,8 @@ public record QueriesView(Shape shape, Query plan) {
       CREATE TABLE tidemark_queries (rank integer PRIMARY KEY, query text, kind text, calls bigint,
         calls_per_second numeric, local_share numeric, p50_ms numeric, p99_ms numeric,
         why_not_local text,
-        from_node bigint, from_site bigint, from_home bigint, from_postgres bigint)
+        from_node bigint, from_site bigint, from_home bigint, from_postgres bigint,
+        from_standby bigint)
       """;
 
   /** Null if the query does not name the view. Throws if it cannot be planned. */
@@ -157,7 +158,8 @@ public record QueriesView(Shape shape, Query plan) {
       figures.calls(Place.NODE),
       figures.calls(Place.SITE),
       figures.calls(Place.HOME),
-      figures.calls(Place.POSTGRES)
+      figures.calls(Place.POSTGRES),
+      figures.calls(Place.STANDBY)
     };
   }
 

@@ -9,6 +9,7 @@ import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.local.LocalRun;
 import tidemark.frontend.routing.local.Recall;
 import tidemark.frontend.routing.local.SessionStatements;
+import tidemark.frontend.routing.local.StandbyRoute;
 import tidemark.frontend.routing.passage.Departure;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.proofs.PostgresSettings;
@@ -60,6 +61,7 @@ public final class Router extends RoutedSession {
   private final IdleTimeouts timeouts = new IdleTimeouts(this);
   private final Repeats repeats = new Repeats(this, routing, admission, timeouts::onActivity);
   final Passage passage;
+  private final StandbyRoute standby;
 
   private final LoginSettings loginSettings;
   private Profile followedProfile;
@@ -98,6 +100,7 @@ public final class Router extends RoutedSession {
     state = settings.first;
     followedProfile = initial.settings.profile;
     passage = new Passage(this);
+    standby = new StandbyRoute(this, passage);
   }
 
   @Override
@@ -184,6 +187,7 @@ public final class Router extends RoutedSession {
   protected void onEnd() {
     passage.close();
     passage.overwrites.close();
+    standby.close();
     timeouts.stop();
     routing.pause.forget(wake);
     admission.leave();
@@ -300,7 +304,7 @@ public final class Router extends RoutedSession {
   }
 
   private boolean tryHere(List<WaitingMessage> requests, List<WaitingMessage> group) {
-    if (!group.getLast().endsGroup() && !state.skipsToSync) {
+    if (!group.getLast().endsGroup() && !state.skipsToSync && !standby.holdsTransaction()) {
       passThrough(group, Reasons.because("its pipeline is too long"), null, false);
       return true;
     }
@@ -313,8 +317,9 @@ public final class Router extends RoutedSession {
     }
     boolean mayBeRepeated = waitingSinceNanos == 0 && isPlain();
     heldNanos = 0;
-    LocalRun run = new LocalRun(this, passage, state, sharedTs, impatience());
+    LocalRun run = newRun();
     try {
+      standby.requireUnneeded(run, group);
       // PostgreSQL knows nothing of the site's error, and would run what has to be skipped.
       if (!state.skipsToSync) {
         timeouts.requireUnmissed();
@@ -327,7 +332,8 @@ public final class Router extends RoutedSession {
         beginWaiting(false);
         return false;
       }
-      LocalRun recalled = recall(run, group);
+      LocalRun recalled = standby.isAsked() ? null : recall(run, group);
+      recalled = recalled != null ? recalled : standby.attempt(run, reason, group, this::newRun);
       if (recalled == null && maybePause()) {
         group.forEach(WaitingMessage::forgetFailures);
         return false;
@@ -338,8 +344,9 @@ public final class Router extends RoutedSession {
         }
         passThrough(
             group,
-            routing.footprints.explain(
-                reason, run.current, state.settings, routing.backend.catalogAt(0)),
+            standby.explain(
+                routing.footprints.explain(
+                    reason, run.current, state.settings, routing.backend.catalogAt(0))),
             run.current,
             run.reads.hasFallenBack);
         return true;
@@ -370,6 +377,10 @@ public final class Router extends RoutedSession {
     return true;
   }
 
+  private LocalRun newRun() {
+    return new LocalRun(this, passage, state, sharedTs, impatience());
+  }
+
   /** What PostgreSQL holds already goes on, so that it can end before the stop. */
   private boolean maybePause() {
     isPaused = routing.pause.isOn() && !passage.isOpen() && !isCancelled;
@@ -389,7 +400,7 @@ public final class Router extends RoutedSession {
         || (failed.current.kind() != Kind.READ && !wantsDescription)) {
       return null;
     }
-    LocalRun run = new LocalRun(this, passage, state, sharedTs, impatience());
+    LocalRun run = newRun();
     try {
       if (wantsDescription) {
         new Recall(routing, run).describe(group, passage);
@@ -435,7 +446,7 @@ public final class Router extends RoutedSession {
 
   private boolean hasTimedOut() {
     long limitNanos = state.settings.nanosOf("statement_timeout");
-    return limitNanos > 0 && waitedNanos() > limitNanos;
+    return limitNanos > 0 && waitedNanos() + standby.spentNanos() > limitNanos;
   }
 
   /** Whether the group at the front is to wait for the site, since PostgreSQL might refuse it. */
@@ -456,7 +467,9 @@ public final class Router extends RoutedSession {
   }
 
   private long waitedNanos() {
-    return waitingSinceNanos == 0 ? 0 : Math.max(1, routing.nowNanos() - waitingSinceNanos);
+    return waitingSinceNanos == 0
+        ? 0
+        : Math.max(1, routing.nowNanos() - waitingSinceNanos - standby.spentNanos());
   }
 
   /** When the turn of the group at the front came. */
@@ -542,6 +555,7 @@ public final class Router extends RoutedSession {
   private void finish(List<WaitingMessage> group) {
     overdue = Math.max(0, overdue - group.size());
     passage.overwrites.onGroupGone();
+    standby.onGroupGone();
     inbox.remove(group.size());
     waitingSinceNanos = 0;
     heldNanos = 0;

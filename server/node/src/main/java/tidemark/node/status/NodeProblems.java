@@ -10,7 +10,9 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -78,6 +80,27 @@ final class NodeProblems {
         "UDP does not pass between home and %s, so TCP is in use.".formatted(Words.list(nodes)),
         "Each lost packet then delays the log. Open the home nodes' node port for UDP.",
         nodes);
+  }
+
+  /** One for each site, with the first reason that one of its caches gives. */
+  static List<Problem> ofSiteStandbys(Collection<Report> reports) {
+    Map<String, List<Report>> bySite =
+        reports.stream()
+            .filter(report -> report.standbyObstacle() != null)
+            .collect(
+                Collectors.groupingBy(
+                    report -> report.node().site(), TreeMap::new, Collectors.toList()));
+    return bySite.entrySet().stream()
+        .map(
+            site ->
+                new Problem(
+                    "standby of " + site.getKey(),
+                    WARNING,
+                    "The standby of %s takes no reads, as %s."
+                        .formatted(site.getKey(), site.getValue().getFirst().standbyObstacle()),
+                    "The reads that it would answer cost a round trip to home meanwhile.",
+                    site.getValue().stream().map(report -> report.node().name()).sorted().toList()))
+        .toList();
   }
 
   static Problem expiredCertificates(List<String> nodes) {

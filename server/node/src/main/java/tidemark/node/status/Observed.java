@@ -70,6 +70,11 @@ public interface Observed {
     return List.of();
   }
 
+  /** Why the standby in its site takes no reads, if it has one that does not. */
+  default @Nullable String standbyObstacle() {
+    return null;
+  }
+
   /** The other caches of its site. */
   default List<Peer> neighbours() {
     return List.of();

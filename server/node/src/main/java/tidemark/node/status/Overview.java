@@ -69,6 +69,7 @@ public record Overview(
       }
     }
     problems.addAll(MirrorProblems.ofStandbys(reports));
+    problems.addAll(NodeProblems.ofSiteStandbys(reports));
     List<String> withoutUdp = namesOf(reports, Report::lacksUdp);
     if (!withoutUdp.isEmpty()) {
       problems.add(NodeProblems.withoutUdp(withoutUdp));

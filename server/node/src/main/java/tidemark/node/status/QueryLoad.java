@@ -74,7 +74,7 @@ public record QueryLoad(
         sum.quantileMillis(0.99),
         new Shares(
             sum.share(Place.NODE),
-            sum.share(Place.SITE),
+            sum.share(Place.SITE) + sum.share(Place.STANDBY),
             sum.share(Place.HOME),
             sum.share(Place.POSTGRES)),
         sum.whyNotLocal(),

@@ -26,6 +26,7 @@ record Report(
     boolean omitsQueries,
     @Nullable MirrorStatus postgres,
     List<StandbyRisk> standbyRisks,
+    @Nullable String standbyObstacle,
     boolean lacksUdp,
     boolean hasExpiredCertificate) {
 
@@ -43,6 +44,7 @@ record Report(
     out.list(queries, QueryReport::writeTo).bool(omitsQueries);
     optional(out, postgres, MirrorStatus::writeTo);
     out.list(standbyRisks, StandbyRisk::writeTo);
+    optional(out, standbyObstacle, (text, to) -> to.string(text));
     return out.bool(lacksUdp).bool(hasExpiredCertificate).toBytes();
   }
 
@@ -63,6 +65,7 @@ record Report(
         in.bool(),
         optional(in, MirrorStatus::readFrom),
         in.list(StandbyRisk::readFrom),
+        optional(in, ByteReader::string),
         in.bool(),
         in.bool());
   }

@@ -77,6 +77,7 @@ final class Reporter {
             reported.size() < busy.size(),
             node.mirrorStatus(),
             node.standbyRisks(),
+            node.standbyObstacle(),
             !node.isReplica() && meters.value("tidemark_network_tcp_peers") > 0,
             meters.value("tidemark_certificates_expired") > 0);
     lastTraffic = traffic;
@@ -123,7 +124,10 @@ final class Reporter {
   /** A series that this kind of node lacks is NaN, which becomes 0. */
   private Traffic traffic() {
     return new Traffic(
-        reads("node") + reads("site") + (long) meters.value("tidemark_kept_answer_reads_total"),
+        reads("node")
+            + reads("site")
+            + (long) meters.value("tidemark_kept_answer_reads_total")
+            + (long) meters.value("tidemark_standby_reads_total"),
         reads("home") + (long) meters.value("tidemark_passed_through_total", "kind", "read"),
         (long) meters.value("tidemark_reads_refused_total"),
         (long) meters.value("tidemark_db_commits_total"),

@@ -136,9 +136,14 @@ final class LocalQueries {
   }
 
   void admitKeptRows(Text text) {
+    admitRows(text, Place.NODE);
+  }
+
+  /** For rows that PostgreSQL has made. */
+  void admitRows(Text text, Place place) {
     state.statementsRun++;
     reportLabels();
-    answered.add(new Answered(text.shown(), Place.NODE));
+    answered.add(new Answered(text.shown(), place));
   }
 
   void reportLabels() {

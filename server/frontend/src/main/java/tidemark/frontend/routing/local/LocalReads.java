@@ -239,14 +239,27 @@ public final class LocalReads {
       throw Reasons.because("its result is too large for a site to hold");
     }
     requireVersion(result.catalogVersion());
-    if (bytes > MAX_BYTES) {
-      throw Reasons.because("the results of its pipeline are too large to hold");
-    }
-    bytes += result.rows().bytes().length;
+    hold(result.rows().bytes().length);
     state.snapshot = result.label();
     state.raiseToken(result.label());
     state.answeredAt(result.source());
     return result.rows();
+  }
+
+  /** Counts a result that the run is to reply with. */
+  void hold(long resultBytes) {
+    if (bytes > MAX_BYTES) {
+      throw Reasons.because("the results of its pipeline are too large to hold");
+    }
+    bytes += resultBytes;
+  }
+
+  /** Has the run wait for as long as the standby works, unless its client has had enough. */
+  void awaitStandby() {
+    if (impatience instanceof SessionStatements.Refusal) {
+      throw impatience;
+    }
+    pending++;
   }
 
   /** The rows of {@code tidemark.queries}, or null if they have not come. */

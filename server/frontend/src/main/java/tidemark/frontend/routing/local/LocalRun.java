@@ -74,6 +74,7 @@ public final class LocalRun extends Run<WaitingMessage> {
   /** The reads that may be stale, of the transaction that it has left open. */
   public final List<Given> given = new ArrayList<>(0);
 
+  private final RoutedSession client;
   private final Routing routing;
 
   /**
@@ -85,6 +86,7 @@ public final class LocalRun extends Run<WaitingMessage> {
   private int unexecuted;
 
   private @Nullable Recall recall;
+  private @Nullable Consultation consultation;
 
   public LocalRun(
       RoutedSession client,
@@ -93,6 +95,7 @@ public final class LocalRun extends Run<WaitingMessage> {
       long sharedTs,
       @Nullable RuntimeException impatience) {
     super(client, before.copy());
+    this.client = client;
     routing = client.routing;
     this.passage = passage;
     this.sharedTs = sharedTs;
@@ -114,6 +117,25 @@ public final class LocalRun extends Run<WaitingMessage> {
     return this;
   }
 
+  /** Has the site's standby answer its queries. */
+  Consultation consulting(StandbyRoute route) {
+    consultation = new Consultation(client, route, this);
+    return consultation;
+  }
+
+  /** Answers a group's first message with an error, and skips what PostgreSQL would then. */
+  void refuse(SqlException error, List<WaitingMessage> group) {
+    fail(error, group.getFirst());
+    group.stream().skip(1).forEach(this::take);
+  }
+
+  private void fail(SqlException error, WaitingMessage request) {
+    hasFailed = true;
+    unexecuted = 0;
+    commands.fail();
+    reportError(error, request);
+  }
+
   /** Throws the reason if the group has to be passed through. */
   public void run(List<WaitingMessage> group) {
     reads.beginGroup(group.getLast());
@@ -125,10 +147,7 @@ public final class LocalRun extends Run<WaitingMessage> {
           }
         } while (take(request) == Progress.MORE);
       } catch (SessionStatements.Refusal refusal) {
-        hasFailed = true;
-        unexecuted = 0;
-        commands.fail();
-        reportError(refusal.error, request);
+        fail(refusal.error, request);
       }
     }
     if (unexecuted > 0
@@ -167,7 +186,8 @@ public final class LocalRun extends Run<WaitingMessage> {
     if ("QPBDE".indexOf(request.type) >= 0) {
       state.raiseToken(sharedTs);
     }
-    if (recall != null && recall.take(request)) {
+    if ((recall != null && recall.take(request))
+        || (consultation != null && consultation.take(request))) {
       return Progress.DONE;
     }
     boolean isOfCursor = request.isOfPortal && state.cursors.containsKey(request.portal);
@@ -202,6 +222,9 @@ public final class LocalRun extends Run<WaitingMessage> {
 
   @Override
   protected boolean endGroup(WaitingMessage request) {
+    if (consultation != null && !hasFailed) {
+      consultation.proveStatements();
+    }
     reads.endGroup(request);
     return true;
   }
@@ -220,14 +243,25 @@ public final class LocalRun extends Run<WaitingMessage> {
   @Override
   protected int countStatements(WaitingMessage query) {
     current = query.text();
-    return planner.statementsOf(query.text()).size();
+    return consultation != null
+        ? consultation.partsOf(query.text()).size()
+        : planner.statementsOf(query.text()).size();
   }
 
   @Override
   protected boolean execute(WaitingMessage query, int index) {
     state.raiseToken(sharedTs);
-    boolean isAlone = query.text().statements().size() == 1;
-    Planned planned = planner.plan(query.text(), index, null);
+    if (consultation == null) {
+      return execute(planner.plan(query.text(), index, null), query, index);
+    }
+    takeToken(query.text().traits().givenToken);
+    Text part = consultation.partsOf(query.text()).get(index);
+    current = part;
+    return consultation.takePart(part) || execute(planner.plan(part, 0, null), query, index);
+  }
+
+  private boolean execute(Planned planned, WaitingMessage query, int index) {
+    boolean isAlone = consultation == null && query.text().statements().size() == 1;
     Verdict verdict = planned.verdict();
     if (verdict != null && verdict.parameterOids.size() > planned.parsed().literals().size()) {
       throw because("it has a parameter without a value");

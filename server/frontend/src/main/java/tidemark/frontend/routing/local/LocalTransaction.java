@@ -32,6 +32,7 @@ final class LocalTransaction {
     }
     state.status = 'T';
     state.isolation = state.settings.isolation;
+    state.isReadOnly = "on".equals(state.settings.get("default_transaction_read_only"));
     state.hasQueried = false;
     state.beganNanos = state.clock.getAsLong();
     state.deferred = "BEGIN" + adopt(modes) + ";";
@@ -50,6 +51,7 @@ final class LocalTransaction {
     Boolean readOnly = modes.readOnly();
     state.isolation = level == null ? state.isolation : PostgresSettings.nameOf(level);
 
+    state.isReadOnly = readOnly == null ? state.isReadOnly : readOnly;
     return (level == null ? "" : " ISOLATION LEVEL " + PostgresSettings.nameOf(level))
         + (readOnly == null ? "" : readOnly ? " READ ONLY" : " READ WRITE");
   }

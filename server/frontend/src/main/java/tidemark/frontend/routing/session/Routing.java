@@ -41,6 +41,9 @@ public final class Routing extends LoopShare {
   public final RandomGenerator random;
   public final Pause pause = new Pause();
 
+  /** Null unless the site has a standby. */
+  public @Nullable StandbyUse standby;
+
   private @Nullable Targets targets;
   private @Nullable Redefinition lastRedefinition;
   private long catalogSeenNanos;

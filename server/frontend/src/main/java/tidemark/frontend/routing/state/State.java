@@ -21,6 +21,7 @@ public final class State {
   public static final long NO_SNAPSHOT = -1;
 
   public static final String POSTGRES = "postgres";
+  public static final String STANDBY = "standby";
 
   // Tidemark's own settings.
   public static final String TOKEN = OwnChange.TOKEN;
@@ -105,6 +106,9 @@ public final class State {
   /** The isolation level of a transaction that the site has begun. */
   public String isolation = "";
 
+  /** Whether that transaction is declared read-only. */
+  public boolean isReadOnly;
+
   // Of a transaction that PostgreSQL has not been told of.
   public @Nullable Outcomes outcomes;
   public @Nullable Savepoint savepoint;
@@ -152,6 +156,7 @@ public final class State {
     copy.deferred = deferred;
     copy.postponed = postponed;
     copy.isolation = isolation;
+    copy.isReadOnly = isReadOnly;
     copy.outcomes = outcomes;
     copy.savepoint = savepoint;
     copy.hasQueried = hasQueried;

@@ -8,11 +8,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,15 +25,9 @@ class OrdinarySqlTest {
   private static final int ROUNDS = Integer.getInteger("rounds", 120);
   private static final int QUERIES_PER_ROUND = 16;
 
-  /** From there on a hole gets the first form of its section, which leads to an end. */
-  private static final int MAX_DEPTH = 6;
-
-  private static final Pattern HOLE = Pattern.compile("<([a-z]+)>");
-
-  private final Map<String, List<String>> sections =
-      MixedTypesTest.sectionsOf("ordinary-forms.txt");
   private final List<String> history = new ArrayList<>();
   private final Random random = new Random();
+  private final FormFile forms = new FormFile("ordinary-forms.txt", random);
   private int answered;
 
   OrdinarySqlTest() throws IOException {}
@@ -80,7 +71,7 @@ class OrdinarySqlTest {
 
   private void play(Fronted fronted, Pair sessions) throws Exception {
     for (String section : List.of("migration", "write", "write")) {
-      String change = make(section, 0);
+      String change = forms.make(section);
       try {
         fronted.direct(change);
         history.add(change);
@@ -88,12 +79,12 @@ class OrdinarySqlTest {
         // The forms do not know what exists.
       }
     }
-    history.add(make("session", 0));
+    history.add(forms.make("session"));
     sessions.set(history.getLast());
     sessions.ours.run(
         "SET tidemark.token = '" + fronted.direct("SELECT pg_current_wal_insert_lsn()") + "'");
     for (int i = 0; i < QUERIES_PER_ROUND; i++) {
-      compare(make("query", 0), sessions);
+      compare(forms.make("query"), sessions);
     }
   }
 
@@ -111,12 +102,6 @@ class OrdinarySqlTest {
           actual,
           () -> String.join(";\n", history) + ";\n" + sql);
     }
-  }
-
-  private String make(String section, int depth) {
-    List<String> forms = sections.get(section);
-    return HOLE.matcher(forms.get(depth < MAX_DEPTH ? random.nextInt(forms.size()) : 0))
-        .replaceAll(hole -> Matcher.quoteReplacement(make(hole.group(1), depth + 1)));
   }
 
   /** One role's sessions at the site and in PostgreSQL. */

@@ -1,0 +1,176 @@
+package tidemark.gateway.effects;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
+import tidemark.gateway.effects.Code.Name;
+import tidemark.gateway.effects.Code.Use;
+import tidemark.sql.syntax.Lexemes;
+import tidemark.sql.syntax.Mentions;
+
+/**
+ * Which queries a physical standby answers as its primary would, by one state of the catalog. All
+ * the code that such a query can reach leaves no state, and reads nothing that the WAL does not
+ * carry. A {@link PortabilityReader} fills it, and then one thread uses it.
+ */
+public final class Portability {
+  /** A call that does not plainly name a custom setting. PostgreSQL reads it as Java does. */
+  static final String READS_SERVERS_SETTING = "current_setting(?!\\s*\\(\\s*'\\w+\\.)";
+
+  private static final Pattern SERVERS_SETTING =
+      Pattern.compile(READS_SERVERS_SETTING, Pattern.CASE_INSENSITIVE);
+
+  private static final Set<Effect> HARMLESS =
+      Set.of(
+          Effect.RUNS_ROUTINES,
+          Effect.READS_STATE,
+          Effect.FOLDS_STATE,
+          Effect.NEEDS_OWN_TRANSACTION,
+          Effect.TIMES_STATEMENT,
+          Effect.FIXES_TYPES,
+          Effect.FIXES_TYPES_BY_PATH);
+
+  /**
+   * What a portable query depends on.
+   *
+   * @param tables their bare names
+   * @param settings the custom ones that it reads by name
+   * @param readsRelations whether it reads any table or view of the user's
+   * @param runsRoutines whether it may leave the plans of users' routines on its connection
+   */
+  public record Needs(
+      Set<String> tables,
+      Set<String> settings,
+      boolean readsRelations,
+      boolean runsRoutines,
+      boolean readsClock) {
+
+    public Needs withClock() {
+      return new Needs(tables, settings, readsRelations, runsRoutines, true);
+    }
+  }
+
+  /** The uses of names that may give what only one server has, or its time. */
+  final Set<Name> particular = new HashSet<>();
+
+  final Set<Name> ofClock = new HashSet<>();
+
+  /** With partitions. */
+  final Set<String> tables = new HashSet<>();
+
+  /** The names that only materialized views have, whose queries do not run as they are read. */
+  final Set<String> materialized = new HashSet<>();
+
+  /** What any query may run by an operator, a cast or a domain's check. */
+  final Code unnamed = new Code();
+
+  CatalogGraph graph = new CatalogGraph();
+  Set<String> routines = Set.of();
+
+  Portability() {}
+
+  /** For the text of one query. Throws the reason unless it is portable. */
+  public Needs of(String sql) {
+    Lexemes words = Lexemes.of(sql, _ -> refuse("a part of it cannot be read"));
+    if (SERVERS_SETTING.matcher(sql).find()) {
+      refuse("it may read one of the server's own settings");
+    }
+    Code code = TextScan.ofStatements(sql);
+    dropColumns(code, words);
+    Walk walk = new Walk();
+    walk.readsClock =
+        words.all().stream()
+            .anyMatch(word -> word.isString() && Mentions.CLOCK_WORD.matcher(word.text()).find());
+    walk.takeAll(code, "it");
+    boolean runsRoutines = walk.runsRoutines;
+    walk.takeAll(unnamed, "an operator, a cast or a domain");
+    return new Needs(
+        Set.copyOf(walk.read),
+        Set.copyOf(walk.settings),
+        walk.readsRelations,
+        runsRoutines || walk.foldsState,
+        walk.readsClock);
+  }
+
+  /** These are common names of columns, which a scan also takes for a command or a call. */
+  private void dropColumns(Code code, Lexemes words) {
+    if (!graph.relations.contains("show")) {
+      code.names.remove(new Name(Use.READ, "show"));
+    }
+    Set<String> columns = new HashSet<>(List.of("age", "version"));
+    for (int at = 0; at < words.size(); at++) {
+      if (words.at(at + 1).is("(") || words.at(at - 2).is(")")) {
+        columns.remove(words.at(at).text());
+      }
+    }
+    Set<Name> ofRows = graph.node(Use.READ, CatalogGraph.FIELDS).names;
+    columns.stream()
+        .map(column -> new Name(Use.CALL, column))
+        .filter(call -> !ofRows.contains(call))
+        .forEach(code.names::remove);
+  }
+
+  private static void refuse(String reason) {
+    throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, reason);
+  }
+
+  private final class Walk {
+    final Set<String> read = new HashSet<>();
+    final Set<String> settings = new HashSet<>();
+    boolean runsRoutines;
+    boolean readsRelations;
+    boolean foldsState;
+    boolean readsClock;
+
+    private final Set<Name> seen = new HashSet<>();
+    private final ArrayDeque<Name> rest = new ArrayDeque<>();
+
+    void takeAll(Code start, String subject) {
+      take(start, subject);
+      for (Name name; (name = rest.poll()) != null; ) {
+        boolean isCall = name.use() == Use.CALL;
+        if (particular.contains(name)) {
+          refuse("%s uses %s, which may differ between servers".formatted(subject, name.name()));
+        }
+        readsClock |= ofClock.contains(name);
+        readsRelations |= !isCall && graph.relations.contains(name.name());
+        if (!isCall && tables.contains(name.name())) {
+          read.add(name.name());
+        }
+        if (isCall
+            ? routines.contains(name.name())
+            : graph.relations.contains(name.name()) && !materialized.contains(name.name())) {
+          take(graph.node(name.use(), name.name()), name.name());
+        }
+      }
+    }
+
+    private void take(Code code, String owner) {
+      List<Name> used = code.names.stream().filter(name -> name.use() != Use.DECLARE).toList();
+      if (!HARMLESS.containsAll(code.effects)
+          || !code.settings.isEmpty()
+          || !code.nameParameters.isEmpty()
+          || used.stream().anyMatch(name -> name.use() != Use.READ && name.use() != Use.CALL)) {
+        refuse(owner + " may do more than read");
+      }
+      settings.addAll(code.readSettings);
+      runsRoutines |= code.has(Effect.RUNS_ROUTINES);
+      foldsState |= code.has(Effect.FOLDS_STATE);
+      used.forEach(this::follow);
+      for (long id : code.calledIds) {
+        // The graph leaves out only the built-in functions that are immutable.
+        follow(new Name(Use.CALL, graph.routineNames.getOrDefault(id, "")));
+      }
+    }
+
+    private void follow(Name name) {
+      if (seen.add(name)) {
+        rest.add(name);
+      }
+    }
+  }
+}

@@ -1,0 +1,144 @@
+package tidemark.gateway.effects;
+
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Set;
+import tidemark.gateway.effects.Code.Name;
+import tidemark.gateway.effects.Code.Use;
+import tidemark.postgres.catalog.NamePatterns;
+import tidemark.postgres.connect.Batch;
+import tidemark.postgres.connect.Link;
+
+/** Reads a {@link Portability}: the graph, and which of its names are particular to a server. */
+public final class PortabilityReader {
+  /**
+   * Each name, whether it may be of a table, whether it is only of materialized views, and whether
+   * the WAL lacks some of what it shows. A sequence is logged ahead of its use.
+   */
+  private static final String RELATIONS =
+      """
+      WITH RECURSIVE unlogged (oid) AS (
+        SELECT oid FROM pg_class WHERE relpersistence <> 't'
+          AND (relkind IN ('S', 'f') OR relpersistence = 'u' AND relkind IN ('r', 'p'))
+        UNION SELECT inhparent FROM pg_inherits JOIN unlogged ON oid = inhrelid)
+      SELECT relname, bool_or(relkind IN ('r', 'p')), bool_and(relkind = 'm'),
+        bool_or(oid IN (TABLE unlogged))
+      FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'
+        AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S') GROUP BY relname
+      """;
+
+  private static final String SYSTEM_VIEWS =
+      "SELECT relname FROM pg_class WHERE relkind = 'v' AND relnamespace = 'pg_catalog'::regnamespace";
+
+  /** An alias of a built-in function may bear any mark. */
+  private static final String IS_UNSURE =
+      """
+      (provolatile <> 'i' OR p.oid >= 16384 AND lanname = 'internal'
+        AND prosrc IN (SELECT prosrc FROM pg_proc WHERE oid < 16384 AND provolatile <> 'i'))""";
+
+  /** Each with whether it is volatile, and its extension unless it is built in. */
+  private static final String COMPILED_ROUTINES =
+      """
+      SELECT proname, provolatile = 'v', CASE WHEN p.oid >= 16384 THEN coalesce((
+          SELECT min(extname::text) FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+          WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e'), '') END
+      FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+      WHERE (p.oid < 16384 OR lanname IN ('c', 'internal') AND prokind <> 'a') AND
+      """
+          + IS_UNSURE;
+
+  private static final String UNNAMED =
+      """
+      SELECT ':funcid ' || oprcode::oid FROM pg_operator WHERE oid >= 16384
+      UNION SELECT ':funcid ' || castfunc FROM pg_cast WHERE oid >= 16384
+      UNION SELECT ':funcid ' || amproc::oid FROM pg_amproc a JOIN pg_proc p ON p.oid = amproc
+        JOIN pg_language l ON l.oid = prolang WHERE a.oid >= 16384 AND lanname NOT IN ('c', 'internal')
+      UNION SELECT conbin::text FROM pg_constraint WHERE contypid >= 16384 AND conbin IS NOT NULL
+      """;
+
+  /**
+   * What the graph does not record of a source or a tree: whether it reads a setting that has no
+   * dot, and whether it has a keyword or a string that stands for the time. In a tree, 46 is a dot
+   * and the other numbers spell {@code now} and {@code today}.
+   */
+  private static final String SETTINGS_AND_CLOCKS =
+      """
+      SELECT * FROM (SELECT is_call, name,
+          source ~* ? OR tree ~ ':funcid (2077|3294) [^[]*[[](?![-0-9 ]* 46 )' AS reads_setting,
+          source ~* '''[^'']*\\m(now|today|tomorrow|yesterday)\\M(?!\\s*[(])'
+            OR tree ~ '[{]SQLVALUEFUNCTION :op [0-8] | 0 (110 111 119|116 111 100 97 121) ' AS reads_clock
+        FROM (
+          SELECT true, proname, prosrc, concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384
+          UNION ALL SELECT false, relname, '', ev_action::text
+            FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
+            WHERE c.oid >= 16384 AND relkind = 'v' AND ev_type = '1'
+          UNION ALL SELECT false, relname, '', concat(polqual)
+            FROM pg_policy JOIN pg_class c ON c.oid = polrelid
+        ) AS code (is_call, name, source, tree)) AS judged
+      WHERE reads_setting OR reads_clock
+      """;
+
+  private final Portability found = new Portability();
+
+  private PortabilityReader() {}
+
+  /** It takes no lock on any of the user's objects, and works on a standby. */
+  public static Portability read(Link link) throws SQLException {
+    PortabilityReader reader = new PortabilityReader();
+    Portability found = reader.found;
+    PortableBuiltIns.PARTICULAR_WORDS.forEach(word -> reader.markParticular(Use.READ, word));
+    PortableBuiltIns.CLOCK_KEYWORDS.forEach(word -> found.ofClock.add(new Name(Use.READ, word)));
+    link.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
+    Batch batch = new Batch();
+    batch.each(RELATIONS, reader::addRelation);
+    batch.each(SYSTEM_VIEWS, reader::addSystemView);
+    batch.each(COMPILED_ROUTINES, reader::addCompiled);
+    batch.each(UNNAMED, row -> found.unnamed.add(TreeScan.of(row.getString(1), Map.of())));
+    batch.each(SETTINGS_AND_CLOCKS, reader::addReader, Portability.READS_SERVERS_SETTING);
+    batch.run(link);
+    found.graph = GraphReader.read(link, new CatalogGraph(), NamePatterns.NONE);
+    found.routines = Set.copyOf(found.graph.routineNames.values());
+    return found;
+  }
+
+  private void addRelation(ResultSet row) throws SQLException {
+    String name = row.getString(1);
+    if (row.getBoolean(2)) {
+      found.tables.add(name);
+    }
+    if (row.getBoolean(3)) {
+      found.materialized.add(name);
+    }
+    if (row.getBoolean(4)) {
+      markParticular(Use.READ, name);
+    }
+  }
+
+  private void addSystemView(ResultSet row) throws SQLException {
+    if (!PortableBuiltIns.VIEWS.contains(row.getString(1))) {
+      markParticular(Use.READ, row.getString(1));
+    }
+  }
+
+  private void addCompiled(ResultSet row) throws SQLException {
+    String name = row.getString(1);
+    String extension = row.getString(3);
+    if (extension == null && PortableBuiltIns.CLOCK_FUNCTIONS.contains(name)) {
+      found.ofClock.add(new Name(Use.CALL, name));
+    } else if (extension == null
+        ? !PortableBuiltIns.hasFunction(name)
+        : row.getBoolean(2) || !PortableBuiltIns.EXTENSIONS.contains(extension)) {
+      markParticular(Use.CALL, name);
+    }
+  }
+
+  private void addReader(ResultSet row) throws SQLException {
+    Name name = new Name(row.getBoolean(1) ? Use.CALL : Use.READ, row.getString(2));
+    (row.getBoolean(3) ? found.particular : found.ofClock).add(name);
+  }
+
+  private void markParticular(Use use, String name) {
+    found.particular.add(new Name(use, name));
+  }
+}

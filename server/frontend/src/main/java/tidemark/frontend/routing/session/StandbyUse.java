@@ -1,0 +1,43 @@
+package tidemark.frontend.routing.session;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+import tidemark.passthrough.standby.Standby;
+
+/** The site's standby, and the transactions that it has failed to see through. Thread-safe. */
+public final class StandbyUse {
+  private static final int MAX_SHUNNED = 10_000;
+  private static final Duration MEMORY = Duration.ofDays(1);
+
+  /**
+   * All that is known of a transaction when its place is chosen.
+   *
+   * @param shape a hash of its first query's
+   */
+  public record Opening(String user, int shape) {}
+
+  public final Standby standby;
+  private final Cache<Opening, Boolean> shunned;
+
+  public StandbyUse(Standby standby, LongSupplier clock) {
+    this.standby = standby;
+    shunned =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .ticker(clock::getAsLong)
+            .maximumSize(MAX_SHUNNED)
+            .expireAfterAccess(MEMORY)
+            .build();
+  }
+
+  /** Has those that open like this one go to the primary, so that its retry succeeds. */
+  public void shun(Opening opening) {
+    shunned.put(opening, true);
+  }
+
+  public boolean shuns(Opening opening) {
+    return shunned.getIfPresent(opening) != null;
+  }
+}
