@@ -9,6 +9,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.TypeConversionException;
 import tidemark.cache.fetch.CacheSettings;
@@ -95,6 +96,8 @@ final class CacheCommand extends NodeCommand {
           "For HTTP requests that write, which go to the home nodes' --app. Default: none.")
   private @Nullable Integer forwardPort;
 
+  @Mixin private final WayOptions ways = new WayOptions();
+
   /** As a catalog names a table. */
   static final class TableName implements ITypeConverter<String> {
     @Override
@@ -137,6 +140,7 @@ final class CacheCommand extends NodeCommand {
 
   @Override
   void check(NodeSettings settings) {
+    var _ = ways.ways(settings, homeSite, dataDir);
     if (threads < 1 || threads > MAX_THREADS) {
       throw new UserError("--threads must be from 1 to %d", MAX_THREADS);
     }
@@ -150,7 +154,7 @@ final class CacheCommand extends NodeCommand {
       throw new UserError("--disk needs --data-dir");
     }
     if (forwardPort != null) {
-      checkPort(forwardPort);
+      NodeAddresses.checkPort(forwardPort);
     }
   }
 
@@ -159,6 +163,7 @@ final class CacheCommand extends NodeCommand {
     ThreadPlacement.favourClients(threads);
     return Node.cache(
         settings,
+        ways.ways(settings, homeSite, dataDir),
         new CacheSettings(memoryBytes, pinned, excluded, holdRows),
         threads,
         disk(),

@@ -5,15 +5,11 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -37,7 +33,6 @@ import tidemark.node.Secrets;
           + " the config file."
     })
 abstract class NodeCommand implements Callable<Integer> {
-  private static final Pattern REPLICA = Pattern.compile("(?:([^=]+)=)?([^\\s=]+):(\\d{1,5})");
 
   @SuppressWarnings("UnusedVariable") // NodeDefaults reads it.
   @Option(
@@ -206,7 +201,7 @@ abstract class NodeCommand implements Callable<Integer> {
 
   final NodeSettings settings() {
     for (int port : List.of(nodePort, sqlPort, httpPort)) {
-      checkPort(port);
+      NodeAddresses.checkPort(port);
     }
     String address = (host.contains(":") ? "[" + host + "]" : host) + ":" + nodePort;
     Peer self =
@@ -227,7 +222,10 @@ abstract class NodeCommand implements Callable<Integer> {
     if (!(auditedShare >= 0 && auditedShare <= 1)) {
       throw new UserError("--audit takes a share from 0 to 1, such as 0.001");
     }
-    List<Peer> peers = replicas.isEmpty() ? defaultReplicas(self) : completed(replicaPeers(), self);
+    List<Peer> peers =
+        replicas.isEmpty()
+            ? defaultReplicas(self)
+            : completed(NodeAddresses.parse("--db", replicas, homeSite), self);
     List<String> names = Stream.concat(Stream.of(host), httpNames.stream()).toList();
     return new NodeSettings(
         self,
@@ -242,26 +240,6 @@ abstract class NodeCommand implements Callable<Integer> {
         auditedShare);
   }
 
-  private List<Peer> replicaPeers() {
-    Map<String, Peer> peers = new LinkedHashMap<>();
-    for (String text : replicas) {
-      Matcher replica = REPLICA.matcher(text.strip());
-      if (!replica.matches()) {
-        throw new UserError("--db takes NAME=HOST:PORT or HOST:PORT, which '%s' is not", text);
-      }
-      int port = checkPort(Integer.parseInt(replica.group(3)));
-      String address = replica.group(2) + ":" + port;
-      Peer peer =
-          replica.group(1) == null
-              ? Peer.unnamed(homeSite, address)
-              : new Peer(NodeNames.check(replica.group(1)), homeSite, address);
-      if (peers.put(peer.name(), peer) != null) {
-        throw new UserError("--db names %s twice", peer.name());
-      }
-    }
-    return List.copyOf(peers.values());
-  }
-
   private @Nullable Secrets secrets() {
     if (secretsDir == null) {
       return null;
@@ -274,13 +252,6 @@ abstract class NodeCommand implements Callable<Integer> {
       }
     }
     return secrets;
-  }
-
-  static int checkPort(int port) {
-    if (port < 1 || port > 65_535) {
-      throw new UserError("%d is not a port", port);
-    }
-    return port;
   }
 
   private static InetAddress resolve(String host) {

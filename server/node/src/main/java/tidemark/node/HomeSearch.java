@@ -21,10 +21,18 @@ import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.tls.Credentials;
 
 /** Finds the home nodes from addresses that come with no names. A host may stand for several. */
-record HomeSearch(Peer self, List<Peer> seeds, Credentials credentials) {
+record HomeSearch(NodeSettings settings, List<String> transits, Credentials credentials) {
   private static final Logger LOG = LoggerFactory.getLogger(HomeSearch.class);
   private static final Duration PATIENCE = Duration.ofSeconds(3);
   private static final Duration PAUSE = Duration.ofSeconds(1);
+
+  static List<Peer> seedsAmong(List<Peer> listed) {
+    return listed.stream().filter(peer -> Peer.isUnnamed(peer.name())).toList();
+  }
+
+  List<Peer> seeds() {
+    return seedsAmong(settings.replicas());
+  }
 
   /** Blocks until a home node has answered. */
   void await(HomeNodes nodes) {
@@ -34,7 +42,7 @@ record HomeSearch(Peer self, List<Peer> seeds, Credentials credentials) {
         return;
       }
       LOG.warn(
-          "Waiting for a home node to answer at {}", seeds.stream().map(Peer::address).toList());
+          "Waiting for a home node to answer at {}", seeds().stream().map(Peer::address).toList());
     }
   }
 
@@ -45,7 +53,9 @@ record HomeSearch(Peer self, List<Peer> seeds, Credentials credentials) {
           boolean isLost = scheduler.call(exchange::isLost);
           if (isLost || nodes.wantsSearch()) {
             Runnable end = nodes.beginSearch();
-            ask(answer -> nodes.onFound(answer, isLost), /* wantsAll= */ nodes.has(self.name()));
+            ask(
+                answer -> nodes.onFound(answer, isLost),
+                /* wantsAll= */ nodes.has(settings.self().name()));
             end.run();
           }
         };
@@ -57,8 +67,9 @@ record HomeSearch(Peer self, List<Peer> seeds, Credentials credentials) {
 
   /** On connections of its own, since the node's know their peers by name. */
   private void ask(Consumer<HomeNodes.Answer> onAnswer, boolean wantsAll) {
+    Peer self = settings.self();
     List<Peer> targets =
-        seeds.stream()
+        seeds().stream()
             .flatMap(HomeSearch::atEachAddress)
             .filter(peer -> !peer.address().equals(self.address()))
             .toList();
@@ -73,6 +84,7 @@ record HomeSearch(Peer self, List<Peer> seeds, Credentials credentials) {
         };
     try (EventLoopScheduler thread = new EventLoopScheduler("home-search");
         ClusterNetwork network = new ClusterNetwork(thread, self, credentials, Metrics.NONE)) {
+      network.useTransits(transits);
       thread.execute(
           () -> targets.forEach(target -> HomeNodesExchange.askOnce(network, target, take)));
       ended.completeOnTimeout(false, PATIENCE.toNanos(), TimeUnit.NANOSECONDS).join();

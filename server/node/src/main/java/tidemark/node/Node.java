@@ -5,9 +5,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -30,8 +28,6 @@ import tidemark.frontend.routing.session.Audits;
 import tidemark.frontend.security.Security;
 import tidemark.frontend.uplink.SharedTokens;
 import tidemark.frontend.uplink.Uplink;
-import tidemark.net.HomeNodes;
-import tidemark.net.HomeNodesExchange;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.node.status.Forgetting;
@@ -54,7 +50,7 @@ public final class Node {
   private static final Duration LONGEST_REHEARSAL = Duration.ofMillis(1500);
 
   private final NodeSettings settings;
-  private final HomeSearch search;
+
   private final Wiring wiring;
   private final Role role;
   private final Frontend frontend;
@@ -69,20 +65,20 @@ public final class Node {
   }
 
   Node(NodeSettings settings, RoleFactory roleFactory) throws IOException {
-    this(settings, roleFactory, () -> {});
+    this(settings, Ways.NONE, roleFactory, () -> {});
   }
 
   /** The warm-up runs beside the rest of the start, and ends before the clients' ports open. */
-  private Node(NodeSettings given, RoleFactory roleFactory, Runnable warmUp) throws IOException {
-    List<Peer> seeds = unnamed(given.replicas());
-    List<Peer> named = given.replicas().stream().filter(peer -> !seeds.contains(peer)).toList();
+  private Node(NodeSettings given, Ways ways, RoleFactory roleFactory, Runnable warmUp)
+      throws IOException {
+
     warmedUp = HeadStart.afterParser(warmUp);
     PrometheusMetrics metrics = new PrometheusMetrics();
     Secrets secrets = given.secrets();
     Credentials credentials = Credentials.insecure();
     Security security = null;
     if (secrets != null) {
-      Set<String> replicas = named.stream().map(Peer::name).collect(Collectors.toSet());
+      Set<String> replicas = given.replicas().stream().map(Peer::name).collect(Collectors.toSet());
       Certificates certificates =
           new Certificates(secrets, given.self().name(), replicas, InstantSource.system());
       certificates.publish(metrics);
@@ -90,25 +86,15 @@ public final class Node {
       credentials = certificates.credentials();
       security = certificates.security();
     }
-    search = new HomeSearch(given.self(), seeds, credentials);
-    HomeNodes homeNodes =
-        new HomeNodes(
-            given.self(),
-            given.replicas(),
-            secrets == null ? HomeNodes.Admission.ANYONE : HomeNodes.Admission.LISTED,
-            ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now()));
-    credentials.followHomeNodes(homeNodes::trusts);
-    if (named.isEmpty()) {
-      search.await(homeNodes);
-    }
-    settings = given.withReplicas(homeNodes);
+    HomeLinks links = new HomeLinks(given, ways, credentials);
+    settings = given.withReplicas(links.inUse());
     EventLoopScheduler scheduler = new EventLoopScheduler(settings.self().name());
     ClusterNetwork network = new ClusterNetwork(scheduler, settings.self(), credentials, metrics);
-    network.listing().set(settings.replicas().stream().map(Peer::name).toList());
+    links.prepare(network);
     wiring =
         new Wiring(
             settings,
-            homeNodes,
+            links,
             given.replicas().equals(List.of(given.self())),
             scheduler,
             network,
@@ -188,6 +174,7 @@ public final class Node {
   /** A cache that serves clients on so many threads. It does not listen yet. */
   public static Node cache(
       NodeSettings settings,
+      Ways ways,
       CacheSettings cache,
       int threads,
       @Nullable Disk disk,
@@ -195,6 +182,7 @@ public final class Node {
       throws IOException {
     return new Node(
         settings,
+        ways,
         wiring -> CacheRole.open(wiring, cache, threads, disk, dataDir),
         () -> {
           if (settings.memoryBytes() >= LEAST_REHEARSING_BYTES) {
@@ -210,11 +198,9 @@ public final class Node {
 
   /** Opens the node's ports. */
   public void start() throws IOException {
-    HomeNodesExchange exchange =
-        wiring.scheduler().call(() -> new HomeNodesExchange(wiring.network(), wiring.homeNodes()));
-    wiring.network().start(address(settings.nodePort()), role.isReplica());
+    wiring.links().start(wiring, role);
     wiring.scheduler().execute(role::onReachable);
-    wiring.scheduler().execute(() -> followHomeNodes(exchange));
+
     warmedUp.join();
     frontend.listenSql(address(settings.sqlPort()));
     if (!role.isReplica()) {
@@ -240,38 +226,9 @@ public final class Node {
     Objects.requireNonNull(forwarding).listen(address(port));
   }
 
-  private void followHomeNodes(HomeNodesExchange exchange) {
-    AtomicReference<List<Peer>> last = new AtomicReference<>(List.of());
-    Runnable connect =
-        () -> {
-          List<Peer> now = wiring.homeNodes().stream().toList();
-          if (!now.equals(last.getAndSet(now))) {
-            LOG.info(
-                "The home nodes are {}",
-                now.stream().map(peer -> peer.name() + "=" + peer.address()).toList());
-            wiring.network().keepConnected(now);
-          }
-        };
-    connect.run();
-    if (!role.hasFixedReplicas()) {
-      exchange.keepAsking(wiring.scheduler(), connect);
-    }
-    if (!search.seeds().isEmpty()) {
-      search.repeat(wiring.scheduler(), exchange, wiring.homeNodes());
-    }
-  }
-
   /** Takes up a changed list of home nodes, on any thread. False if that needs a restart. */
   public boolean relist(List<Peer> listed) {
-    if (role.hasFixedReplicas() || wiring.isAlone() || !unnamed(listed).equals(search.seeds())) {
-      return false;
-    }
-    wiring.homeNodes().configure(listed);
-    return true;
-  }
-
-  private static List<Peer> unnamed(List<Peer> listed) {
-    return listed.stream().filter(peer -> Peer.isUnnamed(peer.name())).toList();
+    return !role.hasFixedReplicas() && !wiring.isAlone() && wiring.links().relist(listed);
   }
 
   private InetSocketAddress address(int port) {

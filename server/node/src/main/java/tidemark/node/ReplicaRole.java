@@ -144,12 +144,18 @@ public final class ReplicaRole {
                 new Listed(wiring.homeNodes(), wiring.isAlone())),
             wiring.scheduler(),
             wiring.metrics());
+    wiring.links().standFor(wiring, settings.url().primaryChoice()::reachedReign);
     timelines.keep();
     offsetFile.keep(accord.offsets, wiring.scheduler().newWorkers("offset", 1));
     return opened;
   }
 
   private record Listed(HomeNodes all, boolean isAlone) implements Members {
+    @Override
+    public boolean isShutOut() {
+      return all.isShutOut();
+    }
+
     @Override
     public boolean admit(Peer newcomer) {
       return all.admit(newcomer);

@@ -12,9 +12,13 @@ import tidemark.transport.loop.EventLoopScheduler;
  */
 record Wiring(
     NodeSettings settings,
-    HomeNodes homeNodes,
+    HomeLinks links,
     boolean isAlone,
     EventLoopScheduler scheduler,
     ClusterNetwork network,
     PrometheusMetrics metrics,
-    RandomGenerator random) {}
+    RandomGenerator random) {
+  HomeNodes homeNodes() {
+    return links.first;
+  }
+}

@@ -71,13 +71,15 @@ final class AddressWatch implements AutoCloseable {
   void recordSeat() {
     Link link = last;
     Host host = link == null ? null : url.primaryChoice().hostOf(link.primary()).orElse(null);
-    if (link == null || host == null || url.machine().nowNanos() - seatDueNanos < 0) {
+    if (link == null || host == null) {
       return;
     }
     try {
+      Seat seat = Seat.read(link);
+      url.primaryChoice().onSeat(host, seat);
       boolean isCurrent =
-          seated.equals(link.primary() + host) && Seat.read(link).server().equals(link.primary());
-      if (!isCurrent && Seat.hasPlace(link)) {
+          seated.equals(link.primary() + host) && seat.server().equals(link.primary());
+      if (!isCurrent && url.machine().nowNanos() - seatDueNanos >= 0 && Seat.hasPlace(link)) {
         Seat.record(link, host, url.primaryChoice().adoptionAt(host));
         seated = link.primary() + host;
       }

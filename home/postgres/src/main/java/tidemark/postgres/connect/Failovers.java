@@ -6,9 +6,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tidemark.net.Reign;
 import tidemark.postgres.connect.PostgresUrl.Host;
 import tidemark.postgres.connect.PrimaryChoice.Past;
-import tidemark.postgres.connect.PrimaryChoice.Reign;
 
 /**
  * What a URL's {@link PrimaryChoice} knows of the past, as text. Each line has a host, its system's

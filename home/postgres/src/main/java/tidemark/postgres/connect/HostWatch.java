@@ -13,9 +13,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.net.Reign;
 import tidemark.postgres.connect.PostgresUrl.Host;
 import tidemark.postgres.connect.PrimaryChoice.Primary;
-import tidemark.postgres.connect.PrimaryChoice.Reign;
 
 /**
  * Keeps a URL's {@link PrimaryChoice} current, over a connection to each of its hosts if it has

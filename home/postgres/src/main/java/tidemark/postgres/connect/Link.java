@@ -18,6 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
+import tidemark.net.Reign;
 import tidemark.postgres.connect.PostgresUrl.Host;
 
 /** One of Tidemark's own connections. One thread uses it, and any may close it. */
@@ -185,8 +186,7 @@ public final class Link implements AutoCloseable {
       Map.Entry<String, Long> found = startAndTimeline();
       if (found.getValue() != 0) {
         primary = found.getKey();
-        PrimaryChoice.Reign reign =
-            new PrimaryChoice.Reign(HostWatch.system(this), found.getValue());
+        Reign reign = new Reign(HostWatch.system(this), found.getValue());
         url.primaryChoice().onDialled(host, primary, reign, url.machine().nowNanos());
       } else {
         url.primaryChoice().onStandbyDialled(host);

@@ -17,6 +17,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.net.Reign;
 import tidemark.postgres.connect.PostgresUrl.Host;
 
 /**
@@ -39,23 +40,6 @@ public final class PrimaryChoice {
 
   private static final String REMEDY =
       "run `tidemark postgres adopt` with a URL of that host alone";
-
-  /**
-   * An adoption outranks any timeline. Timelines can be compared only within one system, which an
-   * upgrade replaces.
-   */
-  record Reign(long system, long timeline, long adoption) {
-    Reign(long system, long timeline) {
-      this(system, timeline, 0);
-    }
-
-    boolean follows(Reign other) {
-      if (adoption != other.adoption) {
-        return adoption > other.adoption;
-      }
-      return system == other.system && timeline > other.timeline;
-    }
-  }
 
   /**
    * What a look at a primary has shown.
@@ -120,6 +104,7 @@ public final class PrimaryChoice {
   private final Set<Host> twins = new LinkedHashSet<>();
 
   private volatile String reachedServer = "";
+  private volatile @Nullable Reign reachedReign;
   private boolean hasLearned;
 
   /** What each host has said that runs, but refuses the watch's login or its query. */
@@ -207,7 +192,22 @@ public final class PrimaryChoice {
   }
 
   void onReached(String server) {
+    if (!server.equals(reachedServer)) {
+      reachedReign = null;
+    }
     reachedServer = server;
+  }
+
+  /** That of the {@link #reachedServer}; null until its {@link Seat} has been read. */
+  public @Nullable Reign reachedReign() {
+    return reachedReign;
+  }
+
+  synchronized void onSeat(Host host, Seat seat) {
+    Reign dialled = Objects.requireNonNull(servers.get(host)).reign;
+    reachedReign =
+        new Reign(
+            dialled.system(), dialled.timeline(), Math.max(seat.adoption(), adoptionAt(host)));
   }
 
   void onChange(Runnable listener) {
@@ -483,7 +483,7 @@ public final class PrimaryChoice {
 
   /** That of a host which is in use, or 0. */
   synchronized long adoptionAt(Host host) {
-    return isIncumbent(host) ? reign(host).adoption : 0;
+    return isIncumbent(host) ? reign(host).adoption() : 0;
   }
 
   /**
@@ -492,7 +492,7 @@ public final class PrimaryChoice {
   private Primary withKnownAdoption(Host host, Primary seen) {
     Reign own = seen.reign;
     long known = isNewcomerWithoutSeat(host, seen) ? erasedAdoption() : adoptionAt(host);
-    Reign reign = new Reign(own.system, own.timeline, Math.max(own.adoption, known));
+    Reign reign = new Reign(own.system(), own.timeline(), Math.max(own.adoption(), known));
     return new Primary(seen.server, reign, seen.hasSlot, seen.hasSeat, seen.usedAt, seen.isUsedRun);
   }
 
@@ -501,8 +501,8 @@ public final class PrimaryChoice {
     return !seen.hasSeat
         && !isIncumbent(host)
         && (past == null
-            || past.system != seen.reign.system
-            || past.timeline != seen.reign.timeline);
+            || past.system() != seen.reign.system()
+            || past.timeline() != seen.reign.timeline());
   }
 
   /**
@@ -517,7 +517,7 @@ public final class PrimaryChoice {
   void onPrimary(Host host, Primary seen) {
     change(
         () -> {
-          shownAdoption = Math.max(shownAdoption, seen.reign.adoption);
+          shownAdoption = Math.max(shownAdoption, seen.reign.adoption());
           if (isStarting) {
             firstLooks.put(host, seen);
           } else {
@@ -599,7 +599,8 @@ public final class PrimaryChoice {
         || incumbents.stream()
             .allMatch(
                 other ->
-                    roles.get(other) == Role.STANDBY && reign(other).system != found.reign.system)
+                    roles.get(other) == Role.STANDBY
+                        && reign(other).system() != found.reign.system())
         || incumbents.stream()
             .anyMatch(other -> isSameServer(host, other) || found.reign.follows(reign(other)));
   }

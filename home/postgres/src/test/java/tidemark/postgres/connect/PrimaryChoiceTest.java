@@ -14,9 +14,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.net.Reign;
 import tidemark.postgres.connect.PostgresUrl.Host;
 import tidemark.postgres.connect.PrimaryChoice.Primary;
-import tidemark.postgres.connect.PrimaryChoice.Reign;
 import tidemark.postgres.connect.PrimaryChoice.Role;
 
 /** Which host is used after what a watch has seen. Nothing is dialled. */
