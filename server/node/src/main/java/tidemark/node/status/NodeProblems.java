@@ -117,6 +117,7 @@ final class NodeProblems {
     findStopped(State.PAUSED);
     findMissing();
     findRefusals();
+    findFailedRequests();
     // Every node is then behind and unready, and passes its reads through. One cause says it all.
     if (!isMirrorBehind) {
       findUnready();
@@ -222,6 +223,24 @@ final class NodeProblems {
                   agreeing(refusing, "refuses", "refuse"),
                   figures(refusing, refused).sum()),
           "They are more than the site or home can take, or could not be proved fresh in time.");
+    }
+  }
+
+  private void findFailedRequests() {
+    Function<NodeState, @Nullable Long> failed =
+        node ->
+            node.forwardedRequests() instanceof ForwardedRequests requests
+                ? requests.unsent() + requests.unknown()
+                : null;
+    List<NodeState> failing = where(node -> figures(List.of(node), failed).sum() > 0);
+    if (!failing.isEmpty()) {
+      add(
+          "requests failing",
+          CRITICAL,
+          failing,
+          "Forwarded requests fail at %s: %d a second."
+              .formatted(names(failing), figures(failing, failed).sum()),
+          "Each response says why. Look at the application at home, and at the home nodes' `--app`.");
     }
   }
 

@@ -25,7 +25,8 @@ public record NodeState(
     @Nullable Lag lag,
     @Nullable Integer warmPercent,
     @Nullable DiskState disk,
-    @Nullable Traffic perSecond) {
+    @Nullable Traffic perSecond,
+    @Nullable ForwardedRequests forwardedRequests) {
 
   public enum State {
     READY,
@@ -82,7 +83,8 @@ public record NodeState(
   public static NodeState absent(
       String name, String site, boolean isReplica, State state, @Nullable Long heardMillisAgo) {
     String role = isReplica ? "home" : "cache";
-    return new NodeState(name, site, role, state, null, heardMillisAgo, null, null, null, null);
+    return new NodeState(
+        name, site, role, state, null, heardMillisAgo, null, null, null, null, null);
   }
 
   static NodeState of(Report report, long ageMillis) {
@@ -100,7 +102,8 @@ public record NodeState(
         Lag.of(report.partitionLagMillis()),
         report.warmPercent(),
         report.disk(),
-        report.perSecond());
+        report.perSecond(),
+        report.forwardedRequests());
   }
 
   public boolean servesASite() {

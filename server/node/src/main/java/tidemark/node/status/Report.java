@@ -22,6 +22,7 @@ record Report(
     @Nullable Integer warmPercent,
     @Nullable DiskState disk,
     Traffic perSecond,
+    @Nullable ForwardedRequests forwardedRequests,
     List<QueryReport> queries,
     boolean omitsQueries,
     @Nullable MirrorStatus postgres,
@@ -41,6 +42,7 @@ record Report(
     optional(out, warmPercent, (percent, to) -> to.varLong(percent));
     optional(out, disk, DiskState::writeTo);
     perSecond.writeTo(out);
+    optional(out, forwardedRequests, ForwardedRequests::writeTo);
     out.list(queries, QueryReport::writeTo).bool(omitsQueries);
     optional(out, postgres, MirrorStatus::writeTo);
     out.list(standbyRisks, StandbyRisk::writeTo);
@@ -61,6 +63,7 @@ record Report(
         optional(in, ByteReader::varInt),
         optional(in, DiskState::readFrom),
         Traffic.readFrom(in),
+        optional(in, ForwardedRequests::readFrom),
         in.list(QueryReport::readFrom),
         in.bool(),
         optional(in, MirrorStatus::readFrom),

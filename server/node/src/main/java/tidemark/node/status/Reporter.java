@@ -34,6 +34,7 @@ final class Reporter {
   private final StatusExchange.Meters meters;
   private final QueryStatistics queries;
   private Traffic lastTraffic = Traffic.NONE;
+  private ForwardedRequests lastRequests = ForwardedRequests.NONE;
   private Map<String, String> lastCauses = Map.of();
   private long diskFailures;
   private long diskFailedNanos;
@@ -73,6 +74,7 @@ final class Reporter {
             plansRows ? (int) (100 * meters.value("tidemark_warmth")) : null,
             disk(nowNanos),
             traffic.combine(lastTraffic, rate),
+            forwardedRequests(rate),
             reported,
             reported.size() < busy.size(),
             node.mirrorStatus(),
@@ -83,6 +85,16 @@ final class Reporter {
     lastTraffic = traffic;
     lastNanos = nowNanos;
     return report;
+  }
+
+  private @Nullable ForwardedRequests forwardedRequests(LongBinaryOperator rate) {
+    ForwardedRequests inAll = ForwardedRequests.inAll(meters);
+    if (inAll == null) {
+      return null;
+    }
+    ForwardedRequests perSecond = inAll.since(lastRequests, rate);
+    lastRequests = inAll;
+    return perSecond;
   }
 
   private State state(boolean isReady) {

@@ -9,7 +9,9 @@
  *   lag: ?Lag, per_second: ?Traffic}} Site
  * @typedef {{used_bytes: ?number, free_bytes: ?number, failed_millis_ago: ?number}} Disk
  * @typedef {{name: string, site: string, role: string, state: string, heard_millis_ago: ?number,
- *   lag: ?Lag, warm_percent: ?number, disk: ?Disk, per_second: ?Traffic}} NodeState
+ *   lag: ?Lag, warm_percent: ?number, disk: ?Disk, per_second: ?Traffic,
+ *   forwarded_requests: ?{open: number, answered: number, unsent: number, unknown: number,
+ *     late_holds: number}}} NodeState
  * @typedef {{sql: string, calls_per_second: number, calls: number, is_partial: boolean,
  *   p50_ms: number, p99_ms: number,
  *   shares: Record<string, number>, why_not_local: string, invalidations: number,

@@ -122,6 +122,31 @@ const TABLE_COLUMNS = [
   { label: "Detail", style: "whole prose", show: (table) => table.detail },
 ];
 
+/** @type {Column<NodeState>[]} */
+const REQUEST_COLUMNS = [
+  { label: "Cache", style: "name", show: (node) => node.name },
+  requestColumn("Open", "open", false),
+  requestColumn("Answered/s", "answered", false),
+  requestColumn("Not sent/s", "unsent", true),
+  requestColumn("Outcome unknown/s", "unknown", true),
+  requestColumn("Log late/s", "late_holds", true),
+];
+
+/**
+ * @param {string} label
+ * @param {keyof NonNullable<NodeState["forwarded_requests"]>} figure
+ * @param {boolean} isBad
+ * @returns {Column<NodeState>}
+ */
+function requestColumn(label, figure, isBad) {
+  return {
+    label,
+    style: "number",
+    show: (node) => number(node.forwarded_requests?.[figure]),
+    isTrouble: (node) => isBad && Boolean(node.forwarded_requests?.[figure]),
+  };
+}
+
 /**
  * Replicas do not count reads by their source.
  * @param {Column<NodeState>} column
@@ -270,6 +295,9 @@ function show(overview) {
   redraw(element("sites"), table(SITE_COLUMNS, sites, byName));
   redraw(element("nodes"), table(NODE_COLUMNS, troubleFirst(overview), byName));
   redraw(element("queries"), table(QUERY_COLUMNS, queries, (query) => query.sql));
+  const forwarding = troubleFirst(overview).filter((node) => node.forwarded_requests);
+  element("forwarding").hidden = forwarding.length === 0;
+  redraw(element("requests"), table(REQUEST_COLUMNS, forwarding, byName));
   element("no-queries").hidden = queries.length > 0;
   element("postgres").hidden = !postgres;
   redraw(element("mirror"), table(MIRROR_COLUMNS, postgres ? [postgres] : [], () => "mirror"));

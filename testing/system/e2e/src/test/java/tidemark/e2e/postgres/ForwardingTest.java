@@ -24,6 +24,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -33,9 +34,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
+import tidemark.harness.StatusPage;
 import tidemark.testkit.FreePorts;
 import tidemark.testkit.Postgres;
 
@@ -160,6 +163,54 @@ class ForwardingTest {
       }
     } finally {
       fronted.cluster().fault("heal");
+    }
+  }
+
+  @Test
+  void theStatusPageCountsEachCachesRequests() throws Exception {
+    try (StatusPage page = new StatusPage()) {
+      page.visit(fronted.cluster(), "db-1");
+      Eventually.expect(
+          "the page to count them",
+          () ->
+              send(portOf("eu-2"), "POST", "/", "").statusCode() == 200
+                  && page.text("#requests").matches("(?s).*eu-2\t\\d+\t[1-9].*"));
+    }
+  }
+
+  @Test
+  void theBookingExampleRunsWithOneCommand() throws Exception {
+    Path examples = Path.of("../../../clients/examples");
+    assumeTrue(
+        Files.isDirectory(examples.resolve("node_modules")), "needs `npm ci` in clients/examples/");
+    fronted.direct("CREATE DATABASE booking OWNER app");
+    String launch = String.join("' '", Programs.tidemark().command());
+    Path launcher =
+        Files.writeString(dir.resolve("tidemark"), "#!/bin/sh\nexec '" + launch + "' \"$@\"");
+    assertTrue(launcher.toFile().setExecutable(true));
+    int port = FreePorts.block();
+    ProcessBuilder example =
+        Programs.tidemark()
+            .command(
+                "node",
+                examples.resolve("booking/forwarded.js").toString(),
+                "postgresql://app:secret@127.0.0.1:" + fronted.server().port() + "/booking",
+                Integer.toString(port));
+    example.environment().put("TIDEMARK", launcher.toString());
+    Process running = Programs.start(example, dir.resolve("booking.log"));
+    try {
+      Eventually.within(
+          DevCluster.READY_TIMEOUT,
+          "the page",
+          () -> send(port, "GET", "/", "").statusCode() == 200);
+      HttpResponse<String> booked =
+          send(port, "POST", "/", "inn=3&guest=Ada&stay=" + UUID.randomUUID());
+
+      assertEquals(303, booked.statusCode());
+      assertTrue(send(port, "GET", "/", "").body().contains("class=\"free\">0<"));
+    } finally {
+      running.destroy();
+      running.waitFor();
     }
   }
 
