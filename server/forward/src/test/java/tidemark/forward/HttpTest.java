@@ -245,6 +245,28 @@ class HttpTest {
   }
 
   @Test
+  void tinyChunksCountForTheMemoryThatTheyTake() {
+    Wire client = site.request(POST + "Transfer-Encoding: chunked||");
+    site.calls.getLast().setStalled(true);
+
+    client.send("1|x|".repeat(20_000));
+    site.run(SECONDS);
+
+    assertThat(client.channel.config().isAutoRead()).isFalse();
+  }
+
+  @Test
+  void longHeadsShareABudgetThatShortOnesDoNotNeed() {
+    List<Wire> clients =
+        IntStream.range(0, 20).mapToObj(_ -> site.request(POST + "a:|".repeat(15_000))).toList();
+    site.request(POST + "|");
+
+    assertThat(clients.getFirst().text()).isEmpty();
+    assertThat(clients.getLast().text()).startsWith("HTTP/1.1 503");
+    assertThat(site.calls).hasSize(1);
+  }
+
+  @Test
   void requestsSpreadOverTheGatewaysThatStay() {
     IntStream.range(0, 4).forEach(_ -> site.request(POST + "|"));
     keepToOneGateway();

@@ -92,7 +92,7 @@ final class AppCall implements Conduit.Owner {
   }
 
   private void write(AppConnection to, Piece piece) {
-    int bytes = piece.bytes().length;
+    int bytes = piece.weight();
     boolean isLast = piece instanceof Piece.End;
     to.write(piece)
         .addListener(

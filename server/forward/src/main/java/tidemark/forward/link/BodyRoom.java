@@ -2,6 +2,9 @@ package tidemark.forward.link;
 
 /** The memory that the bodies of one node's forwarded requests share. */
 public final class BodyRoom {
+  /** About what a header or a chunk takes as objects, however short it is. */
+  public static final int PART_BYTES = 256;
+
   static final int LEAST_WINDOW_BYTES = 32 << 10;
 
   private static final long SENDING_BYTES = 32 << 20;

@@ -75,7 +75,7 @@ public final class Conduit implements Stream.Listener {
     }
     unsent.raw(piece.encode().bytes());
     activeNanos = scheduler.nowNanos();
-    account(piece.bytes().length, 0);
+    account(piece.weight(), 0);
   }
 
   private void flush() {
@@ -159,7 +159,7 @@ public final class Conduit implements Stream.Listener {
       owner.onClogged();
     } else {
       takenNanos = receivedBytes == 0 ? activeNanos : takenNanos;
-      account(0, piece.bytes().length);
+      account(0, piece.weight());
       owner.onPiece(piece);
     }
   }

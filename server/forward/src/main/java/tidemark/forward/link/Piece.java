@@ -49,7 +49,7 @@ public sealed interface Piece {
    */
   record Covered(long pieces, long token) implements Piece {}
 
-  /** So many more bytes of a body have left the receiver's memory. */
+  /** Pieces of so much more weight have left the receiver's memory. */
   record Taken(long count) implements Piece {}
 
   /** What it has of a body. */
@@ -66,6 +66,13 @@ public sealed interface Piece {
       case Failed failed -> failed.failure.outcome() == Outcome.UNKNOWN;
       default -> true;
     };
+  }
+
+  /** About the memory that it takes while it waits for a socket. */
+  default int weight() {
+    return this instanceof Covered || this instanceof Taken
+        ? 0
+        : BodyRoom.PART_BYTES + bytes().length;
   }
 
   /** Copies some of a body. */

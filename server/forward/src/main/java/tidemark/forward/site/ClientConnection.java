@@ -20,9 +20,11 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.AsciiString;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
+import tidemark.forward.link.BodyRoom;
 import tidemark.forward.link.Failure;
 import tidemark.forward.link.Hop;
 import tidemark.forward.link.Outcome;
@@ -62,6 +64,12 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   private boolean wantsOnlyHead;
   private boolean isFlushDue;
 
+  /** What the present request's head takes, with all that is pipelined behind it. */
+  private long headBytes;
+
+  /** The most that it has been, since the decoder keeps its buffer. */
+  private long claimedBytes;
+
   ClientConnection(ForwardPort port, Channel channel) {
     this.port = port;
     this.channel = channel;
@@ -78,6 +86,25 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   public void channelRead(ChannelHandlerContext context, Object part) {
     pipelined.add(part);
     proceed();
+    headBytes += pipelined.isEmpty() ? 0 : BodyRoom.PART_BYTES;
+  }
+
+  private void claimRoomForHead() {
+    if (headBytes > claimedBytes && stage != Stage.LINGERING) {
+      boolean fits = port.claimForHead(claimedBytes, headBytes);
+      claimedBytes = headBytes;
+      if (!fits && request == null) {
+        refuseUnread(Failure.BUSY);
+      } else if (!fits && request != null) {
+        request.onNoRoom();
+      }
+    }
+  }
+
+  private void refuseUnread(Failure failure) {
+    port.onBegin();
+    port.onEnd(failure.outcome());
+    refuse(failure);
   }
 
   private void proceed() {
@@ -105,6 +132,8 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     } else if (part instanceof ByteBuf bytes) {
       request.send(new Piece.Body(ByteBufUtil.getBytes(bytes), false));
     } else if (part instanceof HttpContent content && content.decoderResult().isSuccess()) {
+      // It may have come in one read with the head.
+      headBytes = Math.max(0, headBytes - content.content().readableBytes());
       request.send(Piece.of(content, false));
     } else {
       request.onMalformedBody();
@@ -113,25 +142,20 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
   private void begin(HttpRequest head) {
     wantsOnlyHead = head.method().equals(HttpMethod.HEAD);
-    port.onBegin();
     Failure objection = port.isFull() ? Failure.BUSY : Heads.objectionTo(head);
     if (objection == null) {
+      port.onBegin();
       enter(Stage.FORWARDING);
       request = new ForwardedRequest(port, this, head);
       request.start(channel);
     } else {
-      port.onEnd(objection.outcome());
-      refuse(objection);
+      refuseUnread(objection);
     }
   }
 
-  void writeHead(HttpResponse head) {
+  ChannelFuture writeWithoutBody(HttpResponse head) {
     var _ = writeSoon(head);
-  }
-
-  void writeWithoutBody(HttpResponse head) {
-    writeHead(head);
-    var _ = writeSoon(LastHttpContent.EMPTY_LAST_CONTENT);
+    return writeSoon(LastHttpContent.EMPTY_LAST_CONTENT);
   }
 
   ChannelFuture write(Piece piece) {
@@ -140,7 +164,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   }
 
   /** A head and its body leave in one packet. */
-  private ChannelFuture writeSoon(Object part) {
+  ChannelFuture writeSoon(Object part) {
     if (!isFlushDue) {
       isFlushDue = true;
       port.scheduler.execute(
@@ -165,6 +189,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (staysOpen) {
       enter(Stage.IDLE);
       wantsOnlyHead = false;
+      headBytes = 0;
       proceed();
     } else {
       closeAfter(Unpooled.EMPTY_BUFFER);
@@ -207,7 +232,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     if (request != null) {
       request.tick();
     } else if (stage == Stage.IN_HEAD && spentNanos > stage.limitNanos) {
-      refuse(Failure.SLOW_HEAD);
+      refuseUnread(Failure.SLOW_HEAD);
     } else if (spentNanos > stage.limitNanos) {
       var _ = channel.close();
     }
@@ -234,7 +259,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     }
     enter(Stage.LINGERING);
     proceed();
-    port.forget(this);
+    port.forget(this, claimedBytes);
   }
 
   @Override
@@ -249,10 +274,22 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+      if (stage == Stage.LINGERING) {
+        ReferenceCountUtil.release(bytes);
+        return;
+      }
       if (stage == Stage.IDLE) {
         enter(Stage.IN_HEAD);
       }
+      headBytes += request == null || request.isRead() ? ((ByteBuf) bytes).readableBytes() : 0;
       super.channelRead(context, bytes);
+      claimRoomForHead();
+    }
+
+    @Override
+    protected AsciiString splitHeaderName(byte[] line, int start, int length) {
+      headBytes += BodyRoom.PART_BYTES;
+      return super.splitHeaderName(line, start, length);
     }
   }
 

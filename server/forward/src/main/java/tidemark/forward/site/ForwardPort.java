@@ -23,6 +23,11 @@ import tidemark.passthrough.tunnel.SiteEnd;
 public final class ForwardPort {
   private static final int MAX_REQUESTS = 8_000;
   private static final int MAX_CONNECTIONS = 10_000;
+  private static final long MAX_HEADS_BYTES = 32 << 20;
+
+  /** A head that takes no more is not counted. A browser's usually does not. */
+  private static final long SHORT_HEAD_BYTES = 8 << 10;
+
   private static final long DRAINING_IDLE_NANOS = 250 * MILLIS;
 
   /** The floors of the site's caches. */
@@ -39,6 +44,7 @@ public final class ForwardPort {
   private final Consumer<Outcome> outcomes;
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
   private final AtomicInteger requests = new AtomicInteger();
+  private long headsBytes;
   private boolean isDraining;
 
   public ForwardPort(
@@ -100,7 +106,7 @@ public final class ForwardPort {
   }
 
   boolean isFull() {
-    return requests.get() > MAX_REQUESTS;
+    return requests.get() >= MAX_REQUESTS;
   }
 
   void onBegin() {
@@ -112,7 +118,14 @@ public final class ForwardPort {
     outcomes.accept(outcome);
   }
 
-  void forget(ClientConnection connection) {
+  /** Changes what one connection's heads take, and says whether there is room for that. */
+  boolean claimForHead(long oldBytes, long newBytes) {
+    headsBytes += Math.max(newBytes, SHORT_HEAD_BYTES) - Math.max(oldBytes, SHORT_HEAD_BYTES);
+    return newBytes <= SHORT_HEAD_BYTES || headsBytes <= MAX_HEADS_BYTES;
+  }
+
+  void forget(ClientConnection connection, long claimedBytes) {
+    claimForHead(claimedBytes, 0);
     connections.remove(connection);
   }
 }

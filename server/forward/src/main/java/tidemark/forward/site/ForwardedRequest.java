@@ -3,7 +3,9 @@ package tidemark.forward.site;
 import static tidemark.core.Scheduler.MILLIS;
 import static tidemark.core.Scheduler.SECONDS;
 
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
@@ -91,34 +93,32 @@ final class ForwardedRequest implements Conduit.Owner {
   }
 
   private void onRelease(Piece piece) {
-    if (piece instanceof Piece.Response given) {
-      onHead(given);
-    } else if (piece instanceof Piece.Failed failed) {
+    if (piece instanceof Piece.Failed failed) {
       fail(failed.failure());
     } else {
-      int bytes = piece.bytes().length;
+      int bytes = piece.weight();
       boolean isLast = piece instanceof Piece.End;
-      client.write(piece).addListener(written -> onWritten(bytes, isLast && written.isSuccess()));
+      (piece instanceof Piece.Response given ? writeHead(given) : client.write(piece))
+          .addListener(written -> onWritten(bytes, isLast && written.isSuccess()));
       if (isLast) {
         closeStream();
       }
     }
   }
 
-  private void onHead(Piece.Response given) {
+  private ChannelFuture writeHead(Piece.Response given) {
     HttpResponse passed = Heads.forClient(given);
     if (given.isInterim()) {
-      if (!Heads.isOld(head)) {
-        client.writeWithoutBody(passed);
-      }
-      return;
+      return Heads.isOld(head)
+          ? client.writeSoon(Unpooled.EMPTY_BUFFER)
+          : client.writeWithoutBody(passed);
     }
     stage = Stage.IN_BODY;
     Heads.addCookie(passed, response.token());
     if (given.switchesProtocols()) {
-      client.writeWithoutBody(passed);
+      ChannelFuture written = client.writeWithoutBody(passed);
       client.becomeWebSocket();
-      return;
+      return written;
     }
     boolean endsByClosing = Heads.isOpenEnded(passed) && Heads.isOld(head);
     HttpUtil.setTransferEncodingChunked(passed, Heads.isOpenEnded(passed) && !endsByClosing);
@@ -126,7 +126,7 @@ final class ForwardedRequest implements Conduit.Owner {
     if (!keepsConnection || Heads.isOld(head)) {
       passed.headers().add("Connection", keepsConnection ? "keep-alive" : "close");
     }
-    client.writeHead(passed);
+    return client.writeSoon(passed);
   }
 
   private void onWritten(int bytes, boolean isLast) {
@@ -159,6 +159,10 @@ final class ForwardedRequest implements Conduit.Owner {
   /** The application may act on a head alone, so only a request that has not left is refused. */
   void onMalformedBody() {
     fail(conduit.hasSent() ? Failure.BROKEN_BODY : Failure.MALFORMED);
+  }
+
+  void onNoRoom() {
+    fail(conduit.hasSent() ? Failure.CLOGGED : Failure.BUSY);
   }
 
   private void fail(Failure failure) {

@@ -39,6 +39,10 @@ public record ForwardedRequests(
         rate.applyAsLong(lateHolds, before.lateHolds));
   }
 
+  long failed() {
+    return unsent + unknown;
+  }
+
   void writeTo(ByteWriter out) {
     out.varLong(open).varLong(answered).varLong(unsent).varLong(unknown).varLong(lateHolds);
   }

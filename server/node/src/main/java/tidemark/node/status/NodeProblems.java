@@ -228,10 +228,7 @@ final class NodeProblems {
 
   private void findFailedRequests() {
     Function<NodeState, @Nullable Long> failed =
-        node ->
-            node.forwardedRequests() instanceof ForwardedRequests requests
-                ? requests.unsent() + requests.unknown()
-                : null;
+        node -> node.forwardedRequests() == null ? null : node.forwardedRequests().failed();
     List<NodeState> failing = where(node -> figures(List.of(node), failed).sum() > 0);
     if (!failing.isEmpty()) {
       add(
