@@ -54,6 +54,7 @@ public final class Main {
     "  tidemark test                 run the tests",
     "  tidemark simulate             run the protocols under a seeded clock and network",
     "  tidemark package              build an archive to install elsewhere",
+    "  tidemark package --base IMAGE build a container image",
     "",
     "`tidemark COMMAND --help` explains a command."
   };

@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -19,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.net.Network.Lane;
 import tidemark.transport.TestCluster;
@@ -28,6 +31,8 @@ import tidemark.transport.TestNode;
 class CredentialsTest {
   private static final CertificateAuthority OURS = CertificateAuthority.create("ours");
   private static final CertificateAuthority THEIRS = CertificateAuthority.create("ours");
+
+  private static final Path OPENSSL = Path.of("/usr/bin/openssl");
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
   @TempDir Path folder;
@@ -119,6 +124,45 @@ class CredentialsTest {
             THEIRS.issueNode("db-1", NodeRole.REPLICA))) {
       assertThrows(CertificateException.class, () -> db.replicaOf(other.chain()));
     }
+  }
+
+  /** They come through an intermediate, with keys in the older form, as cert-manager's may. */
+  @ParameterizedTest
+  @CsvSource({"home, rsa:2048", "far, rsa:2048", "far, ec -pkeyopt ec_paramgen_curve:P-256"})
+  void certificatesFromOpenSslServe(String site, String key) throws Exception {
+    assumeTrue(Files.isExecutable(OPENSSL), "needs openssl");
+    String request =
+        "req -x509 -nodes -newkey " + key + " -keyout %1$s.key -out %1$s.crt -subj /CN=%1$s";
+    openSsl(request.formatted("root"));
+    openSsl(request.formatted("middle") + " -CA root.crt -CAkey root.key");
+    TestNode db = cluster.start("db-1", "home", issuedByOpenSsl(request, "db-1", NodeRole.REPLICA));
+    assertTalk(cluster.start("cache", site, issuedByOpenSsl(request, "cache", NodeRole.CACHE)), db);
+  }
+
+  private Credentials issuedByOpenSsl(String request, String name, NodeRole role) throws Exception {
+    openSsl(
+        request.formatted(name)
+            + "/OU="
+            + role
+            + " -CA middle.crt -CAkey middle.key -addext basicConstraints=CA:false"
+            + " -addext keyUsage=digitalSignature -addext extendedKeyUsage=clientAuth,serverAuth");
+    Pem own =
+        new Pem(
+            Files.readString(folder.resolve(name + ".crt"))
+                + Files.readString(folder.resolve("middle.crt")),
+            openSsl("pkey -traditional -in " + name + ".key"));
+    return Credentials.of(name, Set.of("db-1"), Files.readString(folder.resolve("root.crt")), own);
+  }
+
+  private String openSsl(String arguments) throws Exception {
+    Process process =
+        new ProcessBuilder((OPENSSL + " " + arguments).split(" ", -1))
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertEquals(0, process.waitFor(), output);
+    return output;
   }
 
   private static void assertTalk(TestNode cache, TestNode db) throws Exception {
