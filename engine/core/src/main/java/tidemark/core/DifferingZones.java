@@ -19,15 +19,18 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The time zones whose rules a PostgreSQL server has otherwise than Tidemark. Nodes follow the
  * server's, and leave to it whatever uses a zone whose rules there are unknown.
+ *
+ * <p>The differences are from the edition of the node that found them. A node with another edition
+ * knows no zone but those that never change, so whatever any node computes is still the server's
+ * answer.
  */
 public final class DifferingZones {
-  /** For what has no server behind it. */
-  public static final DifferingZones NONE = new DifferingZones(List.of(), Map.of());
 
   public static final String REASON = "sites do not have PostgreSQL's rules for ";
 
@@ -36,9 +39,17 @@ public final class DifferingZones {
 
   public static final long END_SECOND = Instant.parse("2129-01-01T00:00:00Z").getEpochSecond();
 
+  /** It travels among the unknown names, where no word can match it. */
+  private static final String EDITION = "@" + TimeZones.rulesVersion();
+
+  private static final Pattern NEVER_CHANGING = Pattern.compile("UTC|GMT|Etc/.*");
+
   private static final Pattern WORD = Pattern.compile("[A-Za-z]{2}[\\w/+-]*");
   private static final Comparator<Offset> IN_ORDER =
       Comparator.comparingLong(Offset::fromSecond).thenComparingInt(Offset::seconds);
+
+  /** For what has no server behind it. */
+  public static final DifferingZones NONE = new DifferingZones(List.of(), Map.of());
 
   /**
    * A process serves one database, and times are read and written in too many places to be told.
@@ -57,18 +68,37 @@ public final class DifferingZones {
   private final Map<ZoneId, ZoneRules> rules = new ConcurrentHashMap<>();
   private final byte[] encoded;
   private final long digest;
+  private final boolean isOwnEdition;
 
   private DifferingZones(Collection<String> unknown, Map<String, List<Offset>> corrections) {
+    this(
+        unknown,
+        corrections,
+        encode(
+            Stream.concat(unknown.stream().map(Comparisons::upper), Stream.of(EDITION)).toList(),
+            corrections),
+        /* isOwnEdition= */ true);
+  }
+
+  private DifferingZones(
+      Collection<String> unknown,
+      Map<String, List<Offset>> corrections,
+      byte[] encoded,
+      boolean isOwnEdition) {
+    this.isOwnEdition = isOwnEdition;
     this.unknown = unknown.stream().map(Comparisons::upper).collect(Collectors.toUnmodifiableSet());
     this.corrections = corrections;
-    encoded =
-        new ByteWriter()
-            .list(new TreeSet<>(this.unknown), (name, to) -> to.string(name))
-            .list(
-                new TreeMap<>(corrections).entrySet(),
-                (zone, to) -> to.string(zone.getKey()).list(zone.getValue(), DifferingZones::write))
-            .toBytes();
+    this.encoded = encoded;
     digest = Keys.hash(encoded, 0, encoded.length);
+  }
+
+  private static byte[] encode(List<String> names, Map<String, List<Offset>> corrections) {
+    return new ByteWriter()
+        .list(new TreeSet<>(names), (name, to) -> to.string(name))
+        .list(
+            new TreeMap<>(corrections).entrySet(),
+            (zone, to) -> to.string(zone.getKey()).list(zone.getValue(), DifferingZones::write))
+        .toBytes();
   }
 
   /** Takes all of the server's offsets for each zone that differs. */
@@ -119,7 +149,8 @@ public final class DifferingZones {
   /** Has this process follow the server's rules from now on. */
   @SuppressWarnings("ReferenceEquality") // A server that agrees in everything is still a server.
   public void follow() {
-    if (this != NONE && followed.digest != digest) {
+    // Another edition has no rules to give, and a read that is under way still needs the last.
+    if (this != NONE && isOwnEdition && followed.digest != digest) {
       followed = this;
     }
   }
@@ -187,7 +218,21 @@ public final class DifferingZones {
     Map<String, List<Offset>> corrections = new HashMap<>();
     in.list(zone -> Map.entry(zone.string(), zone.list(DifferingZones::read)))
         .forEach(zone -> corrections.put(zone.getKey(), zone.getValue()));
-    return new DifferingZones(unknown, corrections);
+    if (unknown.contains(EDITION)) {
+      return new DifferingZones(
+          unknown.stream().filter(name -> !name.equals(EDITION)).toList(), corrections);
+    }
+    // It is stored and passed on as it came.
+    return new DifferingZones(
+        TimeZones.names().stream()
+            .filter(
+                name ->
+                    !NEVER_CHANGING.matcher(name).matches()
+                        || unknown.contains(Comparisons.upper(name)))
+            .toList(),
+        Map.of(),
+        encode(unknown, corrections),
+        /* isOwnEdition= */ false);
   }
 
   private static Offset read(ByteReader in) {

@@ -44,7 +44,7 @@ public final class TimeZones {
 
   private TimeZones() {}
 
-  /** The edition of the rules, such as {@code 2026fgtz}. Nodes that work together have the same. */
+  /** The edition of the rules, such as {@code 2026fgtz}. */
   public static String rulesVersion() {
     return ZoneDatabase.VERSION;
   }

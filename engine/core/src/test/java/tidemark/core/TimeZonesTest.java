@@ -1,14 +1,17 @@
 package tidemark.core;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.joda.time.DateTimeZone;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +93,26 @@ class TimeZonesTest {
       DifferingZones.of(List.of(), Map.of()).follow();
     }
     assertEquals("2030-01-01 03:00:00+03", TextFormat.format(SqlType.TIMESTAMPTZ, instant, zone));
+  }
+
+  @Test
+  void differencesFromAnotherEditionVouchOnlyForZonesThatNeverChange() {
+    ByteWriter sent = new ByteWriter();
+    DifferingZones.of(List.of("Etc/GMT+1"), Map.of("Cuba", List.of(new Offset(0, 60))))
+        .writeTo(sent);
+    byte[] other = sent.toBytes();
+    other[new String(other, StandardCharsets.ISO_8859_1).indexOf(TimeZones.rulesVersion())] = '1';
+
+    DifferingZones zones = DifferingZones.readFrom(new ByteReader(other));
+    assertEquals(
+        List.of("Etc/GMT+1", "Cuba", "Europe/Berlin"),
+        Stream.of("UTC", "Etc/GMT+2", "Etc/GMT+1", "Cuba", "Europe/Berlin")
+            .filter(zones::isAnyIn)
+            .toList());
+    assertEquals(DifferingZones.shipped("Cuba"), zones.offsetsOf("Cuba"));
+    ByteWriter passedOn = new ByteWriter();
+    zones.writeTo(passedOn);
+    assertArrayEquals(other, passedOn.toBytes());
   }
 
   @Test
