@@ -24,6 +24,11 @@ record Hearsay(Pool pool, Offsets offsets, Failovers known) implements HomeEnd.G
     String before = known.text();
     failovers.stream().filter(text -> !text.isEmpty() && !text.equals(before)).forEach(known::add);
     Claim claim = offsets.latest();
-    return new Bearings(claim.server(), claim.offset(), pool.tokens.highestKnown(), known.text());
+    return new Bearings(
+        claim.server(),
+        claim.offset(),
+        pool.tokens.highestKnown(),
+        known.text(),
+        offsets.isShared());
   }
 }

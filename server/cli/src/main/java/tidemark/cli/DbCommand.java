@@ -156,7 +156,7 @@ final class DbCommand extends NodeCommand {
   }
 
   private @Nullable PostgresUrl url() {
-    return postgres == null ? null : PostgresUrl.parse(postgres);
+    return postgres == null ? null : PostgresUrl.parse(postgres).forCluster(cluster.name());
   }
 
   private @Nullable AppAddress appAddress() {

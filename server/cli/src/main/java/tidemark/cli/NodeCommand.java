@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
@@ -138,6 +139,8 @@ abstract class NodeCommand implements Callable<Integer> {
   @Option(names = "--supervised", hidden = true)
   private boolean supervised;
 
+  @Mixin ClusterOption cluster = new ClusterOption();
+
   @Spec private @Nullable CommandSpec spec;
 
   final CommandSpec spec() {
@@ -229,6 +232,7 @@ abstract class NodeCommand implements Callable<Integer> {
     List<String> names = Stream.concat(Stream.of(host), httpNames.stream()).toList();
     return new NodeSettings(
         self,
+        cluster.name(),
         listenOn,
         nodePort,
         sqlPort,

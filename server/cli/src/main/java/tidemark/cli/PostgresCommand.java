@@ -23,6 +23,7 @@ import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.TableVerdict;
+import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
@@ -47,11 +48,13 @@ public final class PostgresCommand {
         description = "The database. Default: TIDEMARK_POSTGRES.")
     private @Nullable String text = System.getenv("TIDEMARK_POSTGRES");
 
+    @Mixin private ClusterOption cluster = new ClusterOption();
+
     PostgresUrl url() {
       if (text == null) {
         throw new UserError("give the database's URL, as in postgresql://user@host:5432/database");
       }
-      return PostgresUrl.parse(text);
+      return PostgresUrl.parse(text).forCluster(cluster.name());
     }
   }
 
@@ -71,6 +74,9 @@ public final class PostgresCommand {
       System.out.printf("%s is PostgreSQL %s%n", url, link.setting("server_version"));
       List<Lack> lacks = new ArrayList<>(Requirements.all(link, url, tables.filter()));
       if (Requirements.isReadable(link, url)) {
+        ClusterName.othersAt(link)
+            .forEach(
+                other -> System.out.println("note: another cluster has the publication " + other));
         Optional.ofNullable(new Holdups(link).lack()).ifPresent(lacks::add);
         ServerCatalog server = CatalogReader.read(link, tables.filter());
         List<TableVerdict> verdicts = TableVerdict.afterSetUp(server);
@@ -184,16 +190,25 @@ public final class PostgresCommand {
   private static void announce(PostgresUrl url, Duration longest, boolean dropsSlot)
       throws SQLException, InterruptedException {
     connect(url).close();
-    new StopNotice(System.currentTimeMillis(), longest, dropsSlot).announce(url);
+    if (!new StopNotice(System.currentTimeMillis(), longest, dropsSlot).announce(url)) {
+      System.out.println("note: one of this database's clusters has not answered");
+    }
   }
 
-  @Command(description = "Remove all that Tidemark has made there. Stop the home nodes first.")
+  @Command(
+      description =
+          "Remove all that a cluster has made there, and no other needs. Stop its home nodes first.")
   int remove(@Mixin Target target) throws SQLException, InterruptedException {
     PostgresUrl url = target.url();
     try (Link link = connect(url)) {
       boolean isClean = Installation.remove(link, System.out::println);
       if (Installation.removeFromStandbys(url, System.out::println) && isClean) {
-        System.out.printf("Nothing of Tidemark's is left in %s%n", url);
+        List<String> others = ClusterName.othersAt(link);
+        System.out.println(
+            others.isEmpty()
+                ? "Nothing of Tidemark's is left in " + url
+                : "Only what other clusters need is left in %s. Their publications are %s"
+                    .formatted(url, others));
         return 0;
       }
       return 1;

@@ -84,6 +84,7 @@ record HomeSearch(NodeSettings settings, List<String> transits, Credentials cred
         };
     try (EventLoopScheduler thread = new EventLoopScheduler("home-search");
         ClusterNetwork network = new ClusterNetwork(thread, self, credentials, Metrics.NONE)) {
+      network.listing().setCluster(settings.cluster().text());
       network.useTransits(transits);
       thread.execute(
           () -> targets.forEach(target -> HomeNodesExchange.askOnce(network, target, take)));

@@ -90,6 +90,7 @@ public final class Node {
     settings = given.withReplicas(links.inUse());
     EventLoopScheduler scheduler = new EventLoopScheduler(settings.self().name());
     ClusterNetwork network = new ClusterNetwork(scheduler, settings.self(), credentials, metrics);
+    network.listing().setCluster(settings.cluster().text());
     links.prepare(network);
     wiring =
         new Wiring(

@@ -4,6 +4,7 @@ import java.net.InetAddress;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.net.Peer;
+import tidemark.postgres.connect.ClusterName;
 
 /**
  * What every node is told.
@@ -17,6 +18,7 @@ import tidemark.net.Peer;
  */
 public record NodeSettings(
     Peer self,
+    ClusterName cluster,
     InetAddress bind,
     int nodePort,
     int sqlPort,
@@ -29,6 +31,7 @@ public record NodeSettings(
   NodeSettings withReplicas(List<Peer> found) {
     return new NodeSettings(
         self,
+        cluster,
         bind,
         nodePort,
         sqlPort,

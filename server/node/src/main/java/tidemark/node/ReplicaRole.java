@@ -112,6 +112,7 @@ public final class ReplicaRole {
   }
 
   private DiskDatabase openDatabase(Wiring wiring) throws IOException {
+    wiring.network().listing().demandSameZones();
     isFolderNew = !Files.exists(new DataDirectory(dataDir).raft());
     DiskDatabase opened =
         DiskDatabase.open(storeSettings(wiring), wiring.scheduler(), wiring.metrics());
@@ -121,6 +122,7 @@ public final class ReplicaRole {
   }
 
   private DiskMirror openMirror(Wiring wiring, MirrorSettings settings) throws IOException {
+    new DataDirectory(dataDir).claimForCluster(settings.url().cluster().text());
     TimelineFile timelines = new TimelineFile(dataDir, settings.url());
     hostWatch = new HostWatch(settings.url(), () -> new StandbySlot(System::nanoTime));
     OffsetFile offsetFile = new OffsetFile(dataDir);

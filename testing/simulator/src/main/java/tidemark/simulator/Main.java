@@ -47,6 +47,9 @@ public final class Main implements Callable<Integer> {
       description = "Run sessions, the pool and the mirror in front of a model of PostgreSQL.")
   boolean isRouted;
 
+  @Option(names = "--two-clusters", description = "Run two clusters in front of that model.")
+  boolean hasTwoClusters;
+
   @Option(
       names = "--falling-back",
       description = "Stall that mirror under more reads than PostgreSQL has room for.")
@@ -123,6 +126,9 @@ public final class Main implements Callable<Integer> {
     }
     if (isResumed) {
       return Simulation.runResumed(seed);
+    }
+    if (hasTwoClusters) {
+      return RoutedRun.runWithTwoClusters(seed);
     }
     if (isRouted) {
       return RoutedRun.run(seed);

@@ -45,6 +45,15 @@ class RoutedRunTest {
   }
 
   @Test
+  void tokensAreGoodInBothOfTwoClusters() {
+    long newPrimaries = 0;
+    for (long seed = 1; seed <= 4; seed++) {
+      newPrimaries += RoutedRun.runWithTwoClusters(seed).getOrDefault("primaries started", 0L);
+    }
+    assertTrue(newPrimaries > 0);
+  }
+
+  @Test
   void aSeedGivesTheSameRunAgain() {
     assertEquals(RoutedRun.run(1), RoutedRun.run(1));
   }

@@ -11,16 +11,18 @@ import tidemark.core.ByteWriter;
  * @param offset what it adds to that server's positions; 0 while it has seen no server
  * @param highestTs the highest timestamp that it knows to have been made
  * @param failovers which hosts have replaced which, as only a gateway can read it
+ * @param isShared whether another cluster is set up in front of the database
  */
-public record Bearings(String server, long offset, long highestTs, String failovers) {
+public record Bearings(
+    String server, long offset, long highestTs, String failovers, boolean isShared) {
 
-  public static final Bearings NONE = new Bearings("", 0, 0, "");
+  public static final Bearings NONE = new Bearings("", 0, 0, "", false);
 
   void writeTo(ByteWriter out) {
-    out.string(server).varLong(offset).varLong(highestTs).string(failovers);
+    out.string(server).varLong(offset).varLong(highestTs).string(failovers).bool(isShared);
   }
 
   static Bearings readFrom(ByteReader in) {
-    return new Bearings(in.string(), in.varLong(), in.varLong(), in.string());
+    return new Bearings(in.string(), in.varLong(), in.varLong(), in.string(), in.bool());
   }
 }

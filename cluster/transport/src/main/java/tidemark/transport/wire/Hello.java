@@ -11,8 +11,8 @@ import tidemark.core.TimeZones;
 import tidemark.net.Peer;
 
 /**
- * The first thing that a dialling node says: its versions, who it is, whom it wants and its list of
- * home nodes.
+ * The first thing that a dialling node says: its versions, its cluster, who it is, whom it wants
+ * and its list of home nodes.
  */
 public final class Hello {
   public static final int MAX_BYTES = 2048;
@@ -22,6 +22,7 @@ public final class Hello {
   public static Envelope write(Peer self, Peer wanted, Listing listing) {
     ByteWriter out = new ByteWriter().varLong(PROTOCOL_VERSION).string(wanted.name());
     self.writeTo(out);
+    out.string(listing.cluster());
     out.list(listing.names(), (name, to) -> to.string(name)).bool(listing.hasRun());
     out.string(TimeZones.rulesVersion());
     return new Envelope(Envelope.HELLO, out.toBytes());
@@ -42,6 +43,12 @@ public final class Hello {
     }
     String wanted = in.string();
     Peer caller = Peer.readFrom(in);
+    String cluster = in.string();
+    if (!cluster.equals(listing.cluster())) {
+      throw refusal(
+          "%s has --cluster '%s', but %s has '%s'"
+              .formatted(caller.name(), cluster, self.name(), listing.cluster()));
+    }
     boolean isSought =
         Peer.isUnnamed(wanted)
             && listing.names().contains(self.name())
@@ -51,9 +58,9 @@ public final class Hello {
     }
     List<String> listed = in.list(ByteReader::string);
     boolean hasRun = in.bool();
-    // Results pass between nodes, so they must agree on what a local time means.
+
     String zoneRules = in.string();
-    if (!zoneRules.equals(TimeZones.rulesVersion())) {
+    if (listing.demandsSameZones() && !zoneRules.equals(TimeZones.rulesVersion())) {
       throw refusal(
           "%s has time zone rules %s and this node %s"
               .formatted(caller.name(), zoneRules, TimeZones.rulesVersion()));

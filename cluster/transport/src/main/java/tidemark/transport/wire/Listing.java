@@ -18,11 +18,31 @@ public final class Listing {
 
   private volatile @Nullable Objection latest;
   private volatile List<String> names = List.of();
+  private volatile String cluster = "";
   private volatile boolean hasRun;
+  private volatile boolean demandsSameZones;
   private volatile @Nullable Consumer<String> onStray;
 
   public void set(List<String> homeNodes) {
     names = List.copyOf(homeNodes);
+  }
+
+  /** Call it before the first connection. Nodes talk only if they have the same, or none. */
+  public void setCluster(String name) {
+    cluster = name;
+  }
+
+  /** For the built-in database, which has no PostgreSQL to say what a local time means. */
+  public void demandSameZones() {
+    demandsSameZones = true;
+  }
+
+  boolean demandsSameZones() {
+    return demandsSameZones;
+  }
+
+  String cluster() {
+    return cluster;
   }
 
   /** This node is a replica, and has taken part in a running database. */

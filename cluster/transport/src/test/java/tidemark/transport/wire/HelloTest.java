@@ -13,18 +13,39 @@ import tidemark.net.Peer;
 
 class HelloTest {
   @Test
-  void aNodeWithOtherTimeZoneRulesIsRefused() {
+  void aNodeOfAnotherClusterIsRefusedAndStopsNobody() {
+    Peer caller = new Peer("db-2", "home", "two.example:7000");
+    Peer self = new Peer("db-1", "home", "one.example:7000");
+    List<String> reasons = new ArrayList<>();
+    Listing own = new Listing();
+    own.guard(reasons::add);
+    Listing theirs = new Listing();
+    theirs.setCluster("green");
+    theirs.set(List.of("db-1", "db-2"));
+    theirs.noteRunning();
+    SqlException refusal =
+        assertThrows(
+            SqlException.class, () -> Hello.read(Hello.write(caller, self, theirs), self, own));
+    assertEquals("db-2 has --cluster 'green', but db-1 has ''", refusal.getMessage());
+    assertEquals(List.of(), reasons);
+  }
+
+  @Test
+  void onlyTheBuiltInDatabaseRefusesANodeWithOtherTimeZoneRules() {
     Peer caller = new Peer("eu-1", "eu", "eu.example:7000");
     Peer self = new Peer("db-1", "home", "home.example:7000");
     Envelope hello = Hello.write(caller, self, new Listing());
-    assertEquals(caller, Hello.read(hello, self, new Listing()));
+    Listing builtIn = new Listing();
+    builtIn.demandSameZones();
+    assertEquals(caller, Hello.read(hello, self, builtIn));
 
     byte[] older = hello.body().clone();
     older[older.length - TimeZones.rulesVersion().length()] = '1';
     SqlException refusal =
         assertThrows(
             SqlException.class,
-            () -> Hello.read(new Envelope(Envelope.HELLO, older), self, new Listing()));
+            () -> Hello.read(new Envelope(Envelope.HELLO, older), self, builtIn));
+    assertEquals(caller, Hello.read(new Envelope(Envelope.HELLO, older), self, new Listing()));
     assertTrue(refusal.getMessage().contains("eu-1 has time zone rules 1"), refusal.getMessage());
   }
 

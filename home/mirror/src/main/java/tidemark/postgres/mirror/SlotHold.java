@@ -56,7 +56,7 @@ public final class SlotHold {
     }
     if (!isOwn(state) && !isOfCluster(state, intake)) {
       throw new SQLException(
-          "the slot %s is in use by %s. A database can have only one Tidemark cluster"
+          "the slot %s is in use by %s. A database can have only one Tidemark cluster of each name: see --cluster"
               .formatted(slot.name(), Link.quote(state.holderName())));
     }
     if (!isOwn(state) && claim != ReplicatedLog.Claim.OUTRIGHT) {

@@ -19,7 +19,6 @@ import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
 import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
-import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.connect.CopyReader;
 import tidemark.postgres.connect.Link;
@@ -75,7 +74,8 @@ public final class ChangeStream implements AutoCloseable {
                 START_REPLICATION SLOT %s LOGICAL %s (proto_version '2', publication_names '%s', \
                 binary 'true', streaming 'true', messages 'true')\
                 """
-                    .formatted(slot, Origin.formatPosition(position), ServerCatalog.PUBLICATION));
+                    .formatted(
+                        slot, Origin.formatPosition(position), link.cluster().publication()));
   }
 
   /**

@@ -179,7 +179,7 @@ class FormerPrimaryTest extends MirrorTest {
             plain.hosts(),
             database,
             plain.user(),
-            plain.password(),
+            plain.password().text(),
             Map.of("sslmode", "verify-full", "sslrootcert", roots.toString()),
             plain.primaryChoice(),
             plain.machine());

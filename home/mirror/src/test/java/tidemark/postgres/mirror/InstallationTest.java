@@ -83,7 +83,7 @@ class InstallationTest extends MirrorTest {
                 List.of(new PostgresUrl.Host(host, server.port())),
                 database,
                 plain.user(),
-                plain.password(),
+                plain.password().text(),
                 Map.of("sslmode", "verify-full", "sslrootcert", certificate.toString()),
                 plain.primaryChoice(),
                 plain.machine());

@@ -13,28 +13,34 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.Machine;
 import tidemark.postgres.connect.PostgresUrl;
 
 /**
- * Where home nodes that cannot reach each other still meet. Each posts its entry as the name of one
- * connection to the primary, and reads the others'. That takes no right and writes nothing, and no
- * restore or copy can bring an old entry back.
+ * Where home nodes meet that cannot reach each other, or are of different clusters and releases.
+ * Each posts its entry as the name of one connection to the primary, and reads the others'. That
+ * takes no right and writes nothing, and no restore or copy can bring an old entry back.
  */
 final class Board implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(Board.class);
 
-  /** Only home's own role counts, which could drop the slot anyway. */
+  /** Only roles count that could drop the slot anyway, and only home's own while it is alone. */
   private static final String READ =
       """
       SELECT (pg_current_wal_insert_lsn() - '0/0')::int8, ARRAY(
         SELECT application_name FROM pg_stat_activity
-        WHERE usename = session_user AND datname = current_database()
-          AND application_name LIKE 'tidemark home %')
-      """;
+        WHERE datname = current_database() AND application_name LIKE 'tidemark home %%'
+          AND (usename = session_user OR (is_shared
+            AND usesysid IN (SELECT oid FROM pg_roles WHERE rolreplication OR rolsuper)))), is_shared
+      FROM (SELECT EXISTS (SELECT FROM pg_publication WHERE pubname <> ? AND %s)) clusters (is_shared)
+      """
+          .formatted(ClusterName.IS_PUBLICATION);
+
+  private record Found(long position, List<String> names, boolean isShared) {}
 
   private static final Pattern ENTRY =
       Pattern.compile("tidemark home (\\w+) ([0-9a-z]{1,12}) (\\S+)");
@@ -94,11 +100,18 @@ final class Board implements AutoCloseable {
       news = new CompletableFuture<>();
       long beganNanos = machine.nowNanos();
       long floor = offsets.floor();
-      Map.Entry<Long, String[]> found =
-          link.one(READ, row -> Map.entry(row.getLong(1), (String[]) row.getArray(2).getArray()));
+      Found found =
+          link.one(
+              READ,
+              row ->
+                  new Found(
+                      row.getLong(1),
+                      List.of((String[]) row.getArray(2).getArray()),
+                      row.getBoolean(3)),
+              url.cluster().publication());
       List<Long> claims = new ArrayList<>();
       Map<String, Holding> holdings = new HashMap<>();
-      for (String name : found.getValue()) {
+      for (String name : found.names) {
         Matcher entry = ENTRY.matcher(name);
         if (entry.matches() && !entry.group(1).equals(process)) {
           claims.add(Long.parseLong(entry.group(2), Character.MAX_RADIX));
@@ -107,7 +120,14 @@ final class Board implements AutoCloseable {
       }
       offsets.onReading(
           new Offsets.Reading(
-              server, beganNanos, found.getKey(), floor, claims, offset, postedNanos));
+              server,
+              beganNanos,
+              found.position,
+              floor,
+              claims,
+              offset,
+              postedNanos,
+              found.isShared));
       budget.onReading(holdings, holding);
       long claimed = offsets.latest().offsetOn(server);
       if (claimed == offset && budget.own().equals(holding)) {

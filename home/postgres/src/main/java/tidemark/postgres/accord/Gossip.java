@@ -63,7 +63,7 @@ final class Gossip implements Network.Receiver {
     Offsets.Word word = offsets.word();
     ByteWriter out = new ByteWriter().string(process).string(asker).int64(askedNanos);
     out.string(word.claim().server()).varLong(word.claim().offset());
-    out.varLong(word.leaseNanos()).bool(word.isSeasoned()).string(budget.own().text());
+    out.varLong(word.leaseNanos()).bool(word.speaksForAll()).string(budget.own().text());
     network.send(to, Network.Service.ACCORD, Network.Lane.LIVE, out.toBytes());
   }
 

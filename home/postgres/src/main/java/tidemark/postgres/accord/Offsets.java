@@ -22,7 +22,7 @@ import tidemark.sql.catalog.Origin;
  * states:
  *
  * <pre>
- * PROPOSED -> AGREED     every member has answered with it,
+ * PROPOSED -> AGREED     every member has answered with it, and there is no other cluster,
  *                        or it has stood on the board for longer than any lease or proof lasts,
  *                        or another node has it agreed
  * AGREED   -> PROPOSED   a higher one turns up, or its lease ends
@@ -58,9 +58,10 @@ public final class Offsets {
    * A node's answer to another.
    *
    * @param leaseNanos what is left of its lease; 0 unless the claim is agreed
-   * @param isSeasoned whether all has run out that an earlier process of that node can have proved
+   * @param speaksForAll false while it knows of another cluster, or an earlier process of that node
+   *     may have proofs that still hold
    */
-  record Word(Claim claim, long leaseNanos, boolean isSeasoned) {}
+  record Word(Claim claim, long leaseNanos, boolean speaksForAll) {}
 
   /**
    * One look at the board.
@@ -68,6 +69,7 @@ public final class Offsets {
    * @param floor the {@link #floor} from before the position was read
    * @param claims the other nodes' offsets
    * @param posted what this node had there meanwhile, and since when
+   * @param isShared whether another cluster is set up in front of the database
    */
   record Reading(
       String server,
@@ -76,7 +78,8 @@ public final class Offsets {
       long floor,
       List<Long> claims,
       long posted,
-      long postedNanos) {}
+      long postedNanos,
+      boolean isShared) {}
 
   private record Answer(Word word, long askedNanos) {}
 
@@ -97,6 +100,9 @@ public final class Offsets {
 
   /** Whether servers can well have come and gone since its last lease, without its notice. */
   private boolean wasAway = true;
+
+  /** As of the last reading. Another cluster's nodes can be heard only on the board. */
+  private boolean isShared;
 
   /** The highest that has made a timestamp, here or in this node's earlier processes. */
   private Claim used;
@@ -140,6 +146,11 @@ public final class Offsets {
   /** Whether it reaches a primary, and has agreed on its offset. */
   public synchronized boolean isCurrent() {
     return isAgreed() && machine.nowNanos() - boardDueNanos < 0;
+  }
+
+  /** Whether another cluster is set up in front of the database. */
+  public synchronized boolean isShared() {
+    return isShared;
   }
 
   public synchronized Claim used() {
@@ -192,8 +203,11 @@ public final class Offsets {
 
   synchronized Word word() {
     long nowNanos = machine.nowNanos();
-    return new Word(
-        claim, isAgreed() ? lease.untilNanos - nowNanos : 0, nowNanos - seasonedNanos >= 0);
+    return new Word(claim, isAgreed() ? lease.untilNanos - nowNanos : 0, speaksForAll(nowNanos));
+  }
+
+  private boolean speaksForAll(long nowNanos) {
+    return !isShared && nowNanos - seasonedNanos >= 0;
   }
 
   /** Takes up a higher offset for the server that it is on. */
@@ -218,6 +232,7 @@ public final class Offsets {
 
   synchronized void onReading(Reading reading) {
     noteTry();
+    isShared = reading.isShared;
     attendedSinceNanos =
         isGap(machine.nowNanos() - readBoardNanos) ? machine.nowNanos() : attendedSinceNanos;
     readBoardNanos = reading.beganNanos;
@@ -301,13 +316,13 @@ public final class Offsets {
 
   private void heedAnswers() {
     long askedNanos = machine.nowNanos();
-    if (askedNanos - seasonedNanos < 0
+    if (!speaksForAll(askedNanos)
         || boardClaims.stream().anyMatch(offset -> offset != claim.offset())) {
       return;
     }
     for (String member : otherMembers.get()) {
       Answer answer = answers.get(member);
-      if (answer == null || !answer.word.isSeasoned || !answer.word.claim.equals(claim)) {
+      if (answer == null || !answer.word.speaksForAll || !answer.word.claim.equals(claim)) {
         return;
       }
       askedNanos = answer.askedNanos - askedNanos < 0 ? answer.askedNanos : askedNanos;

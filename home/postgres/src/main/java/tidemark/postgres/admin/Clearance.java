@@ -9,16 +9,16 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
-import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.Link;
 import tidemark.sql.syntax.Lexer;
 import tidemark.sql.syntax.Literals;
 
 /**
- * Statements that take a table out of the publication just where a migration would trip over it.
- * They must run in the migration's own transaction, whose locks would keep the {@link Keeper} out,
- * and are undone with it. The words only say where to look: the catalog decides. They run under the
- * client's search path, so every name in them has its schema, and every operator too.
+ * Statements that take a table out of every cluster's publication just where a migration would trip
+ * over it. They must run in the migration's own transaction, whose locks would keep the {@link
+ * Keeper} out, and are undone with it. The words only say where to look: the catalog decides. They
+ * run under the client's search path, so every name in them has its schema, and every operator too.
  *
  * @param insertions in the order of the text
  * @param blocks for each {@code DO} that PostgreSQL will report, whether it is one of ours
@@ -285,22 +285,22 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
   private void add(int offset, Place place, boolean isNested, String prelude, String condition) {
     String body =
         """
-      DECLARE t pg_catalog.regclass; own boolean; BEGIN %5$s FOR t, own IN
-        SELECT prrelid, pg_catalog.pg_has_role(pubowner, 'USAGE')
+      DECLARE t pg_catalog.regclass; own boolean; listing pg_catalog.name; BEGIN %5$s FOR t, listing, own IN
+        SELECT prrelid, pubname, pg_catalog.pg_has_role(pubowner, 'USAGE')
         FROM pg_catalog.pg_publication_rel JOIN pg_catalog.pg_publication p ON p.oid OPERATOR(pg_catalog.=) prpubid
         JOIN pg_catalog.pg_class c ON c.oid OPERATOR(pg_catalog.=) prrelid
-        WHERE pubname OPERATOR(pg_catalog.=) '%1$s'
+        WHERE %1$s
           AND (pg_catalog.pg_has_role(pubowner, 'USAGE') OR %3$s)
         AND pg_catalog.pg_has_role(relowner, 'USAGE') AND %2$s LOOP BEGIN
-        IF own THEN EXECUTE pg_catalog.format('ALTER PUBLICATION %1$s DROP TABLE ONLY %%s', t);
-        ELSE PERFORM %4$s(t); END IF;
+        IF own THEN EXECUTE pg_catalog.format('ALTER PUBLICATION %%s DROP TABLE ONLY %%s', listing, t);
+        ELSE EXECUTE pg_catalog.format('SELECT %%s%4$s(%%s::pg_catalog.regclass)', listing, t::pg_catalog.oid); END IF;
         EXCEPTION WHEN undefined_object OR undefined_function THEN END; END LOOP; END
         """
             .formatted(
-                ServerCatalog.PUBLICATION,
+                ClusterName.IS_PUBLICATION,
                 condition,
                 UnpublishFunction.EXISTS,
-                UnpublishFunction.NAME,
+                UnpublishFunction.SUFFIX,
                 prelude)
             .replace('\n', ' ');
     String sql = "DO " + Link.literal(body).replace("$", "\\044");

@@ -12,6 +12,7 @@ import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.TableVerdict;
+import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -82,7 +83,7 @@ public final class Installation {
   public static String setUpForHome(Link link, TableFilter filter, Consumer<String> report)
       throws SQLException {
     List<String> roles =
-        link.list(POSSIBLE_HOMES, row -> row.getString(1), ServerCatalog.PUBLICATION);
+        link.list(POSSIBLE_HOMES, row -> row.getString(1), link.cluster().publication());
     if (roles.size() == 1) {
       link.execute("SET ROLE " + Link.quote(roles.getFirst()));
       try {
@@ -96,7 +97,7 @@ public final class Installation {
     return link.one(
         "SELECT pg_get_userbyid(pubowner) FROM pg_publication WHERE pubname = ?",
         row -> row.getString(1),
-        ServerCatalog.PUBLICATION);
+        link.cluster().publication());
   }
 
   private static void attempt(Link link, ServerCatalog server, Step step, Consumer<String> report)
@@ -122,7 +123,9 @@ public final class Installation {
         && !server.rights(server.database().self()).actsAs(publication.owner());
   }
 
-  /** Gives whether nothing is left, or else is {@link Unfinished}. */
+  /**
+   * Gives whether nothing is left but what other clusters may need, or else is {@link Unfinished}.
+   */
   public static boolean remove(Link link, Consumer<String> report)
       throws SQLException, InterruptedException {
     Slot slot = Slot.of(link);
@@ -162,7 +165,7 @@ public final class Installation {
       failures.add("could not drop the slot %s: %s".formatted(slot.name(), Link.describe(e)));
     }
     Publisher.remove(link, CatalogReader.read(link, TableFilter.ALL), taker);
-    boolean isClean = VerifierFunction.drop(link, report);
+    boolean isClean = !ClusterName.othersAt(link).isEmpty() || VerifierFunction.drop(link, report);
     if (!failures.isEmpty()) {
       throw new Unfinished(failures);
     }

@@ -175,7 +175,7 @@ public final class Keeper implements AutoCloseable {
     } else if (refusingNanos == null) {
       refusingNanos = nowNanos;
     } else if (nowNanos - refusingNanos >= PERIOD_NANOS / 2) {
-      take(link, Publisher.LAST_RESORT);
+      take(link, Publisher.lastResort(link));
     }
   }
 

@@ -16,6 +16,7 @@ import tidemark.postgres.catalog.ServerCatalog.Publication;
 import tidemark.postgres.catalog.ServerCatalog.Published;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.catalog.TableVerdict;
+import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -25,7 +26,6 @@ import tidemark.postgres.connect.Link;
  * catalog was read, so a step checks what it relies on once it holds that lock.
  */
 public final class Publisher {
-  private static final String PUBLICATION = ServerCatalog.PUBLICATION;
 
   /** How a step fails whose table is no longer as it was read. */
   static final String JUST_CHANGED = "40001";
@@ -45,12 +45,6 @@ public final class Publisher {
 
   /** Such a table cannot be named, and so cannot be unpublished by itself. */
   private static final String OUT_OF_REACH = " AND NOT has_schema_privilege(relnamespace, 'USAGE')";
-
-  /** It needs no table's lock, but no table can be followed until it has been undone. */
-  static final Step LAST_RESORT =
-      new Step(
-          "stop publishing updates, until a table that has lost its key can be unpublished",
-          "ALTER PUBLICATION %s SET (publish = 'insert, truncate')".formatted(PUBLICATION));
 
   public enum Kind {
     /** It does nothing else. */
@@ -86,6 +80,14 @@ public final class Publisher {
 
   private Publisher() {}
 
+  /** It needs no table's lock, but no table can be followed until it has been undone. */
+  static Step lastResort(Link link) {
+    return new Step(
+        "stop publishing updates, until a table that has lost its key can be unpublished",
+        "ALTER PUBLICATION %s SET (publish = 'insert, truncate')"
+            .formatted(link.cluster().publication()));
+  }
+
   /**
    * The urgent steps come first: a table that has lost its key refuses updates while it is listed.
    *
@@ -94,6 +96,7 @@ public final class Publisher {
   public static List<Step> steps(
       Link link, ServerCatalog server, List<TableVerdict> verdicts, Set<Long> resting)
       throws SQLException {
+    String own = link.cluster().publication();
     Map<Long, Leaf> wanted = new TreeMap<>();
     for (TableVerdict verdict : verdicts) {
       if (verdict instanceof Followable followable) {
@@ -108,6 +111,9 @@ public final class Publisher {
         }
       }
     }
+    if (!outworn.isEmpty()) {
+      publishedByOthers(link).forEach(outworn::remove);
+    }
     wanted.keySet().removeAll(outworn.keySet());
     wanted.keySet().removeAll(resting);
     List<Step> steps = new ArrayList<>();
@@ -121,31 +127,28 @@ public final class Publisher {
       } else if (entry != null) {
         steps.add(
             new Step(
-                "unpublish " + table.name(),
-                alter(PUBLICATION, "DROP", table),
-                table.oid(),
-                Kind.MENDS));
+                "unpublish " + table.name(), alter(own, "DROP", table), table.oid(), Kind.MENDS));
       }
     }
     String options =
         server.database().serverVersion() >= 18_0000
             ? OPTIONS + ", publish_generated_columns = stored"
             : OPTIONS;
-    String create = "CREATE PUBLICATION %s WITH (%s)".formatted(PUBLICATION, options);
+    String create = "CREATE PUBLICATION %s WITH (%s)".formatted(own, options);
     if (publication == null) {
-      steps.add(new Step("create the publication " + PUBLICATION, create));
+      steps.add(new Step("create the publication " + own, create));
     } else if (holds(link, "EXISTS (" + UNIDENTIFIED + OUT_OF_REACH + ")")) {
       steps.add(
           new Step(
               "make the publication anew, as a table has lost its key in a schema without USAGE",
-              "DROP PUBLICATION %s;%s".formatted(PUBLICATION, create),
+              "DROP PUBLICATION %s;%s".formatted(own, create),
               0,
               Kind.MENDS));
     } else if (!publication.isSound() && !holds(link, "EXISTS (" + UNIDENTIFIED + ")")) {
       steps.add(
           new Step(
               "reset the publication's options",
-              "ALTER PUBLICATION %s SET (%s)".formatted(PUBLICATION, options),
+              "ALTER PUBLICATION %s SET (%s)".formatted(own, options),
               0,
               Kind.MENDS));
     }
@@ -160,7 +163,7 @@ public final class Publisher {
     steps.addAll(replaceList(link, server, outworn.keySet()));
     for (Leaf leaf : wanted.values()) {
       Relation table = leaf.table();
-      String publish = alter(PUBLICATION, "ADD", table) + requireUnharmed(table);
+      String publish = alter(own, "ADD", table) + requireUnharmed(table);
       if (leaf.needsWholeRow()) {
         steps.add(
             new Step(
@@ -175,6 +178,15 @@ public final class Publisher {
     }
     steps.addAll(UnpublishFunction.making(link));
     return steps;
+  }
+
+  /** Their identities must stay, and so must the marks by which those are put back one day. */
+  private static List<Long> publishedByOthers(Link link) throws SQLException {
+    return link.list(
+        "SELECT prrelid FROM pg_publication_rel JOIN pg_publication p ON p.oid = prpubid WHERE pubname <> ? AND "
+            + ClusterName.IS_PUBLICATION,
+        row -> row.getLong(1),
+        link.cluster().publication());
   }
 
   /** Whether the publication makes PostgreSQL refuse updates that no lock keeps waiting. */
@@ -192,7 +204,7 @@ public final class Publisher {
 
   private static boolean holds(Link link, String ofPublication) throws SQLException {
     String query = "SELECT FROM pg_publication p WHERE pubname = ? AND " + ofPublication;
-    return !link.list(query, _ -> true, PUBLICATION).isEmpty();
+    return !link.list(query, _ -> true, link.cluster().publication()).isEmpty();
   }
 
   /** Marks the tables that an earlier release listed, and then drops the list. */
@@ -236,7 +248,11 @@ public final class Publisher {
     for (Step step : UnpublishFunction.dropping(link)) {
       taker.take(step);
     }
-    if (server.publication() != null && !taker.take(drop(PUBLICATION))) {
+    if (server.publication() != null && !taker.take(drop(link.cluster().publication()))) {
+      return;
+    }
+    if (!ClusterName.othersAt(link).isEmpty()) {
+      // A cluster that stays puts back the identities that it does not need.
       return;
     }
     for (ReplicaIdentity identity : ReplicaIdentity.values()) {

@@ -5,8 +5,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Followable;
-import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
+import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -61,7 +61,7 @@ enum ReplicaIdentity {
 
   ReplicaIdentity(char code, String suffix) {
     this.code = code;
-    publication = ServerCatalog.PUBLICATION + suffix;
+    publication = ClusterName.NONE.publication() + suffix;
   }
 
   /** Whether a table that has it from us could not be followed without it. */

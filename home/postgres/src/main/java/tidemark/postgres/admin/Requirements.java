@@ -16,6 +16,7 @@ import tidemark.postgres.catalog.ServerCatalog.Publication;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.TableVerdict;
+import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -102,6 +103,7 @@ public final class Requirements {
       requirements.checkReplication(url);
       if (requirements.checkAccess(url)) {
         requirements.checkPublication(url, filter);
+        requirements.checkOtherClusters();
       }
     }
     return requirements.lacks;
@@ -128,7 +130,7 @@ public final class Requirements {
                 hasVirtualColumns
                     ? ", or gains a generated column under REPLICA IDENTITY FULL,"
                     : "",
-                ServerCatalog.PUBLICATION));
+                link.cluster().publication()));
     verdicts.stream()
         .filter(verdict -> verdict instanceof Followable)
         .map(verdict -> verdict.table().owner())
@@ -139,7 +141,7 @@ public final class Requirements {
             owner ->
                 restrictions.add(
                     "%1$s owns tables but not the publication, so sending its migrations through Tidemark does not help. To mend it: ALTER PUBLICATION %2$s OWNER TO %1$s;"
-                        .formatted(owner, ServerCatalog.PUBLICATION)));
+                        .formatted(owner, link.cluster().publication())));
     if (link.setting("max_slot_wal_keep_size").equals("-1")) {
       restrictions.add(
           ("max_slot_wal_keep_size is unlimited. Home drops its slot when that holds %d times"
@@ -198,9 +200,9 @@ public final class Requirements {
             EXISTS (SELECT FROM pg_publication p WHERE pubname = '%s' AND (puballtables
               OR EXISTS (SELECT FROM pg_publication_namespace WHERE pnpubid = p.oid)))
             """
-                .formatted(ServerCatalog.PUBLICATION)),
+                .formatted(link.cluster().publication())),
         "the publication covers whole schemas, so a table without a key would refuse updates",
-        "DROP PUBLICATION " + ServerCatalog.PUBLICATION + ";");
+        "DROP PUBLICATION " + link.cluster().publication() + ";");
   }
 
   /** Managed services grant replication in ways of their own, so it is simply tried. */
@@ -246,6 +248,25 @@ public final class Requirements {
     return denied.isEmpty();
   }
 
+  /** Clusters agree on tokens by the names of connections, which not every role is trusted with. */
+  private void checkOtherClusters() throws SQLException {
+    for (String role :
+        link.list(
+            """
+            SELECT DISTINCT usename FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+            WHERE %s AND slot_name <> ? AND usename <> session_user
+              AND NOT current_setting('is_superuser')::bool
+            """
+                .formatted(ClusterName.IS_SLOT),
+            row -> row.getString(1),
+            Slot.of(link).name())) {
+      need(
+          false,
+          "another cluster follows this database as " + role,
+          "give both clusters that role");
+    }
+  }
+
   private void checkPublication(PostgresUrl url, TableFilter filter) throws SQLException {
     ServerCatalog server = CatalogReader.read(link, filter);
     String role = Link.quote(url.user());
@@ -262,14 +283,14 @@ public final class Requirements {
         link.list(
             OTHERS_PUBLICATIONS,
             row -> row.getString(1),
-            ServerCatalog.PUBLICATION,
+            link.cluster().publication(),
             ReplicaIdentity.INDEX.publication,
             ReplicaIdentity.WHOLE_ROW.publication)) {
       need(
           false,
           "the role does not own the publication " + name,
           "ALTER PUBLICATION %s OWNER TO %s;".formatted(name, role)
-              + (name.equals(ServerCatalog.PUBLICATION)
+              + (name.equals(link.cluster().publication())
                   ? UnpublishFunction.handingOver(link, role)
                   : ""));
     }
@@ -287,11 +308,11 @@ public final class Requirements {
   }
 
   /** The publication, or the function for the owners who do not own that. */
-  private static boolean hasMoreToCreate(ServerCatalog server) {
+  private boolean hasMoreToCreate(ServerCatalog server) {
     Publication publication = server.publication();
     return publication == null
         || (server.schemas().values().stream()
-                .noneMatch(schema -> schema.name().equals(UnpublishFunction.SCHEMA))
+                .noneMatch(schema -> schema.name().equals(UnpublishFunction.schema(link)))
             && TableVerdict.afterSetUp(server).stream()
                 .flatMap(
                     verdict ->

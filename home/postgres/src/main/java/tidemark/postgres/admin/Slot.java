@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.postgres.connect.Link;
 
 /**
- * Tidemark's replication slot. A database has one, so a home that is replaced leaves none behind.
+ * A cluster's replication slot. Its name is fixed, so a home that is replaced leaves none behind.
  */
 public final class Slot {
   /** Where the server sets no limit, ours is this many times {@code max_wal_size}. */
@@ -47,13 +47,14 @@ public final class Slot {
     return new Slot(
         link,
         link.one(
-            "SELECT 'tidemark_' || oid FROM pg_database WHERE datname = current_database()",
+            "SELECT '%s' || oid FROM pg_database WHERE datname = current_database()"
+                .formatted(link.cluster().slotPrefix()),
             row -> row.getString(1)));
   }
 
   /** That of any database on the same server. */
   public static Slot of(Link link, long database) {
-    return new Slot(link, "tidemark_" + database);
+    return new Slot(link, link.cluster().slotPrefix() + database);
   }
 
   public String name() {

@@ -6,13 +6,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
 /**
  * An operator's word that PostgreSQL is about to stop. It travels as the name of a replication
- * connection of home's own role, which no client of the pool can open, and the leading home node
- * answers with the name of one of its own.
+ * connection of home's own role, which no client of the pool can open, and each cluster's leading
+ * home node answers with the name of one of its own.
  *
  * @param longest for how long statements may wait; zero ends an earlier notice
  * @param dropsSlot for {@code pg_upgrade}, which refuses a slot that is behind
@@ -30,18 +31,28 @@ public record StopNotice(long id, Duration longest, boolean dropsSlot) {
 
   private static final Duration WRITERS_PATIENCE = Duration.ofSeconds(3);
 
-  /** Returns once the sites obey it, and the writes that were under way have had time to end. */
-  public void announce(PostgresUrl url) throws SQLException, InterruptedException {
+  /** A leader that runs looks every second. */
+  private static final Duration OTHER_CLUSTERS_PATIENCE = Duration.ofSeconds(3);
+
+  /**
+   * Returns once the sites obey it, and the writes that were under way have had time to end.
+   *
+   * @return false if some cluster that is set up has not answered
+   */
+  public boolean announce(PostgresUrl url) throws SQLException, InterruptedException {
     String name = "tidemark pause %d %d %b".formatted(id, longest.toSeconds(), dropsSlot);
     try (Link link = Link.openReplication(url, name, List.of())) {
-      String isAnswered =
-          "EXISTS (SELECT FROM pg_stat_activity WHERE usename = current_user AND application_name = '%s')"
+      String answers =
+          "(SELECT count(*) FROM pg_stat_activity WHERE usename = current_user AND application_name = '%s')"
               .formatted(answer());
-      if (!await(link, isAnswered, ANSWER_PATIENCE)) {
+      if (!await(link, answers + " > 0", ANSWER_PATIENCE)) {
         throw new SQLException("no home node has answered: one must be running, with this role");
       }
+      String clusters =
+          "(SELECT count(*) FROM pg_publication WHERE %s)".formatted(ClusterName.IS_PUBLICATION);
+      boolean haveAllAnswered = await(link, answers + " >= " + clusters, OTHER_CLUSTERS_PATIENCE);
       if (longest.isZero()) {
-        return;
+        return haveAllAnswered;
       }
       Thread.sleep(SPREADING);
       String next =
@@ -51,11 +62,11 @@ public record StopNotice(long id, Duration longest, boolean dropsSlot) {
           "pg_snapshot_xmin(pg_current_snapshot()) >= '%s'".formatted(next),
           WRITERS_PATIENCE);
       String isDropped =
-          "NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = '%s')"
-              .formatted(Slot.of(link).name());
+          "NOT EXISTS (SELECT FROM pg_replication_slots WHERE %s)".formatted(ClusterName.IS_SLOT);
       if (dropsSlot && !await(link, isDropped, ANSWER_PATIENCE)) {
         throw new SQLException("statements are paused, but home has not dropped its slot");
       }
+      return haveAllAnswered;
     }
   }
 

@@ -3,26 +3,37 @@ package tidemark.postgres.admin;
 import java.sql.SQLException;
 import java.util.List;
 import tidemark.postgres.admin.Publisher.Step;
-import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.connect.Link;
 
 /**
  * Lets a table's owner take it out of a publication that belongs to another role, for a {@link
- * Clearance}. It is made only once there is such an owner.
+ * Clearance}. Each cluster makes its own, once there is such an owner.
  */
 final class UnpublishFunction {
-  static final String SCHEMA = "tidemark_migrations";
+  /** After a publication's name, it gives the function's schema. */
+  private static final String SCHEMA_SUFFIX = "_migrations";
 
-  static final String NAME = SCHEMA + ".tidemark_unpublish";
+  /** After a publication's name, it gives the function's. */
+  static final String SUFFIX = SCHEMA_SUFFIX + ".tidemark_unpublish";
 
   /** Of a row of {@code pg_publication}. Someone else's function of that name does not count. */
   static final String EXISTS =
-      "pubowner OPERATOR(pg_catalog.=) ANY (SELECT nspowner FROM pg_catalog.pg_namespace WHERE nspname OPERATOR(pg_catalog.=) '%s')"
-          .formatted(SCHEMA);
+      "pubowner OPERATOR(pg_catalog.=) ANY (SELECT nspowner FROM pg_catalog.pg_namespace WHERE nspname OPERATOR(pg_catalog.=) pg_catalog.concat(pubname, '%s'))"
+          .formatted(SCHEMA_SUFFIX);
+
+  private UnpublishFunction() {}
+
+  static String schema(Link link) {
+    return link.cluster().publication() + SCHEMA_SUFFIX;
+  }
+
+  private static String name(Link link) {
+    return link.cluster().publication() + SUFFIX;
+  }
 
   /** Inside the function, only the setting {@code role} still shows as whom its caller acts. */
-  private static final String SOURCE =
-      """
+  private static String source(Link link) {
+    return """
       BEGIN
         IF NOT EXISTS (SELECT FROM pg_class WHERE oid = t AND pg_has_role(
           coalesce(nullif(current_setting('role'), 'none')::name, session_user), relowner, 'USAGE'))
@@ -31,9 +42,8 @@ final class UnpublishFunction {
         EXECUTE format('ALTER PUBLICATION %s DROP TABLE ONLY %%s', t);
       END
       """
-          .formatted(ServerCatalog.PUBLICATION);
-
-  private UnpublishFunction() {}
+        .formatted(link.cluster().publication());
+  }
 
   /** It also replaces the function of an earlier release. */
   static List<Step> making(Link link) throws SQLException {
@@ -48,13 +58,14 @@ final class UnpublishFunction {
             AND NOT EXISTS (SELECT FROM pg_proc WHERE pronamespace = n.oid AND prosrc = ?) END""",
         row ->
             new Step(
-                "let tables' owners call " + NAME, definition(row.getString(1), row.getBoolean(2))),
-        SCHEMA,
-        ServerCatalog.PUBLICATION,
-        SOURCE);
+                "let tables' owners call " + name(link),
+                definition(link, row.getString(1), row.getBoolean(2))),
+        schema(link),
+        link.cluster().publication(),
+        source(link));
   }
 
-  private static String definition(String owner, boolean needsSchema) {
+  private static String definition(Link link, String owner, boolean needsSchema) {
     return """
         SET LOCAL ROLE %1$s;
         %5$s
@@ -64,10 +75,10 @@ final class UnpublishFunction {
         GRANT EXECUTE ON FUNCTION %3$s TO PUBLIC"""
         .formatted(
             Link.quote(owner),
-            SCHEMA,
-            NAME,
-            Link.literal(SOURCE),
-            needsSchema ? "CREATE SCHEMA " + SCHEMA + ";" : "");
+            schema(link),
+            name(link),
+            Link.literal(source(link)),
+            needsSchema ? "CREATE SCHEMA " + schema(link) + ";" : "");
   }
 
   /** The statements that give it to another role, if it exists. */
@@ -78,8 +89,8 @@ final class UnpublishFunction {
             "SELECT FROM pg_namespace n JOIN pg_proc ON pronamespace = n.oid WHERE nspname = ?",
             _ ->
                 " ALTER SCHEMA %1$s OWNER TO %3$s; ALTER FUNCTION %2$s OWNER TO %3$s;"
-                    .formatted(SCHEMA, NAME, role),
-            SCHEMA));
+                    .formatted(schema(link), name(link), role),
+            schema(link)));
   }
 
   static List<Step> dropping(Link link) throws SQLException {
@@ -87,8 +98,8 @@ final class UnpublishFunction {
         "SELECT FROM pg_namespace WHERE nspname = ?",
         _ ->
             new Step(
-                "drop " + NAME,
-                "DROP FUNCTION IF EXISTS %s; DROP SCHEMA %s".formatted(NAME, SCHEMA)),
-        SCHEMA);
+                "drop " + name(link),
+                "DROP FUNCTION IF EXISTS %s; DROP SCHEMA %s".formatted(name(link), schema(link))),
+        schema(link));
   }
 }

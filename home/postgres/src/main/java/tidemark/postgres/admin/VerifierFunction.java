@@ -3,7 +3,6 @@ package tidemark.postgres.admin;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
-import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.connect.Link;
 
 /**
@@ -39,7 +38,7 @@ public final class VerifierFunction {
 
   /** For a superuser's link, once the publication is there. */
   public static void make(Link link, Consumer<String> report) throws SQLException {
-    for (String role : link.list(CALLER, row -> row.getString(1), ServerCatalog.PUBLICATION)) {
+    for (String role : link.list(CALLER, row -> row.getString(1), link.cluster().publication())) {
       link.transact(definitionFor(role));
       report.accept("done: let %s read SCRAM verifiers, through %s".formatted(role, CALL));
     }

@@ -586,7 +586,7 @@ public final class CatalogReader {
         row -> row.getLong(1));
   }
 
-  private static List<Publication> publication(Batch batch) {
+  private List<Publication> publication(Batch batch) {
     Map<Long, Published> tables =
         batch.byId(
             """
@@ -594,7 +594,7 @@ public final class CatalogReader {
             FROM pg_publication_rel r JOIN pg_publication p ON p.oid = prpubid WHERE pubname = ?
             """,
             row -> new Published(row.getBoolean(2), row.getString(3)),
-            ServerCatalog.PUBLICATION);
+            link.cluster().publication());
     return batch.list(
         """
             SELECT pubowner,
@@ -607,7 +607,7 @@ public final class CatalogReader {
         row ->
             new Publication(
                 row.getLong(1), row.getBoolean(2), row.getBoolean(3), row.getString(4), tables),
-        ServerCatalog.PUBLICATION);
+        link.cluster().publication());
   }
 
   /** A list that is empty has no dimensions, which {@code aclexplode} refuses. */

@@ -25,7 +25,7 @@ import tidemark.sql.catalog.Reaction;
  *     values of the types on which sites compute
  * @param hasUserCasts between such types
  * @param sources what all of the users' routines do, by name
- * @param publication Tidemark's, if it exists
+ * @param publication this cluster's, if it exists
  * @param ground differs once anything has changed but roles, and tables on whose rows' types
  *     nothing else depends
  * @param snapshot one that saw every change of the catalog that this has
@@ -58,9 +58,6 @@ public record ServerCatalog(
 
   /** Stands for every role among grantees. */
   public static final long PUBLIC = 0;
-
-  /** The name of Tidemark's publication. */
-  public static final String PUBLICATION = "tidemark";
 
   /** {@code self} is Tidemark's own role. */
   public record Database(

@@ -38,10 +38,10 @@ public final class HostWatch implements AutoCloseable {
       """
       SELECT %s,
         EXISTS (SELECT FROM pg_replication_slots WHERE (SELECT NOT pg_is_in_recovery())
-          AND database = current_database() AND slot_name = 'tidemark_' || datoid),
+          AND %s),
         CASE WHEN NOT pg_is_in_recovery() THEN (%s) END
       """
-          .formatted(Seat.TIMELINE, Seat.COMMENT);
+          .formatted(Seat.TIMELINE, ClusterName.IS_SLOT, Seat.NEAREST_COMMENT);
 
   private static final String DENIED = "42501";
 
@@ -160,7 +160,8 @@ public final class HostWatch implements AutoCloseable {
                 link.one(
                     LOOK,
                     row ->
-                        new Look(row.getLong(1), row.getBoolean(2), Seat.parse(row.getString(3))));
+                        new Look(row.getLong(1), row.getBoolean(2), Seat.parse(row.getString(3))),
+                    url.cluster().publication());
             if (isLost) {
               isLost = false;
               LOG.info("Watching {} again", host);

@@ -92,6 +92,10 @@ public final class Link implements AutoCloseable {
     return connect(url, "tidemark", List.of(), new Properties());
   }
 
+  public ClusterName cluster() {
+    return url.cluster();
+  }
+
   /** Another connection to the same run of the same server, which is closed with this one. */
   public Link openSibling() throws SQLException {
     Link sibling = openBeside();

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters those after the question mark that the other fields do not hold
  * @param primaryChoice shared by all who connect through this URL
  * @param machine where they run
+ * @param cluster for which they connect
  */
 public record PostgresUrl(
     List<Host> hosts,
@@ -31,7 +32,9 @@ public record PostgresUrl(
     Password password,
     Map<String, String> parameters,
     PrimaryChoice primaryChoice,
-    Machine machine) {
+    Machine machine,
+    ClusterName cluster) {
+
   /** An IPv6 address keeps its brackets. */
   public record Host(String name, int port) {
     @Override
@@ -76,7 +79,15 @@ public record PostgresUrl(
       Map<String, String> parameters,
       PrimaryChoice primaryChoice,
       Machine machine) {
-    this(hosts, database, user, new Password(password), parameters, primaryChoice, machine);
+    this(
+        hosts,
+        database,
+        user,
+        new Password(password),
+        parameters,
+        primaryChoice,
+        machine,
+        ClusterName.NONE);
   }
 
   public static PostgresUrl parse(String text) {
@@ -117,12 +128,19 @@ public record PostgresUrl(
 
   /** Another database on the same server. */
   public PostgresUrl ofDatabase(String name) {
-    return new PostgresUrl(hosts, name, user, password, parameters, primaryChoice, machine);
+    return new PostgresUrl(
+        hosts, name, user, password, parameters, primaryChoice, machine, cluster);
   }
 
   /** The same database, at only these hosts. */
   public PostgresUrl at(List<Host> others) {
-    return new PostgresUrl(others, database, user, password, parameters, primaryChoice, machine);
+    return new PostgresUrl(
+        others, database, user, password, parameters, primaryChoice, machine, cluster);
+  }
+
+  public PostgresUrl forCluster(ClusterName name) {
+    return new PostgresUrl(
+        hosts, database, user, password, parameters, primaryChoice, machine, name);
   }
 
   public boolean equalsButForPassword(PostgresUrl other) {

@@ -1,6 +1,8 @@
 package tidemark.postgres.connect;
 
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongUnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -17,8 +19,15 @@ import tidemark.postgres.connect.PostgresUrl.Host;
  */
 public record Seat(String host, long timeline, String server, long adoption) {
   /** Gives the comment, or NULL. */
-  static final String COMMENT =
-      "SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE pubname = 'tidemark'";
+  private static final String COMMENT =
+      "SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE pubname = ?";
+
+  /** The same, or another cluster's until this one has written its own. */
+  static final String NEAREST_COMMENT =
+      """
+      SELECT seat FROM pg_publication, obj_description(oid, 'pg_publication') seat
+      WHERE %s AND seat IS NOT NULL ORDER BY pubname <> ?, pubname LIMIT 1"""
+          .formatted(ClusterName.IS_PUBLICATION);
 
   /** 0 on a standby. The control file's would trail a promotion by a checkpoint. */
   static final String TIMELINE =
@@ -47,7 +56,11 @@ public record Seat(String host, long timeline, String server, long adoption) {
   }
 
   static Seat read(Link link) throws SQLException {
-    return link.one("SELECT (" + COMMENT + ")", row -> parse(row.getString(1)));
+    return read(link, link.cluster().publication());
+  }
+
+  private static Seat read(Link link, String publication) throws SQLException {
+    return link.one("SELECT (" + COMMENT + ")", row -> parse(row.getString(1)), publication);
   }
 
   /**
@@ -56,30 +69,38 @@ public record Seat(String host, long timeline, String server, long adoption) {
    * @param adoption the one that is known for the host, which a new publication would lack
    */
   static void record(Link primary, Host host, long adoption) throws SQLException {
-    write(primary, host, old -> Math.max(old, adoption));
+    write(primary, host, List.of(primary.cluster().publication()), old -> Math.max(old, adoption));
   }
 
   /**
-   * Has every home node prefer a primary to all other servers. Its clock orders it after adoptions
-   * that it has never heard of.
+   * Has every home node of every cluster prefer a primary to all other servers. Its clock orders it
+   * after adoptions that it has never heard of.
    */
   public static void adopt(Link primary, Host host) throws SQLException {
     long nowMillis =
         primary.one("SELECT (1000 * extract(epoch FROM now()))::int8", row -> row.getLong(1));
-    write(primary, host, old -> Math.max(old + 1, nowMillis));
+    List<String> publications = new ArrayList<>(ClusterName.othersAt(primary));
+    if (publications.isEmpty() || hasPlace(primary)) {
+      publications.add(primary.cluster().publication());
+    }
+    write(primary, host, publications, old -> Math.max(old + 1, nowMillis));
   }
 
-  private static void write(Link primary, Host host, LongUnaryOperator adoption)
+  private static void write(
+      Link primary, Host host, List<String> publications, LongUnaryOperator adoption)
       throws SQLException {
     long timeline = primary.one("SELECT " + TIMELINE, row -> row.getLong(1));
     String server = primary.serverStart();
     String ending = "ROLLBACK";
     try {
       primary.execute(BEGIN);
-      Seat old = read(primary);
-      Seat seat = new Seat(host.toString(), timeline, server, adoption.applyAsLong(old.adoption));
-      if (!seat.equals(old)) {
-        primary.execute("COMMENT ON PUBLICATION tidemark IS " + Link.literal(seat.text()));
+      for (String publication : publications) {
+        Seat old = read(primary, publication);
+        Seat seat = new Seat(host.toString(), timeline, server, adoption.applyAsLong(old.adoption));
+        if (!seat.equals(old)) {
+          primary.execute(
+              "COMMENT ON PUBLICATION %s IS %s".formatted(publication, Link.literal(seat.text())));
+        }
       }
       ending = "COMMIT";
     } finally {
@@ -89,7 +110,8 @@ public record Seat(String host, long timeline, String server, long adoption) {
 
   /** Whether there is a publication to keep it in. Trying would leave an error in the log. */
   static boolean hasPlace(Link link) throws SQLException {
-    return link.one("SELECT EXISTS (" + COMMENT + ")", row -> row.getBoolean(1));
+    return link.one(
+        "SELECT EXISTS (" + COMMENT + ")", row -> row.getBoolean(1), link.cluster().publication());
   }
 
   private String text() {

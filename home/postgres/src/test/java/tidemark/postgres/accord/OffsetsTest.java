@@ -37,8 +37,21 @@ class OffsetsTest {
   private long nowNanos;
   private int run;
 
+  /** The nodes of a second cluster, which meet the others only on the board. */
+  private List<String> apart = List.of();
+
+  @Test
+  void norIsOneMadeBelowASealOfAnotherCluster() {
+    apart = List.of("c");
+    playHistories();
+  }
+
   @Test
   void noTokenIsMadeBelowASealThatASiteMayStillTrust() {
+    playHistories();
+  }
+
+  private void playHistories() {
     for (int seed = 0; seed < 300; seed++) {
       random = new Random(seed);
       sealedNanos.clear();
@@ -146,8 +159,12 @@ class OffsetsTest {
                   getClass().getClassLoader(),
                   new Class<?>[] {Machine.class},
                   (_, method, _) -> method.getName().equals("now") ? wallClock : (Object) nowNanos);
-      List<String> others = NAMES.stream().filter(other -> !other.equals(name)).toList();
+      List<String> others = NAMES.stream().filter(this::talksTo).toList();
       offsets = new Offsets(clocks, () -> others, used, Duration.ZERO);
+    }
+
+    boolean talksTo(String other) {
+      return !other.equals(name) && apart.contains(other) == apart.contains(name);
     }
 
     void heal() {
@@ -167,13 +184,20 @@ class OffsetsTest {
       board.remove(this);
       offsets.onReading(
           new Offsets.Reading(
-              server(), nowNanos, 0, 0, List.copyOf(board.values()), posted, postedNanos));
+              server(),
+              nowNanos,
+              0,
+              0,
+              List.copyOf(board.values()),
+              posted,
+              postedNanos,
+              !apart.isEmpty()));
       board.put(this, offsets.latest().offset());
       postedNanos = posted == offsets.latest().offset() ? postedNanos : nowNanos;
     }
 
     void ask(Node other) {
-      if (!other.equals(this) && !isCutOff && !other.isCutOff && !other.isPaused) {
+      if (talksTo(other.name) && !isCutOff && !other.isCutOff && !other.isPaused) {
         other.offsets.raise(offsets.word().claim());
         Offsets.Word answer = other.offsets.word();
         long askedNanos = nowNanos;

@@ -27,6 +27,7 @@ import tidemark.store.rocks.OwnerOnly;
  * REFUSED                         there from a damaged snapshot's arrival until it is cleared away
  * JOINING                         there until a replica that began empty has caught up
  * MIRROR                          there if the tables are a mirror of PostgreSQL's; locked while in use
+ * NAME                            that of a mirror's cluster, if it has one
  * PASS                            left by the last orderly stop
  * ROSTER                          the nodes that have reported, for the status page; may be absent
  * SEEN                            how far the other replicas have been seen to get; may be absent
@@ -96,6 +97,22 @@ public record DataDirectory(Path root) {
       Files.deleteIfExists(joining());
     }
     raiseFormat();
+  }
+
+  /** Call it before a mirror opens the folder. Its rows go with one cluster's slot. */
+  public void claimForCluster(String name) throws IOException {
+    Path file = root.resolve("NAME");
+    String owner = Files.exists(file) ? Files.readString(file).strip() : "";
+    if (owner.equals(name)) {
+      return;
+    }
+    if (isMirror()) {
+      throw new IOException(
+          "%s was made with --cluster '%s', and this node has '%s': give it that name, or an empty folder"
+              .formatted(root, owner, name));
+    }
+    OwnerOnly.folderUnlessPresent(root);
+    DurableFiles.replace(file, name + "\n");
   }
 
   public boolean isMirror() {

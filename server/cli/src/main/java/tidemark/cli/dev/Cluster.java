@@ -19,6 +19,7 @@ import tidemark.cli.UserError;
 import tidemark.cli.dev.DevOptions.Site;
 import tidemark.cli.dev.NodeProcess.Place;
 import tidemark.node.NodeFaults;
+import tidemark.postgres.connect.ClusterName;
 import tidemark.store.files.DataDirectory;
 import tidemark.transport.emulator.EmulatedLink;
 import tidemark.transport.emulator.LinkEmulator;
@@ -172,6 +173,9 @@ final class Cluster {
     command.add("--node-port=" + place.nodePort());
     command.add("--db=" + replicasBySite.get(place.site()));
     command.add("--supervised");
+    if (!options.cluster.name().equals(ClusterName.NONE)) {
+      command.add("--cluster=" + options.cluster.name().text());
+    }
     command.addAll(flags);
     NodeProcess node =
         new NodeProcess(

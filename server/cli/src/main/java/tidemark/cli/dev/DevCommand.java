@@ -20,6 +20,7 @@ import tidemark.cli.UserError;
 import tidemark.cli.dev.DevOptions.Site;
 import tidemark.cli.dev.NodeProcess.Place;
 import tidemark.node.NodeFaults;
+import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.PostgresUrl;
 
 /** Runs a whole cluster on this machine until it is interrupted. */
@@ -60,7 +61,9 @@ public final class DevCommand implements Callable<Integer> {
   private void run(Path dir) throws Exception {
     long startNanos = System.nanoTime();
     checkReplicaCount(dir);
-    PostgresUrl postgres = options.postgres == null ? null : PostgresUrl.parse(options.postgres);
+    ClusterName name = options.cluster.name();
+    PostgresUrl postgres =
+        options.postgres == null ? null : PostgresUrl.parse(options.postgres).forCluster(name);
     if (postgres != null) {
       PostgresCommand.setUp(postgres, options.tables.filter());
     }
@@ -90,7 +93,8 @@ public final class DevCommand implements Callable<Integer> {
     System.out.printf("in a terminal: tidemark status --dir %s%n", dir);
     if (postgres != null) {
       System.out.println(
-          "when you are done, drop its replication slot: tidemark postgres remove URL");
+          "when you are done, drop its replication slot: tidemark postgres remove URL"
+              + (name.equals(ClusterName.NONE) ? "" : " --cluster " + name.text()));
     }
     if (loadsSample) {
       System.out.println("a query to try: SELECT name, stars FROM hotels WHERE id = 7;");

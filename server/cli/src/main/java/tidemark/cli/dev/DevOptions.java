@@ -15,6 +15,7 @@ import picocli.CommandLine.Model.ArgSpec;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import tidemark.cli.ByteSize;
+import tidemark.cli.ClusterOption;
 import tidemark.cli.NodeNames;
 import tidemark.cli.TableOptions;
 import tidemark.cli.UserError;
@@ -117,6 +118,7 @@ final class DevOptions {
           "The application at home. Each cache gets a port that forwards requests to it. Needs --postgres.")
   @Nullable String app;
 
+  @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin TableOptions tables = new TableOptions();
 
   @Option(

@@ -295,7 +295,9 @@ final class Handshake extends ByteToMessageDecoder implements Client {
       session.close();
       return;
     }
-    if (port.bypass.isRecent(Objects.requireNonNull(port.routing).uplink().nowNanos())) {
+    Uplink uplink = Objects.requireNonNull(port.routing).uplink();
+    // The client may just have written by another way, of which no shared token tells.
+    if (port.bypass.isRecent(uplink.nowNanos()) || uplink.bearings().isShared()) {
       session.state.demandProofFromNow();
     }
     handOver(connection, session, port.cancelKeys.newProcessId());

@@ -78,13 +78,13 @@ public final class ModelFeed implements Feed {
   @Override
   public Stream open(Link link, Slot slot, long position) throws SQLException {
     OwnConnection connection = link.jdbc().unwrap(OwnConnection.class);
-    Server server = connection.ask(() -> connection.server);
-    if (server.slotPosition == null || server.slotHolder != null) {
-      throw new SQLException(
-          "the slot cannot be had", server.slotHolder == null ? "42704" : "55006");
+    Server.Slot modelled = connection.ask(() -> connection.server).slot(slot.name());
+    if (modelled.position == null || modelled.holder != null) {
+      throw new SQLException("the slot cannot be had", modelled.holder == null ? "42704" : "55006");
     }
-    postgres.streamName = streamName;
-    return new ModelStream(link, readerOn(link), limits, Math.max(position, server.slotPosition));
+    modelled.holderName = streamName;
+    return new ModelStream(
+        link, modelled, readerOn(link), limits, Math.max(position, modelled.position));
   }
 
   @Override

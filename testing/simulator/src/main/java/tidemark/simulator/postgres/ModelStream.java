@@ -39,6 +39,7 @@ final class ModelStream implements Feed.Stream, Server.Worker {
   private final Link link;
   private final OwnConnection connection;
   private final Server server;
+  private final Server.Slot slot;
   private final Postgres postgres;
   private final Catalogs catalogs;
   private final Assembler assembler;
@@ -57,16 +58,17 @@ final class ModelStream implements Feed.Stream, Server.Worker {
   private boolean isSending;
   private boolean isEnded;
 
-  ModelStream(Link link, Catalogs catalogs, StreamLimits limits, long position)
+  ModelStream(Link link, Server.Slot slot, Catalogs catalogs, StreamLimits limits, long position)
       throws SQLException {
     this.link = link;
+    this.slot = slot;
     this.catalogs = catalogs;
     connection = link.jdbc().unwrap(OwnConnection.class);
     server = connection.server;
     postgres = server.postgres;
     assembler = new Assembler(limits, _ -> {});
     nextToSend = (int) server.wal.stream().filter(commit -> commit.start < position).count();
-    server.slotHolder = this;
+    slot.holder = this;
     server.processes.add(this);
     step();
   }
@@ -200,8 +202,8 @@ final class ModelStream implements Feed.Stream, Server.Worker {
 
   @Override
   public void confirm(Anchor anchor) {
-    if (!isEnded && server.slotPosition != null) {
-      server.slotPosition = Math.max(server.slotPosition, anchor.position());
+    if (!isEnded && slot.position != null) {
+      slot.position = Math.max(slot.position, anchor.position());
     }
   }
 
@@ -251,7 +253,7 @@ final class ModelStream implements Feed.Stream, Server.Worker {
   public void end(long delayNanos) {
     if (!isEnded) {
       isEnded = true;
-      server.slotHolder = null;
+      slot.holder = null;
       server.processes.remove(this);
     }
   }

@@ -63,7 +63,8 @@ final class OwnStatements {
     } else if (sql.contains("'tidemark home %'")) {
       return one(
           server.position(),
-          server.processes.stream().map(Server.Worker::name).toArray(String[]::new));
+          server.processes.stream().map(Server.Worker::name).toArray(String[]::new),
+          !arguments.containsAll(server.postgres.publications));
     } else if (sql.startsWith("SET ") || sql.startsWith("RESET ")) {
       return NONE;
     } else if (sql.contains("'tidemark padding'")) {
@@ -78,7 +79,7 @@ final class OwnStatements {
     Commit seen = snapshot == null ? server.visible() : snapshot;
     snapshot = isInTransaction ? seen : null;
     List<List<@Nullable Object>> rows = answerPool(sql, seen.contents);
-    rows = rows != null ? rows : answerAboutSlot(sql);
+    rows = rows != null ? rows : answerAboutSlot(sql, arguments);
     rows = rows != null ? rows : answerTables(sql, arguments, seen.contents);
     return rows != null ? rows : answerAboutServer(sql, seen.contents);
   }
@@ -151,31 +152,33 @@ final class OwnStatements {
     return row(table.oid, table.name, "r", false, table.oid * 31 + table.named, columns);
   }
 
-  private @Nullable List<List<@Nullable Object>> answerAboutSlot(String sql) throws SQLException {
-    if (sql.startsWith("SELECT 'tidemark_'")) {
-      return one("tidemark_1");
+  private @Nullable List<List<@Nullable Object>> answerAboutSlot(String sql, List<Object> arguments)
+      throws SQLException {
+    if (sql.startsWith("SELECT 'tidemark_")) {
+      return one(sql.split("'", -1)[1] + 1);
     } else if (sql.contains("wal_status")) {
-      return server.slotPosition == null
+      Server.Slot slot = server.slot(arguments.getFirst().toString());
+      return slot.position == null
           ? NONE
-          : one(
-              true,
-              server.slotPosition,
-              server.slotHolder == null ? 0 : 1,
-              server.postgres.streamName);
+          : one(true, slot.position, slot.holder == null ? 0 : slot.number, slot.holderName);
     } else if (sql.contains("pg_terminate_backend")) {
-      server.evictSlotHolder();
+      server.slots.values().stream()
+          .filter(slot -> arguments.contains(slot.number))
+          .forEach(Server.Slot::evictHolder);
       return one(true);
     } else if (sql.contains("pg_drop_replication_slot")) {
-      if (server.slotHolder != null) {
+      Server.Slot slot = server.slot(arguments.getFirst().toString());
+      if (slot.holder != null) {
         throw new SQLException("the slot is active", "55006");
       }
-      server.slotPosition = null;
+      slot.position = null;
       return NONE;
     } else if (sql.startsWith("CREATE_REPLICATION_SLOT")) {
-      if (server.slotPosition != null) {
+      Server.Slot slot = server.slot(sql.split(" ", -1)[1]);
+      if (slot.position != null) {
         throw new SQLException("the slot exists already", "42710");
       }
-      server.slotPosition = server.position();
+      slot.position = server.position();
       return NONE;
     }
     return null;

@@ -5,7 +5,9 @@ import static tidemark.core.Scheduler.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import tidemark.postgres.connect.PostgresUrl.Host;
@@ -47,8 +49,8 @@ public final class Postgres {
   private final List<Server> servers = new ArrayList<>();
   private int primaryHost;
 
-  /** The name under which the slot is read. */
-  String streamName = "";
+  /** The names of the clusters' publications, which all list the same tables. */
+  public final Set<String> publications = new TreeSet<>();
 
   private long streamStalledUntilNanos;
 
@@ -139,8 +141,10 @@ public final class Postgres {
   }
 
   public void loseSlot() {
-    primary().evictSlotHolder();
-    primary().slotPosition = null;
+    for (Server.Slot slot : primary().slots.values()) {
+      slot.evictHolder();
+      slot.position = null;
+    }
   }
 
   public boolean isUp() {
@@ -195,9 +199,12 @@ public final class Postgres {
     for (int i = old.visibleCount; i < count; i++) {
       history.onVisible(old.wal.get(i), world.nowNanos());
     }
-    if (keepsSlot && old.slotPosition != null) {
-      next.slotPosition = Math.min(old.slotPosition, next.position());
-    }
+    old.slots.forEach(
+        (name, slot) -> {
+          if (keepsSlot && slot.position != null) {
+            next.slot(name).position = Math.min(slot.position, next.position());
+          }
+        });
     if (promotes) {
       // A promotion ends no connection.
       Server standby = servers.set(primaryHost, next);

@@ -5,7 +5,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Snapshot;
 import tidemark.sql.catalog.Origin;
@@ -43,6 +45,28 @@ final class Server {
     default void onNotification(int write) {}
   }
 
+  /** The place for one cluster's slot. */
+  static final class Slot {
+    /** Stands for its holder's process id. */
+    final int number;
+
+    /** Null if there is no slot. */
+    @Nullable Long position;
+
+    @Nullable Worker holder;
+    String holderName = "";
+
+    Slot(int number) {
+      this.number = number;
+    }
+
+    void evictHolder() {
+      if (holder != null) {
+        holder.end(0);
+      }
+    }
+  }
+
   private record Waiter(int commits, Runnable then) {}
 
   final Postgres postgres;
@@ -58,10 +82,7 @@ final class Server {
 
   int visibleCount;
 
-  /** Null if there is no slot. */
-  @Nullable Long slotPosition;
-
-  @Nullable Worker slotHolder;
+  final Map<String, Slot> slots = new TreeMap<>();
 
   Server(Postgres postgres, Role role, long timeline, List<Commit> wal) {
     this.postgres = postgres;
@@ -141,10 +162,9 @@ final class Server {
     }
   }
 
-  void evictSlotHolder() {
-    if (slotHolder != null) {
-      slotHolder.end(0);
-    }
+  Slot slot(String name) {
+    int number = slots.size() + 1;
+    return slots.computeIfAbsent(name, _ -> new Slot(number));
   }
 
   void endProcesses(long delayNanos) {

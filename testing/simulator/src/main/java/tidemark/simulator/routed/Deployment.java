@@ -41,6 +41,7 @@ import tidemark.origin.HandedOverBackend;
 import tidemark.postgres.accord.Accord;
 import tidemark.postgres.accord.Claim;
 import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.connect.PrimaryChoice;
@@ -100,12 +101,16 @@ final class Deployment {
   private final Setup setup;
   private final Postgres postgres;
   private final Baton baton;
+  private final ClusterName cluster;
 
   private final Map<Peer, SimNode> nodes = new HashMap<>();
   private final Map<Peer, Door> doors = new HashMap<>();
   private final Map<Peer, Accord> accords = new HashMap<>();
 
-  Deployment(World world, Setup setup, Postgres postgres, Baton baton, Diary diary) {
+  Deployment(
+      World world, Setup setup, Postgres postgres, Baton baton, Diary diary, ClusterName cluster) {
+    this.cluster = cluster;
+    postgres.publications.add(cluster.publication());
     this.world = world;
     this.setup = setup;
     this.postgres = postgres;
@@ -113,10 +118,12 @@ final class Deployment {
     mirrors = new Mirrors(world, diary, replicas);
     world.links().setRoundTrip(FAR, setup.roundTripNanos());
     for (int i = 1; i <= setup.replicas(); i++) {
-      replicas.add(new Peer("db-" + i, Links.HOME, "db-" + i));
+      String name = cluster.text() + "db-" + i;
+      replicas.add(new Peer(name, Links.HOME, name));
     }
     for (int i = 1; i <= setup.caches(); i++) {
-      caches.add(new Peer("far-" + i, FAR, "far-" + i + ":1"));
+      String name = cluster.text() + "far-" + i;
+      caches.add(new Peer(name, FAR, name + ":1"));
     }
     replicas.forEach(this::start);
     caches.forEach(this::start);
@@ -215,13 +222,14 @@ final class Deployment {
         (machine, address, properties) ->
             Jdbc.connect(postgres, node, machine, address, properties);
     return new PostgresUrl(
-        postgres.hosts(),
-        Postgres.DATABASE,
-        Postgres.USER,
-        /* password= */ "",
-        Map.of("sslmode", "disable"),
-        choice,
-        new Strands(baton, node, world.newRandom(), dialler, mayRun));
+            postgres.hosts(),
+            Postgres.DATABASE,
+            Postgres.USER,
+            /* password= */ "",
+            Map.of("sslmode", "disable"),
+            choice,
+            new Strands(baton, node, world.newRandom(), dialler, mayRun))
+        .forCluster(cluster);
   }
 
   private Door startCache(SimNode node) {

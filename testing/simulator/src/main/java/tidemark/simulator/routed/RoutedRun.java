@@ -10,8 +10,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import tidemark.net.Peer;
+import tidemark.postgres.connect.ClusterName;
 import tidemark.simulator.Diary;
 import tidemark.simulator.Promise;
 import tidemark.simulator.machine.Baton;
@@ -39,6 +41,8 @@ public final class RoutedRun {
   final Deployment deployment;
   final Client.Context context;
   final Setup setup;
+  private final Baton baton;
+  private final List<Deployment> clusters = new ArrayList<>();
   private boolean isCalm;
 
   private RoutedRun(long seed, Function<RandomGenerator, Setup> shape, Baton baton) {
@@ -47,7 +51,9 @@ public final class RoutedRun {
     diary = new Diary(world);
     diary.note("runs", setup::toString);
     postgres = new Postgres(world, setup.postgres(), diary);
-    deployment = new Deployment(world, setup, postgres, baton, diary);
+    deployment = new Deployment(world, setup, postgres, baton, diary, ClusterName.NONE);
+    clusters.add(deployment);
+    this.baton = baton;
     context =
         new Client.Context(
             world,
@@ -60,7 +66,12 @@ public final class RoutedRun {
 
   /** Gives counts of what happened. */
   public static Map<String, Long> run(long seed) {
-    return run(seed, Setup::random, RoutedRun::meetTroubles);
+    return run(seed, Setup::random, run -> run.meetTroubles(List.of()));
+  }
+
+  /** The same, but a second cluster joins the first, and tokens pass between them. */
+  public static Map<String, Long> runWithTwoClusters(long seed) {
+    return run(seed, Setup::random, run -> run.meetTroubles(List.of(new ClusterName("new"))));
   }
 
   static Map<String, Long> run(
@@ -76,28 +87,38 @@ public final class RoutedRun {
         });
   }
 
-  private void meetTroubles() {
+  private void meetTroubles(List<ClusterName> newcomers) {
     DirectUser direct = new DirectUser(postgres);
     Users users = new Users(context, setup, deployment, direct);
-    Troubles troubles = new Troubles(context, setup, postgres, deployment, users);
+    List<Troubles> troubles = new ArrayList<>();
+    troubles.add(new Troubles(context, setup, postgres, deployment, users));
     RandomGenerator random = world.newRandom();
     repeat(random, setup.directWriteGapNanos(), direct::write);
     repeat(random, setup.migrationGapNanos(), direct::migrate);
     users.start();
     world.runFor(random.nextLong(3 * SECONDS));
-    troubles.start();
+    for (ClusterName name : newcomers) {
+      Deployment newcomer = new Deployment(world, setup, postgres, baton, diary, name);
+      clusters.add(newcomer);
+      troubles.add(new Troubles(context, setup, postgres, newcomer, users));
+      users.spreadTo(newcomer);
+      users.followWrites();
+    }
+    troubles.forEach(Troubles::start);
     world.runFor(setup.durationNanos());
-    troubles.end();
+    troubles.forEach(Troubles::end);
     isCalm = true;
     world.runFor(SECONDS);
     users.stop();
     Promise.ANSWER_IN_TIME.require(
         world.runUntil(users::haveLeft, RECOVERY_NANOS), () -> "a client hangs");
     awaitService();
-    long closedTs = deployment.mirrors.closedTs(deployment.leader());
-    Promise.SERVICE_RETURNS.require(
-        world.runUntil(() -> deployment.mirrors.hindered(closedTs).isEmpty(), RECOVERY_NANOS),
-        () -> "not every home node catches up: " + deployment.mirrors.hindered(closedTs));
+    for (Deployment cluster : clusters) {
+      long closedTs = cluster.mirrors.closedTs(cluster.leader());
+      Promise.SERVICE_RETURNS.require(
+          world.runUntil(() -> cluster.mirrors.hindered(closedTs).isEmpty(), RECOVERY_NANOS),
+          () -> "not every home node catches up: " + cluster.mirrors.hindered(closedTs));
+    }
     Promise.RESULT_MATCHES_LABEL.require(
         deployment.metrics.counters().getOrDefault("tidemark_postgres_wrong_rows_total", 0L) == 0,
         () -> "the mirror has found wrong rows in a table that it was serving");
@@ -116,26 +137,24 @@ public final class RoutedRun {
 
   /** Each cache must take a write, and then answer for every table in the site. */
   void awaitService() {
-    Set<Peer> waiting = new LinkedHashSet<>(deployment.caches);
-    for (Peer cache : deployment.caches) {
-      probe(cache, () -> waiting.remove(cache));
+    Set<Peer> waiting = new LinkedHashSet<>();
+    for (Deployment cluster : clusters) {
+      waiting.addAll(cluster.caches);
+      cluster.caches.forEach(
+          cache -> probe(() -> cluster.door(cache), () -> waiting.remove(cache)));
     }
     Promise.SERVICE_RETURNS.require(
         world.runUntil(waiting::isEmpty, RECOVERY_NANOS), () -> waiting + " does not serve again");
   }
 
-  private void probe(Peer cache, Runnable onServed) {
+  private void probe(Supplier<Deployment.Door> door, Runnable onServed) {
     int write = context.history().newWrite();
     List<Step> steps = new ArrayList<>();
     steps.add(Step.of(new Step.Write(write), Command.UPSERT.template, "t0", List.of(0, write)));
     Contents.NAMES.forEach(table -> steps.add(Step.read(Query.ALL, table, 0)));
-    Runnable again = () -> world.after(RETRY_NANOS, () -> probe(cache, onServed));
+    Runnable again = () -> world.after(RETRY_NANOS, () -> probe(door, onServed));
     var _ =
-        new Client(
-            context,
-            deployment.door(cache),
-            "probe",
-            client -> probe(client, steps, onServed, again));
+        new Client(context, door.get(), "probe", client -> probe(client, steps, onServed, again));
   }
 
   private void probe(Client client, List<Step> steps, Runnable onServed, Runnable onFailed) {

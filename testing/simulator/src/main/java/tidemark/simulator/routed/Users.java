@@ -1,9 +1,13 @@
 package tidemark.simulator.routed;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import tidemark.core.Scheduler;
 import tidemark.simulator.postgres.Command;
@@ -27,12 +31,13 @@ final class Users {
     LOCK,
     LISTEN,
     CARRY_TOKEN,
-    RECONNECT
+    RECONNECT,
+    FOLLOW_WRITE
   }
 
   private final Client.Context context;
   private final Setup setup;
-  private final Deployment deployment;
+  private final List<Supplier<Deployment.Door>> doors = new ArrayList<>();
   private final DirectUser direct;
   private final RandomGenerator random;
   private final List<Habit> habits = new ArrayList<>(List.of(Habit.READ, Habit.READ, Habit.READ));
@@ -49,15 +54,26 @@ final class Users {
   Users(Client.Context context, Setup setup, Deployment deployment, DirectUser direct) {
     this.context = context;
     this.setup = setup;
-    this.deployment = deployment;
+    spreadTo(deployment);
     this.direct = direct;
     random = context.world().newRandom();
     // Each seed has only some habits, so that those meet often.
     for (int i = random.nextInt(2, 9); i > 0; i--) {
-      habits.add(any(List.of(Habit.values())));
+      habits.add(any(List.copyOf(EnumSet.range(Habit.READ, Habit.RECONNECT))));
       habits.add(random.nextInt(3) == 0 ? Habit.WRITE : Habit.READ);
       queries.add(any(List.of(Query.values())));
     }
+  }
+
+  /** New sessions may go to this cluster too, and are handed tokens from any. */
+  void spreadTo(Deployment deployment) {
+    deployment.caches.forEach(cache -> doors.add(() -> deployment.door(cache)));
+  }
+
+  /** Makes it the commonest thing to read with the token of a write that has just ended. */
+  void followWrites() {
+    habits.addAll(Collections.nCopies(habits.size(), Habit.FOLLOW_WRITE));
+    habits.addAll(List.of(Habit.WRITE, Habit.WRITE, Habit.WRITE, Habit.RECONNECT));
   }
 
   void start() {
@@ -84,7 +100,7 @@ final class Users {
   }
 
   private void connect() {
-    Deployment.Door door = deployment.door(any(deployment.caches));
+    Deployment.Door door = any(doors).get();
     if (door.node.isAlive()) {
       clients.add(new Client(context, door, "client-" + ++sessions, this::rest));
     } else {
@@ -173,6 +189,11 @@ final class Users {
       case LOCK -> List.of(lock());
       case LISTEN ->
           List.of(random.nextInt(10) == 0 ? Step.of(Plain.OTHER, "LISTEN news") : read());
+      case FOLLOW_WRITE ->
+          List.of(
+              hand(
+                  Collections.max(clients, Comparator.comparingInt(it -> it.token.moment())).token),
+              read());
       case CARRY_TOKEN -> List.of(random.nextInt(3) == 0 ? handToken() : read());
     };
   }
@@ -246,6 +267,10 @@ final class Users {
     if (token == null || random.nextBoolean()) {
       token = other.token;
     }
+    return hand(token);
+  }
+
+  private static Step hand(DirectUser.Token token) {
     return Step.of(
         new Step.HandToken(token.moment()), "SET tidemark.token = '" + token.text() + "'");
   }

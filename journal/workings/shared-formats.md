@@ -1,0 +1,16 @@
+# What clusters share
+
+Clusters of different releases meet only in PostgreSQL, so these forms must not change. `NAME` has underscores for hyphens.
+
+| What | Form |
+|---|---|
+| Publication | `tidemark`, or `tidemark_cluster_NAME` |
+| Its comment | `Used at HOST:PORT on timeline N in run START after adoption N` |
+| Its function | `PUBLICATION_migrations.tidemark_unpublish(regclass)` |
+| Slot | `tidemark_` or `tidemark_NAME_`, and the database's oid |
+| Mark of a widened replica identity | `SELECT (cmax)` granted to `pg_read_all_data` |
+| A home node's `application_name` | `tidemark home PROCESS OFFSET TAKEN-TIED/WANTED+BESIDES`, with the offset in base 36, and `!` after a refused connection |
+| Those of a pause and its answer | `tidemark pause ID SECONDS DROPS_SLOT` and `tidemark heard ID` |
+| Token | WAL position + offset + 1 |
+
+The highest offset wins. While another cluster's publication exists, a node uses one only after it has stood for 2.1 s, and for 2 s after its last look.
