@@ -32,6 +32,7 @@
     <module>home/gateway</module>
     <module>site/rows</module>
     <module>site/disk</module>
+    <module>site/standby</module>
     <module>site/cache</module>
     <module>server/frontend</module>
     <module>server/forward</module>

@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>tidemark</groupId>
+      <artifactId>tidemark-standby</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>tidemark</groupId>
       <artifactId>tidemark-gateway</artifactId>
       <version>${project.version}</version>
     </dependency>

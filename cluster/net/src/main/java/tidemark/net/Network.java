@@ -41,6 +41,8 @@ public interface Network {
     CANCELS,
     /** The names of the time zones that a node has used, for the home nodes. */
     ZONES,
+    /** What the primary is like, for a site's standby to be compared with. */
+    LIKENESS,
     /** A planned stop of PostgreSQL, between the leading home node and all others. */
     PAUSE,
     /** Offsets and shares of connections, between home nodes. */

@@ -17,6 +17,7 @@ import tidemark.disk.Disk;
 import tidemark.disk.file.FileDisk;
 import tidemark.node.Node;
 import tidemark.node.NodeSettings;
+import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.ThreadPlacement;
 
 /** Runs one cache node. */
@@ -98,6 +99,19 @@ final class CacheCommand extends NodeCommand {
 
   @Mixin private final WayOptions ways = new WayOptions();
 
+  /**
+   * Keeps searches and reports in the site even when they are never repeated, for a millisecond or
+   * ten in the place of a round trip. It is off because it takes a whole copy of the database and
+   * all of its WAL in each site. Turn it on if {@code tidemark.queries} shows such reads leaving.
+   * See journal/standby-in-the-site.md.
+   */
+  @Option(
+      names = "--standby",
+      paramLabel = "URL",
+      description =
+          "A hot standby in this site, for the reads that the site cannot run. Its role needs REPLICATION.")
+  private @Nullable String standby;
+
   /** As a catalog names a table. */
   static final class TableName implements ITypeConverter<String> {
     @Override
@@ -153,6 +167,9 @@ final class CacheCommand extends NodeCommand {
     if (dataDir == null && diskBytes != null) {
       throw new UserError("--disk needs --data-dir");
     }
+    if (standby != null && PostgresUrl.parse(standby).hosts().size() > 1) {
+      throw new UserError("--standby takes one host");
+    }
     if (forwardPort != null) {
       NodeAddresses.checkPort(forwardPort);
     }
@@ -161,13 +178,18 @@ final class CacheCommand extends NodeCommand {
   @Override
   Node assemble(NodeSettings settings) throws IOException {
     ThreadPlacement.favourClients(threads);
-    return Node.cache(
-        settings,
-        ways.ways(settings, homeSite, dataDir),
-        new CacheSettings(memoryBytes, pinned, excluded, holdRows),
-        threads,
-        disk(),
-        dataDir);
+    Node node =
+        Node.cache(
+            settings,
+            ways.ways(settings, homeSite, dataDir),
+            new CacheSettings(memoryBytes, pinned, excluded, holdRows),
+            threads,
+            disk(),
+            dataDir);
+    if (standby != null) {
+      node.consult(PostgresUrl.parse(standby));
+    }
+    return node;
   }
 
   @Override

@@ -21,6 +21,7 @@ import tidemark.frontend.uplink.Uplink;
 import tidemark.net.Peer;
 import tidemark.origin.Backend;
 import tidemark.origin.Testimony;
+import tidemark.standby.SiteStandby;
 import tidemark.transport.loop.EventLoopScheduler;
 
 /** A cache and its share of the site's log. */
@@ -48,6 +49,7 @@ final class CacheRole implements Role {
   private final @Nullable FaultyDisk disk;
   private final @Nullable TestimonyFile testimony;
   private volatile @Nullable Uplink uplink;
+  private volatile @Nullable SiteStandby standby;
 
   static CacheRole open(
       Wiring wiring,
@@ -120,6 +122,17 @@ final class CacheRole implements Role {
   @Override
   public void fallBackOn(Uplink given) {
     uplink = given;
+  }
+
+  @Override
+  public void reportOn(SiteStandby given) {
+    standby = given;
+  }
+
+  @Override
+  public @Nullable String standbyObstacle() {
+    SiteStandby own = standby;
+    return own == null ? null : own.obstacle();
   }
 
   @Override

@@ -34,6 +34,7 @@ import tidemark.node.status.Forgetting;
 import tidemark.node.status.SiteQueries;
 import tidemark.node.status.StatusExchange;
 import tidemark.origin.HandedOverBackend;
+import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.ClusterNetwork;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.loop.Lanes;
@@ -195,6 +196,11 @@ public final class Node {
   /** A database replica, which does not listen yet. */
   public static Node replica(NodeSettings settings, ReplicaRole replica) throws IOException {
     return new Node(settings, replica::open);
+  }
+
+  /** Has a hot standby in its site answer what it cannot. Call it before it starts. */
+  public void consult(PostgresUrl standby) {
+    StandbyWiring.connect(standby, wiring, role, sampled(role::neighbours), frontend);
   }
 
   /** Opens the node's ports. */

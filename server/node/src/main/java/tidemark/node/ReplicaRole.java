@@ -47,6 +47,7 @@ import tidemark.postgres.mirror.MirrorStatus;
 import tidemark.postgres.mirror.Verification;
 import tidemark.sql.Call;
 import tidemark.sql.Shape;
+import tidemark.standby.LikenessServer;
 import tidemark.store.DiskDatabase;
 import tidemark.store.DiskMirror;
 import tidemark.store.HomeStore;
@@ -262,6 +263,9 @@ public final class ReplicaRole {
               limits,
               feed::hurry);
       backend = server.backend(settings.replicas(), wiring.random());
+      if (postgres != null) {
+        var _ = new LikenessServer(scheduler, wiring.network(), postgres.url());
+      }
       pool =
           postgres == null
               ? null

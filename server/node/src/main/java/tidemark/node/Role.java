@@ -7,6 +7,7 @@ import tidemark.node.status.Observed;
 import tidemark.origin.Backend;
 import tidemark.postgres.admin.PlannedStop;
 import tidemark.sql.catalog.Catalog;
+import tidemark.standby.SiteStandby;
 
 /** What differs between a cache and a database replica. */
 interface Role extends Observed {
@@ -48,6 +49,8 @@ interface Role extends Observed {
   default void onReachable() {}
 
   default void fallBackOn(Uplink uplink) {}
+
+  default void reportOn(SiteStandby standby) {}
 
   default void practiseOn(Practice.Stage stage) {}
 

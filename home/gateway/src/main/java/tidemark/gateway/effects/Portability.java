@@ -31,6 +31,7 @@ public final class Portability {
           Effect.FOLDS_STATE,
           Effect.NEEDS_OWN_TRANSACTION,
           Effect.TIMES_STATEMENT,
+          Effect.USES_RARE_OPERATOR,
           Effect.FIXES_TYPES,
           Effect.FIXES_TYPES_BY_PATH);
 

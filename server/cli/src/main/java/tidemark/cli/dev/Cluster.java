@@ -177,15 +177,16 @@ final class Cluster {
       command.add("--cluster=" + options.cluster.name().text());
     }
     command.addAll(flags);
-    NodeProcess node =
-        new NodeProcess(
-            place,
-            command,
-            place.role().equals(DB) && options.postgres != null
-                ? Map.of("TIDEMARK_POSTGRES", options.postgres)
-                : Map.of());
+    NodeProcess node = new NodeProcess(place, command, environmentOf(place));
     nodes.add(node);
     return node;
+  }
+
+  /** A URL may have a password, which a command line would show to every user. */
+  private Map<String, String> environmentOf(Place place) {
+    boolean isDb = place.role().equals(DB);
+    String url = isDb ? options.postgres : options.standbys.get(place.site());
+    return url == null ? Map.of() : Map.of(isDb ? "TIDEMARK_POSTGRES" : "TIDEMARK_STANDBY", url);
   }
 
   private static List<String> cpuKeys(Place place) {

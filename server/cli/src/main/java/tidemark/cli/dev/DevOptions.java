@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.Stack;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -20,6 +21,7 @@ import tidemark.cli.NodeNames;
 import tidemark.cli.TableOptions;
 import tidemark.cli.UserError;
 import tidemark.forward.home.AppAddress;
+import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.emulator.LinkConditions;
 
 /** The shape of a development cluster, as its flags give it. */
@@ -118,6 +120,13 @@ final class DevOptions {
           "The application at home. Each cache gets a port that forwards requests to it. Needs --postgres.")
   @Nullable String app;
 
+  @Option(
+      names = "--standby",
+      paramLabel = "SITE=URL",
+      description =
+          "With --postgres, a hot standby for the reads that a site cannot run. May be repeated.")
+  Map<String, String> standbys = Map.of();
+
   @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin TableOptions tables = new TableOptions();
 
@@ -189,12 +198,23 @@ final class DevOptions {
         throw new UserError("the name '%s' is taken: choose another for that site", site.name);
       }
     }
-    for (String name : nodesBySite.keySet()) {
-      if (!all.containsKey(name)) {
-        throw new UserError("--site-nodes names '%s', which is not one of %s", name, all.keySet());
+    requireSites("--site-nodes", nodesBySite.keySet(), all.keySet());
+    if (!standbys.isEmpty()
+        && (postgres == null
+            || standbys.keySet().stream().anyMatch(name -> name.contains("://")))) {
+      throw new UserError("--standby takes SITE=URL, and needs --postgres");
+    }
+    requireSites("--standby", standbys.keySet(), all.keySet());
+    standbys.values().forEach(PostgresUrl::parse);
+    return List.copyOf(all.values());
+  }
+
+  private static void requireSites(String flag, Set<String> named, Set<String> all) {
+    for (String name : named) {
+      if (!all.contains(name)) {
+        throw new UserError("%s names '%s', which is not one of %s", flag, name, all);
       }
     }
-    return List.copyOf(all.values());
   }
 
   LinkConditions conditions(Site site) {

@@ -1,0 +1,34 @@
+package tidemark.node;
+
+import java.util.List;
+import java.util.function.Supplier;
+import tidemark.frontend.Frontend;
+import tidemark.frontend.routing.session.StandbyUse;
+import tidemark.gateway.connection.GatewayLoop;
+import tidemark.net.Peer;
+import tidemark.postgres.connect.PostgresUrl;
+import tidemark.standby.SiteStandby;
+import tidemark.transport.loop.EventLoopScheduler;
+
+/** Puts a site's hot standby behind a cache's ports, on a thread of its own. */
+final class StandbyWiring {
+  private StandbyWiring() {}
+
+  static void connect(
+      PostgresUrl url, Wiring wiring, Role role, Supplier<List<Peer>> neighbours, Frontend ports) {
+    EventLoopScheduler thread = new EventLoopScheduler("standby");
+    SiteStandby standby =
+        thread.call(
+            () ->
+                new SiteStandby(
+                    new GatewayLoop(thread),
+                    wiring.network().on(thread),
+                    wiring.homeNodes(),
+                    role.backend(),
+                    url,
+                    () -> 1 + neighbours.get().size(),
+                    wiring.metrics()));
+    role.reportOn(standby);
+    ports.consult(new StandbyUse(standby, thread::nowNanos));
+  }
+}

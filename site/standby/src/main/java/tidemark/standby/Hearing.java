@@ -1,0 +1,135 @@
+package tidemark.standby;
+
+import static tidemark.standby.Refusals.because;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteWriter;
+import tidemark.core.Reply;
+import tidemark.gateway.connection.ServerConnection;
+import tidemark.passthrough.standby.Finding.Replies;
+import tidemark.passthrough.standby.Inquiry;
+import tidemark.passthrough.wire.FramedMessage;
+
+/** Puts one query to a connection, and gathers all of its replies. */
+final class Hearing implements ServerConnection.Listener {
+  private static final int RUN_BYTES = 32 << 10;
+
+  private final ServerConnection connection;
+  private final IntPredicate hasRoomFor;
+  private final Reply<Replies> reply;
+  private final List<byte[]> result = new ArrayList<>();
+  private final ByteWriter run = new ByteWriter();
+
+  /** How many statements of our own come before the query. */
+  private int preludes;
+
+  private boolean awaitsParse;
+  private @Nullable FramedMessage parameters;
+  private @Nullable FramedMessage columns;
+  private @Nullable FramedMessage error;
+  private boolean isSuspended;
+
+  /**
+   * It has yet to {@link #put} anything.
+   *
+   * @param hasRoomFor takes so many bytes from a budget
+   * @param reply after a failure, the connection must be closed at once
+   */
+  Hearing(ServerConnection connection, IntPredicate hasRoomFor, Reply<Replies> reply) {
+    this.connection = connection;
+    this.hasRoomFor = hasRoomFor;
+    this.reply = reply;
+  }
+
+  /** Sends texts of our own, of which any may be empty, and then the query. */
+  void put(List<String> before, Inquiry inquiry) {
+    connection.handOver(this);
+    for (String sql : before) {
+      if (!sql.isEmpty()) {
+        preludes++;
+        connection.send(FramedMessage.query(sql));
+      }
+    }
+    switch (inquiry.form()) {
+      case Inquiry.Simple _ -> connection.sendNow(FramedMessage.query(inquiry.sql()));
+      case Inquiry.Described(List<Integer> types) -> {
+        connection.send(FramedMessage.about('D', 'S', prepare(inquiry.sql(), types)));
+        connection.sendNow(FramedMessage.SYNC);
+      }
+      case Inquiry.Bound(List<Integer> types, ByteBuffer values, int maxRows) -> {
+        connection.send(bind(prepare(inquiry.sql(), types), values));
+        connection.send(FramedMessage.DESCRIBE);
+        connection.send(
+            FramedMessage.of('E', out -> out.int8(0).bigEndian(maxRows, Integer.BYTES)));
+        connection.sendNow(FramedMessage.SYNC);
+      }
+    }
+  }
+
+  /** Gives the statement's name. */
+  private String prepare(String sql, List<Integer> types) {
+    awaitsParse = true;
+    connection.send(FramedMessage.parse("", sql, types));
+    return "";
+  }
+
+  private static FramedMessage bind(String statement, ByteBuffer values) {
+    return FramedMessage.of(
+        'B',
+        out ->
+            FramedMessage.put(out.int8(0), statement)
+                .raw(values.array(), values.arrayOffset() + values.position(), values.remaining()));
+  }
+
+  @Override
+  public void onMessage(FramedMessage message) {
+    if (preludes > 0) {
+      preludes -= message.type() == 'Z' ? 1 : 0;
+      if (message.type() == 'E') {
+        reply.fail(because("it refuses the session's settings, with " + message.field('C')));
+      }
+      return;
+    }
+    switch (message.type()) {
+      case '1' -> awaitsParse = false;
+      case '2' -> {}
+      case 't' -> parameters = message;
+      case 'T' -> columns = message;
+      case 'E' -> error = message;
+      case 'D', 'C', 's', 'N' -> keep(message);
+      case 'Z' -> {
+        endRun();
+        reply.succeed(new Replies(parameters, columns, result, isSuspended, error));
+      }
+      default -> reply.fail(because("it has replied as to no plain query"));
+    }
+  }
+
+  private void keep(FramedMessage message) {
+    if (awaitsParse) {
+      // A client hears it once, and here the statement is parsed again and again.
+      reply.fail(Refusals.unfit("parsing the query gives a notice"));
+    } else if (!hasRoomFor.test(message.bytes().length)) {
+      reply.fail(Refusals.unfit("the result is too large for a site to hold"));
+    } else {
+      isSuspended |= message.type() == 's';
+      if (run.raw(message.bytes()).size() >= RUN_BYTES && message.isLast()) {
+        endRun();
+      }
+    }
+  }
+
+  private void endRun() {
+    result.add(run.toBytes());
+    run.clear();
+  }
+
+  @Override
+  public void onClosed() {
+    reply.fail(because("it closed the connection"));
+  }
+}

@@ -1,0 +1,136 @@
+package tidemark.standby;
+
+import static tidemark.standby.Refusals.because;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.gateway.effects.Portability;
+import tidemark.gateway.effects.PortabilityReader;
+import tidemark.net.Network;
+import tidemark.net.Peer;
+import tidemark.passthrough.wire.Note;
+import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.PostgresUrl;
+
+/** Reads the standby's catalog, and holds its {@link Likeness} against the primary's. */
+final class Surveyor implements Surveys.Surveyor<Judge> {
+  private static final long HOME_NANOS = 4 * Scheduler.SECONDS;
+
+  private final Scheduler scheduler;
+  private final Network network;
+  private final List<Peer> homeNodes;
+  private final PostgresUrl url;
+  private final Executor worker;
+  private final Likeness likeness;
+
+  /** It moves on to the next home node whenever one has not answered. */
+  private int turn;
+
+  private @Nullable Round current;
+
+  Surveyor(Scheduler scheduler, Network network, List<Peer> homeNodes, PostgresUrl url) {
+    this.scheduler = scheduler;
+    this.network = network;
+    this.homeNodes = homeNodes;
+    this.url = url;
+    worker = url.machine().newThreads("standby-survey", 1);
+    likeness = new Likeness(scheduler::nowNanos);
+    network.listen(Network.Service.LIKENESS, (_, message) -> onAnswer(new ByteReader(message)));
+  }
+
+  @Override
+  public void survey(Gate.Era era, Reply<Judge> reply) {
+    Round round = new Round(era, reply);
+    current = round;
+    List<Peer> known = List.copyOf(homeNodes);
+    network.send(
+        known.get(Math.floorMod(turn, known.size())),
+        Network.Service.LIKENESS,
+        Network.Lane.REQUEST,
+        new ByteWriter().int64(round.number).toBytes());
+    scheduler.schedule(HOME_NANOS, () -> round.onPrimary(Map.of()));
+    worker.execute(round::readStandby);
+  }
+
+  private void onAnswer(ByteReader in) {
+    if (current != null && current.number == in.int64()) {
+      current.onPrimary(Note.readMap(in));
+    }
+  }
+
+  private final class Round {
+    final long number = scheduler.nowNanos();
+    private final Gate.Era era;
+    private final Reply<Judge> reply;
+    private @Nullable Map<String, String> primary;
+    private Map<String, String> standby = Map.of();
+    private @Nullable Portability portability;
+
+    Round(Gate.Era era, Reply<Judge> reply) {
+      this.era = era;
+      this.reply = reply;
+    }
+
+    /** On the worker. */
+    void readStandby() {
+      try (Link link = Link.openUnguarded(url, url.hosts().getFirst())) {
+        Map<String, String> own = likeness.read(link);
+        own.put(Likeness.TIMELINE, Long.toString(era.server().timeline()));
+        Portability read = PortabilityReader.read(link);
+        link.hangUp();
+        scheduler.execute(() -> onStandby(own, read));
+      } catch (SQLException e) {
+        scheduler.execute(() -> fail(because("its catalog cannot be read: " + Link.describe(e))));
+      }
+    }
+
+    private void onStandby(Map<String, String> own, Portability read) {
+      standby = own;
+      portability = read;
+      maybeEnd();
+    }
+
+    void onPrimary(Map<String, String> found) {
+      if (primary != null) {
+        return;
+      }
+      primary = found;
+      if (era.primary().serverStart().equals(found.get(Likeness.START))) {
+        maybeEnd();
+      } else {
+        turn++;
+        fail(because("home has not said what the primary is like"));
+      }
+    }
+
+    private void maybeEnd() {
+      if (primary == null || portability == null || !equals(current)) {
+        return;
+      }
+      try {
+        Seat.requireServer(era, standby.get(Likeness.START));
+        Likeness.requireEqual(standby, primary);
+      } catch (SqlException difference) {
+        fail(difference);
+        return;
+      }
+      current = null;
+      reply.succeed(new Judge(portability));
+    }
+
+    private void fail(SqlException reason) {
+      if (equals(current)) {
+        current = null;
+        reply.fail(reason);
+      }
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package tidemark.standby;
+
+import static tidemark.standby.Refusals.because;
+import static tidemark.standby.Refusals.unfit;
+
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Reply;
+import tidemark.core.SqlException;
+import tidemark.gateway.effects.Portability.Needs;
+import tidemark.passthrough.standby.Finding;
+import tidemark.passthrough.standby.Inquiry;
+import tidemark.passthrough.wire.FramedMessage;
+
+/** One query's way: in at the gate, to a seat, to the standby, and out at the gate again. */
+final class Visit {
+  private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+
+  private final Visits visits;
+  private final Inquiry inquiry;
+  private final Guise guise;
+  private final Reply<Finding> reply;
+
+  /** Null if the query is a transaction by itself. */
+  private final @Nullable Stay stay;
+
+  /** That of its transaction's first query; null unless this is a later one. */
+  private final Gate.@Nullable Pass<Judge> first;
+
+  private Gate.@Nullable Pass<Judge> pass;
+
+  /** Set while the query runs there. */
+  private @Nullable Seat running;
+
+  private long bytes;
+  private boolean isOver;
+
+  Visit(Visits visits, Inquiry inquiry, @Nullable Stay stay, Reply<Finding> reply) {
+    this.visits = visits;
+    this.inquiry = inquiry;
+    this.stay = stay;
+    this.reply = reply;
+    first = stay == null ? null : stay.first;
+    guise = Guise.of(inquiry.login(), inquiry.profile(), inquiry.changed());
+  }
+
+  void begin() {
+    if (first == null) {
+      visits.gate.admit(inquiry.history(), inquiry.floorTs(), then(this::onAdmitted));
+    } else {
+      visits.gate.readmit(first, then(this::onAdmitted));
+    }
+  }
+
+  /** Stops a query whose answer would be of no use. */
+  void maybeAbort() {
+    if (running != null && !reply.isWanted()) {
+      fail(because("the query was cancelled"));
+    } else if (running != null && !visits.gate.honours(Objects.requireNonNull(pass))) {
+      fail(because("it, the primary or the schema changed as the query ran"));
+    }
+  }
+
+  private <T> Reply<T> then(Consumer<T> next) {
+    return Reply.of(
+        value -> {
+          try {
+            next.accept(value);
+          } catch (SqlException reason) {
+            fail(reason);
+          }
+        },
+        this::fail);
+  }
+
+  private void onAdmitted(Gate.Pass<Judge> given) {
+    pass = given;
+    Needs needs = given.survey().on(inquiry);
+    guise.requireKnown(needs.settings());
+    // The wait for the primary's clock takes about as long as a trip.
+    if (needs.readsClock() && (first == null || given.isClockBehind())) {
+      throw unfit("the query may read the clock, which only the primary has");
+    }
+    // Tools such as pg_dump begin with the catalog, and go on to what only the primary can do.
+    if (stay != null && first == null && !needs.readsRelations()) {
+      throw unfit("its transaction does not begin with a query of a table");
+    }
+    if (stay != null && first != null) {
+      run(stay.takeSeat(), given, needs);
+    } else {
+      visits.seats.take(
+          new Seat.Key(given.era(), guise.fixed()), then(seat -> run(seat, given, needs)));
+    }
+  }
+
+  private void run(Seat seat, Gate.Pass<Judge> given, Needs needs) {
+    running = seat;
+    String settings = seat.changeTo(guise);
+    // The rollback at the end undoes them.
+    seat.connection.isRetired |= first != null && !settings.isEmpty();
+    List<String> before =
+        List.of(
+            // A routine's plan may have kept a value, which the primary would work out again.
+            settings + (needs.runsRoutines() ? "DISCARD PLANS" : ""),
+            stay != null && first == null ? BEGIN : "");
+    new Hearing(seat.connection, this::takeRoom, then(replies -> onHeard(replies, given, needs)))
+        .put(before, inquiry);
+  }
+
+  private boolean takeRoom(int more) {
+    bytes += more;
+    return visits.charge(more);
+  }
+
+  private void onHeard(Finding.Replies replies, Gate.Pass<Judge> given, Needs needs) {
+    Seat seat = Objects.requireNonNull(running);
+    running = null;
+    if (stay == null) {
+      visits.seats.giveBack(seat);
+    } else {
+      stay.keep(seat, given);
+    }
+    FramedMessage error = replies.error();
+    if (error != null && (first == null || !isOfQuery(error))) {
+      throw because("the query failed there, with " + error.field('C'));
+    }
+    visits.gate.confirm(
+        given,
+        needs.readsClock(),
+        then(
+            token -> {
+              end();
+              UUID history = given.era().primary().history();
+              reply.succeed(new Finding(replies, needs.tables(), history, given.sinceTs(), token));
+            }));
+  }
+
+  /** Whether the primary would have failed too. */
+  private static boolean isOfQuery(FramedMessage error) {
+    return error.field('C').matches("(0A|2[0-3F]|3F|42|P0)...");
+  }
+
+  private void fail(SqlException reason) {
+    if (running != null) {
+      visits.seats.abort(running);
+      running = null;
+    }
+    if (!isOver) {
+      end();
+      reply.fail(reason);
+    }
+  }
+
+  private void end() {
+    isOver = true;
+    visits.onEnd(this, bytes);
+  }
+}

@@ -1,0 +1,463 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import static tidemark.e2e.postgres.RawClient.bind;
+import static tidemark.e2e.postgres.RawClient.execute;
+import static tidemark.e2e.postgres.RawClient.parse;
+import static tidemark.e2e.postgres.RawClient.query;
+import static tidemark.e2e.postgres.RawClient.valuesIn;
+import static tidemark.passthrough.wire.FramedMessage.DESCRIBE;
+import static tidemark.passthrough.wire.FramedMessage.EXECUTE;
+import static tidemark.passthrough.wire.FramedMessage.SYNC;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.FreePorts;
+import tidemark.testkit.Postgres;
+
+/** A far site with a hot standby of its own, whose every answer is held against the primary's. */
+class StandbyTest {
+  /** No answer to these can be kept. */
+  private static final String MOVES = "SELECT sum(moves) FROM account WHERE random() < 2";
+
+  private static final String SEARCH =
+      "SELECT id, at FROM doc WHERE body @@ plainto_tsquery($1) AND random() < 2 ORDER BY id";
+
+  private static final String MOVE = "UPDATE account SET moves = moves + 1 WHERE id = 1";
+  private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+
+  private static Fronted fronted;
+  private static Postgres standby;
+
+  private final Random random = new Random(Integer.getInteger("seed", 0));
+  private final FormFile forms = new FormFile("standby-forms.txt", random);
+  private RawClient ours;
+  private RawClient theirs;
+
+  StandbyTest() throws IOException {}
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    int port = FreePorts.one();
+    fronted =
+        Fronted.start(
+            dir,
+            Postgres.versions().getLast(),
+            "",
+            2,
+            8,
+            ProofTest.resource("standby.sql"),
+            "--standby=eu=postgresql://app:secret@127.0.0.1:" + port + "/shop");
+    fronted.direct("CREATE ROLE staff BYPASSRLS; CREATE ROLE web LOGIN IN ROLE staff");
+    fronted.trustEveryone();
+    standby = fronted.server().startStandby(port);
+    fronted.awaitLocal("SELECT count(*) FROM doc, account");
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    standby.close();
+    fronted.close();
+  }
+
+  @BeforeEach
+  void connect() throws Exception {
+    connectAs("app");
+    awaitStandby();
+  }
+
+  @AfterEach
+  void disconnect() throws IOException {
+    ours.close();
+    theirs.close();
+  }
+
+  @Test
+  void searchesReportsAndCatalogQueriesRunThere() throws Exception {
+    for (String sql : forms.sections().get("portable")) {
+      expectFromStandby(query(sql));
+      expectFromStandby(parse("", sql), bind("", ""), DESCRIBE, EXECUTE, SYNC);
+    }
+    String body = "{\"sql\": \"%s\", \"params\": [\"dog\"]}".formatted(SEARCH);
+    Eventually.expect(
+        "an answer over HTTP",
+        () -> fronted.post("app:secret", body).body().matches("(?s).*\"source\": ?\"standby\".*"));
+  }
+
+  @Test
+  void soDoVectorsAndGeometry() throws Exception {
+    String count = "SELECT count(*) FROM pg_available_extensions WHERE name ~ '^(vector|postgis)$'";
+    assumeTrue(fronted.direct(count).equals("2"), "pgvector and PostGIS are not installed");
+    fronted.direct(
+        """
+        CREATE EXTENSION vector; CREATE EXTENSION postgis;
+        CREATE TABLE place AS SELECT n AS id, ARRAY[n, n % 3]::vector(2) AS taste,
+          ST_MakePoint(n, n)::geography AS spot FROM generate_series(1, 20) n;
+        GRANT SELECT ON place TO app
+        """);
+    catchUp();
+    expectFromStandby(query("SELECT * FROM place ORDER BY taste <-> '[7,1]', id LIMIT 3"));
+    expectFromStandby(
+        query(
+            """
+            SELECT ST_AsGeoJSON(ST_Transform(spot::geometry, 3857)), ST_Distance(spot, 'POINT(3 3)')
+            FROM place WHERE ST_DWithin(spot, ST_SetSRID(ST_Point(3, 3), 4326), 2e5) ORDER BY id
+            """));
+  }
+
+  @Test
+  void whatIsParticularToAServerGoesHome() throws Exception {
+    for (String sql : forms.sections().get("particular")) {
+      assertEquals(theirs.run(sql), ours.run(sql), sql);
+      assertNotEquals("standby", source(), sql);
+    }
+  }
+
+  @Test
+  void pipelinesAndPreparedStatementsGetPostgresReplies() throws Exception {
+    compare(parse("s", SEARCH), FramedMessage.about('D', 'S', "s"), SYNC);
+    expectFromStandby(bind("", "s", "dog"), EXECUTE, bind("p", "s", "fox"), execute("p", 1), SYNC);
+    expectFromStandby(
+        query("BEGIN READ ONLY; SET LOCAL TimeZone = 'Asia/Tokyo';" + search() + "; COMMIT"));
+    compare(parse("bad", "SELECT nothing FROM doc WHERE body @@ 'x'"), SYNC);
+    compare(bind("", "s", "dog"), execute("", 2), execute("", 2), SYNC);
+    compare(query(search() + "; SELECT 1 / (id - 3) FROM doc WHERE random() < 2"));
+  }
+
+  @Test
+  void generatedReadsEqualThePrimarysThroughWritesAndMigrations() throws Exception {
+    disconnect();
+    connectAs("web");
+    List<String> history = new ArrayList<>();
+    int rounds = Integer.getInteger("rounds", 40);
+    int answered = 0;
+    for (int round = 0; round < rounds; round++) {
+      change("migration", history);
+      for (int i = 0; i < 8; i++) {
+        if (i == 2) {
+          awaitStandby();
+        }
+        if (i % 3 == 0) {
+          change("write", history);
+          history.add(forms.make("session"));
+          compare(query(history.getLast()));
+        }
+        String sql = forms.make("query");
+        FramedMessage[] messages =
+            random.nextBoolean()
+                ? new FramedMessage[] {query(sql)}
+                : MixedTypesTest.withParameters(sql, random.nextInt(2));
+        assertEquals(
+            theirs.exchange(messages),
+            ours.exchange(messages),
+            () -> String.join(";\n", history) + ";\n" + sql);
+        answered += source().equals("standby") ? 1 : 0;
+      }
+    }
+    assertTrue(answered > rounds, "only " + answered + " were answered");
+    fronted.direct(
+        """
+        CREATE OR REPLACE FUNCTION score(t text) RETURNS text RETURN t;
+        CREATE OR REPLACE VIEW found AS SELECT id, score(body) FROM doc;
+        ALTER POLICY own ON doc USING (true)
+        """);
+  }
+
+  @Test
+  void aSessionNeverGoesBackAmongTheSiteTheStandbyAndThePrimary() throws Exception {
+    AtomicBoolean isDone = new AtomicBoolean();
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!isDone.get()) {
+                run(fronted.server(), MOVE);
+              }
+            });
+    try {
+      List<String> reads =
+          List.of(MOVES, "SELECT sum(moves) FROM account", MOVES + " AND pg_backend_pid() > 0");
+      for (long last = 0, i = 0; i < 200; i++) {
+        long seen = Long.parseLong(value(reads.get(random.nextInt(reads.size()))));
+        assertTrue(seen >= last, "%d from %s, after %d".formatted(seen, source(), last));
+        last = seen;
+      }
+    } finally {
+      isDone.set(true);
+      writer.join();
+    }
+  }
+
+  @Test
+  void aStandbyThatLagsIsPassedByForATokenAndThenForAll() throws Exception {
+    run(standby, "SELECT pg_wal_replay_pause()");
+    try {
+      ours.run(MOVE);
+      expectFromHome();
+      fronted.direct(MOVE);
+      awaitProblem("over 2 s behind");
+      Thread.sleep(2_000);
+      disconnect();
+      connectAs("web");
+      expectFromHome();
+    } finally {
+      run(standby, "SELECT pg_wal_replay_resume()");
+    }
+  }
+
+  @Test
+  void aCommitThatThePrimaryDoesNotShowYetIsNotShown() throws Exception {
+    String before = valuesIn(theirs.run(MOVES));
+    catchUp();
+    configure(fronted.server(), "SET synchronous_standby_names = 'absent'");
+    try {
+      String waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+      Eventually.expect("heartbeats to wait", () -> !fronted.direct(waiting).equals("0"));
+      theirs.send(query(MOVE));
+      Eventually.expect("the standby to show it", () -> !run(standby, MOVES).equals(before));
+      assertEquals(before, value(MOVES));
+    } finally {
+      configure(fronted.server(), "RESET synchronous_standby_names");
+    }
+  }
+
+  @Test
+  void theStandbysOwnSettingsChangeNoAnswer() throws Exception {
+    try {
+      configure(standby, "SET TimeZone = 'Asia/Tokyo'", "SET default_text_search_config = simple");
+      configure(standby, "SET transform_null_equals = on", "SET xmlbinary = hex");
+      expectFromStandby(query(search()));
+      expectFromStandby(query("SELECT random() = NULL, xmlelement(NAME a, 'a'::bytea)"));
+      configure(standby, "SET pg_trgm.similarity_threshold = 0.9");
+      compare(query("SELECT id FROM doc WHERE body % 'red fax' AND random() < 2 ORDER BY id"));
+      awaitProblem("pg_trgm.similarity_threshold is 0.9");
+    } finally {
+      for (String name :
+          run(
+                  standby,
+                  "SELECT name FROM pg_file_settings WHERE sourcefile ~ 'auto' AND name !~ '^primary'")
+              .split(" ", -1)) {
+        configure(standby, "RESET " + name);
+      }
+    }
+  }
+
+  @Test
+  void aStandbyThatDiesOrIsPromotedCostsATrip() throws Exception {
+    standby.crash();
+    expectFromHome();
+    standby.resume();
+    awaitStandby();
+    standby.promote();
+    run(standby, MOVE);
+    expectFromHome();
+    awaitProblem("no standby");
+    standby.close();
+    standby = fronted.server().startStandby(standby.port());
+  }
+
+  @Test
+  void aLongReportIsWaitedForAndCanBeCancelled() throws Exception {
+    String report =
+        "SELECT count(*) FROM doc a, doc b, doc c, doc d, doc e, doc f, doc g WHERE random() < 2";
+    String running =
+        "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query ~ '^SELECT count.*doc g W'";
+    ours.send(query(report));
+    String forLong = running + " AND query_start < now() - interval '2 s'";
+    Eventually.expect("it to run there", () -> run(standby, forLong).equals("1"));
+    ours.cancel();
+    assertEquals("57014", valuesIn(ours.until("Z")));
+    Eventually.expect("it to stop there", () -> run(standby, forLong).equals("0"));
+    ours.run("SET statement_timeout = 100");
+    assertEquals("57014", value(report));
+  }
+
+  @Test
+  void aStaleAnswerCannotBeWrittenBack() throws Exception {
+    String read = "SELECT moves FROM account WHERE id = 1 AND random() < 2";
+    Eventually.expect(
+        "a stale read from the standby",
+        () -> {
+          awaitStandby();
+          run(standby, "SELECT pg_wal_replay_pause(), pg_sleep(0.1)");
+          try {
+            fronted.direct(MOVE);
+            String stale = value("BEGIN;" + read);
+            boolean isStale = source().equals("standby");
+            String outcome =
+                value("UPDATE account SET moves = %s WHERE id = 1".formatted(stale))
+                    + value("COMMIT");
+            assertEquals(isStale ? "40001" : "", outcome);
+            return isStale;
+          } finally {
+            run(standby, "SELECT pg_wal_replay_resume()");
+          }
+        });
+  }
+
+  @Test
+  void aReadOnlyTransactionKeepsOneSnapshotThere() throws Exception {
+    String read = "SELECT moves FROM account WHERE id = 1";
+    String first = beginOnStandby(read);
+    fronted.direct(MOVE);
+    Eventually.expect("the standby to have it", () -> !run(standby, read).equals(first));
+    assertEquals(first, value(read));
+    assertEquals(first, value("SAVEPOINT a; " + read + " AND random() < 2"));
+    assertEquals(value("SELECT now()"), value("SELECT now() FROM account LIMIT 1"));
+    assertEquals("standby", source());
+    assertEquals("22012", value("SELECT 1 / (id - 1) FROM account"));
+    assertEquals("25P02", value(read));
+    assertEquals(List.of("C ROLLBACK|", "Z I"), ours.run("COMMIT"));
+  }
+
+  @Test
+  void aTransactionThatTheStandbyCannotFinishFailsOnceAndThenGoesHome() throws Exception {
+    String read = "SELECT balance FROM account WHERE id = 2";
+    beginOnStandby(read);
+    assertEquals("25006", value(MOVE));
+    ours.run("ROLLBACK");
+    beginOnStandby(read);
+    String moves = fronted.direct(MOVES);
+    assertEquals("40001", value("SELECT pg_backend_pid(); COMMIT;" + MOVE));
+    assertEquals(moves, fronted.direct(MOVES));
+    assertEquals("", value("ROLLBACK;" + MOVE));
+    ours.run(BEGIN);
+    ours.run(read);
+    assertEquals("f", value("SELECT pg_is_in_recovery()"));
+  }
+
+  @Test
+  void aTransactionWhoseSnapshotIsLostGetsAnErrorAndNoOtherSnapshot() throws Exception {
+    beginOnStandby(MOVES);
+    run(
+        standby,
+        "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE state = 'idle in transaction'");
+    assertEquals("40001", value(MOVES));
+    ours.run("ROLLBACK");
+    beginOnStandby(MOVES);
+    fronted.direct(MOVE);
+    String handed = catchUp();
+    assertEquals("40001", handed.isEmpty() ? value(MOVES) : handed);
+  }
+
+  private String beginOnStandby(String read) throws Exception {
+    Eventually.expect(
+        "a snapshot on the standby",
+        () -> {
+          ours.run(ours.status == 'I' ? "" : "ROLLBACK");
+          ours.run(BEGIN);
+          ours.run(read);
+          return source().equals("standby");
+        });
+    return value(read);
+  }
+
+  private static String search() {
+    return SEARCH.replace("$1", "'dog'");
+  }
+
+  private void connectAs(String role) throws IOException {
+    ours = new RawClient(fronted.port(Fronted.FAR), role);
+    theirs = new RawClient(fronted.server().port(), role);
+  }
+
+  private void change(String section, List<String> history) throws Exception {
+    String sql = forms.make(section);
+    try {
+      fronted.direct(sql);
+      history.add(sql);
+    } catch (SQLException _) {
+      // The forms do not know what exists.
+    }
+    catchUp();
+  }
+
+  /** Hands in a token for all that the primary has, and gives the error if there is one. */
+  private String catchUp() throws IOException, SQLException {
+    String token =
+        fronted.direct(
+            "SELECT pg_current_wal_insert_lsn() || '@' || extract(epoch FROM pg_postmaster_start_time())");
+    return value("SET tidemark.token = '" + token + "'");
+  }
+
+  private void awaitStandby() throws Exception {
+    catchUp();
+    expectFromStandby(query(MOVES));
+  }
+
+  /** On a busy machine, any one try may go home. */
+  private void expectFromStandby(FramedMessage... messages) throws Exception {
+    Eventually.expect(
+        "the standby to answer " + new String(messages[0].bytes(), StandardCharsets.ISO_8859_1),
+        () -> {
+          compare(messages);
+          if (source().equals("node")) {
+            fronted.direct(
+                "UPDATE doc SET body = body || '', age = age + 1, version = version + 1");
+            catchUp();
+          }
+          return source().equals("standby");
+        });
+  }
+
+  private void expectFromHome() throws IOException {
+    compare(query(MOVES));
+    assertEquals("postgres", source());
+  }
+
+  private void compare(FramedMessage... messages) throws IOException {
+    assertEquals(theirs.exchange(messages), ours.exchange(messages));
+  }
+
+  private String value(String sql) throws IOException {
+    return valuesIn(ours.run(sql));
+  }
+
+  private String source() {
+    return ours.parameters.get("tidemark.source");
+  }
+
+  private static void awaitProblem(String words) throws InterruptedException {
+    Eventually.expect(
+        "status to say " + words,
+        () -> fronted.cluster().get(Fronted.FAR, "/v1/cluster").body().contains(words));
+  }
+
+  private static void configure(Postgres server, String... changes) {
+    for (String change : changes) {
+      assertEquals("", run(server, "LOAD 'pg_trgm'", "ALTER SYSTEM " + change));
+    }
+    run(server, "SELECT pg_reload_conf(), pg_sleep(0.1)");
+  }
+
+  /** As the superuser. Gives the values of the last. */
+  private static String run(Postgres server, String... statements) {
+    try (RawClient admin = new RawClient(server.port(), "tidemark")) {
+      String values = "";
+      for (String sql : statements) {
+        values = valuesIn(admin.run(sql));
+      }
+      return values;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
