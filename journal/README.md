@@ -26,6 +26,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Keeping the application's migrations working](doing-no-harm.md)
 - [Failovers, restores and the tokens that cross them](failover-and-restore.md)
 - [Agreeing on offsets without a quorum](agreeing-on-offsets.md)
+- [Upgrading with two clusters](two-clusters.md), and [the formats that they share](workings/shared-formats.md)
 - [Sharing the gateways' work, and waiting one's turn](sharing-the-gateways-work.md)
 - [Adopting a primary: what tells a copy of its disk from the real one](adopting-a-primary.md)
 - [Large transactions in PostgreSQL](large-transactions.md)
@@ -138,6 +139,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 ## Operating
 
 - [Faults, status and deployment](operating-a-cluster.md)
+- [An image and a chart](kubernetes.md)
 - [Planned stops, Patroni and standbys](planned-stops.md)
 - [Sending clients elsewhere when no home node answers](without-home.md)
 - [Settings that change while a node runs](reloading-settings.md)

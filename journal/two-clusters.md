@@ -1,0 +1,76 @@
+# Upgrading with two clusters in front of one database
+
+## The problem
+
+Nodes of two releases refuse each other, so an upgrade stopped all of them. Every site was down for 35 to 55 s, and the new release raised the folders' format, so there was no way back.
+
+| option | against it |
+|---|---|
+| A node at a time, in one cluster | Every codec would need a range of versions, for ever. Nodes exchange results, so a release that mends a wrong answer would take the old one's. |
+| Stop and start faster | The drain and the start alone outlast a statement's 5 s. |
+| **A second cluster beside the first** | Chosen. It costs a second set of machines for an hour, and PostgreSQL decodes twice. |
+
+Only the last was built. Two releases then share nothing but [a few names in PostgreSQL](workings/shared-formats.md).
+
+## Tokens
+
+A token is a position plus an offset, and home nodes [already post offsets](agreeing-on-offsets.md) where any process of their role sees them. So at first sight two clusters agree for free.
+They do not. A cluster whose members all answer agrees at once, without the board. After a restart of PostgreSQL each can do so before it has seen the other's claim, and a token with the lower offset seems covered at the other's sites.
+
+| option | |
+|---|---|
+| Gossip between the clusters | That is a wire format between releases, which is what we wanted to avoid. |
+| Each entry says that its whole cluster is agreed | It would save the wait below, but puts membership into the stable format. |
+| **While another cluster's publication exists, only a claim that has stood for 2.1 s counts** | Built. A restart of PostgreSQL during an upgrade costs what it does with a home node down. |
+
+The publication is the sign, and not a connection or a slot, since it alone is there on a new primary before the other cluster has reached it. It follows that a cluster which is stopped but not removed keeps costing that wait.
+
+One gap is left. A cluster that has been unable to log in since before it heard of the other goes on agreeing with itself. Treating "never looked" as "not alone" would close half of it, and make every reply of every lone cluster wait 2.1 s after a start with a wrong password.
+Both clusters have one role, so the manual assumes instead that both can log in.
+
+## What else had to change
+
+- **A migration** unpublishes its table from every cluster's publication. Each has its own function for that, so a removal takes only its own.
+- **Replica identities.** A cluster that did not want a keyless table would have erased the mark by which the other restores its identity one day. It now leaves alone what another publishes, and `remove` leaves all identities to the last.
+- **The seat.** A new cluster reads another's until it has written its own, so it knows of an adoption. `adopt` writes all of them.
+- **`pause`** waited for one answer, and now waits for each cluster's.
+- **The shared token** stays within a cluster. While there are two, a new session takes no proof from before its login, [as after a bypass](without-home.md). An application without tokens can then move by restarting. Its first read waits one round trip.
+- **A wrong name.** `Hello` carries the cluster's name, and is checked before the list of home nodes, or a stranger could have made a lone home node stand aside. A mirror's folder keeps its name too.
+
+The budget of connections needed nothing.
+
+## From the last release
+
+00d04479 posts no offset, so a new cluster would choose a higher one by its clock. A bridge that asks the old one would be code for an old program. But a home node already starts from its `OFFSET` file, and an old cache gives its offset away when it turns a position into a token.
+So the changelog has three lines of `psql`.
+
+Our first recipe used a bare position. The old release passes that through and returns a fresh token, so the offset came out too high, with no error. That run shows what the step is for.
+
+Each of these is one run from 00d04479: three home nodes and two caches of each release, 80 ms, 2M rows, and HikariCP through HAProxy at 200 reads and 40 writes a second. Connections moved over, back and over again, and the old cluster was removed.
+Meanwhile one user wrote through each cluster in turn, and read through the other with the token.
+
+| | offsets differ | offset taken over |
+|---|---|---|
+| The pool's statements that failed | None | None |
+| Its slowest read and write | 0.4 s, 1.0 s | 0.5 s, 1.0 s |
+| Old token at the new cluster | 118 of 134 reads missed the write | 0 of 437 |
+| New token at the old cluster | All 135 got `22023` | 0 of 437 |
+
+A restart of PostgreSQL can part the two again, since the old release follows its own rule. We did not try that.
+
+## Tests
+
+`OffsetsTest` fails in its first histories if a cluster ignores the other. `simulate --two-clusters` runs both for real, with readers who take the newest token from either. It needed 282 seeds to find the same planted bug, since the two choose differently only if one has been away.
+
+## Time zones within a cluster
+
+`Hello` refused a node with other rules. We had taken those for the JDK's, but they ship in a library, so a patch of the JDK never was refused. A new edition of that library was.
+
+We meant to keep results from passing between editions. That proved needless, and not enough. Every node [follows PostgreSQL's rules](time-zones.md), so all right results are equal. But the catalog carries those rules as *differences from the leader's edition*, which give wrong times on any other.
+The differences now name their edition, and a node with another knows only UTC and the fixed offsets. A digest for each zone would keep more reads local during the roll, at some kilobytes in every catalog.
+The built-in database has no server to follow, and still refuses.
+
+## `pg_upgrade`
+
+From 17 to 18 with `--link`, announced, under the load above, in one run: PostgreSQL was down for 2.5 s. Statements were held from 0.9 s before that until 0.8 s after it, and none got an error from Tidemark. The pool's own limit of 3 s ended 240 waits.
+Reads were back in the site 2.4 s after the start. Nothing had to change.
