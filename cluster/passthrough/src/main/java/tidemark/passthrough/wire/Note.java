@@ -159,6 +159,20 @@ public sealed interface Note {
   record Arrive() implements Note {}
 
   /**
+   * Follows the {@link Open} of a session that was let in on older news. Home runs nothing for it
+   * until a look has shown that its login is good, and that its defaults are those of a new
+   * session.
+   */
+  record Provisional() implements Note {
+    public static final String OUTDATED =
+        "this session began with defaults that have just changed: connect again";
+
+    public static String refused(SqlException reason) {
+      return "this session's login could not be confirmed: " + reason.getMessage();
+    }
+  }
+
+  /**
    * Has the connection hold a prepared statement.
    *
    * @param id tells apart a session's statements of one name
@@ -371,6 +385,7 @@ public sealed interface Note {
         out.varLong(open.timeoutNanos);
       }
       case Arrive _ -> out.int8('A');
+      case Provisional _ -> out.int8('L');
       case Prepare prepare ->
           out.int8('p')
               .varLong(prepare.id)
@@ -459,6 +474,7 @@ public sealed interface Note {
               in.varLong(),
               in.varLong());
       case 'A' -> new Arrive();
+      case 'L' -> new Provisional();
       case 'p' -> new Prepare(in.varLong(), in.bytes(), in.oneOf(Prepare.Use.values()), in.int64());
       case 'f' -> new Forget(in.string());
       case 'r' -> new Replay(in.string(), (char) in.int8());

@@ -40,6 +40,7 @@ public record Profile(
   }
 
   public static final String STALENESS = "tidemark.max_staleness";
+  public static final String LOGIN_STALENESS = "tidemark.login_staleness";
 
   /** Among the settings: the words, with blanks between, that extensions' settings start with. */
   public static final String TAKEN_PREFIXES = "tidemark.taken_prefixes";
@@ -83,6 +84,11 @@ public record Profile(
   /** A trigger may go by anything, so only a new login shows what a new session starts with. */
   public boolean hasLoginTriggers() {
     return settings.containsKey(HAS_LOGIN_TRIGGERS);
+  }
+
+  /** Whether a session gets these defaults from it, and nothing from a trigger. */
+  public boolean startsWith(Map<String, String> given) {
+    return !hasLoginTriggers() && defaults.equals(given);
   }
 
   public boolean hasOwnStaleness() {

@@ -99,6 +99,35 @@ public final class LoginChecks {
     }
   }
 
+  /**
+   * Finds out whether a {@link Note.Provisional} session would be let in as it is.
+   *
+   * @param otherwise takes the last word for its stream
+   */
+  public void confirm(Note.Open session, Runnable then, Consumer<Note> otherwise) {
+    PostgresLogin login = session.login();
+    Consumer<Note> judge =
+        answer -> {
+          switch (answer) {
+            case Note.Admitted now when now.profile().startsWith(session.defaults()) -> then.run();
+            case Note.Refused untried when !untried.endsLogin() ->
+                otherwise.accept(Note.Refused.of(Pool.notSent(untried.reason().getMessage())));
+            case Note.Refused refused ->
+                otherwise.accept(new Note.Ended(Note.Provisional.refused(refused.reason())));
+            default -> otherwise.accept(new Note.Ended(Note.Provisional.OUTDATED));
+          }
+        };
+    roles.afterNextLook(
+        () -> {
+          Passed known = passed.get(login);
+          if (known != null && isUnchanged(login, known.mark)) {
+            judge.accept(admitted(known));
+          } else {
+            check(login, judge);
+          }
+        });
+  }
+
   /** A login's tries follow each other, so those who share none take turns. */
   private void checkAlone(PostgresLogin login, Consumer<Note> answer) {
     ArrayDeque<Loner> line = loners.computeIfAbsent(login, _ -> new ArrayDeque<>());

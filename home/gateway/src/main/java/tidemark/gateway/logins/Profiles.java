@@ -140,7 +140,12 @@ public final class Profiles {
 
   /** The server's files or a login trigger may give these, and then no catalog names them. */
   private static final Set<String> OWN_NAMES =
-      Set.of(Profile.STALENESS, "tidemark.token", "tidemark.snapshot", "tidemark.source");
+      Set.of(
+          Profile.STALENESS,
+          Profile.LOGIN_STALENESS,
+          "tidemark.token",
+          "tidemark.snapshot",
+          "tidemark.source");
 
   private static final Pattern CUSTOM_NAME = Pattern.compile("(?U)\\w++(?:\\.\\w++)++");
 

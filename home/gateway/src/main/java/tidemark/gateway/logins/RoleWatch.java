@@ -42,6 +42,10 @@ public final class RoleWatch implements AutoCloseable {
   private long allChanged;
   private long lookedNanos;
   private long askedNanos;
+
+  /** The least that a look has lately taken. On a busy server the rest of its time is waiting. */
+  private long costNanos = LOOK_NANOS;
+
   private boolean isWanted;
   private boolean isLooking;
 
@@ -178,8 +182,10 @@ public final class RoleWatch implements AutoCloseable {
 
   private void onLook(RoleReader.@Nullable Look look, long startNanos) {
     // However many log in, looking takes only a part of one of PostgreSQL's cores.
-    long restNanos = Math.min(4 * (scheduler.nowNanos() - startNanos), LOOK_NANOS / 4);
-    scheduler.schedule(restNanos, this::endRest);
+    long tookNanos = scheduler.nowNanos() - startNanos;
+    costNanos = Math.min(tookNanos, costNanos + costNanos / 32 + 1_000);
+    long restNanos = Math.min(5 * costNanos - tookNanos, LOOK_NANOS / 4);
+    scheduler.schedule(Math.max(0, restNanos), this::endRest);
     standings = look == null ? Map.of() : look.standings();
     if (look != null) {
       mark++;

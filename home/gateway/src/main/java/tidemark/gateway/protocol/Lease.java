@@ -82,6 +82,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   private long groupsRun;
   private long noticeNanos;
   private boolean wasAnsweredInTime;
+  private boolean awaitsLogin;
   private boolean isWaiting;
   private boolean hasRun;
   private boolean isOver;
@@ -126,6 +127,9 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   }
 
   private boolean step() {
+    if (awaitsLogin) {
+      return false;
+    }
     if (exchange != null && exchange.hasObjected()) {
       return seekHeard(exchange);
     }
@@ -144,6 +148,11 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
         && Note.read(message) instanceof Note.Arrive) {
       taken.remove();
       state().isArriving = true;
+    } else if (firstMessages == null
+        && message.type() == Note.TYPE
+        && Note.read(message) instanceof Note.Provisional) {
+      taken.remove();
+      confirmLogin();
     } else if (exchange != null) {
       if (!exchange.offer(message)) {
         return false;
@@ -209,6 +218,23 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     }
   }
 
+  private void confirmLogin() {
+    awaitsLogin = true;
+    checks.confirm(
+        opening(),
+        () -> {
+          awaitsLogin = false;
+          if (!isOver) {
+            proceed();
+          }
+        },
+        lastWord -> {
+          if (!isOver) {
+            endWith(lastWord);
+          }
+        });
+  }
+
   private void onChecked(Note answer) {
     if (answer instanceof Note.Admitted admitted && admitted.run().token() != 0) {
       // The session's first read waits for that token.
@@ -226,7 +252,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
             && firstMessages != null
             && need() == Note.Need.WRITE
             && outlook() == WaitQueue.Outlook.MOVING;
-    boolean isUnstarted = exchange == null && (isWaiting || connection != null);
+    boolean isUnstarted = exchange == null && (isWaiting || awaitsLogin || connection != null);
     if (isUnstarted && (!hasRun || hasQueued) && !awaitsTurn) {
       refuse(pool.tooLate());
     }

@@ -7,6 +7,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
 import tidemark.core.Reply;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
@@ -14,13 +15,16 @@ import tidemark.frontend.routing.text.OwnChange;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.frontend.uplink.LoginShare;
+import tidemark.frontend.uplink.Recency;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.passthrough.wire.Profile;
 import tidemark.passthrough.wire.TriggerRun;
 import tidemark.sql.syntax.GivenToken;
 
 /** Opens sessions in front of PostgreSQL. */
 public final class Logins {
   private static final String NAME = "application_name";
+  private static final long SLOW_NANOS = 20 * Scheduler.MILLIS;
 
   /** Refusals that are not taken for a trigger's. A second try could lock a directory's account. */
   private static final Pattern OF_SERVER = Pattern.compile("(08|28|3D|53|57)...");
@@ -81,7 +85,8 @@ public final class Logins {
 
   /**
    * Logs in. Fails with {@link Note.PasswordWanted#error} if it lacks only that. The session keeps
-   * its defaults for life, so they have to be those of this moment, which takes a round trip.
+   * its defaults for life, so they have to be those of this moment. It waits a round trip for them,
+   * unless {@code tidemark.login_staleness} lets it begin provisionally.
    *
    * @param asked with the parameters of the start-up message
    * @param wake called when what the session waits for has come. It must not call the session
@@ -165,7 +170,9 @@ public final class Logins {
     routing.uplink.logIn(
         new PostgresLogin(asked.user(), asked.database(), asked.password(), Map.copyOf(shared)),
         isRepeat,
-        asOfNanos,
+        isForQuery
+            ? Recency.exact(asOfNanos)
+            : new Recency(asOfNanos, profile -> graceNanos(own, profile)),
         routing.loop,
         wake,
         Reply.of(
@@ -192,7 +199,21 @@ public final class Logins {
             }));
   }
 
+  private static long graceNanos(Map<String, String> own, Profile profile) {
+    String name = Profile.LOGIN_STALENESS;
+    String value = own.getOrDefault(name, profile.own().defaults().getOrDefault(name, "0"));
+    try {
+      return State.Staleness.of(name, value).limitNanos();
+    } catch (SqlException malformed) {
+      // It is refused once its password has been checked.
+      return 0;
+    }
+  }
+
   private void startSession(LoginShare admission, LoginShare.Start start, Map<String, String> own) {
+    if (admission.mayBeProvisional() && routing.nowNanos() - demand.cameNanos > SLOW_NANOS) {
+      routing.slowLogins.increment();
+    }
     LoginSettings settings = settingsOf(admission, start, own);
     if (settings != null) {
       Consumer<Router> share =

@@ -136,6 +136,7 @@ public final class Router extends RoutedSession {
     return state.isBetweenTransactions()
         && !passage.isOpen()
         && !passage.owesToken()
+        && !admission.isProvisional()
         && !passage.hasTemporaries()
         && !routing.audits.isOn();
   }
@@ -220,10 +221,8 @@ public final class Router extends RoutedSession {
       return passage.receive(out);
     }
     String reason = "PostgreSQL no longer takes this session's login: " + refusal.getMessage();
-    end(
-        passage.isInMessage()
-            ? null
-            : FramedMessage.error("FATAL", explain(new SqlException("28000", reason))));
+    SqlException told = refusal.is("57P01") ? refusal : new SqlException("28000", reason);
+    end(passage.isInMessage() ? null : FramedMessage.error("FATAL", explain(told)));
     return false;
   }
 

@@ -54,9 +54,6 @@ final class Admissions {
   /** Further unused logins are forgotten rather than tried again. */
   private static final int MAX_UNUSED_TRIED = 64;
 
-  /** Further clients share tries. */
-  private static final int MAX_LOOKS_AWAITED = 256;
-
   /**
    * What the last word on a login has been. These are its moves:
    *
@@ -92,19 +89,19 @@ final class Admissions {
   private static final class Waiter {
     final long sinceNanos;
     final boolean isRepeat;
-    final long asOfNanos;
+    final Recency recency;
     final Runnable onEnd;
     @Nullable Reply<LoginShare> reply;
 
     Waiter(
         long sinceNanos,
         boolean isRepeat,
-        long asOfNanos,
+        Recency recency,
         Runnable onEnd,
         Reply<LoginShare> reply) {
       this.sinceNanos = sinceNanos;
       this.isRepeat = isRepeat;
-      this.asOfNanos = asOfNanos;
+      this.recency = recency;
       this.onEnd = onEnd;
       this.reply = reply;
     }
@@ -127,19 +124,20 @@ final class Admissions {
   /** The roles that PostgreSQL has lately asked for their passwords. Any thread may read it. */
   private final Map<Role, Asked> passwordsSeen = new ConcurrentHashMap<>();
 
+  private final Looks looks;
   private int newsAwaited;
-  private int looksAwaited;
 
   Admissions(Uplink uplink) {
     this.uplink = uplink;
     scheduler = uplink.scheduler;
+    looks = new Looks(uplink);
     scheduler.repeat(TICK_NANOS, this::tick);
   }
 
   void logIn(
       PostgresLogin login,
       boolean isRepeat,
-      long asOfNanos,
+      Recency recency,
       Runnable onEnd,
       Reply<LoginShare> reply) {
     if (login.password().isEmpty() && passwordsSeen.containsKey(roleOf(login))) {
@@ -147,7 +145,7 @@ final class Admissions {
       return;
     }
     Known known = use(login);
-    Waiter waiter = new Waiter(known.usedNanos, isRepeat, asOfNanos, onEnd, reply);
+    Waiter waiter = new Waiter(known.usedNanos, isRepeat, recency, onEnd, reply);
     if (known.admitsUnasked() && !known.needsNewTry(waiter, known.asOfNanos())) {
       known.admitOnceSeen(waiter);
     } else {
@@ -294,7 +292,7 @@ final class Admissions {
     private long triedNanos;
 
     private long mark;
-    private Note.Watch watch = Note.Watch.BY_TRYING;
+    private volatile Note.Watch watch = Note.Watch.BY_TRYING;
     private boolean neededPassword;
     private String verifier = "";
 
@@ -364,7 +362,7 @@ final class Admissions {
       return waiter.sinceNanos > asOfNanos
           && ((watch.mayExpire() && !waiter.isRepeat)
               || (Objects.requireNonNull(profile).hasLoginTriggers()
-                  && waiter.asOfNanos > asOfNanos)
+                  && waiter.recency.asOfNanos() > asOfNanos)
               || uplink.sharedTokens.loginsAlteredNanos() > asOfNanos);
     }
 
@@ -500,47 +498,73 @@ final class Admissions {
     }
 
     private void admitOnceSeen(Waiter waiter) {
-      if (waiter.asOfNanos <= seenNanos) {
+      long unseenNanos = waiter.recency.asOfNanos() - seenNanos;
+      Profile known = Objects.requireNonNull(profile);
+      if (unseenNanos <= 0) {
         admit(waiter);
-      } else if (looksAwaited < MAX_LOOKS_AWAITED) {
-        askForLook(waiter);
+      } else if (mayBeProvisional()
+          && unseenNanos <= waiter.recency.graceNanos().applyAsLong(known)) {
+        waiter.tell(reply -> reply.succeed(admitProvisionally(waiter, known)));
       } else {
-        tryFor(waiter);
+        askForLook(waiter);
       }
+    }
+
+    /** News says nothing of what a trigger would do, or of a password that a service checks. */
+    boolean mayBeProvisional() {
+      Profile known = Objects.requireNonNull(profile);
+      return known.isMirrored() && !known.hasLoginTriggers() && !watch.mayExpire();
+    }
+
+    /** An exact login goes on beside the session, and its outcome decides whether that lasts. */
+    private LoginShare admitProvisionally(Waiter waiter, Profile given) {
+      LoginShare session = newSession(waiter);
+      session.beginProvisionally(seenNanos);
+      Reply<LoginShare> judge =
+          Reply.of(
+              exact -> {
+                sessions.remove(exact);
+                Profile found = exact.profile();
+                if (found.startsWith(given.defaults()) && found.own().equals(given.own())) {
+                  session.confirm();
+                } else {
+                  session.end(new SqlException("57P01", Note.Provisional.OUTDATED));
+                }
+              },
+              refusal -> session.end(new SqlException("57P01", Note.Provisional.refused(refusal))));
+      Recency exactly = Recency.exact(waiter.recency.asOfNanos());
+      askForLook(new Waiter(waiter.sinceNanos, waiter.isRepeat, exactly, () -> {}, judge));
+      return session;
     }
 
     /** A look costs PostgreSQL far less than a try, and all logins share it. */
     private void askForLook(Waiter waiter) {
-      looksAwaited++;
-      long askedNanos = scheduler.nowNanos();
       long since = mark;
       scheduler.schedule(LOOK_NANOS, () -> waiter.tell(reply -> reply.fail(homeIsSilent())));
-      new Question(
-              uplink,
-              answer -> {
-                looksAwaited--;
-                if (answer instanceof Note.Roles(RoleNews news)
-                    && news.ageNanos() == 0
-                    && news.spares(login.user(), since)
-                    && this.equals(logins.get(login))) {
-                  seenNanos = Math.max(seenNanos, askedNanos);
-                  admit(waiter);
-                } else {
-                  use(login).tryFor(waiter);
-                }
-              })
-          .ask(new Note.AskRoles(since, /* awaitsLook= */ true));
+      looks.await(
+          since,
+          (news, askedNanos) -> {
+            if (news != null
+                && news.spares(login.user(), since)
+                && this.equals(logins.get(login))) {
+              seenNanos = Math.max(seenNanos, askedNanos);
+              admit(waiter);
+            } else {
+              use(login).tryFor(waiter);
+            }
+          });
     }
 
     private void admit(Waiter waiter) {
-      waiter.tell(
-          reply -> {
-            SharedToken shared = uplink.sharedTokens.of(roleOf(login));
-            LoginShare admission =
-                new LoginShare(this, shared, uplink.respite, waiter.onEnd, scheduler.nowNanos());
-            sessions.add(admission);
-            reply.succeed(admission);
-          });
+      waiter.tell(reply -> reply.succeed(newSession(waiter)));
+    }
+
+    private LoginShare newSession(Waiter waiter) {
+      SharedToken shared = uplink.sharedTokens.of(roleOf(login));
+      LoginShare session =
+          new LoginShare(this, shared, uplink.respite, waiter.onEnd, scheduler.nowNanos());
+      sessions.add(session);
+      return session;
     }
 
     int nextRoute() {

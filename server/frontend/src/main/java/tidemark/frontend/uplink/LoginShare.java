@@ -22,8 +22,12 @@ public final class LoginShare {
 
   final long admittedNanos;
   private final int route;
-  private final Runnable onEnd;
+  private final Runnable wake;
   private volatile @Nullable SqlException refusal;
+
+  /** As of when its defaults are known, while it is provisional; otherwise 0. */
+  private volatile long provisionalAsOfNanos;
+
   private final Admissions.Known known;
 
   private final SharedToken sharedToken;
@@ -44,14 +48,14 @@ public final class LoginShare {
       Admissions.Known known,
       SharedToken sharedToken,
       Respite respite,
-      Runnable onEnd,
+      Runnable wake,
       long admittedNanos) {
     route = known.sessions.size() < FEW ? SiteEnd.LEADERS_ROUTE : known.nextRoute();
     this.respite = respite;
     this.admittedNanos = admittedNanos;
     this.sharedToken = sharedToken;
     this.known = known;
-    this.onEnd = onEnd;
+    this.wake = wake;
   }
 
   public PostgresLogin login() {
@@ -102,7 +106,32 @@ public final class LoginShare {
   /** On the uplink's thread. */
   void end(SqlException reason) {
     refusal = reason;
-    onEnd.run();
+    wake.run();
+  }
+
+  /** Whether it was let in on older news, and no look since it came has confirmed that yet. */
+  public boolean isProvisional() {
+    return provisionalAsOfNanos != 0;
+  }
+
+  /** Whether it is provisional, and may lack a change of its defaults from before some time. */
+  public boolean mayLackChangeBefore(long nanos) {
+    long asOfNanos = provisionalAsOfNanos;
+    return asOfNanos != 0 && nanos - asOfNanos > 0;
+  }
+
+  /** Whether its login is of a kind that {@code tidemark.login_staleness} can spare a trip. */
+  public boolean mayBeProvisional() {
+    return known.mayBeProvisional();
+  }
+
+  void beginProvisionally(long asOfNanos) {
+    provisionalAsOfNanos = (asOfNanos - 1) | 1;
+  }
+
+  void confirm() {
+    provisionalAsOfNanos = 0;
+    wake.run();
   }
 
   /** Whether it is too long since PostgreSQL was known to take the login. It is then tried. */

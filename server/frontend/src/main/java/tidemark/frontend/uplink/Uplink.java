@@ -154,20 +154,18 @@ public final class Uplink {
    * end.
    *
    * @param isRepeat whether the client's connection has logged in with this password before
-   * @param asOfNanos the profile has every change of its defaults that was confirmed before then
    * @param onEnd called on the loop when the login has ended
    */
   public void logIn(
       PostgresLogin login,
       boolean isRepeat,
-      long asOfNanos,
+      Recency recency,
       Executor loop,
       Runnable onEnd,
       Reply<LoginShare> reply) {
     scheduler.execute(
         () ->
-            admissions.logIn(
-                login, isRepeat, asOfNanos, () -> loop.execute(onEnd), on(loop, reply)));
+            admissions.logIn(login, isRepeat, recency, () -> loop.execute(onEnd), on(loop, reply)));
   }
 
   /** Asks home for a role's verifier as it is now. It is empty if SCRAM no longer applies. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,7 +90,13 @@ class UplinkTest {
 
   private void logIn(PostgresLogin login, boolean isRepeat) {
     long asOfNanos = node.nowNanos() - (isRepeat ? 2 * SECONDS : 0);
-    uplink.logIn(login, isRepeat, asOfNanos, node, () -> {}, Reply.of(sessions::add, _ -> {}));
+    uplink.logIn(
+        login,
+        isRepeat,
+        Recency.exact(asOfNanos),
+        node,
+        () -> {},
+        Reply.of(sessions::add, _ -> {}));
   }
 
   /** Gives the SQLSTATEs that come back within a millisecond. */
@@ -195,12 +202,39 @@ class UplinkTest {
   }
 
   @Test
+  void aProvisionalSessionEndsIfHomeIsSilentAndOlderNewsAdmitsNone() {
+    world.links().cutSite("eu");
+    PostgresLogin login = sessions.getFirst().login();
+    sessions.clear();
+    for (int i = 0; i < 2; i++) {
+      Recency recency = new Recency(node.nowNanos(), _ -> 2 * SECONDS);
+      uplink.logIn(login, false, recency, node, () -> {}, Reply.of(sessions::add, _ -> {}));
+      world.runFor(2 * SECONDS);
+    }
+    assertEquals(List.of(true), sessions.stream().map(LoginShare::isProvisional).toList());
+    world.runFor(SECONDS);
+    assertEquals("57P01", Objects.requireNonNull(sessions.getFirst().whyEnded()).state());
+  }
+
+  @Test
+  void aCrowdOfKnownLoginsNeedsNoTry() {
+    PostgresLogin login = sessions.getFirst().login();
+    sessions.clear();
+    answer = new Note.Roles(new RoleNews(0, 0, 0, Map.of()));
+    for (int i = 0; i < 1_000; i++) {
+      logIn(login, false);
+    }
+    world.runFor(120 * MILLIS);
+    assertEquals(1_000, sessions.size());
+  }
+
+  @Test
   void aNewSessionIsRefusedInTimeIfHomeIsSilent() {
     world.links().cutSite("eu");
     uplink.logIn(
         sessions.getFirst().login(),
         false,
-        node.nowNanos(),
+        Recency.exact(node.nowNanos()),
         node,
         () -> {},
         Reply.of(sessions::add, refusal -> refusals.add(refusal.state())));
@@ -233,12 +267,12 @@ class UplinkTest {
     PostgresLogin login = sessions.getFirst().login();
     sessions.clear();
     Reply<LoginShare> reply = Reply.of(sessions::add, refusal -> refusals.add(refusal.state()));
-    ofTwo.logIn(login, false, cache.nowNanos(), cache, () -> {}, reply);
+    ofTwo.logIn(login, false, Recency.exact(cache.nowNanos()), cache, () -> {}, reply);
     world.runFor(2 * SECONDS);
     assertEquals(1, sessions.size());
 
     home.pause();
-    ofTwo.logIn(login, false, cache.nowNanos(), cache, () -> {}, reply);
+    ofTwo.logIn(login, false, Recency.exact(cache.nowNanos()), cache, () -> {}, reply);
     world.runFor(SiteEnd.GIVE_UP_NANOS - SECONDS);
     assertEquals(List.of(), refusals);
     assertEquals(2, sessions.size(), "sessions before the silent node is given up");

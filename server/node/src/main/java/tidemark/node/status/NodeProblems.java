@@ -103,6 +103,15 @@ final class NodeProblems {
         .toList();
   }
 
+  static Problem slowLogins(List<String> nodes) {
+    return new Problem(
+        "slow logins",
+        Severity.NOTICE,
+        "Most of the waits for home at %s are logins.".formatted(Words.list(nodes)),
+        "Keep connections open, or run `ALTER ROLE name SET tidemark.login_staleness = '2s'`.",
+        nodes);
+  }
+
   static Problem expiredCertificates(List<String> nodes) {
     return new Problem(
         "expired certificate",

@@ -78,6 +78,10 @@ public record Overview(
     if (!expired.isEmpty()) {
       problems.add(NodeProblems.expiredCertificates(expired));
     }
+    List<String> loggingIn = namesOf(reports, Report::waitsForLogins);
+    if (!loggingIn.isEmpty()) {
+      problems.add(NodeProblems.slowLogins(loggingIn));
+    }
     if (!gathered.isWholeCluster()) {
       problems.add(NodeProblems.noLeader(gathered.servedBy()));
     }

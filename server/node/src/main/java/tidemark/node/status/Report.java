@@ -29,7 +29,8 @@ record Report(
     List<StandbyRisk> standbyRisks,
     @Nullable String standbyObstacle,
     boolean lacksUdp,
-    boolean hasExpiredCertificate) {
+    boolean hasExpiredCertificate,
+    boolean waitsForLogins) {
 
   @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
   byte[] encode() {
@@ -47,7 +48,7 @@ record Report(
     optional(out, postgres, MirrorStatus::writeTo);
     out.list(standbyRisks, StandbyRisk::writeTo);
     optional(out, standbyObstacle, (text, to) -> to.string(text));
-    return out.bool(lacksUdp).bool(hasExpiredCertificate).toBytes();
+    return out.bool(lacksUdp).bool(hasExpiredCertificate).bool(waitsForLogins).toBytes();
   }
 
   static Report decode(byte[] bytes) {
@@ -69,6 +70,7 @@ record Report(
         optional(in, MirrorStatus::readFrom),
         in.list(StandbyRisk::readFrom),
         optional(in, ByteReader::string),
+        in.bool(),
         in.bool(),
         in.bool());
   }

@@ -33,6 +33,7 @@ final class Reporter {
   private final Observed node;
   private final StatusExchange.Meters meters;
   private final QueryStatistics queries;
+  private final LoginWaits loginWaits = new LoginWaits();
   private Traffic lastTraffic = Traffic.NONE;
   private ForwardedRequests lastRequests = ForwardedRequests.NONE;
   private Map<String, String> lastCauses = Map.of();
@@ -81,7 +82,12 @@ final class Reporter {
             node.standbyRisks(),
             node.standbyObstacle(),
             !node.isReplica() && meters.value("tidemark_network_tcp_peers") > 0,
-            meters.value("tidemark_certificates_expired") > 0);
+            meters.value("tidemark_certificates_expired") > 0,
+            loginWaits.dominate(
+                (long) meters.value("tidemark_slow_logins_total"),
+                traffic.forwarded()
+                    + (long) meters.value("tidemark_passed_through_total", "kind", "other"),
+                seconds));
     lastTraffic = traffic;
     lastNanos = nowNanos;
     return report;

@@ -310,6 +310,10 @@ public final class LocalReads {
 
   /** A group that described a query but ran none has yet to show that its catalog is fresh. */
   void endGroup(WaitingMessage last) {
+    if (client.admission.isProvisional() && mayTokenCoverNewDefaults()) {
+      awaitOthers();
+      client.wakeSoon();
+    }
     if (usesCatalog && !hasProvedCatalog) {
       Fetch<?> fetch = last.fetch(0);
       if (fetch == null || !serves(fetch, last, state.token) || fetch.token < state.token) {
@@ -324,6 +328,14 @@ public final class LocalReads {
     }
     usesCatalog = false;
     hasProvedCatalog = false;
+  }
+
+  private boolean mayTokenCoverNewDefaults() {
+    // A position of an unknown server is covered by a later proof, and not by the log's timestamps.
+    return state.staleness.sinceNanos() != 0
+        || (state.givenToken != 0
+            && client.admission.mayLackChangeBefore(
+                routing.catalogSinceNanos(state.givenToken, "")));
   }
 
   /** Has the run wait if the session's login has lapsed, since it may have been revoked. */

@@ -311,6 +311,9 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
               client.admission.readers(),
               token,
               state.settings.nanosOf("statement_timeout")));
+      if (client.admission.isProvisional()) {
+        outbound.note(new Note.Provisional());
+      }
       afterOpen.forEach(outbound::note);
       outbound.handOver(state.cursors);
     }

@@ -32,6 +32,7 @@ public final class Routing extends LoopShare {
   public final LongAdder passedReads;
   public final LongAdder passedOthers;
   public final LongAdder refusedReads;
+  public final LongAdder slowLogins;
   public final Audits audits;
   public final KeptAnswers kept;
   public final ExportedSnapshots exported;
@@ -73,6 +74,10 @@ public final class Routing extends LoopShare {
     refusedReads =
         metrics.counter(
             "tidemark_reads_refused_total", "Reads refused as not provably fresh, or shed");
+    slowLogins =
+        metrics.counter(
+            "tidemark_slow_logins_total",
+            "Logins that waited for home, and that tidemark.login_staleness can spare that");
     this.audits = audits;
     this.kept = kept;
     this.exported = exported;

@@ -13,6 +13,7 @@ import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.text.OwnChange;
 import tidemark.origin.Read;
+import tidemark.passthrough.wire.Profile;
 import tidemark.results.Source;
 
 /** What a session is in the site. A group is tried on a copy, which replaces it on success. */
@@ -42,6 +43,10 @@ public final class State {
 
     /** Throws 22023 if it is no duration, or is too long. */
     public static Staleness of(String value) {
+      return of(STALENESS, value);
+    }
+
+    public static Staleness of(String setting, String value) {
       try {
         long millis = Durations.millis(value);
         long limit = Read.MAX_STALENESS_NANOS / Scheduler.MILLIS;
@@ -50,7 +55,7 @@ public final class State {
         }
         return new Staleness(Durations.show(millis), millis * Scheduler.MILLIS, 0);
       } catch (SqlException problem) {
-        throw invalidValue(STALENESS, value, problem);
+        throw invalidValue(setting, value, problem);
       }
     }
 
@@ -94,6 +99,7 @@ public final class State {
   public Staleness staleness;
   public Staleness stalenessAfterCommit;
   public Staleness stalenessAfterRollback;
+  private String loginStaleness = "0";
 
   /** As ReadyForQuery gives it. */
   public char status = 'I';
@@ -152,6 +158,7 @@ public final class State {
     copy.source = source;
     copy.stalenessAfterCommit = stalenessAfterCommit;
     copy.stalenessAfterRollback = stalenessAfterRollback;
+    copy.loginStaleness = loginStaleness;
     copy.status = status;
     copy.deferred = deferred;
     copy.postponed = postponed;
@@ -338,6 +345,7 @@ public final class State {
       case TOKEN -> Long.toString(token);
       case SNAPSHOT -> snapshot == NO_SNAPSHOT ? "" : Long.toString(snapshot);
       case SOURCE -> source;
+      case Profile.LOGIN_STALENESS -> loginStaleness;
       default -> name.equals(STALENESS) ? staleness.text : null;
     };
   }
@@ -357,6 +365,8 @@ public final class State {
       }
     } else if (name.equals(STALENESS)) {
       setStaleness(value == null ? initial.staleness : Staleness.of(value), isLocal);
+    } else if (name.equals(Profile.LOGIN_STALENESS) && value != null && equals(initial)) {
+      loginStaleness = Staleness.of(name, value).text;
     } else if (own(name) != null) {
       throw new SqlException("55P02", "parameter \"" + name + "\" cannot be changed");
     } else {
