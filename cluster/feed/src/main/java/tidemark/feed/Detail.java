@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.log.BulkChange;
 import tidemark.log.LogRecord;
+import tidemark.log.Passing;
 import tidemark.log.RowChange;
 import tidemark.log.RowChange.IndexKeys;
 
@@ -46,6 +47,10 @@ enum Detail {
     }
     List<LogRecord> reduced = new ArrayList<>();
     for (LogRecord record : records) {
+      if (record instanceof Passing passing && tables.get(passing.table()) == RANGES) {
+        reduced.add(passing.anywhere());
+        continue;
+      }
       if (!(record instanceof RowChange change) || !tables.containsKey(change.table())) {
         reduced.add(record instanceof BulkChange bulk ? bulk.withoutEdits() : record);
         continue;

@@ -186,6 +186,23 @@ public final class Rows {
     return false;
   }
 
+  /** A bit for each column whose bytes differ, the top one for column 63 and all later. */
+  public static long differingColumns(byte[] one, byte[] other) {
+    long differing = 0;
+    int at = 0;
+    int otherAt = 0;
+    for (int column = 0; at < one.length && otherAt < other.length; column++) {
+      int end = skip(one, at);
+      int otherEnd = skip(other, otherAt);
+      if (!Arrays.equals(one, at, end, other, otherAt, otherEnd)) {
+        differing |= 1L << Math.min(column, Long.SIZE - 1);
+      }
+      at = end;
+      otherAt = otherEnd;
+    }
+    return at == one.length && otherAt == other.length ? differing : ALL_COLUMNS;
+  }
+
   public static boolean isNull(byte[] row, int position) {
     return (row[position] & 0xFF) == NULL;
   }

@@ -18,11 +18,16 @@ public final class LogCheck {
   }
 
   final LogPoint point;
-  private int stepsLeft = Integer.MAX_VALUE;
+  private int stepsLeft;
   private @Nullable Match lastMatch;
 
   public LogCheck(LogPoint point) {
+    this(point, Integer.MAX_VALUE);
+  }
+
+  LogCheck(LogPoint point, int maxSteps) {
     this.point = point;
+    stepsLeft = maxSteps;
   }
 
   /** The write that it last matched, or null if it matched none. */

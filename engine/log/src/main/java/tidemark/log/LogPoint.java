@@ -12,12 +12,16 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
+import tidemark.sql.footprint.TablePart;
 
 /**
  * The recent log as it stood at one timestamp. Any thread may use it while the log grows. It is
  * complete up to that timestamp, and its chains may already show later changes.
  */
 public final class LogPoint {
+  /** An event loop makes that check. */
+  private static final int MAX_STEPS_FOR_A_PART = 2_000;
+
   /** Which indexes there have been since a timestamp. */
   record Indexes(long sinceTs, Predicate<Integer> exists) {
     static final Indexes ALL = new Indexes(0, _ -> true);
@@ -94,9 +98,34 @@ public final class LogPoint {
     return (namesDefinitions ? widelyRedefinedTs() : redefinedTs()) <= ts;
   }
 
+  /** Whether no version of any row has differed within a part of a table since a timestamp. */
+  public boolean isUntouchedSince(TablePart part, long ts) {
+    RecentChanges.IndexLog table = log.index(part.table());
+    if (table == null || !isKnownSince(ts) || table.touchedTs > ts) {
+      return table == null && isKnownSince(ts) && hasEveryIndex();
+    }
+    PassingStamps stamps = table.passing;
+    PassingStamps passing = stamps != null && stamps.mayBeIn(part.columns(), ts) ? stamps : null;
+    if (passing == null && !table.columns.isAnyAfter(part.columns(), ts)) {
+      return true;
+    }
+    LogCheck check = new LogCheck(this, MAX_STEPS_FOR_A_PART);
+    LogCheck.Walker passesBy =
+        change -> !ColumnStamps.meet(change.changedColumns(), part.columns());
+    Predicate<KeyRange> isUntouched =
+        range ->
+            (passing == null || !passing.mayBeIn(range, ts)) && check.walk(range, ts, passesBy);
+    return part.covers().stream().anyMatch(cover -> cover.stream().allMatch(isUntouched));
+  }
+
   private long touchedTs(int indexId) {
     RecentChanges.IndexLog index = log.index(indexId);
-    return index == null ? 0 : Math.max(index.touchedTs, index.head.stamp(0));
+    if (index == null) {
+      return 0;
+    }
+    PassingStamps passing = index.passing;
+    return Math.max(
+        Math.max(index.touchedTs, index.head.stamp(0)), passing == null ? 0 : passing.lastTs());
   }
 
   /** Whether the log is known in full from a timestamp on. */

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -48,6 +49,9 @@ public final class RecentChanges {
 
     /** That of its last bulk change or {@link Touch}. */
     volatile long touchedTs;
+
+    final ColumnStamps columns = new ColumnStamps();
+    volatile @Nullable PassingStamps passing;
   }
 
   final ChangeArena arena;
@@ -100,6 +104,7 @@ public final class RecentChanges {
     switch (record) {
       case RowChange change -> KeyChange.forEach(change, this::append);
       case BulkChange bulk -> append(bulk, null);
+      case Passing passing -> append(passing);
       case Clock later -> clock = later.after(clock);
       case Touch touch -> indexToWrite(touch.table()).touchedTs = touch.commitTs();
       case SchemaChange schema -> {
@@ -108,6 +113,13 @@ public final class RecentChanges {
         close(lastChangeTs);
       }
     }
+  }
+
+  private void append(Passing passing) {
+    IndexLog index = indexToWrite(passing.table());
+    PassingStamps stamps = Objects.requireNonNullElseGet(index.passing, PassingStamps::new);
+    stamps.stamp(passing);
+    index.passing = stamps;
   }
 
   public void append(KeyChange change) {
@@ -129,7 +141,9 @@ public final class RecentChanges {
   }
 
   private void append(KeyChange change, int group) {
-    arena.append(change, groups, group, indexToWrite(change.indexId()).head);
+    IndexLog index = indexToWrite(change.indexId());
+    arena.append(change, groups, group, index.head);
+    index.columns.stamp(change.changedColumns(), change.commitTs());
     suspects.onChange(group, change.commitTs());
     lastChangeTs = change.commitTs();
     close(lastChangeTs);
@@ -198,8 +212,11 @@ public final class RecentChanges {
   }
 
   private static int group(KeyChange change) {
-    byte[] key = change.key();
-    return group(change.indexId(), key, Keys.firstColumnLength(key, 0, key.length));
+    return group(change.indexId(), change.key());
+  }
+
+  static int group(int indexId, byte[] key) {
+    return group(indexId, key, Keys.firstColumnLength(key, 0, key.length));
   }
 
   private static int group(int indexId, byte[] key, int firstColumnLength) {

@@ -18,6 +18,7 @@ final class RecordCodec {
   private static final int CLOCK = TOUCH + 1;
   private static final int SCHEMA_PATCH = CLOCK + 1;
   private static final int BULK_EDITS = SCHEMA_PATCH + 1;
+  private static final int PASSING = BULK_EDITS + 1;
 
   private RecordCodec() {}
 
@@ -62,6 +63,11 @@ final class RecordCodec {
         }
       }
       case Touch touch -> out.int8(TOUCH).varLong(touch.table());
+      case Passing passing ->
+          out.int8(PASSING)
+              .varLong(passing.table())
+              .varLong(passing.changedColumns() + 1)
+              .list(passing.slots(), (slot, to) -> to.varLong(slot));
       case Clock clock -> out.int8(CLOCK).int64(clock.micros());
     }
   }
@@ -91,6 +97,8 @@ final class RecordCodec {
       case SCHEMA_PATCH ->
           new SchemaChange(commitTs, in.bytes(), true, in.list(ByteReader::varInt));
       case TOUCH -> new Touch(commitTs, in.varInt());
+      case PASSING ->
+          new Passing(commitTs, in.varInt(), in.varLong() - 1, in.list(ByteReader::varInt));
       case CLOCK -> new Clock(commitTs, in.int64());
       default -> throw ByteReader.malformed();
     };

@@ -5,8 +5,8 @@ import tidemark.sql.footprint.Footprint;
 
 /**
  * Says that PostgreSQL went through states of which the mirror's other records show nothing: a
- * table was changed and changed back within one seal, say. Only answers that came from PostgreSQL
- * itself can have seen those states.
+ * definition was changed and changed back within one seal, say. Only answers that came from
+ * PostgreSQL itself can have seen those states.
  *
  * @param table the id of its primary index, that with {@link Footprint#DEFINITION}, or one of the
  *     constants

@@ -6,6 +6,7 @@ import tidemark.log.LogPoint;
 import tidemark.log.Touch;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Origin;
+import tidemark.sql.footprint.TablePart;
 
 /**
  * A cache's log as one read finds it. It tells a session what it may know of the {@link LogPoint}.
@@ -31,6 +32,10 @@ public record LogSight(
       }
     }
     return point.isUntouchedSince(tables, ts);
+  }
+
+  public boolean isUntouchedSince(TablePart part, long ts) {
+    return catalog.tableOfIndex(part.table()) != null && point.isUntouchedSince(part, ts);
   }
 
   /**

@@ -10,6 +10,7 @@ import tidemark.log.Clock;
 import tidemark.log.Frame;
 import tidemark.log.KeyChange;
 import tidemark.log.LogRecord;
+import tidemark.log.Passing;
 import tidemark.log.RecentChanges;
 import tidemark.log.RowChange;
 import tidemark.log.RowEdits;
@@ -53,7 +54,7 @@ public final class LogView {
       switch (next) {
         case RowChange change -> KeyChange.forEach(change, addToRun);
         case BulkChange bulk -> changes.append(bulk, BulkRewrites.of(bulk, plans.all, this::keep));
-        case Touch _, Clock _ -> changes.append(next);
+        case Touch _, Passing _, Clock _ -> changes.append(next);
         case SchemaChange schema -> {
           Plans earlier = plans.all;
           Catalog catalog = schema.applyTo(earlier.catalog());

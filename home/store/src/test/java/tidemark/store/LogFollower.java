@@ -15,6 +15,7 @@ import tidemark.log.BulkChange;
 import tidemark.log.Clock;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
+import tidemark.log.Passing;
 import tidemark.log.RowChange;
 import tidemark.log.SchemaChange;
 import tidemark.log.Touch;
@@ -51,7 +52,7 @@ final class LogFollower implements CommitLog.LogListener {
       switch (record) {
         case RowChange change -> apply(change);
         case BulkChange bulk -> apply(bulk);
-        case Touch _, Clock _ -> {}
+        case Touch _, Passing _, Clock _ -> {}
         case SchemaChange schema -> adopt(Catalog.decode(schema.catalog()));
       }
     }

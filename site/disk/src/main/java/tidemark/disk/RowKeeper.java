@@ -16,6 +16,7 @@ import tidemark.log.Clock;
 import tidemark.log.Frame;
 import tidemark.log.KeyChange;
 import tidemark.log.LogRecord;
+import tidemark.log.Passing;
 import tidemark.log.RowChange;
 import tidemark.log.RowPatch;
 import tidemark.log.SchemaChange;
@@ -97,7 +98,7 @@ final class RowKeeper {
       switch (record) {
         case RowChange change -> apply(change);
         case BulkChange bulk -> apply(bulk);
-        case Touch _, Clock _ -> {}
+        case Touch _, Passing _, Clock _ -> {}
         case SchemaChange schema -> adopt(schema.applyTo(plans.catalog()));
       }
     }

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import tidemark.core.SqlException;
@@ -21,6 +23,7 @@ import tidemark.sql.catalog.Definitions.Schema;
 import tidemark.sql.catalog.Definitions.View;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.catalog.Table;
+import tidemark.sql.imprint.Targets;
 import tidemark.sql.plan.Refusal;
 import tidemark.sql.plan.Viewer;
 import tidemark.sql.planner.Proof;
@@ -37,8 +40,10 @@ import tidemark.sql.syntax.Mentions.Name;
  * @param token the one that a comment hands in, or 0
  * @param tables the ids of their primary indexes
  * @param settings those that it reads by name
+ * @param uses of those tables of which only a part may matter
  */
-public record Footprint(String query, long token, List<Integer> tables, List<String> settings) {
+public record Footprint(
+    String query, long token, List<Integer> tables, List<String> settings, List<TableUse> uses) {
   /**
    * Among the tables if a change to any relation may matter: the query reads the catalog, or a
    * table that is made in another schema could hide one of its own.
@@ -79,7 +84,11 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
       walk.tables.add(NEW_RELATIONS);
     }
     return new Footprint(
-        mentions.core, mentions.token, List.copyOf(walk.tables), List.copyOf(walk.settings));
+        mentions.core,
+        mentions.token,
+        List.copyOf(walk.tables),
+        List.copyOf(walk.settings),
+        walk.uses.values().stream().filter(TableUse::isLogged).toList());
   }
 
   /** Whether an answer may be kept for a parameter of the type that a client has declared. */
@@ -96,6 +105,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
 
     final Set<Integer> tables = new TreeSet<>();
     final Set<String> settings = new TreeSet<>();
+    final Map<Integer, TableUse> uses = new TreeMap<>();
     final Steadiness steadiness;
     private final Catalog catalog;
     private final Definitions definitions;
@@ -134,6 +144,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
       }
       settings.addAll(mentions.settings);
       readsCatalog |= mentions.namesObjects;
+      Set<TableUse> named = new HashSet<>();
       for (Name name : mentions.names) {
         boolean mustBeFound = mentions.relations.contains(name);
         boolean isWatched = WatchedCatalog.hasRelation(name);
@@ -141,8 +152,15 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         if (mustBeFound && !isWatched && isPostgresOwn(name)) {
           throw unwatched(name);
         }
-        if (!read(name, path) && mustBeFound && !isWatched) {
+        if (!read(name, path, named) && mustBeFound && !isWatched) {
           throw Refusal.because("the site knows of no " + name.name());
+        }
+      }
+      for (TableUse use : named) {
+        if (depth == 1 && form == Form.STATEMENT) {
+          use.addQuery(mentions, !Targets.mayCompareOtherwise(definitions));
+        } else {
+          use.addStoredText(mentions);
         }
       }
       requireWatched(mentions);
@@ -214,7 +232,7 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
     }
 
     /** Takes in every relation that a name may stand for, and gives whether there is any. */
-    private boolean read(Name name, Collection<String> path) {
+    private boolean read(Name name, Collection<String> path, Set<TableUse> named) {
       boolean isFound = false;
       for (String schemaName : name.qualifier().isEmpty() ? path : List.of(name.qualifier())) {
         Schema schema = definitions.schemas().get(schemaName);
@@ -224,6 +242,9 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
         }
         if (entry != null && name.qualifier().isEmpty() && canBeHidden(schemaName, path)) {
           tables.add(NEW_RELATIONS);
+        }
+        if (entry instanceof Mirrored mirrored) {
+          named.add(useOf(name.name(), mirrored));
         }
         isFound |= entry != null;
       }
@@ -268,12 +289,19 @@ public record Footprint(String query, long token, List<Integer> tables, List<Str
           addColumns(table.columns().stream().map(Column::name).toList(), mirrored.columns());
           RowSecurity security = mirrored.security();
           if (security != null) {
-            security
-                .policies()
-                .forEach(each -> visit("SELECT " + each.condition(), Form.STATEMENT, List.of()));
+            TableUse use = useOf(name, mirrored);
+            for (Definitions.Policy policy : security.policies()) {
+              use.addOwnPolicy(visit("SELECT " + policy.condition(), Form.STATEMENT, List.of()));
+            }
           }
         }
       }
+    }
+
+    private TableUse useOf(String name, Mirrored mirrored) {
+      Table table = catalog.requireTable(mirrored.name());
+      return uses.computeIfAbsent(
+          table.primaryKey().id(), _ -> new TableUse(name, table, mirrored.columns()));
     }
 
     private void addColumns(List<String> names, List<ColumnSource> sources) {

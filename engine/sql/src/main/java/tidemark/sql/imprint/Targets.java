@@ -46,7 +46,8 @@ public final class Targets {
     return hasReactionsToReads;
   }
 
-  private static boolean mayCompareOtherwise(Definitions database) {
+  /** Whether an operator or a cast of the users' could stand in for a built-in comparison. */
+  public static boolean mayCompareOtherwise(Definitions database) {
     return database.hasOwnCasts()
         || database.schemas().values().stream()
             .anyMatch(schema -> !Collections.disjoint(schema.routines(), OPERATORS));

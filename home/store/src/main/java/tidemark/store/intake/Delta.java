@@ -8,6 +8,8 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Rows;
+import tidemark.log.Passing;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.rows.Layer;
@@ -25,6 +27,7 @@ public final class Delta {
   private Predicate<RowKey> marked = _ -> false;
 
   private @Nullable Draft draft;
+  private @Nullable PassingVersions passing;
   private long bytes;
   private int bulkRows;
   private boolean startsEmpty;
@@ -46,6 +49,20 @@ public final class Delta {
     byte[] replaced = rows.put(key, stored);
     bytes += stored.length;
     bytes += replaced == null ? BYTES_PER_ENTRY + key.bytes().length : -replaced.length;
+    if (replaced != null) {
+      passing = passing == null ? new PassingVersions(table) : passing;
+      passing.add(key, replaced, stored);
+    }
+  }
+
+  /** What the rows that it has replaced were like. */
+  Passing passing(long commitTs) {
+    if (draft != null) {
+      return new Passing(commitTs, primaryIndexId(), Rows.ALL_COLUMNS, List.of());
+    }
+    return passing == null
+        ? new Passing(commitTs, primaryIndexId(), 0, List.of())
+        : passing.toRecord(commitTs, this);
   }
 
   public boolean hasDraft() {

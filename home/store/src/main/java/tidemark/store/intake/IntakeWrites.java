@@ -18,10 +18,10 @@ import tidemark.core.ByteWriter;
 import tidemark.core.Crew;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
+import tidemark.log.Passing;
 import tidemark.log.RowChange;
 import tidemark.log.RowChange.IndexKeys;
 import tidemark.log.RowPatch;
-import tidemark.log.Touch;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.RowWrites.Write;
@@ -127,7 +127,7 @@ final class IntakeWrites {
   private final RowWrites writes = new RowWrites();
   private final List<Draft> drafts = new ArrayList<>();
   private final List<ByteWriter> listed = new ArrayList<>();
-  private final List<Touch> touches = new ArrayList<>();
+  private final List<Passing> passings = new ArrayList<>();
   private final List<Outline.Extent> extents = new ArrayList<>();
   private final List<Supplier<Outline>> outlines = new ArrayList<>();
   private CompletableFuture<List<LogRecord>> outlined =
@@ -220,12 +220,18 @@ final class IntakeWrites {
       addUnchanged(delta, slices);
     }
     delta.setMarked(key -> Collections.binarySearch(marked, key, OrderedLookup.ORDER) >= 0);
-    if (isLogged && bytes == 0 && !isDrafted) {
-      touches.add(new Touch(commitTs, delta.primaryIndexId()));
-    } else if (isListed) {
+    if (!isLogged) {
+      return;
+    }
+    boolean netsToNothing = bytes == 0 && !isDrafted;
+    Passing passing = delta.passing(commitTs);
+    if (netsToNothing || passing.changedColumns() != 0) {
+      passings.add(passing);
+    }
+    if (isListed) {
       listedBytes += bytes;
       slices.forEach(slice -> listed.add(slice.records));
-    } else if (isLogged) {
+    } else if (!netsToNothing) {
       outline(delta, slices, overruled);
     }
   }
@@ -315,7 +321,7 @@ final class IntakeWrites {
 
   void appendRecords(ByteWriter out) {
     listed.forEach(part -> out.raw(part.array(), 0, part.size()));
-    touches.forEach(touch -> Frame.append(out, touch));
+    passings.forEach(passing -> Frame.append(out, passing));
     outlined.join().forEach(record -> Frame.append(out, patches.getOrDefault(record, record)));
   }
 

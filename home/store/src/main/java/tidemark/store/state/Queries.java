@@ -9,6 +9,7 @@ import tidemark.core.SqlState;
 import tidemark.log.Clock;
 import tidemark.log.Frame;
 import tidemark.log.LogRecord;
+import tidemark.log.Passing;
 import tidemark.log.RowChange;
 import tidemark.log.RowPatch;
 import tidemark.log.Touch;
@@ -77,7 +78,8 @@ public final class Queries {
     long fromTs = older.progress().lastCommitTs();
     for (Frame frame : frames) {
       for (LogRecord record : frame.records()) {
-        if (record.commitTs() <= ts && !(record instanceof Clock || record instanceof Touch)) {
+        if (record.commitTs() <= ts
+            && !(record instanceof Clock || record instanceof Touch || record instanceof Passing)) {
           redo((RowChange) record, later, layers);
           fromTs = record.commitTs();
         }

@@ -22,8 +22,8 @@ import tidemark.sql.footprint.Footprint;
  *
  * <p>A reply has no label, as PostgreSQL's snapshots do not follow the order of commits. But its
  * snapshot had every commit that the site had heard of before it asked, and none beyond the token
- * that came back. If the log shows no change to its tables from the first of those times to beyond
- * the second, every state in between gives the same reply.
+ * that came back. If the log shows no change to what it read from the first of those times to
+ * beyond the second, every state in between gives the same reply.
  */
 public final class KeptAnswers {
   private static final int MAX_ANSWER_BYTES = 1 << 20;
@@ -93,7 +93,12 @@ public final class KeptAnswers {
    * @param tokenTs and none beyond this
    */
   public record Answer(
-      byte[] messages, int rows, List<Integer> tables, UUID history, long sinceTs, long tokenTs) {
+      byte[] messages,
+      int rows,
+      Dependencies dependencies,
+      UUID history,
+      long sinceTs,
+      long tokenTs) {
     /** Each of its messages. */
     public List<FramedMessage> split() {
       List<FramedMessage> all = new ArrayList<>();
@@ -107,7 +112,7 @@ public final class KeptAnswers {
 
     /** As far as the log has come, which may be short of its token. */
     boolean holdsIn(LogSight sight) {
-      return history.equals(sight.history()) && sight.isUntouchedSince(tables, sinceTs);
+      return history.equals(sight.history()) && dependencies.areUntouchedIn(sight, sinceTs);
     }
   }
 
@@ -139,6 +144,7 @@ public final class KeptAnswers {
         + question.settings.length()
         + 2 * question.query.length()
         + question.values.capacity()
+        + answer.dependencies.bytes()
         + answer.messages.length;
   }
 

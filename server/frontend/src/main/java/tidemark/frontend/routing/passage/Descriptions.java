@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
+import tidemark.frontend.routing.kept.Dependencies;
 import tidemark.frontend.routing.kept.KeptAnswers;
 import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.requests.WaitingMessage;
@@ -151,7 +152,12 @@ public final class Descriptions {
       routing.kept.put(
           current.question,
           new KeptAnswers.Answer(
-              current.replies.toBytes(), 0, ANY_RELATION, sight.history(), sinceTs, sinceTs),
+              current.replies.toBytes(),
+              0,
+              Dependencies.on(ANY_RELATION),
+              sight.history(),
+              sinceTs,
+              sinceTs),
           sight);
       routing.kept.flights.onAnswered(current.question);
     } else if (!isWhole && reply.type() != '1' && reply.type() != 't') {

@@ -4,15 +4,16 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
+import tidemark.frontend.routing.kept.Dependencies;
 import tidemark.frontend.routing.kept.Footprints;
 import tidemark.frontend.routing.kept.KeptAnswers;
 import tidemark.frontend.routing.kept.KeptAnswers.Part;
 import tidemark.frontend.routing.kept.KeptAnswers.Question;
 import tidemark.frontend.routing.proofs.PostgresSettings;
+import tidemark.frontend.routing.requests.BindValues;
 import tidemark.frontend.routing.requests.RoutedNamespace;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.RoutedStatement.Basis;
@@ -40,7 +41,7 @@ final class Recorder {
 
   private static final class Capture {
     final Question question;
-    final List<Integer> tables;
+    final Dependencies dependencies;
     final @Nullable RoutedStatement statement;
     final Basis basis;
     final long sinceTs;
@@ -48,22 +49,35 @@ final class Recorder {
     int rows;
 
     Capture(
-        Question question, Footprint footprint, @Nullable RoutedStatement statement, Start start) {
+        Question question,
+        Dependencies dependencies,
+        @Nullable RoutedStatement statement,
+        Start start) {
       this.question = question;
       this.statement = statement;
-      tables = dependencies(footprint.tables(), question.part().hasRows());
+      this.dependencies = dependencies;
       basis = start.basis;
       sinceTs = start.sight.closedTs();
     }
   }
 
-  /** A reply that a new relation could change depends on all of the catalog. */
-  private static List<Integer> dependencies(List<Integer> tables, boolean hasRows) {
-    if (tables.contains(Footprint.NEW_RELATIONS)) {
-      return hasRows ? tables : List.of(Footprint.NEW_RELATIONS);
+  private static Dependencies dependenciesOf(
+      Part part,
+      Footprint footprint,
+      @Nullable RoutedStatement statement,
+      @Nullable WaitingMessage bind) {
+    if (!part.hasRows()) {
+      return Dependencies.ofDescription(footprint);
     }
-    Stream<Integer> definitions = tables.stream().map(id -> id | Footprint.DEFINITION);
-    return (hasRows ? Stream.concat(tables.stream(), definitions) : definitions).toList();
+    try {
+      if (statement != null && bind != null) {
+        return Dependencies.ofRows(
+            footprint, SentWrites.typesOf(statement.types()), BindValues.given(bind));
+      }
+    } catch (SqlException malformed) {
+      // PostgreSQL will say so.
+    }
+    return Dependencies.ofRows(footprint, List.of(), List.of());
   }
 
   private record Remark(@Nullable Capture capture) {
@@ -213,7 +227,9 @@ final class Recorder {
     Footprint footprint = footprint(text, current);
     if (footprint != null) {
       Question question = Question.of(part, current.settings, footprint, statement, bind);
-      awaited.add(request.type, new Remark(new Capture(question, footprint, statement, current)));
+      Dependencies dependencies = dependenciesOf(part, footprint, statement, bind);
+      awaited.add(
+          request.type, new Remark(new Capture(question, dependencies, statement, current)));
       captures++;
       bytes += request.heldBytes();
       return true;
@@ -289,7 +305,7 @@ final class Recorder {
             new KeptAnswers.Answer(
                 capture.messages.toBytes(),
                 capture.rows,
-                capture.tables,
+                capture.dependencies,
                 capture.basis.history(),
                 capture.sinceTs,
                 token);

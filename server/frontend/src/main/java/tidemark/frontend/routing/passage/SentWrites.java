@@ -182,15 +182,16 @@ final class SentWrites {
     try {
       return write.bind == null
           ? Statements.simple(sql)
-          : List.of(
-              Statements.prepared(sql, write.types.stream().map(SentWrites::typeOf).toList()));
+          : List.of(Statements.prepared(sql, typesOf(write.types)));
     } catch (SqlException outsideOurSql) {
       write.text.isUnreadableWrite = true;
       throw outsideOurSql;
     }
   }
 
-  private static SqlType typeOf(int oid) {
-    return Objects.requireNonNullElse(SqlType.ofOid(oid), SqlType.OPAQUE);
+  static List<SqlType> typesOf(List<Integer> oids) {
+    return oids.stream()
+        .map(oid -> Objects.requireNonNullElse(SqlType.ofOid(oid), SqlType.OPAQUE))
+        .toList();
   }
 }
