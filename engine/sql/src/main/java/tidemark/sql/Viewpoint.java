@@ -10,18 +10,23 @@ import tidemark.core.ByteWriter;
  *
  * @param schemas those of the search path in which the statement's names were found
  * @param role empty unless the rows depend on who asks
+ * @param spansTime whether the rows must be the same at every time of a {@code TimeSpan}
  */
-public record Viewpoint(List<String> schemas, String role) {
-  public static final Viewpoint PUBLIC = new Viewpoint(List.of("public"), "");
+public record Viewpoint(List<String> schemas, String role, boolean spansTime) {
+  public static final Viewpoint PUBLIC = new Viewpoint(List.of("public"), "", false);
+
+  public Viewpoint spanningTime() {
+    return new Viewpoint(schemas, role, true);
+  }
 
   void writeTo(ByteWriter out) {
     out.bool(equals(PUBLIC));
     if (!equals(PUBLIC)) {
-      out.list(schemas, (schema, to) -> to.string(schema)).string(role);
+      out.list(schemas, (schema, to) -> to.string(schema)).string(role).bool(spansTime);
     }
   }
 
   static Viewpoint readFrom(ByteReader in) {
-    return in.bool() ? PUBLIC : new Viewpoint(in.list(ByteReader::string), in.string());
+    return in.bool() ? PUBLIC : new Viewpoint(in.list(ByteReader::string), in.string(), in.bool());
   }
 }

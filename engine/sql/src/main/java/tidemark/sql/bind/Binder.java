@@ -220,6 +220,9 @@ public final class Binder {
           case Node.Subquery subquery -> inlining.rows(subquery);
           default -> null;
         };
+    if (value == null && compilation.spansTime()) {
+      value = new TimeSpanBinder(compilation, this).bind(node);
+    }
     value = value != null ? value : new RangeBinder(operands).bind(node);
     value = value != null ? value : new JsonPathBinder(operands).bind(node);
     return value != null ? value : new CitextBinder(operands).bind(node);

@@ -156,6 +156,10 @@ public final class Compilation implements JoinContext {
     };
   }
 
+  boolean spansTime() {
+    return shape.viewpoint().spansTime();
+  }
+
   DifferingZones zones() {
     Origin origin = catalog.origin();
     return origin == null ? DifferingZones.NONE : origin.definitions().zones();

@@ -24,6 +24,7 @@ import tidemark.sql.exec.Operation.Binary;
 import tidemark.sql.exec.Operation.Unary;
 import tidemark.sql.exec.Scalar;
 import tidemark.sql.exec.SequenceCall;
+import tidemark.sql.plan.Refusal;
 
 /** Resolves one call of a function, by its name and the types of its arguments. */
 final class Functions {
@@ -201,6 +202,9 @@ final class Functions {
 
   private Expr now(SqlType type) {
     taking();
+    if (compilation.spansTime()) {
+      throw Refusal.because("it reads the clock inside a transaction, and not just to compare it");
+    }
     compilation.isVolatile = true;
     compilation.dependsOnTimeOrChance = true;
     return coercion.explicit(new Scalar.Now(), DeclaredType.of(type));

@@ -90,7 +90,8 @@ public final class NameLookup {
   /** The least of the viewpoint under which all that has been looked up is found again. */
   public Viewpoint viewpoint() {
     List<String> schemas = viewpoint.schemas().stream().filter(foundIn::contains).toList();
-    Viewpoint least = new Viewpoint(schemas, usesRole ? viewpoint.role() : "");
+    Viewpoint least =
+        new Viewpoint(schemas, usesRole ? viewpoint.role() : "", viewpoint.spansTime());
     return least.equals(Viewpoint.PUBLIC) ? Viewpoint.PUBLIC : least;
   }
 

@@ -78,7 +78,7 @@ public final class Proof {
     }
     List<String> path = path();
     requireBuiltInRoutines(shape.sql(), path);
-    Shape asked = shape.seenFrom(new Viewpoint(path, viewer.role()));
+    Shape asked = shape.seenFrom(new Viewpoint(path, viewer.role(), shape.viewpoint().spansTime()));
     Compilation compilation = new Compilation(catalog, asked);
     if (!(Plans.compile(asked, compilation) instanceof Query query) || query.locksRows()) {
       throw Refusal.because("it writes or locks rows");

@@ -60,6 +60,7 @@ public final class Router extends RoutedSession {
 
   private final IdleTimeouts timeouts = new IdleTimeouts(this);
   private final Repeats repeats = new Repeats(this, routing, admission, timeouts::onActivity);
+  private final TimelyHandOver handOver = new TimelyHandOver(this);
   final Passage passage;
   private final StandbyRoute standby;
 
@@ -190,6 +191,7 @@ public final class Router extends RoutedSession {
     passage.overwrites.close();
     standby.close();
     timeouts.stop();
+    handOver.stop();
     routing.pause.forget(wake);
     admission.leave();
   }
@@ -207,7 +209,12 @@ public final class Router extends RoutedSession {
   @Override
   protected boolean advance(Output out) {
     SqlException refusal = admission.whyEnded();
-    return refusal == null ? passage.receive(out) || route() : part(refusal, out);
+    if (handOver.isUnderWay()) {
+      return handOver.receive(out);
+    }
+    return refusal == null
+        ? passage.receive(out) || handOver.maybeBegin() || route()
+        : part(refusal, out);
   }
 
   /** Starts nothing more, and rolls back whatever PostgreSQL holds for the session. */

@@ -87,11 +87,4 @@ public final class Programs {
         .filter(Files::isExecutable)
         .findFirst();
   }
-
-  /** Sends a signal such as {@code STOP}. */
-  public static void signal(String name, long pid) throws IOException, InterruptedException {
-    if (new ProcessBuilder("sh", "-c", "kill -" + name + " " + pid).start().waitFor() != 0) {
-      throw new IOException("cannot signal the process " + pid);
-    }
-  }
 }

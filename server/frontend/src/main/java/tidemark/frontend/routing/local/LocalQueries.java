@@ -28,6 +28,7 @@ import tidemark.origin.OwnWrites;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
+import tidemark.sql.Shape;
 import tidemark.sql.plan.Served;
 
 /**
@@ -83,11 +84,32 @@ final class LocalQueries {
       return verdict.query.executeInSession(call, run.session);
     }
     OwnWrites own = requireSnapshotFor(verdict.served.tables());
+    if (verdict.query.isVolatile() && state.status == 'T' && !run.commands.isInPostgres()) {
+      return read(spanningTime(verdict), arguments, own, request, index);
+    }
     if (verdict.query.isVolatile() && (state.status != 'I' || state.readsRun > 1)) {
       // PostgreSQL could not be given the same time, if it had to go on with the transaction.
       throw because("it reads the clock inside a transaction");
     }
     mustBeAlone |= verdict.query.isVolatile();
+    return read(verdict, arguments, own, request, index);
+  }
+
+  /** PostgreSQL will choose the transaction's time, if it ever has to go on with it. */
+  private Verdict spanningTime(Verdict verdict) {
+    if (state.latestStart != null && routing.nowNanos() - state.latestStart.dueNanos() > 0) {
+      throw because("it reads the clock late in a long transaction");
+    }
+    Shape shape = verdict.shape.seenFrom(verdict.shape.viewpoint().spanningTime());
+    Verdict spanning = routing.verdicts.on(shape, verdict.view, run.reads.requireCatalog());
+    if (!spanning.parameterTypes.equals(verdict.parameterTypes)) {
+      throw because("it reads the clock inside a transaction");
+    }
+    return spanning;
+  }
+
+  private @Nullable ResultRows read(
+      Verdict verdict, byte[] arguments, OwnWrites own, WaitingMessage request, int index) {
     Served served = verdict.served;
     byte[] all =
         served.readsSettings()

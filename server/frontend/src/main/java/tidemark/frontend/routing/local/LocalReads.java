@@ -15,6 +15,7 @@ import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.session.Routing;
+import tidemark.frontend.routing.state.LatestStart;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.origin.LogSight;
@@ -26,6 +27,7 @@ import tidemark.passthrough.wire.Awaited;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
 import tidemark.sql.catalog.Catalog;
+import tidemark.sql.exec.TimeSpan;
 import tidemark.sql.syntax.Statement;
 
 /**
@@ -239,6 +241,9 @@ public final class LocalReads {
       throw Reasons.because("its result is too large for a site to hold");
     }
     requireVersion(result.catalogVersion());
+    if (verdict.shape.viewpoint().spansTime()) {
+      relyOnSpanFrom(Objects.requireNonNull(fetch.call).nowMicros());
+    }
     hold(result.rows().bytes().length);
     state.snapshot = result.label();
     state.raiseToken(result.label());
@@ -260,6 +265,16 @@ public final class LocalReads {
       throw impatience;
     }
     pending++;
+  }
+
+  /** Some time has to lie in the spans of all of a transaction's reads. */
+  private void relyOnSpanFrom(long micros) {
+    LatestStart earlier = state.latestStart;
+    if (earlier == null) {
+      state.latestStart = new LatestStart(micros + TimeSpan.MICROS, client.triedNanos);
+    } else if (micros > earlier.micros() || micros + TimeSpan.MICROS < earlier.micros()) {
+      throw Reasons.because("PostgreSQL's clock has jumped during its transaction");
+    }
   }
 
   /** The rows of {@code tidemark.queries}, or null if they have not come. */

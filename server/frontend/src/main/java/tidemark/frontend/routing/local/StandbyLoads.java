@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import tidemark.core.ByteWriter;
+import tidemark.frontend.routing.kept.Dependencies;
 import tidemark.frontend.routing.kept.KeptAnswers;
 import tidemark.frontend.routing.overwrite.Aside;
 import tidemark.frontend.routing.overwrite.Asked;
@@ -31,7 +32,12 @@ final class StandbyLoads {
     finding.replies().result().forEach(messages::raw);
     KeptAnswers.Answer answer =
         new KeptAnswers.Answer(
-            messages.toBytes(), 0, tables, finding.history(), finding.sinceTs(), finding.tokenTs());
+            messages.toBytes(),
+            0,
+            Dependencies.on(tables),
+            finding.history(),
+            finding.sinceTs(),
+            finding.tokenTs());
     run.state.snapshot = finding.sinceTs();
     run.noteGiven(asked, shape, tables, finding.history(), new Given.Kept(answer));
   }

@@ -120,6 +120,7 @@ public final class State {
   public @Nullable Savepoint savepoint;
   public boolean hasQueried;
   public RolesTaken rolesTaken = RolesTaken.NONE;
+  public @Nullable LatestStart latestStart;
 
   /** When the site began its transaction. */
   public long beganNanos;
@@ -168,6 +169,7 @@ public final class State {
     copy.savepoint = savepoint;
     copy.hasQueried = hasQueried;
     copy.rolesTaken = rolesTaken;
+    copy.latestStart = latestStart;
 
     copy.beganNanos = beganNanos;
     copy.statementsRun = statementsRun;
@@ -263,6 +265,7 @@ public final class State {
     portals = null;
     // The error undoes what was set since the savepoint.
     settings = savepoint == null ? settings : savepoint.before.settings;
+    latestStart = savepoint == null ? null : latestStart;
     String before = isOpenAtHome ? "" : savepoint != null ? deferred : "BEGIN;";
     deferred = before.endsWith(FAIL) ? before : before + FAIL;
   }
@@ -281,6 +284,7 @@ public final class State {
     // After a query, PostgreSQL refuses another isolation level.
     String sql = withTimeLeft(deferred) + (hasQueried && status == 'T' ? "SELECT;" : "");
     sql = rolesTaken.guarding(sql, status == 'T' && (hasQueried || queriesNext));
+    sql = latestStart == null ? sql : latestStart.guarding(sql);
     forgetTransaction(false);
     return sql;
   }
@@ -309,6 +313,7 @@ public final class State {
     savepoint = before.savepoint;
     hasQueried = before.hasQueried;
     rolesTaken = before.rolesTaken;
+    latestStart = before.latestStart;
     deferred = before.deferred;
   }
 
@@ -319,6 +324,7 @@ public final class State {
     outcomes = null;
     savepoint = null;
     hasQueried = false;
+    latestStart = null;
     rolesTaken = RolesTaken.NONE;
 
     deferred = "";

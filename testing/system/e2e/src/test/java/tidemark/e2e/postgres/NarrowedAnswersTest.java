@@ -22,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.harness.Eventually;
-import tidemark.harness.Programs;
 import tidemark.passthrough.wire.FramedMessage;
 
 /**
@@ -36,8 +35,6 @@ class NarrowedAnswersTest {
         WITH (autovacuum_enabled = false);
       ALTER TABLE doc ALTER notes SET STORAGE EXTERNAL;
       CREATE INDEX ON doc (tenant, views); CREATE INDEX ON doc (kind); CREATE INDEX ON doc ("user");
-      INSERT INTO doc SELECT g, g % 3, 'k' || g % 2, 'w' || g % 4, 0, 'u', repeat('n', 5000), 'a'
-        FROM generate_series(1, 9) g;
       CREATE TABLE team (tenant int PRIMARY KEY, title text) WITH (autovacuum_enabled = false);
       INSERT INTO team VALUES (0, 'a'), (1, 'b'), (5, 'c');
       CREATE TABLE secret (id int PRIMARY KEY, tenant int, is_shown bool, views int)
@@ -51,6 +48,12 @@ class NarrowedAnswersTest {
       CREATE FUNCTION total() RETURNS bigint LANGUAGE plpgsql STABLE AS
         'DECLARE n bigint; BEGIN SELECT sum(fame(d)) FROM doc INTO n d; RETURN n; END';
       GRANT SELECT ON ALL TABLES IN SCHEMA public TO PUBLIC
+      """;
+
+  private static final String ROWS =
+      """
+      INSERT INTO doc SELECT g, g % 3, 'k' || g % 2, 'w' || g % 4, 0, 'u', repeat('n', 5000), 'a'
+      FROM generate_series(1, 9) g
       """;
 
   /** Each {@code #} becomes a small number, and each {@code @} a condition. */
@@ -151,8 +154,8 @@ class NarrowedAnswersTest {
           "DROP INDEX doc_tenant_views_idx; CREATE INDEX ON doc (tenant, views)");
 
   private static final String COLUMNS = "id, tenant, kind, body, views, \"user\", notes, found";
-  private static final int ROUNDS = 60;
-  private static final int LIVE_QUERIES = 40;
+  private static final int ROUNDS = 120;
+  private static final int LIVE_QUERIES = 20;
 
   private static Fronted fronted;
 
@@ -179,6 +182,8 @@ class NarrowedAnswersTest {
     far = new RawClient(fronted.port(Fronted.FAR), "reader");
     direct = new RawClient(fronted.server().port(), "reader");
     owner = new RawClient(fronted.server().port(), "app");
+    owner.run("SET synchronous_commit = off; DELETE FROM doc; " + ROWS);
+    catchUp();
   }
 
   @AfterEach
@@ -217,6 +222,28 @@ class NarrowedAnswersTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          SELECT views FROM doc | views = views + 1 | views = views - 1
+          SELECT views FROM doc WHERE id = 9 | views = views + 1 | views = views - 1, body = 'other'
+          SELECT id FROM doc WHERE tenant = 7 | tenant = 7 | tenant = 0
+          SELECT md5(notes) FROM doc | notes = concat(notes, '.') | notes = left(notes, -1)
+          SELECT id FROM doc WHERE id = 19 | id = 19 | id = 9
+          """)
+  void aVersionThatCameAndWentIsNotKept(String query, String there, String back) throws Exception {
+    for (int round = 100; round < 110; round++) {
+      String sql = sorted(query) + " LIMIT " + round;
+      String update = "UPDATE doc SET %s WHERE id %% 10 = 9";
+      askBetween(update.formatted(there), List.of(sql), update.formatted(back));
+      catchUp();
+      assertEquals(ask(direct, sql), ask(far, sql));
+    }
+  }
+
   static IntStream seeds() {
     int first = Integer.getInteger("seed", 0);
     return IntStream.range(first, first + Integer.getInteger("seeds", 1));
@@ -229,57 +256,55 @@ class NarrowedAnswersTest {
     List<String> queries = new ArrayList<>();
     int kept = 0;
     for (int round = 1; round <= ROUNDS; round++) {
-      List<String> fresh = Stream.generate(this::newQuery).limit(8).toList();
-      List<String> writes = new ArrayList<>();
-      if (round % 2 == 0) {
-        withinOneSeal(fresh, writes);
-      } else {
-        askAll(fresh);
-        write(round % 15 == 0 ? MIGRATIONS : WRITES, writes);
-      }
+      List<String> fresh = Stream.generate(this::newQuery).limit(4).toList();
+      String first = withNumbers(oneOf(WRITES));
+      String second = withNumbers(oneOf(round % 30 == 0 ? MIGRATIONS : WRITES));
+      askBetween(first, fresh, round % 2 == 1 ? undoing() + "; COMMIT; " + second : second);
       catchUp();
       queries.addAll(fresh);
       queries.subList(0, Math.max(0, queries.size() - LIVE_QUERIES)).clear();
       for (String sql : queries) {
         List<String> expected = ask(direct, sql);
         assertFalse(expected.toString().contains("SERROR"), sql + expected);
-        assertEquals(expected, ask(far, sql), "seed %d: %s after %s".formatted(seed, sql, writes));
+        assertEquals(
+            expected,
+            ask(far, sql),
+            "seed %d: %s between %s and %s".formatted(seed, sql, first, second));
         kept += wasKept() ? 1 : 0;
       }
     }
     assertTrue(kept > ROUNDS, "answers that outlasted a write: " + kept);
   }
 
-  /** Has PostgreSQL answer from rows that are changed again before home hears of them. */
-  private void withinOneSeal(List<String> queries, List<String> writes) throws Exception {
-    String sender = fronted.direct("SELECT max(pid) FROM pg_stat_replication");
-    String before = fronted.direct("SELECT quote_literal(coalesce(json_agg(doc), '[]')) FROM doc");
-    Programs.signal("STOP", Long.parseLong(sender));
-    try {
-      // By then a seal is waiting for its heartbeat, and the next has yet to begin.
-      Thread.sleep(60);
-      write(WRITES, writes);
-      write(WRITES, writes);
-      askAll(queries);
-      if (random.nextInt(4) > 0) {
-        owner.run(
-            """
-            DELETE FROM doc WHERE id NOT IN (SELECT id FROM json_populate_recordset(NULL::doc, %2$s));
-            INSERT INTO doc (%1$s) SELECT %1$s FROM json_populate_recordset(NULL::doc, %2$s)
-            ON CONFLICT (id) DO UPDATE SET (%1$s) = (excluded.%3$s)
-            """
-                .formatted(COLUMNS, before, COLUMNS.replace(", ", ", excluded.")));
-        writes.add("their undoing");
-      }
-      write(WRITES, writes);
-    } finally {
-      Programs.signal("CONT", Long.parseLong(sender));
+  /** A Bind takes the snapshot and asks for no seal, so both writes often fall within one. */
+  private void askBetween(String first, List<String> queries, String second) throws IOException {
+    List<FramedMessage> binding = new ArrayList<>();
+    List<FramedMessage> running = new ArrayList<>();
+    for (String sql : queries) {
+      String portal = "p" + running.size();
+      binding.addAll(List.of(RawClient.parse("", sql), RawClient.bind(portal, "", "1")));
+      running.add(RawClient.execute(portal, 0));
     }
+    binding.add(FramedMessage.of('H', _ -> {}));
+    running.add(FramedMessage.SYNC);
+    owner.run(first);
+    far.send(binding.toArray(FramedMessage[]::new));
+    for (int i = 0; i < queries.size(); i++) {
+      far.until("2");
+    }
+    owner.run(second);
+    far.exchange(running.toArray(FramedMessage[]::new));
   }
 
-  private void write(List<String> choices, List<String> done) throws IOException {
-    done.add(withNumbers(oneOf(choices)));
-    owner.run(done.getLast());
+  /** Statements that bring back the rows of this moment. */
+  private String undoing() throws IOException {
+    String rows = RawClient.valuesIn(owner.run("SELECT quote_nullable(json_agg(doc)) FROM doc"));
+    return """
+        DELETE FROM doc WHERE id NOT IN (SELECT id FROM json_populate_recordset(NULL::doc, %2$s));
+        INSERT INTO doc (%1$s) SELECT %1$s FROM json_populate_recordset(NULL::doc, %2$s)
+        ON CONFLICT (id) DO UPDATE SET (%1$s) = (excluded.%3$s)
+        """
+        .formatted(COLUMNS, rows, COLUMNS.replace(", ", ", excluded."));
   }
 
   private String newQuery() {
@@ -303,14 +328,6 @@ class NarrowedAnswersTest {
 
   private String oneOf(List<String> choices) {
     return choices.get(random.nextInt(choices.size()));
-  }
-
-  private void askAll(List<String> queries) throws IOException {
-    for (String sql : queries) {
-      // Otherwise it would wait for the log to bring the last reply's token.
-      far.run("RESET tidemark.token");
-      ask(far, sql);
-    }
   }
 
   private static List<String> ask(RawClient client, String sql) throws IOException {
