@@ -75,9 +75,7 @@ public final class TableUse {
     return !source.expression().isEmpty();
   }
 
-  /**
-   * @param arguments each a text, the bytes of a binary value, or null
-   */
+  /** Each argument is a text, the bytes of a binary value, or null. */
   public TablePart partFor(Shape query, List<? extends @Nullable Object> arguments) {
     List<List<KeyRange>> covers =
         (isScannedElsewhere ? List.<Equality>of() : equalities)

@@ -18,9 +18,7 @@ final class Looks {
   private static final int MAX_UNANSWERED = 256;
 
   interface Listener {
-    /**
-     * @param news from a look that began after {@code askedNanos}; null if there was none
-     */
+    /** The news is from a look that began after that time, or null if there was none. */
     void onLook(@Nullable RoleNews news, long askedNanos);
   }
 

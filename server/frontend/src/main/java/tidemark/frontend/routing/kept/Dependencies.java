@@ -40,9 +40,7 @@ public final class Dependencies {
             : tables.stream().map(id -> id | Footprint.DEFINITION).toList());
   }
 
-  /**
-   * @param arguments as {@code BindValues.given} has them
-   */
+  /** Takes the arguments as {@code BindValues.given} has them. */
   public static Dependencies ofRows(
       Footprint footprint, List<SqlType> types, List<@Nullable Object> arguments) {
     Shape query = new Shape(footprint.query(), types);

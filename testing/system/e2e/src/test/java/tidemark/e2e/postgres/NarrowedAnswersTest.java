@@ -258,8 +258,11 @@ class NarrowedAnswersTest {
     for (int round = 1; round <= ROUNDS; round++) {
       List<String> fresh = Stream.generate(this::newQuery).limit(4).toList();
       String first = withNumbers(oneOf(WRITES));
-      String second = withNumbers(oneOf(round % 30 == 0 ? MIGRATIONS : WRITES));
+      String second = withNumbers(oneOf(WRITES));
       askBetween(first, fresh, round % 2 == 1 ? undoing() + "; COMMIT; " + second : second);
+      if (round % 20 == 0) {
+        fronted.direct(withNumbers(oneOf(MIGRATIONS)));
+      }
       catchUp();
       queries.addAll(fresh);
       queries.subList(0, Math.max(0, queries.size() - LIVE_QUERIES)).clear();
