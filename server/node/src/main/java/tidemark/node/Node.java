@@ -207,6 +207,9 @@ public final class Node {
   public void start() throws IOException {
     wiring.links().start(wiring, role);
     wiring.scheduler().execute(role::onReachable);
+    wiring
+        .scheduler()
+        .execute(() -> status.addNotices(() -> wiring.links().notices(wiring.network())));
 
     warmedUp.join();
     frontend.listenSql(address(settings.sqlPort()));

@@ -2,9 +2,11 @@ package tidemark.node.status;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.node.status.NodeState.Lag;
 import tidemark.node.status.NodeState.State;
@@ -69,7 +71,22 @@ public record Overview(
       }
     }
     problems.addAll(MirrorProblems.ofStandbys(reports));
+    problems.addAll(
+        Notice.problems(
+            reports.stream()
+                .collect(
+                    Collectors.toMap(
+                        report -> report.node().name(),
+                        Report::notices,
+                        (one, _) -> one,
+                        LinkedHashMap::new))));
     problems.addAll(NodeProblems.ofSiteStandbys(reports));
+    if (reports.stream()
+        .flatMap(report -> report.notices().stream())
+        .anyMatch(notice -> notice.kind() == Notice.Kind.HOME_UNUSED)) {
+      // A second home is meant to wait for its standby.
+      problems.removeIf(problem -> problem.text().contains("the server is a standby"));
+    }
     List<String> withoutUdp = namesOf(reports, Report::lacksUdp);
     if (!withoutUdp.isEmpty()) {
       problems.add(NodeProblems.withoutUdp(withoutUdp));

@@ -27,6 +27,7 @@ record Report(
     boolean omitsQueries,
     @Nullable MirrorStatus postgres,
     List<StandbyRisk> standbyRisks,
+    List<Notice> notices,
     @Nullable String standbyObstacle,
     boolean lacksUdp,
     boolean hasExpiredCertificate,
@@ -46,7 +47,7 @@ record Report(
     optional(out, forwardedRequests, ForwardedRequests::writeTo);
     out.list(queries, QueryReport::writeTo).bool(omitsQueries);
     optional(out, postgres, MirrorStatus::writeTo);
-    out.list(standbyRisks, StandbyRisk::writeTo);
+    out.list(standbyRisks, StandbyRisk::writeTo).list(notices, Notice::writeTo);
     optional(out, standbyObstacle, (text, to) -> to.string(text));
     return out.bool(lacksUdp).bool(hasExpiredCertificate).bool(waitsForLogins).toBytes();
   }
@@ -69,6 +70,7 @@ record Report(
         in.bool(),
         optional(in, MirrorStatus::readFrom),
         in.list(StandbyRisk::readFrom),
+        in.list(Notice::readFrom),
         optional(in, ByteReader::string),
         in.bool(),
         in.bool(),

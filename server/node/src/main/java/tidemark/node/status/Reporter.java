@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongBinaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.frontend.queries.Figures;
@@ -34,6 +35,7 @@ final class Reporter {
   private final StatusExchange.Meters meters;
   private final QueryStatistics queries;
   private final LoginWaits loginWaits = new LoginWaits();
+  Supplier<List<Notice>> notices = List::of;
   private Traffic lastTraffic = Traffic.NONE;
   private ForwardedRequests lastRequests = ForwardedRequests.NONE;
   private Map<String, String> lastCauses = Map.of();
@@ -80,6 +82,7 @@ final class Reporter {
             reported.size() < busy.size(),
             node.mirrorStatus(),
             node.standbyRisks(),
+            notices.get(),
             node.standbyObstacle(),
             !node.isReplica() && meters.value("tidemark_network_tcp_peers") > 0,
             meters.value("tidemark_certificates_expired") > 0,

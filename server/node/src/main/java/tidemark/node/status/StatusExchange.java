@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -72,6 +73,11 @@ public final class StatusExchange {
       roll.onReport(network.self(), ownReport);
     }
     scheduler.repeat(PERIOD_NANOS, this::report);
+  }
+
+  /** Adds these to each report from now on. */
+  public void addNotices(Supplier<List<Notice>> notices) {
+    reporter.notices = notices;
   }
 
   /** This node's last report. */
