@@ -15,6 +15,7 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import tidemark.simulator.routed.FallingBack;
+import tidemark.simulator.routed.LostWays;
 import tidemark.simulator.routed.RoutedRun;
 import tidemark.simulator.sealing.Sealing;
 
@@ -54,6 +55,12 @@ public final class Main implements Callable<Integer> {
       names = "--falling-back",
       description = "Stall that mirror under more reads than PostgreSQL has room for.")
   boolean isFallingBack;
+
+  @Option(names = "--lost-link", description = "Have a site reach that home by a longer way.")
+  boolean losesLink;
+
+  @Option(names = "--lost-region", description = "Have it move to a second home.")
+  boolean losesRegion;
 
   @Option(names = "--resumed", description = "Resume home from a snapshot of its memory.")
   boolean isResumed;
@@ -123,6 +130,9 @@ public final class Main implements Callable<Integer> {
   private Map<String, Long> run(long seed) {
     if (isFallingBack) {
       return FallingBack.run(seed);
+    }
+    if (losesLink || losesRegion) {
+      return losesLink ? LostWays.link(seed) : LostWays.region(seed);
     }
     if (isResumed) {
       return Simulation.runResumed(seed);

@@ -259,7 +259,10 @@ final class OwnStatements {
               && leaf.rows().stream().anyMatch(row -> Pages.holds(oldRow.group(2), row)));
     } else if (sql.matches("SELECT [\\w.( ]*pg_postmaster_start_time[^ ]*( 'hex'.)?")) {
       return one(server.run());
-    } else if (sql.startsWith("SELECT has_function_privilege")) {
+    } else if (sql.startsWith("SELECT (SELECT obj_description")) {
+      return one("");
+    } else if (sql.startsWith("SELECT has_function_privilege")
+        || sql.startsWith("SELECT EXISTS (SELECT obj_description")) {
       return one(false);
     } else if (sql.equals("SELECT pg_current_wal_insert_lsn()")) {
       return one(server.printedPosition());

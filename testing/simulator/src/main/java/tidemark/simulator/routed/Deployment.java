@@ -35,6 +35,10 @@ import tidemark.gateway.GatewayService;
 import tidemark.gateway.lending.PoolSettings;
 import tidemark.home.HomeLimits;
 import tidemark.home.HomeServer;
+import tidemark.net.HomeChoice;
+import tidemark.net.HomeNodes;
+import tidemark.net.HomeStanding;
+import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.node.MirrorTimeline;
 import tidemark.origin.HandedOverBackend;
@@ -89,6 +93,7 @@ final class Deployment {
   }
 
   final List<Peer> replicas = new ArrayList<>();
+  final List<Peer> secondHome = new ArrayList<>();
   final List<Peer> caches = new ArrayList<>();
   final RecordedMetrics metrics = new RecordedMetrics();
 
@@ -97,11 +102,15 @@ final class Deployment {
   /** The home nodes that never start again. */
   final Set<Peer> lost = new HashSet<>();
 
+  /** What each cache has on its disk about the two homes. */
+  final Map<Peer, HomeChoice.Memory> memories = new HashMap<>();
+
   private final World world;
   private final Setup setup;
   private final Postgres postgres;
   private final Baton baton;
   private final ClusterName cluster;
+  private final Mirrors secondMirrors;
 
   private final Map<Peer, SimNode> nodes = new HashMap<>();
   private final Map<Peer, Door> doors = new HashMap<>();
@@ -116,6 +125,10 @@ final class Deployment {
     this.postgres = postgres;
     this.baton = baton;
     mirrors = new Mirrors(world, diary, replicas);
+    secondMirrors = new Mirrors(world, diary, secondHome);
+    for (int i = 1; i <= setup.secondHomeNodes(); i++) {
+      secondHome.add(new Peer("dr-" + i, Links.HOME, "dr-" + i));
+    }
     world.links().setRoundTrip(FAR, setup.roundTripNanos());
     for (int i = 1; i <= setup.replicas(); i++) {
       String name = cluster.text() + "db-" + i;
@@ -126,6 +139,7 @@ final class Deployment {
       caches.add(new Peer(name, FAR, name + ":1"));
     }
     replicas.forEach(this::start);
+    secondHome.forEach(this::start);
     caches.forEach(this::start);
   }
 
@@ -148,15 +162,18 @@ final class Deployment {
       SimNode node = world.start(peer);
       nodes.put(peer, node);
       if (replicas.contains(peer)) {
-        startReplica(node);
+        startReplica(node, mirrors);
+      } else if (secondHome.contains(peer)) {
+        startReplica(node, secondMirrors);
       } else {
         doors.put(peer, startCache(node));
       }
     }
   }
 
-  private void startReplica(SimNode node) {
+  private void startReplica(SimNode node, Mirrors mirrors) {
     PrimaryChoice choice = new PrimaryChoice();
+    var _ = new HomeStanding(node, node, choice::reachedReign);
     BooleanSupplier hasRoom = () -> mirrors.hasRoom(node);
     PostgresUrl url = url(node, choice, () -> true);
     Consumer<Accord> serve =
@@ -200,7 +217,7 @@ final class Deployment {
         .start(
             "main",
             () -> {
-              var _ = new HostWatch(url);
+              var _ = secondHome.isEmpty() ? new HostWatch(url) : new HostWatch(url, () -> _ -> {});
               Accord accord = newAccord(node.self(), url);
               node.execute(() -> serve.accept(accord));
             });
@@ -211,7 +228,8 @@ final class Deployment {
     Accord last = accords.get(self);
     Claim used =
         last == null || world.newRandom().nextInt(4) == 0 ? Claim.NONE : last.offsets.used();
-    List<Peer> others = replicas.stream().filter(peer -> !peer.equals(self)).toList();
+    List<Peer> home = secondHome.contains(self) ? secondHome : replicas;
+    List<Peer> others = home.stream().filter(peer -> !peer.equals(self)).toList();
     Accord accord = new Accord(url, () -> others, used, Duration.ZERO);
     accords.put(self, accord);
     return accord;
@@ -221,8 +239,9 @@ final class Deployment {
     Strands.Dialler dialler =
         (machine, address, properties) ->
             Jdbc.connect(postgres, node, machine, address, properties);
+    int own = secondHome.contains(node.self()) ? 1 : 0;
     return new PostgresUrl(
-            postgres.hosts(),
+            secondHome.isEmpty() ? postgres.hosts() : postgres.hosts().subList(own, own + 1),
             Postgres.DATABASE,
             Postgres.USER,
             /* password= */ "",
@@ -233,11 +252,24 @@ final class Deployment {
   }
 
   private Door startCache(SimNode node) {
+    if (secondHome.isEmpty()) {
+      return startCache(node, node, replicas);
+    }
+    HomeChoice choice =
+        new HomeChoice(
+            new HomeNodes(node.self(), replicas, HomeNodes.Admission.LISTED, 0),
+            new HomeNodes(node.self(), secondHome, HomeNodes.Admission.LISTED, 0));
+    choice.recall(memories.get(node.self()), memory -> memories.put(node.self(), memory));
+    choice.start(node, node);
+    return startCache(node, new ChosenNetwork(node, choice), choice);
+  }
+
+  private Door startCache(SimNode node, Network network, List<Peer> home) {
     RandomGenerator random = world.newRandom();
-    SiteFeed feed = new SiteFeed(node, node, replicas, random, metrics);
+    SiteFeed feed = new SiteFeed(node, network, home, random, metrics);
     Executor workers = task -> node.schedule(random.nextLong(MILLIS), task);
     CacheSettings settings = new CacheSettings(16 << 20, Set.of(), Set.of(), true);
-    CacheNode cache = new CacheNode(node, workers, node, feed, random, metrics, settings, null);
+    CacheNode cache = new CacheNode(node, workers, network, feed, random, metrics, settings, null);
     HandedOverBackend backend = new HandedOverBackend(cache, node, node);
     Supplier<List<Peer>> neighbours =
         () ->
@@ -247,8 +279,8 @@ final class Deployment {
     Uplink uplink =
         new Uplink(
             node,
-            node,
-            replicas,
+            network,
+            home,
             feed::leader,
             () -> cache.catalogAt(0) == null ? Uplink.Mode.UNKNOWN : Uplink.Mode.POSTGRES,
             new SharedTokens(node, node, neighbours, () -> cache.catalogAt(0)),

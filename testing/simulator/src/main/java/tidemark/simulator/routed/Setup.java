@@ -25,7 +25,38 @@ record Setup(
     long directWriteGapNanos,
     long migrationGapNanos,
     long faultGapNanos,
-    long durationNanos) {
+    long durationNanos,
+    int secondHomeNodes) {
+
+  /** One with a single home. */
+  Setup(
+      int replicas,
+      int caches,
+      long roundTripNanos,
+      int poolSize,
+      Postgres.Shape postgres,
+      StreamLimits streamLimits,
+      int clients,
+      long thinkNanos,
+      long directWriteGapNanos,
+      long migrationGapNanos,
+      long faultGapNanos,
+      long durationNanos) {
+    this(
+        replicas,
+        caches,
+        roundTripNanos,
+        poolSize,
+        postgres,
+        streamLimits,
+        clients,
+        thinkNanos,
+        directWriteGapNanos,
+        migrationGapNanos,
+        faultGapNanos,
+        durationNanos,
+        0);
+  }
 
   static Setup random(RandomGenerator random) {
     return new Setup(
