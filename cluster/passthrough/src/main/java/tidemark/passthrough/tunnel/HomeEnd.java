@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -25,6 +26,9 @@ import tidemark.net.Peer;
 public final class HomeEnd implements Network.Receiver {
   /** Later than the site gives up, and soon enough to free a lost site's locks within 10 s. */
   private static final long GIVE_UP_NANOS = SiteEnd.GIVE_UP_NANOS + 2 * Scheduler.SECONDS;
+
+  /** Gateways dial each other several times within this. */
+  private static final long MISSED_NANOS = Scheduler.SECONDS;
 
   /** What the pings and their answers say besides the streams. */
   public interface Gateway {
@@ -46,6 +50,7 @@ public final class HomeEnd implements Network.Receiver {
   private final BiFunction<Peer, Stream, Stream.Listener> accept;
   private final Map<Long, Link> byCaller = new LinkedHashMap<>();
   private final Map<Long, Link> byEpoch = new HashMap<>();
+  private final Map<String, Long> missedNanos = new TreeMap<>();
   private boolean isLeaving;
   private Gateway gateway = new Gateway() {};
 
@@ -82,6 +87,18 @@ public final class HomeEnd implements Network.Receiver {
       case TunnelMessage.Close close -> with(close.epoch(), link -> link.end(close.stream()));
       case TunnelMessage.Pong _ -> throw ByteReader.malformed();
     }
+  }
+
+  @Override
+  public void onUnreachable(Peer peer) {
+    if (peer.site().equals(network.self().site())) {
+      missedNanos.put(peer.name(), scheduler.nowNanos());
+    }
+  }
+
+  private List<String> missed() {
+    missedNanos.values().removeIf(nanos -> scheduler.nowNanos() - nanos > MISSED_NANOS);
+    return List.copyOf(missedNanos.keySet());
   }
 
   private void with(long epoch, Consumer<Link> action) {
@@ -140,6 +157,7 @@ public final class HomeEnd implements Network.Receiver {
               gateway.isHindered(),
               stalled,
               grants,
+              missed(),
               bearings),
           Lane.REQUEST);
     }

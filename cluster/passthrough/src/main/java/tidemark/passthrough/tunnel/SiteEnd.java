@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
@@ -35,6 +36,18 @@ public final class SiteEnd implements Network.Receiver {
 
   /** One whose answers trail another's by this much is avoided. A lost packet delays them less. */
   private static final long TRAILING_NANOS = 500 * Scheduler.MILLIS;
+
+  /** One that another gateway misses is avoided as soon as one of its answers is late. */
+  private static final long LATE_NANOS = PING_NANOS + 50 * Scheduler.MILLIS;
+
+  /**
+   * A gateway that joins others gets its sessions over so long. With cold code and no connections,
+   * it would keep all of them waiting for seconds.
+   */
+  private static final long WARMING_NANOS = 20 * Scheduler.SECONDS;
+
+  /** Its multiples fall evenly between whole numbers. */
+  private static final double GOLDEN_RATIO = 1.618_033_988_75;
 
   private static final double KEPT_EACH_TICK = 0.9;
   private static final double LEAST_PART = 0.05;
@@ -236,6 +249,12 @@ public final class SiteEnd implements Network.Receiver {
     if (best.isEmpty()) {
       return null;
     }
+    long oldestNanos = Long.MAX_VALUE;
+    for (Link link : best) {
+      oldestNanos = Math.min(oldestNanos, link.joinedNanos);
+    }
+    long newcomersNanos = oldestNanos + WARMING_NANOS / 2;
+    best.removeIf(link -> link.joinedNanos > newcomersNanos && !link.isWarmFor(route));
     Link own =
         route == LEADERS_ROUTE ? links.get(leader.get().name()) : all.get(route % all.size());
     return best.contains(own) ? own : best.get(route / all.size() % best.size());
@@ -264,6 +283,11 @@ public final class SiteEnd implements Network.Receiver {
     private long epoch;
     private long answeredPingNanos;
     private long heardNanos;
+    private long joinedNanos;
+
+    /** Whether another gateway has missed it since its last answer. */
+    private boolean isMissed;
+
     private boolean isSuspect = true;
     private boolean isHindered;
     private double recentStreams;
@@ -279,8 +303,14 @@ public final class SiteEnd implements Network.Receiver {
         return Health.LOST;
       }
       return latestAnsweredNanos - answeredPingNanos > TRAILING_NANOS
+              || (isMissed && scheduler.nowNanos() - heardNanos > LATE_NANOS)
           ? Health.TRAILING
           : isHindered ? Health.HINDERED : Health.WELL;
+    }
+
+    boolean isWarmFor(int route) {
+      double age = (scheduler.nowNanos() - joinedNanos) / (double) WARMING_NANOS;
+      return (route * GOLDEN_RATIO) % 1 <= age * age;
     }
 
     boolean isSound() {
@@ -309,7 +339,8 @@ public final class SiteEnd implements Network.Receiver {
 
     void tick() {
       recentStreams *= KEPT_EACH_TICK;
-      if (scheduler.nowNanos() - heardNanos >= GIVE_UP_NANOS) {
+      if (scheduler.nowNanos() - heardNanos >= GIVE_UP_NANOS
+          || (isMissed && isSuspect && isSilent() && isReachable())) {
         endAll();
       } else {
         long nowNanos = scheduler.nowNanos();
@@ -340,9 +371,15 @@ public final class SiteEnd implements Network.Receiver {
         heardNanos = scheduler.nowNanos();
         isSuspect = pong.isLeaving();
         isHindered = pong.isHindered();
+        isMissed = false;
+        pong.missed().stream()
+            .map(links::get)
+            .filter(Objects::nonNull)
+            .forEach(other -> other.isMissed = true);
         keep(pong.bearings());
         if (epoch != pong.epoch()) {
           epoch = pong.epoch();
+          joinedNanos = heardNanos;
           endAll();
         }
         Set<Long> stalled = Set.copyOf(pong.stalled());

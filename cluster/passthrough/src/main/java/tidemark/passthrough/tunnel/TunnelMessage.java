@@ -33,6 +33,7 @@ sealed interface TunnelMessage {
    * @param isLeaving whether it wants no more streams
    * @param isHindered whether new streams would have to wait, so that any other gateway is better
    * @param stalled those of the overdue streams for which PostgreSQL is running nothing
+   * @param missed the other gateways whose connections to it have just broken, or been refused
    */
   record Pong(
       long caller,
@@ -42,6 +43,7 @@ sealed interface TunnelMessage {
       boolean isHindered,
       List<Long> stalled,
       List<Long> grants,
+      List<String> missed,
       Bearings bearings)
       implements TunnelMessage {}
 
@@ -81,7 +83,8 @@ sealed interface TunnelMessage {
                   .bool(pong.isLeaving())
                   .bool(pong.isHindered())
                   .list(pong.stalled, (stream, to) -> to.varLong(stream))
-                  .list(pong.grants, (grant, to) -> to.varLong(grant)));
+                  .list(pong.grants, (grant, to) -> to.varLong(grant))
+                  .list(pong.missed, (name, to) -> to.string(name)));
       case Segment segment ->
           out.int8('s')
               .int64(segment.epoch)
@@ -117,6 +120,7 @@ sealed interface TunnelMessage {
               in.bool(),
               in.list(ByteReader::varLong),
               in.list(ByteReader::varLong),
+              in.list(ByteReader::string),
               Bearings.readFrom(in));
       case 's' ->
           new Segment(
