@@ -36,6 +36,7 @@ public final class Keeper implements AutoCloseable {
   private final Thread thread =
       Thread.ofPlatform().name("postgres-keeper").daemon().unstarted(this::run);
   private final Judgements judgements = new Judgements();
+  private final RestartPoints restartPoints = new RestartPoints();
   private final Restores restores;
   private final PlannedStop plannedStop;
   private final Semaphore nudges = new Semaphore(0);
@@ -146,6 +147,7 @@ public final class Keeper implements AutoCloseable {
     holdup = new Holdups(link).current();
     Slot.Usage found = slot.usage();
     usage = found;
+    restartPoints.maybeLog(link, found);
     try {
       if (slot.dropIfOver(found)) {
         LOG.warn("Dropped the slot, which held {} MB of WAL", found.retainedBytes() >> 20);
