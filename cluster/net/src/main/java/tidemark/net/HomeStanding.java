@@ -5,6 +5,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.Reign;
 import tidemark.core.Scheduler;
 
 /**

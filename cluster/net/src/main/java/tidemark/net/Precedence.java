@@ -3,6 +3,7 @@ package tidemark.net;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.Reign;
 
 /**
  * The primary that caches use in place of one home's.

@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.DurableFiles;
+import tidemark.core.Reign;
 import tidemark.net.HomeChoice;
 import tidemark.net.Precedence;
-import tidemark.net.Reign;
 
 /** Keeps a cache's {@link HomeChoice} across its restarts. */
 final class HomeFile {

@@ -34,7 +34,7 @@ class RoutesTest {
     List<Peer> home = gateways.stream().map(SimNode::self).toList();
     site = new SiteEnd(cache, cache, home, home::getLast, world.newRandom(), () -> {});
     // Across a real link a dead process refuses nothing.
-    cache.listen(Network.Service.POSTGRES_REPLY, site::onMessage);
+    cache.listen(Network.Service.POSTGRES_REPLY, (from, message) -> site.onMessage(from, message));
     site.setWanted(true);
     world.runFor(30 * SECONDS);
   }

@@ -6,7 +6,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import tidemark.net.Reign;
+import tidemark.core.Reign;
 import tidemark.postgres.connect.PostgresUrl.Host;
 import tidemark.postgres.connect.PrimaryChoice.Past;
 

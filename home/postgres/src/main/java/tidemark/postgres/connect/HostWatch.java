@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.net.Reign;
+import tidemark.core.Reign;
 import tidemark.postgres.connect.PostgresUrl.Host;
 import tidemark.postgres.connect.PrimaryChoice.Primary;
 

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
-import tidemark.net.Reign;
+import tidemark.core.Reign;
 import tidemark.postgres.connect.PostgresUrl.Host;
 
 /** One of Tidemark's own connections. One thread uses it, and any may close it. */

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidemark.net.Reign;
+import tidemark.core.Reign;
 import tidemark.postgres.connect.PostgresUrl.Host;
 import tidemark.postgres.connect.PrimaryChoice.Primary;
 import tidemark.postgres.connect.PrimaryChoice.Role;

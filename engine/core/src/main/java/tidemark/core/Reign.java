@@ -1,7 +1,4 @@
-package tidemark.net;
-
-import tidemark.core.ByteReader;
-import tidemark.core.ByteWriter;
+package tidemark.core;
 
 /**
  * A primary's place among those that a database has had. An adoption outranks any timeline.
@@ -19,11 +16,11 @@ public record Reign(long system, long timeline, long adoption) {
     return system == other.system && timeline > other.timeline;
   }
 
-  void writeTo(ByteWriter out) {
+  public void writeTo(ByteWriter out) {
     out.int64(system).varLong(timeline).varLong(adoption);
   }
 
-  static Reign readFrom(ByteReader in) {
+  public static Reign readFrom(ByteReader in) {
     return new Reign(in.int64(), in.varLong(), in.varLong());
   }
 }
