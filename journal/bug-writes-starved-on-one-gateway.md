@@ -26,9 +26,20 @@ Each now posts how many of its connections are pinned or have been lent for over
 **The sum was too high.** Half for the pool, 30% for lock waits and pins, ten for the mirror and six for each of three nodes make 108 of 100. The further nodes' six now come out of the 30%.
 That alone still gave a peak of 77 pool connections for a budget of 68, since in a burst each gateway took all of that room before it heard of the others. Beyond its equal part, each now takes one more at a time, and the peak was 68.
 
-## What is left
+## What was left
 
-- Idle gateways keep a tenth each, so one whose pinned sessions fill the other four fifths refuses its sessions.
-- A share that dips for a moment closes idle connections. Five seconds after their inserts, 38 of 90 calls of `currval()` got `55000` in a pool that was not full, against 3 with one home node.
-- The simulator found a read that took over 5 s after five failovers and the loss of home. No offset was agreed, so its rows waited 2.1 s for a token, and then its end did. Rows that come just before the deadline pass for an answer that keeps coming.
-  `Lease` also takes an objection that waits behind such rows for a running statement, but mending that alone did not help.
+**Pinned sessions starved one gateway.** Idle gateways kept a tenth each, so the 25th listener in a pool of 30 was refused. The tenth is now of the connections that are not tied. That alone still stopped at 22 in one run:
+a topic leaves a ninth of the pool to others, and a lone waiter asked for too few to pass that. It now asks for that reserve too. A gateway that is all pinned also has the sites prefer the others.
+
+**`currval()` failed 38 times in 90,** five seconds after the inserts and in a pool that was not full, against 3 with one home node. A gateway's demand counted only busy connections, so its idle ones were surplus as soon as its peak had lapsed and another's had not.
+
+| option | against it |
+|---|---|
+| Count such connections as wanted | Under a load of inserts all are such, and an idle gateway would keep a third from a busy one for a minute. |
+| Close surplus only after 3 s | A gateway that is really short would wait as long. |
+| **Post them as a lesser wish, served from what nobody wants** | Chosen. A past peak also keeps only what it has got. |
+
+Seventeen sessions of one gateway in a pool of 30 never all had their `currval()` in a minute of tries before, and now do. We did not repeat the run of 90.
+
+**A read waited twice for a token.** After five failovers and the loss of home no offset was agreed, so its rows waited 2.1 s. Home's objection to a presumed read waited behind them, and the transaction's end then waited 2.1 s more.
+The objection now overtakes the rows, since the site needs no order for it. A doubt does, and so counts as a held answer. One late part also passed for an answer that keeps coming. A pause is now waited out only for as long as the answer had been flowing.

@@ -28,7 +28,7 @@ public final class Allowance {
   private int fixedTotal;
 
   private int maxConnections;
-  private Holding holding = new Holding(0, 0, 0, 0, false);
+  private Holding holding = new Holding(0, 0, 0, 0, false, 0);
   private Budget.Share share;
   private long peakNanos;
   private long sufficedNanos;
@@ -92,19 +92,24 @@ public final class Allowance {
    * @param needed those that are in use, and one for each session that waits
    * @param held as for {@link #besides}
    * @param longLent those that have been lent for long, the held ones among them
+   * @param missed the idle ones whose sessions would lose something with them
    */
-  void update(int open, int needed, int held, int longLent, boolean isTurnedAway) {
+  void update(int open, int needed, int held, int longLent, int missed, boolean isTurnedAway) {
     long nowNanos = clock.getAsLong();
     int besides = besides(held);
     int tied = Math.max(held, longLent) - besides;
     // No kind of work may have more than a part of the pool.
     int wanted = 2 * Math.max(0, needed - besides - tied);
+    wanted += wanted == 0 ? 0 : WaitQueue.reserveBeside(tied + besides);
     if (wanted >= holding.wanted() || nowNanos - peakNanos > PEAK_NANOS) {
       peakNanos = nowNanos;
+    } else if (nowNanos - peakNanos > HANDOVER_NANOS) {
+      // A past peak keeps what it has got, but takes none from one whose own has lapsed sooner.
+      wanted = Math.clamp(size() - (long) tied, wanted, holding.wanted());
     } else {
       wanted = holding.wanted();
     }
-    holding = new Holding(Math.max(0, open - besides), tied, wanted, besides, isTurnedAway);
+    holding = new Holding(Math.max(0, open - besides), tied, wanted, besides, isTurnedAway, missed);
     share = budget.share(total(), holding);
     sufficedNanos = size() >= wanted ? nowNanos : sufficedNanos;
   }

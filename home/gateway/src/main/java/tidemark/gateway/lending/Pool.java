@@ -517,6 +517,11 @@ public final class Pool {
     return Stream.of(lent.keySet(), vetted, idle).flatMap(Set::stream).toList();
   }
 
+  /** Whether pinned sessions have all of its share, though the other gateways have their own. */
+  public boolean isTiedUp() {
+    return !allowance.isAlone() && WaitQueue.fills(pinned.size() - beyondSize(), allowance.size());
+  }
+
   public boolean hasConnections() {
     return count > 0;
   }
@@ -697,8 +702,7 @@ public final class Pool {
           return each;
         }
         int fit = each.residue == null ? 0 : each.residue.fitFor(borrower.state());
-        // Its session would lose currval(), which nothing can restore.
-        boolean isMissed = each.residue != null && each.residue.hasSequences();
+        boolean isMissed = isMissed(each);
         fit =
             fit < 0 || (isMissed && mayDial && !each.isIrreplaceable && canDialFor(opening.login()))
                 ? -1
@@ -710,6 +714,11 @@ public final class Pool {
       }
     }
     return best;
+  }
+
+  /** Whether its session would lose currval() with it, which nothing can restore. */
+  private static boolean isMissed(ServerConnection connection) {
+    return connection.residue != null && connection.residue.hasSequences();
   }
 
   /** Closes a connection that is of no use to a borrower, and says if it dials in its place. */
@@ -927,6 +936,7 @@ public final class Pool {
         held(),
         (int)
             lent.keySet().stream().filter(it -> nowNanos - it.lentNanos > LONG_LOAN_NANOS).count(),
+        (int) idle.stream().filter(Pool::isMissed).count(),
         rebuffs.isAskingOthers());
     maybeGiveRoom();
     watches.tick(() -> connectedLogins().map(PostgresLogin::database).collect(Collectors.toSet()));
@@ -949,7 +959,8 @@ public final class Pool {
         bytes += waiting.waitingBytes();
       }
     }
-    for (ServerConnection each : List.copyOf(idle)) {
+    for (ServerConnection each :
+        idle.stream().sorted(Comparator.comparing(Pool::isMissed)).toList()) {
       boolean isSurplus =
           idle.size() + lent.size() > allowance.size() + beyondSize()
               && (!each.isPrivate() || !(allowance.isAlone() || allowance.mayGrow()))

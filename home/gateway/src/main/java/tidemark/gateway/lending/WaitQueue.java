@@ -293,6 +293,16 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
     return isCrowdedOut(Line.of(waiter));
   }
 
+  /** How many more than it needs a write may take to start, beside so many that are tied up. */
+  static int reserveBeside(int tied) {
+    return tied / TAKEN_FOR_EACH_LEFT;
+  }
+
+  /** Whether so many that are tied up leave no write any room. */
+  static boolean fills(int tied, int size) {
+    return tied >= size - size / RESERVED_PART;
+  }
+
   private boolean isCrowdedOut(Line line) {
     int size = poolSize.getAsInt();
     int left = size + beyondSize.applyAsInt(held.getAsInt()) - kind(Need.WRITE).running;

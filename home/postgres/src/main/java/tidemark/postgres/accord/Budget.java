@@ -1,6 +1,7 @@
 package tidemark.postgres.accord;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,16 +55,21 @@ public final class Budget {
    */
   public synchronized Share share(int total, Holding now) {
     List<Holding> others = others();
-    int least = Math.ceilDiv(total, LEAST_PART);
-    int wanted = Math.clamp(now.wanted(), least, total);
     int left = total - others.stream().mapToInt(Holding::taken).sum();
     // A gateway's sessions gain nothing by connections that do not come free.
-    int untied = total - now.tied() - others.stream().mapToInt(Holding::tied).sum();
-    int due = Math.max(least, now.tied() + fairPart(Math.max(0, untied), wanted, others));
+    int untied = Math.max(1, total - now.tied() - others.stream().mapToInt(Holding::tied).sum());
+    int least = Math.ceilDiv(untied, LEAST_PART);
+    int wanted = Math.clamp(now.wanted(), least, total);
+    int due = Math.max(least, now.tied() + partOf(untied, wanted, now.kept(), others));
     int fair = Math.max(1, Math.min(left, due));
     Holding next =
         new Holding(
-            Math.max(fair, now.taken()), now.tied(), wanted, now.besides(), now.isTurnedAway());
+            Math.max(fair, now.taken()),
+            now.tied(),
+            wanted,
+            now.besides(),
+            now.isTurnedAway(),
+            now.kept());
     boolean isNews = next.taken() != own.taken() || (!others.isEmpty() && !next.equals(own));
     own = next;
     announced = Math.min(announced, own.taken());
@@ -77,15 +83,26 @@ public final class Budget {
         others.size());
   }
 
-  /** The modest get what they want, the rest get equal parts, and so does what nobody wants. */
-  private static int fairPart(int total, int wanted, List<Holding> others) {
-    int left = total;
-    int among = others.size() + 1;
-    int spare = total - wanted - others.stream().mapToInt(Holding::wanted).sum();
-    if (spare >= 0) {
-      return wanted + spare / among;
+  /** What is wanted comes first, then what is kept, and the rest goes in equal parts. */
+  private static int partOf(int total, int wanted, int kept, List<Holding> others) {
+    int[] wishes = others.stream().mapToInt(Holding::wanted).toArray();
+    int spare = total - wanted - Arrays.stream(wishes).sum();
+    if (spare < 0) {
+      return fairPart(total, wanted, wishes);
     }
-    for (int other : others.stream().mapToInt(Holding::wanted).sorted().toArray()) {
+    int more = Math.max(0, kept - wanted);
+    int[] othersMore =
+        others.stream().mapToInt(it -> Math.max(0, it.kept() - it.wanted())).toArray();
+    int rest = spare - more - Arrays.stream(othersMore).sum();
+    return wanted
+        + (rest < 0 ? fairPart(spare, more, othersMore) : more + rest / (others.size() + 1));
+  }
+
+  /** Of too few for all. The modest get what they want, and the rest get equal parts. */
+  private static int fairPart(int total, int wanted, int[] others) {
+    int left = total;
+    int among = others.length + 1;
+    for (int other : Arrays.stream(others).sorted().toArray()) {
       if (other < wanted && other <= left / among) {
         left -= other;
         among--;

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import tidemark.testkit.KnownBug;
 
 class BudgetTest {
 
@@ -41,12 +40,21 @@ class BudgetTest {
   }
 
   @Test
-  @KnownBug(failsWith = "idle gateways keep the rest")
   void oneThatHasTiedUpFourFifthsStillGetsAFreeConnection() {
     first.tied = 48;
     first.wanted = 500;
     run(all);
     assertTrue(first.open > first.tied, "idle gateways keep the rest");
+  }
+
+  @Test
+  void idleSessionsKeepTheirConnectionsUntilOthersWantThem() {
+    first.kept = 39;
+    run(all);
+    assertEquals(List.of(42, 9, 9), sizes());
+    second.wanted = 500;
+    run(all);
+    assertEquals(List.of(6, 48, 6), sizes());
   }
 
   @Test
@@ -67,6 +75,7 @@ class BudgetTest {
     for (int round = 0; round < 2_000; round++) {
       all.get(random.nextInt(3)).wanted = random.nextInt(2 * TOTAL);
       all.get(random.nextInt(3)).tied = random.nextInt(TOTAL / 2);
+      all.get(random.nextInt(3)).kept = random.nextInt(TOTAL);
       step(all);
     }
   }
@@ -93,6 +102,7 @@ class BudgetTest {
     final Budget budget = new Budget(() -> 0);
     int tied;
     int wanted;
+    int kept;
     int open;
 
     Gateway(String name) {
@@ -102,7 +112,8 @@ class BudgetTest {
 
     void step() {
       switch (random.nextInt(3)) {
-        case 0 -> open = budget.share(TOTAL, new Holding(open, tied, wanted, 0, false)).size();
+        case 0 ->
+            open = budget.share(TOTAL, new Holding(open, tied, wanted, 0, false, kept)).size();
         case 1 -> board.put(name, budget.own());
         default -> {
           Map<String, Holding> others = new HashMap<>(board);

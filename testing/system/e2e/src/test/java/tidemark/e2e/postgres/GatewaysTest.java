@@ -129,6 +129,38 @@ class GatewaysTest {
   }
 
   @Test
+  void aGatewaysSessionsWriteThoughOthersOfItsOwnHavePinnedNearlyAll() throws Exception {
+    logIn("batch", POOL - 4);
+    for (Session listener : sessions.subList(1, sessions.size())) {
+      listener.jdbc().createStatement().execute("LISTEN news");
+    }
+    Eventually.expect("the last one to write", () -> succeeds(sessions.getFirst(), INSERT));
+  }
+
+  @Test
+  void sessionsKeepTheirCurrvalOnOneGatewayWhileTheOthersHaveRoom() throws Exception {
+    fronted.direct(
+        "SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE usename IN ('web', 'shopper')");
+    logIn("batch", POOL / 2 + 2);
+    // It takes a moment to get more connections, and a session can lose its own meanwhile.
+    Eventually.expect(
+        "each session to have its currval()",
+        () ->
+            sessions.stream().allMatch(session -> succeeds(session, INSERT))
+                && sessions.stream()
+                    .allMatch(session -> succeeds(session, "SELECT currval('note_id_seq')")));
+  }
+
+  private static boolean succeeds(Session session, String sql) {
+    try {
+      session.jdbc().createStatement().execute(sql);
+      return true;
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+
+  @Test
   void aDatabaseWithALimitOfItsOwnKeepsToOneGateway() throws Exception {
     fronted.direct("CREATE ROLE shopper LOGIN PASSWORD 'secret' IN ROLE app");
     fronted.direct("ALTER DATABASE shop CONNECTION LIMIT 90");
