@@ -112,7 +112,11 @@ public final class Stream {
   private long dueNanos;
   private long lateNanos;
   private boolean isStalledThere;
-  private int ticksSinceBytes;
+  private int ticksSinceBytes = FLOWING_TICKS;
+
+  /** For how long bytes had kept coming. A pause is waited out for no longer than that. */
+  private int flowedTicks;
+
   private boolean over;
 
   Stream(
@@ -208,7 +212,7 @@ public final class Stream {
    */
   void endIfHopeless(long nowNanos, long answeredNanos, boolean isSilent) {
     boolean isExcused =
-        isOverdueAt(answeredNanos) && (!isStalledThere || ticksSinceBytes < FLOWING_TICKS);
+        isOverdueAt(answeredNanos) && (!isStalledThere || ticksSinceBytes < flowedTicks);
     boolean isLate = nowNanos - lateNanos >= 0 && !isExcused;
     if (!over && isOverdueAt(nowNanos) && nowNanos - dueNanos >= 0 && (isSilent || isLate)) {
       carrier.onClose(this);
@@ -246,6 +250,10 @@ public final class Stream {
     }
     for (byte[] next; !over && (next = early.remove(lastReceived + 1)) != null; ) {
       lastReceived++;
+      flowedTicks =
+          ticksSinceBytes == FLOWING_TICKS
+              ? 0
+              : Math.min(flowedTicks + ticksSinceBytes, FLOWING_TICKS);
       ticksSinceBytes = 0;
       if (next.length == 0) {
         listener.onInterrupt();

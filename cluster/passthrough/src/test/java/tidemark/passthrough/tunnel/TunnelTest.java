@@ -261,7 +261,6 @@ class TunnelTest {
   }
 
   @Test
-  @KnownBug(failsWith = "no error within 5 s")
   void anAnswerThatStallsAgainAfterOneLatePartEndsWithinFiveSeconds() {
     Rig rig = new Rig(1, Weather.CALM);
     End far = rig.open(new byte[] {1});

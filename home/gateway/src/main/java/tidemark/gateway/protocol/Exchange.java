@@ -175,7 +175,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** Whether PostgreSQL has answered a whole group, and home is finding out what came of it. */
   boolean isConcluding() {
-    // An objection waits behind the rows, and the end of the transaction waits for that.
+    // A doubt waits behind the rows, and the end of the transaction waits for that.
     return group.hasEnded() && awaited.isEmpty() && !hasObjected();
   }
 
@@ -203,6 +203,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether it waits for a {@link Note.Heard}, which {@link #onHeard} takes out of turn. */
   boolean hasObjected() {
     return errands.has(Errands.Kind.OBJECTION);
+  }
+
+  boolean awaitsOnlySite() {
+    return hasObjected() && awaited.isEmpty();
   }
 
   void onHeard(Note.Heard heard) {

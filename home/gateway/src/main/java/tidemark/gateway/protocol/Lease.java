@@ -274,9 +274,9 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
 
   /** Whether PostgreSQL has done its part, and home waits for a look, a token or the standbys. */
   private boolean isHoldingAnswer() {
-    return exchange == null
+    return (exchange == null || !exchange.isBusy() || exchange.awaitsOnlySite())
         ? replies.isHolding()
-        : exchange.isBusy() ? exchange.isConcluding() : replies.isHolding();
+        : exchange.isConcluding();
   }
 
   @Override

@@ -102,6 +102,13 @@ final class Replies {
   }
 
   void add(FramedMessage message) {
+    Note note = message.type() == Note.TYPE ? Note.read(message) : null;
+    if (note instanceof Note.Objection) {
+      // Behind rows that wait for a token, it would have the transaction's end wait for another.
+      ready.raw(message.bytes());
+      writtenBytes += message.bytes().length;
+      return;
+    }
     if (message.isFirst() && source != null && isErrorOfWrite(message)) {
       holdError(source);
     } else if (message.isFirst() && server != null && tellsOfCommit(message)) {
@@ -114,9 +121,7 @@ final class Replies {
       expectRows();
     }
     followsToken = false;
-    if (message.type() == Note.TYPE
-        && Note.read(message) instanceof Note.Settled settled
-        && settled.token() != 0) {
+    if (note instanceof Note.Settled settled && settled.token() != 0) {
       followsToken = true;
       held.stream()
           .filter(part -> part.token == null && !part.isNotification)
