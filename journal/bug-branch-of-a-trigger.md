@@ -33,9 +33,10 @@ A syntax error anywhere in a query keeps all of it from running, so only a plain
 ## What held
 
 2,005 random transactions of writes, savepoints and reads were run at a site and again on PostgreSQL. The node answered 6,516 of their reads, and no rows differed.
-Seven times, after a `ROLLBACK TO`, the site let a client bind a portal's name again where PostgreSQL gives `42P03`.
+Seven times, after a `ROLLBACK TO`, the site let a client bind a portal's name again where PostgreSQL gives `42P03`. The site now marks its savepoints among its portals.
 
 ## Left in doubt
 
 `aHarmlessCallIsLeftAloneThoughAnotherSessionMakesAFunction` got `40001` in both runs in which another test had replaced a function a minute earlier, and in none of the others.
-The dead entries of that replacement probably make [a later temporary function](bug-anothers-function.md) suspect. That was not proved.
+The dead entries of that replacement probably make [a later temporary function](bug-anothers-function.md) suspect. That proved right. Old dead entries are erased as the slot's horizon moves, which could hide a new one, and home counted them only when something stirred.
+So the next stir after any move was suspect, however much later. Home now asks for the horizon once a second while there are such entries, and counts them again when it has moved. Only a stir within about a second of a move is still suspect.

@@ -60,6 +60,8 @@ public final class Lookout implements AutoCloseable {
 
   private static final long SETTLING_NANOS = 2 * Scheduler.SECONDS;
 
+  private static final long RECOUNT_NANOS = Scheduler.SECONDS;
+
   private final PostgresUrl url;
   private final NamePatterns stateless;
   private volatile @Nullable Link link;
@@ -70,6 +72,14 @@ public final class Lookout implements AutoCloseable {
   private final RoutineTraces routineTraces = new RoutineTraces();
   private long blindSpots;
   private long xmin;
+  private long recountNanos;
+
+  /** A dropped relation leaves the same traces as a routine. */
+  private boolean isRecountDue;
+
+  /** That counts only if something has changed between the look before it and the next. */
+  private boolean wasRecountSuspect;
+
   private long routineStirs;
   private long hiddenRoutines;
   private CatalogGraph graph = new CatalogGraph();
@@ -86,6 +96,7 @@ public final class Lookout implements AutoCloseable {
   public Lookout(PostgresUrl url, NamePatterns stateless) {
     this.stateless = stateless;
     this.url = url;
+    recountNanos = url.machine().nowNanos();
   }
 
   /** A connection that has gone stale since the last look is replaced. */
@@ -128,12 +139,39 @@ public final class Lookout implements AutoCloseable {
     if (seen.hasTripped || mayRoutinesDiffer) {
       // If it fails, the next look must ask again.
       sign = "";
-      catchUp(open, mayRoutinesDiffer);
+      catchUp(open, seen.hasTripped, mayRoutinesDiffer);
       sign = seen.sign;
+    } else {
+      wasRecountSuspect = false;
+      maybeRecount(open);
     }
     xmin = seen.xmin;
     maybeSettle(url.machine().nowNanos());
     return new Look(server, seen.position, graph, settled, blindSpots);
+  }
+
+  /**
+   * Old traces are erased as the horizon moves, which could hide new ones. Counting them while
+   * nothing stirs keeps the next change from being suspect for that.
+   */
+  private void maybeRecount(Link open) throws SQLException {
+    long nowNanos = url.machine().nowNanos();
+    if (nowNanos - recountNanos < RECOUNT_NANOS) {
+      return;
+    }
+    recountNanos = nowNanos;
+    if (isRecountDue
+        || ((traces.hasStrays() || routineTraces.hasStrays()) && traces.hasHorizonMoved(open))) {
+      Batch batch = new Batch();
+      batch.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      Supplier<Boolean> hasTraces = traces.ask(batch, xmin, true);
+      Supplier<Boolean> hasRoutineTraces = routineTraces.ask(batch, xmin, true);
+      batch.execute("COMMIT");
+      batch.run(open);
+      wasRecountSuspect = hasTraces.get();
+      wasRecountSuspect |= hasRoutineTraces.get();
+      isRecountDue = false;
+    }
   }
 
   private void maybeSettle(long nowNanos) {
@@ -146,7 +184,8 @@ public final class Lookout implements AutoCloseable {
     }
   }
 
-  private void catchUp(Link open, boolean mayRoutinesDiffer) throws SQLException {
+  private void catchUp(Link open, boolean hasTripped, boolean mayRoutinesDiffer)
+      throws SQLException {
     Batch batch = new Batch();
     batch.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
     Supplier<Hashes> found =
@@ -157,13 +196,17 @@ public final class Lookout implements AutoCloseable {
                     row.getString(1),
                     row.getString(2),
                     LogSequenceNumber.valueOf(row.getString(3)).asLong()));
-    Supplier<Boolean> hasTraces = traces.ask(batch, xmin);
+    Supplier<Boolean> hasTraces = traces.ask(batch, xmin, hasTripped);
     boolean wereStirred = routineStirs != graph.stamps.routineStirs;
     Supplier<Boolean> hasRoutineTraces =
         mayRoutinesDiffer ? routineTraces.ask(batch, xmin, wereStirred) : () -> false;
     batch.run(open);
-    boolean hidesCode = hasTraces.get();
-    boolean hidesRoutines = hasRoutineTraces.get() || (hidesCode && wereStirred);
+    boolean hidesCode = hasTraces.get() || wasRecountSuspect;
+    boolean hidesRoutines =
+        hasRoutineTraces.get()
+            || (hidesCode && wereStirred)
+            || (wasRecountSuspect && mayRoutinesDiffer);
+    wasRecountSuspect = false;
     blindSpots += hidesCode || hidesRoutines ? 1 : 0;
     hiddenRoutines += hidesRoutines ? 1 : 0;
     Hashes hashes = found.get();
@@ -180,6 +223,7 @@ public final class Lookout implements AutoCloseable {
               stateless);
       graph.ages = ages.next(server, graph.stamps.ofCode(), hashes.position);
       hash = newHash;
+      isRecountDue |= !mayRoutinesDiffer;
     }
   }
 

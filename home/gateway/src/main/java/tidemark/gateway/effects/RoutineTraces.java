@@ -92,12 +92,15 @@ final class RoutineTraces {
     return () -> isSuspect(versions.get(), strays.get(), wereStirred ? xminBefore : Long.MAX_VALUE);
   }
 
+  boolean hasStrays() {
+    return lastStrays.ofSchemas != 0 || lastStrays.ofCatalog != 0;
+  }
+
   private boolean isSuspect(Versions now, Strays strays, long xminBefore) {
     boolean wereAltered = now.ofKnown != last.ofAll || now.wereNewAltered;
     unsettledXid = strays.equals(lastStrays) ? unsettledXid : now.xmax;
     last = now;
     lastStrays = strays;
-    return wereAltered
-        || ((strays.ofSchemas != 0 || strays.ofCatalog != 0) && xminBefore <= unsettledXid);
+    return wereAltered || (hasStrays() && xminBefore <= unsettledXid);
   }
 }

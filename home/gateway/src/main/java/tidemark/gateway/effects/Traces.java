@@ -1,9 +1,11 @@
 package tidemark.gateway.effects;
 
+import java.sql.SQLException;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.postgres.connect.Batch;
+import tidemark.postgres.connect.Link;
 
 /**
  * Finds out whether a view, rule, trigger, policy, default or check may have come and gone between
@@ -107,10 +109,20 @@ final class Traces {
    * Adds its question to the end of a batch that is in a transaction. Get the answer once.
    *
    * @param xminBefore of the snapshot of the last look
+   * @param hasTripped whether any relation has changed since then
    */
-  Supplier<Boolean> ask(Batch batch, long xminBefore) {
+  Supplier<Boolean> ask(Batch batch, long xminBefore, boolean hasTripped) {
     Supplier<Finding> found = byIndexes(batch, () -> find(batch, xminBefore));
-    return () -> isSuspect(found.get(), xminBefore);
+    return () -> isSuspect(found.get(), xminBefore, hasTripped);
+  }
+
+  boolean hasStrays() {
+    return last.strays != 0;
+  }
+
+  boolean hasHorizonMoved(Link link) throws SQLException {
+    return !last.horizon.equals(
+        link.one("SELECT (%s)::text".formatted(HORIZON), row -> String.valueOf(row.getString(1))));
   }
 
   private Supplier<Finding> find(Batch batch, long xminBefore) {
@@ -135,7 +147,7 @@ final class Traces {
         Long.toString(dropped == 0 ? xminBefore : droppedXid));
   }
 
-  private boolean isSuspect(Finding now, long xminBefore) {
+  private boolean isSuspect(Finding now, long xminBefore, boolean hasTripped) {
     Finding before = last;
     last = now;
     droppedXid = dropped == 0 ? xminBefore : droppedXid;
@@ -148,6 +160,6 @@ final class Traces {
     }
     return now.mayBeErased
         || now.versions != before.versions
-        || (now.strays != dropped && before.xmin <= unsettledXid);
+        || (now.strays != dropped && (hasTripped ? before.xmin : xminBefore) <= unsettledXid);
   }
 }

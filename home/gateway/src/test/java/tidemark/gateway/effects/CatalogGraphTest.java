@@ -502,6 +502,35 @@ record CatalogGraphTest(Path programs) {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE FUNCTION public.known() RETURNS int RETURN 2",
+        "DROP VIEW public.old"
+      })
+  void theTracesOfAnEarlierMigrationMakeNoTemporaryRoutineSuspect(String migration)
+      throws Exception {
+    PostgresUrl url = newDatabase();
+    try (Link link = Link.open(url);
+        Lookout own = new Lookout(url, NamePatterns.NONE)) {
+      link.execute("CREATE FUNCTION public.known() RETURNS int RETURN 1");
+      link.execute("CREATE VIEW public.old AS SELECT 1");
+      link.execute("CHECKPOINT");
+      String position = own.look().position();
+      link.execute(migration);
+      own.look();
+      admin.execute("SELECT pg_replication_slot_advance('held', '%s')".formatted(position));
+      Thread.sleep(1_100);
+      own.look();
+      link.execute("SELECT pg_current_xact_id()");
+      Lookout.Look before = own.look();
+      link.execute("CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1; DROP FUNCTION pg_temp.f");
+      assertEquals(before.blindSpots(), own.look().blindSpots());
+      link.execute("CREATE FUNCTION public.f() RETURNS int RETURN 1; DROP FUNCTION public.f");
+      assertTrue(own.look().blindSpots() > before.blindSpots());
+    }
+  }
+
   @Test
   void aKnownDefaultGoesUnremarkedAndHidesNoOther() throws SQLException {
     PostgresUrl url = newDatabase();
