@@ -4,6 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.proofs.PostgresSettings;
+import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Sql;
@@ -86,6 +87,7 @@ final class LocalTransaction {
   }
 
   void save(String name) {
+    state.portals = Portals.saving(state.portals, name);
     if (isHealthyInPostgres()) {
       state.postponed = state.postponed.saving(name);
       return;
@@ -103,6 +105,7 @@ final class LocalTransaction {
   }
 
   void release(String name) {
+    state.portals = Portals.releasing(state.portals, name);
     if (isHealthyInPostgres()) {
       state.postponed = state.postponed.releasing(name);
       return;
@@ -124,7 +127,7 @@ final class LocalTransaction {
       throw Reasons.because("it undoes a setting");
     }
     state.savepoint = found;
-    state.portals = before.portals;
+    state.portals = Portals.rolledBackTo(state.portals, name);
     state.setStaleness(before.stalenessAfterCommit, false);
     state.setStaleness(before.staleness, true);
     state.deferred = before.deferred;

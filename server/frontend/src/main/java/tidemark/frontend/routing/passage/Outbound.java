@@ -111,6 +111,9 @@ final class Outbound {
   /** One that the reads at hand were handed, and that home has yet to check; or 0. */
   long doubtedToken;
 
+  /** Since all was last answered. After an error, there is no telling which of them have run. */
+  boolean hasSentSavepoints;
+
   /** Whether a transaction is open once all that was sent has run. */
   boolean expectsTransaction;
 
@@ -147,6 +150,7 @@ final class Outbound {
   void onAnswered() {
     // PostgreSQL reports only some of them, and the site learns the rest as the transaction ends.
     areSettingsInDoubt &= expectsTransaction;
+    hasSentSavepoints = false;
   }
 
   /** Takes the requests that are about to be sent. */
@@ -440,7 +444,10 @@ final class Outbound {
         && Portals.find(state.portals, request.portal) != null) {
       sendUnseen("", request.portal, List.of(), null);
     }
-    state.portals = Portals.after(state.portals, request, textOf(request));
+    RoutedStatement bound = request.type == 'E' ? portals.get(request.portal) : null;
+    Text run = request.type == 'Q' ? request.text() : bound == null ? null : bound.text;
+    hasSentSavepoints |= run != null && run.traits().hasSavepoints;
+    state.portals = Portals.after(state.portals, request, run);
   }
 
   /** It takes a snapshot, but does not keep a procedure that follows from committing. */

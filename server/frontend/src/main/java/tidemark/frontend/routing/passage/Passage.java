@@ -712,7 +712,8 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     if (status == 'E') {
       outbound.snapshot.onFailed();
     }
-    state.portals = status == 'T' ? state.portals : null;
+    state.portals =
+        status == 'I' || (status == 'E' && outbound.hasSentSavepoints) ? null : state.portals;
     hold = hold.after(status == 'I' ? Hold.Event.READY_OUTSIDE : Hold.Event.READY_INSIDE);
     interest = interest.afterGroup();
     if (status == 'I') {

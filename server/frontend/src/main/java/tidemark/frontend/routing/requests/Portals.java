@@ -1,13 +1,24 @@
 package tidemark.frontend.routing.requests;
 
 import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.routing.text.Traits;
+import tidemark.passthrough.wire.FramedMessage;
 
 /**
  * A session's portals, newest first. Each lasts until it is closed or its transaction ends. The
  * list is immutable, so a copy of the session costs nothing, and null is the empty one.
  */
 public record Portals(String name, Portal portal, @Nullable Portals earlier) {
+
+  /** No portal has this name. */
+  private static final String MARK = "\0";
+
+  private static final int MAX_MARKED = 512;
+
+  private record Mark(String savepoint) implements Portal {}
 
   public static @Nullable Portal find(@Nullable Portals all, String name) {
     Portals each = all;
@@ -28,15 +39,64 @@ public record Portals(String name, Portal portal, @Nullable Portals earlier) {
     return new Portals(all.name, all.portal, without(all.earlier, name));
   }
 
-  /** Those that are left once a message has been passed through. */
+  /** Marks which portals are older than a savepoint. */
+  public static @Nullable Portals saving(@Nullable Portals all, String savepoint) {
+    int count = countNamed(all);
+    return count == 0
+        ? all
+        : count > MAX_MARKED ? null : new Portals(MARK, new Mark(savepoint), all);
+  }
+
+  /** A savepoint with no mark is older than all of them. */
+  public static @Nullable Portals rolledBackTo(@Nullable Portals all, String savepoint) {
+    Portals each = all;
+    while (each != null && !each.portal.equals(new Mark(savepoint))) {
+      each = each.earlier;
+    }
+    return each;
+  }
+
+  public static @Nullable Portals releasing(@Nullable Portals all, String savepoint) {
+    if (all == null || all.portal.equals(new Mark(savepoint))) {
+      return all == null ? null : all.earlier;
+    }
+    Portals rest = releasing(all.earlier, savepoint);
+    return all.portal instanceof Mark ? rest : new Portals(all.name, all.portal, rest);
+  }
+
+  /**
+   * Those that are left once a message has been passed through, if it succeeds.
+   *
+   * @param text what it runs
+   */
   public static @Nullable Portals after(
       @Nullable Portals all, WaitingMessage request, @Nullable Text text) {
-    if (all == null || (text != null && (text.traits().rollsBack || text.traits().commits))) {
-      return null;
-    }
     boolean replaces =
         request.type == 'B' || request.type == 'Q' || (request.type == 'C' && request.isOfPortal);
-    return replaces ? without(all, request.portal) : all;
+    Portals left = replaces ? without(all, request.portal) : all;
+    if (left == null || text == null || !text.traits().hasSavepoints) {
+      return text != null && (text.traits().rollsBack || text.traits().commits) ? null : left;
+    }
+    Traits traits = text.traits();
+    for (int i = 0; i < traits.statementEnds.size() && left != null; i++) {
+      left = afterStatement(left, traits.statement(text.sql, i));
+    }
+    return traits.endsTransaction || traits.commits || traits.mayHideStatements ? null : left;
+  }
+
+  private static @Nullable Portals afterStatement(Portals all, String sql) {
+    try {
+      return !Traits.of(sql).hasSavepoints
+          ? all
+          : switch (Phrase.of(FramedMessage.toText(sql))) {
+            case Phrase.Savepoint(String savepoint) -> saving(all, savepoint);
+            case Phrase.Release(String savepoint) -> releasing(all, savepoint);
+            case Phrase.RollBackTo(String savepoint) -> rolledBackTo(all, savepoint);
+            case null, default -> null;
+          };
+    } catch (SqlException _) {
+      return null;
+    }
   }
 
   public static int countNamed(@Nullable Portals all) {

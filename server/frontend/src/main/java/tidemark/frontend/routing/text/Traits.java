@@ -114,6 +114,9 @@ public final class Traits {
   /** Whether it may undo settings, as a rollback to a savepoint does too. */
   public boolean rollsBack;
 
+  /** Whether it makes or releases a savepoint, or rolls back to one. */
+  public boolean hasSavepoints;
+
   boolean changesSession;
   public boolean callsSetConfig;
 
@@ -428,6 +431,10 @@ public final class Traits {
           verb.equals("set") && leading.contains("transaction") && leading.contains("snapshot");
       traits.hasNoWrite &= isRead || isInert;
       traits.rollsBack |= verb.equals("rollback") || verb.equals("abort");
+      traits.hasSavepoints |=
+          verb.equals("savepoint")
+              || verb.equals("release")
+              || (verb.equals("rollback") && leading.contains("to"));
       traits.writes |= QUERIES.contains(verb) ? mutates : !OF_SESSION.contains(verb);
       boolean isOfTransaction =
           verb.equals("set") && Set.of("local", "transaction", "constraints").contains(word(1));

@@ -20,9 +20,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
-import tidemark.testkit.KnownBug;
 
 /**
  * What a site answers in a transaction that has written. Each statement also goes straight to
@@ -235,13 +236,26 @@ class OwnWritesTest {
     }
   }
 
-  @Test
-  @KnownBug(failsWith = "42P03")
-  void aPortalsNameIsStillTakenAfterARollbackToALaterSavepoint() throws Exception {
+  /** B binds the portal, W writes, and the rest is SQL. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "B,SAVEPOINT a,W,ROLLBACK TO a",
+        "W,B,SAVEPOINT a,W,SELECT 1 / 0,ROLLBACK TO a",
+        "SAVEPOINT a,B,W,ROLLBACK TO a",
+        "SAVEPOINT a,B,SAVEPOINT a,W,RELEASE a; ROLLBACK TO a",
+        "SAVEPOINT a,B,W,SELECT 1 / 0,SAVEPOINT a,ROLLBACK TO a"
+      })
+  void aPortalsNameStaysTakenOnlyAfterARollbackToALaterSavepoint(String steps) throws Exception {
     try (Twins session = new Twins(0, fronted.port(Fronted.FAR))) {
-      session.send("BEGIN", "bound");
-      for (String sql : List.of("SAVEPOINT a", WRITE, "ROLLBACK TO a")) {
-        session.send(sql, "");
+      session.run("BEGIN");
+      for (String step : steps.split(",", -1)) {
+        String sql = step.equals("B") ? OTHER_ROW : step.equals("W") ? WRITE : step;
+        if (sql.contains(";")) {
+          session.run(sql);
+        } else {
+          session.send(sql, step.equals("B") ? "bound" : "");
+        }
       }
       session.send(OTHER_ROW, "bound");
     }
