@@ -304,4 +304,5 @@ among [the known issues](../README.md#known-issues).
 - [With many roles or policies, each temporary table delayed the seals](bug-temporary-tables-and-many-roles.md)
 - [Without a locale, `--exclude bücher` excluded nothing](bug-arguments-without-a-locale.md)
 - [Writes and settings that the pool's scan did not see](bug-unseen-writes-and-settings.md)
+- [One late answer shrank a link to 128 KB a second](bug-late-answer-shrank-a-link.md)
 - [Writes were refused on one gateway while the others' queues moved](bug-writes-starved-on-one-gateway.md)

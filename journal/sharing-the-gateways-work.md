@@ -30,7 +30,7 @@ Home rations reads under overload, and at first only the leader was asked. It wo
 | Count connections in `pg_stat_activity` | Nothing marks a client's connection as ours. |
 | **Each posts what it takes, beside [its offset](agreeing-on-offsets.md)** | Chosen. That entry lasts exactly as long as the node's connections do. |
 
-A tester then [starved writes in three ways](bug-writes-starved-on-one-gateway.md) that one pool had not allowed. Spreading also costs `currval()`: 5 s after an insert it failed 38 times in 90, against 3 with one home node, since idle connections close when a share dips. That is open.
+A tester then [starved writes in three ways](bug-writes-starved-on-one-gateway.md) that one pool had not allowed. Spreading also costs `currval()`: 5 s after an insert it failed 38 times in 90, against 3 with one home node, since idle connections close when a share dips. That was [mended later](bug-writes-starved-on-one-gateway.md#what-was-left).
 
 ## The queue
 
@@ -72,5 +72,4 @@ We have not looked into why the rate is lower than c7923c7b's.
 ## Leads
 
 - A returning node made some writes take 2 s under load. Its gateway gets its sessions back at once, with cold code and no connections.
-- On starved cores, the fault check's last read of 19,000 rows was twice passed through and took 9 s to cross the link, and longer in a third run. Nine runs of the code from before the gateways and the mirror were parted had no such case, and nine after had one.
-  The same result takes 0.3 s on a calm link, and also just after a cut. We guessed that packets lost in a cut pass for a full link, and had the sampler skip such times. We could not bring the fault about again with or without that, and left it out.
+- On starved cores, the fault check's last read of 19,000 rows took 9 s to cross the link. We guessed that packets lost in a cut pass for a full link. [It was one late answer](bug-late-answer-shrank-a-link.md).

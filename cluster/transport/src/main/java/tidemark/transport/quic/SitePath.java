@@ -35,6 +35,12 @@ public final class SitePath {
   /** A queue this long is as good a proof as an overflow. */
   private static final long BLOATED_QUEUE_NANOS = 500 * Scheduler.MILLIS;
 
+  /** In a row, because a machine that has stalled answers late once. */
+  private static final int INTERVALS_TO_PROVE_BLOAT = 3;
+
+  /** So little fills no link, so what comes through says nothing of the capacity. */
+  private static final double TRICKLE_RATE = 32 << 10;
+
   private static final long PROOF_MEMORY_NANOS = 60 * Scheduler.SECONDS;
 
   private static final long FIRST_HURRIED_PROOF_NANOS = Scheduler.SECONDS / 2;
@@ -91,6 +97,7 @@ public final class SitePath {
   private double carriedRate;
   private long hurriedUntilNanos;
   private long previousQueueNanos;
+  private int bloatedIntervals;
 
   // What was sent in the meter's current interval.
   private long pacedBytes;
@@ -141,7 +148,12 @@ public final class SitePath {
     }
     double fading = Math.pow(0.5, (double) interval.nanos() / CARRIED_HALF_LIFE_NANOS);
     carriedRate = Math.max(meter.usualDeliveryRate(), carriedRate * fading);
-    if (interval.overflowing() || interval.lossy() || interval.queueNanos() > BLOATED_QUEUE_NANOS) {
+    bloatedIntervals = interval.queueNanos() > BLOATED_QUEUE_NANOS ? bloatedIntervals + 1 : 0;
+    boolean isTrickle = meter.usualSendRate() < TRICKLE_RATE;
+    if (!isTrickle
+        && (interval.overflowing()
+            || interval.lossy()
+            || bloatedIntervals >= INTERVALS_TO_PROVE_BLOAT)) {
       onOverflow(nowNanos);
     }
     // Until then, what is measured was sent before the last cut.
@@ -153,7 +165,7 @@ public final class SitePath {
       boolean recovers = !isProven(nowNanos) && (bulkRate < FIRST_BULK_RATE || redundancyShare < 1);
       if (recovers || (!interval.lossy() && interval.queueNanos() < allowedNanos)) {
         grow(nowNanos, interval);
-      } else if (!draining) {
+      } else if (!draining && !isTrickle) {
         cut(nowNanos, interval);
       }
     }

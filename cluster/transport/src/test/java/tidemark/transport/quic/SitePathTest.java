@@ -191,6 +191,30 @@ class SitePathTest {
   }
 
   @Test
+  void aMachineThatStallsSaysNothingOfALinkThatIsNearlyIdle() {
+    connect(LinkConditions.of(250, 1));
+    hostDelayNanos = 600 * Scheduler.MILLIS;
+    run(3, 0.002, false);
+    hostDelayNanos = 0;
+    run(2, 0.002, false);
+    run(1, 0.002, true);
+    assertWithin(7, 300, pacedMegabytesPerSecond);
+  }
+
+  @Test
+  void norDoesOneLateAnswerOnABusyLink() {
+    connect(LinkConditions.of(250, 1));
+    run(2, 0.2, false);
+    long lateNanos = 600 * Scheduler.MILLIS;
+    for (int i = 0; i < 2; i++, nowNanos += PathMeter.INTERVAL_NANOS) {
+      path.observe(
+          nowNanos, new PathMeter.Sample(ROUND_TRIP_NANOS + lateNanos, lateNanos, 30_000, 23, 0));
+    }
+    assertFalse(path.isFull(nowNanos));
+    assertEquals(1, path.redundancyShare());
+  }
+
+  @Test
   void aSmallLinkStaysWellUsedForMinutes() {
     connect(LinkConditions.of(250, 1).withBandwidth(20));
     run(20, 0.1, true);
