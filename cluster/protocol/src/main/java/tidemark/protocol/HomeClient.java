@@ -1,5 +1,6 @@
 package tidemark.protocol;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -524,14 +525,31 @@ public final class HomeClient {
     Peer leader = route.leader();
     boolean newLeader = !leader.name().equals(lastLeader);
     lastLeader = leader.name();
+    List<Request<?>> abandoned = new ArrayList<>(0);
     for (Request<?> request : pending.all()) {
       Peer target = request.target;
       if (target == null || (newLeader && !target.name().equals(leader.name()))) {
         maybeSend(request, leader);
       } else if (nowNanos >= request.resendNanos) {
         resend(request, target, leader);
+      } else if (request.kind == HomeProtocol.FETCH
+          && !target.equals(leader)
+          && isAbandoned(request, target)) {
+        readers.passOver(target);
+        abandoned.add(request);
       }
     }
+    abandoned.forEach(fetch -> pending.fail(fetch, refusal()));
+  }
+
+  /**
+   * A follower that is only slow keeps saying so. The fetcher asks another in a dead one's place.
+   */
+  private boolean isAbandoned(Request<?> fetch, Peer follower) {
+    long patienceNanos = 2 * (route.roundTripNanos() + RESEND_MARGIN_NANOS);
+    return scheduler.nowNanos() - fetch.startedNanos > patienceNanos
+        && !readers.wasHeard(follower, patienceNanos)
+        && route.silenceNanos() < RESEND_MARGIN_NANOS;
   }
 
   private void resend(Request<?> request, Peer last, Peer leader) {

@@ -40,8 +40,12 @@ final class Readers {
   }
 
   boolean isAnswering(Peer replica, long withinNanos) {
+    return wasHeard(replica, withinNanos) && !turns.isResting(replica);
+  }
+
+  boolean wasHeard(Peer replica, long withinNanos) {
     Long heard = heardNanos.get(replica.name());
-    return heard != null && scheduler.nowNanos() - heard < withinNanos && !turns.isResting(replica);
+    return heard != null && scheduler.nowNanos() - heard < withinNanos;
   }
 
   /** For a replica that is silent, or too far behind. */
