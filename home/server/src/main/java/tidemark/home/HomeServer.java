@@ -51,6 +51,10 @@ import tidemark.sql.catalog.Catalog;
 /** Answers caches at a database replica, within each site's budget. */
 public final class HomeServer {
   private static final int MAX_RUNNING = 100_000;
+
+  /** A running read is waited for through such a stall of the log, and still fails within 5 s. */
+  private static final long SHORT_STALL_NANOS = 2 * Scheduler.SECONDS;
+
   private static final int MAX_FETCH_RANGES = 1024;
   private static final int MAX_FETCH_BYTES = 4 << 20;
 
@@ -119,6 +123,7 @@ public final class HomeServer {
   private final Map<RequestId, Exchange> running = new LinkedHashMap<>();
   private final LeavingReplies leaving;
   private long reassuredAtTs;
+  private long closedNanos;
 
   /** {@code onAnswered} is told the site of each cache that is sent an answer. */
   public HomeServer(
@@ -260,6 +265,7 @@ public final class HomeServer {
         history,
         reply,
         floorTs -> {
+          exchange.isQuerying = true;
           Function<Fill, HomeRead.Answer> answer =
               fill -> new HomeRead.Answer(epochNow(history), floorTs, fill);
           Reply<Fill> onFill = reply.after(fill -> reply.succeed(answer.apply(fill)::writeTo));
@@ -415,15 +421,20 @@ public final class HomeServer {
    * Tells those whose requests are slow that home is still at work. They say whether it should be.
    */
   private void reassure() {
-    // A replica that closes no timestamps has lost its majority, and will finish nothing.
-    if (database.closedTs() == reassuredAtTs) {
+    // A replica that closes no timestamps may have lost its majority, and will then finish nothing.
+    boolean isClosing = database.closedTs() != reassuredAtTs;
+    if (isClosing) {
+      reassuredAtTs = database.closedTs();
+      closedNanos = scheduler.nowNanos();
+    } else if (scheduler.nowNanos() - closedNanos > SHORT_STALL_NANOS) {
       return;
     }
-    reassuredAtTs = database.closedTs();
     long slowBeforeNanos = scheduler.nowNanos() - HomeProtocol.RUNNING_PERIOD_NANOS;
     for (Exchange exchange : running.values()) {
       if (exchange.startedNanos > slowBeforeNanos) {
         break;
+      } else if (!isClosing && !exchange.isQuerying) {
+        continue;
       }
       exchange.send(exchange.header(HomeProtocol.RUNNING));
       if (++exchange.unanswered > MAX_UNANSWERED) {
@@ -439,6 +450,10 @@ public final class HomeServer {
     long startedNanos;
     Lane pacedLane = Lane.AWAITED;
     int unanswered;
+
+    /** Whether it is a read that has reached its floor, and so needs no more of the log. */
+    boolean isQuerying;
+
     volatile boolean isWanted = true;
 
     Exchange(Peer peer, long id) {

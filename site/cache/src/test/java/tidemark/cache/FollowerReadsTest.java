@@ -1,8 +1,11 @@
 package tidemark.cache;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -19,6 +22,7 @@ import tidemark.feed.SiteFeed;
 import tidemark.home.HomeLimits;
 import tidemark.home.HomeServer;
 import tidemark.net.Peer;
+import tidemark.origin.Database;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.origin.Write;
@@ -41,6 +45,8 @@ class FollowerReadsTest {
       List.of(new RecordedMetrics(), new RecordedMetrics());
   private CacheNode cache;
   private boolean followerIsStuck;
+  private long queryNanos;
+  private long logStallsUntilNanos;
   private long writes;
 
   @BeforeEach
@@ -54,9 +60,14 @@ class FollowerReadsTest {
             new MemoryStorage(),
             (entry, _) -> {
               long index = next.getAndIncrement();
-              processes.get(0).execute(() -> replicas.get(0).apply(index, entry, true));
+              long stallNanos = Math.max(0, logStallsUntilNanos - world.nowNanos());
+              processes
+                  .get(0)
+                  .schedule(stallNanos, () -> replicas.get(0).apply(index, entry, true));
               if (!followerIsStuck) {
-                processes.get(1).execute(() -> replicas.get(1).apply(index, entry, true));
+                processes
+                    .get(1)
+                    .schedule(stallNanos, () -> replicas.get(1).apply(index, entry, true));
               }
             });
     replicas.get(1).load(new MemoryStorage(), (_, onDoubt) -> onDoubt.run());
@@ -111,6 +122,32 @@ class FollowerReadsTest {
     assertEquals(0.0, databaseReads().getFirst());
   }
 
+  /** As when a disk takes that long to sync. */
+  @Test
+  void aLongReadOutlastsAShortStallOfTheLog() {
+    queryNanos = 7 * Scheduler.SECONDS;
+    Pending<ReadResult> result = new Pending<>();
+    cache.read(new Read(Scene.call("SELECT id FROM t"), 0, Read.MAX_STALENESS_NANOS, 0), 0, result);
+    world.runFor(3_200 * Scheduler.MILLIS);
+    logStallsUntilNanos = world.nowNanos() + 1_800 * Scheduler.MILLIS;
+    assertEquals("[[1]]", Scene.text(await(result)));
+  }
+
+  private Database slowed(Database database, SimNode node) {
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          if (queryNanos == 0 || !method.getName().equals("read")) {
+            return method.invoke(database, arguments);
+          }
+          node.schedule(
+              queryNanos, () -> assertDoesNotThrow(() -> method.invoke(database, arguments)));
+          return null;
+        };
+    return (Database)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Database.class}, handler);
+  }
+
   private Replica replica(int number) {
     SimNode node = processes.get(number);
     Environment environment =
@@ -119,7 +156,9 @@ class FollowerReadsTest {
     Replica replica =
         new Replica(node.self().name(), environment, StoreLimits.DEFAULT, metrics.get(number));
     var _ = new FeedServer(node, node, replica, Metrics.NONE);
-    var _ = new HomeServer(node, node, replica, Metrics.NONE, HomeLimits.DEFAULT, _ -> {});
+    var _ =
+        new HomeServer(
+            node, node, slowed(replica, node), Metrics.NONE, HomeLimits.DEFAULT, _ -> {});
     return replica;
   }
 
