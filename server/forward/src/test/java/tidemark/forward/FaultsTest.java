@@ -64,6 +64,7 @@ class FaultsTest {
     /** The last commit of each request that has run. */
     final Map<Integer, Long> commits = new HashMap<>();
 
+    final Map<Long, Long> commitNanos = new HashMap<>();
     int reads;
 
     Run(ForwardWorld site) {
@@ -80,15 +81,20 @@ class FaultsTest {
       Matcher request = REQUEST.matcher(text);
       if (request.lookingAt()) {
         int id = Integer.parseInt(request.group(1));
-        assertThat(commits.put(id, ++site.commits)).as("an earlier run of %d", id).isNull();
+        assertThat(commits.put(id, commit())).as("an earlier run of %d", id).isNull();
         call.send("HTTP/1.1 200 OK|Commit: %d|Content-Length: 2||".formatted(site.commits));
         site.world.after(
             random.nextLong(60 * MILLIS),
             () -> {
-              commits.put(id, ++site.commits);
+              commits.put(id, commit());
               call.send("ok");
             });
       }
+    }
+
+    private long commit() {
+      commitNanos.put(++site.commits, site.world.nowNanos());
+      return site.commits;
     }
 
     Wire send(int id) {
@@ -105,7 +111,8 @@ class FaultsTest {
     }
 
     private void expectEverywhere(long commit) {
-      long coveredNanos = site.world.nowNanos() + 2 * SECONDS;
+      // From then on the bound on staleness does the floor's work.
+      long coveredNanos = Objects.requireNonNull(commitNanos.get(commit)) + 2 * SECONDS;
       for (ForwardWorld.Cache cache : site.caches) {
         cache.read(
             floor -> {
