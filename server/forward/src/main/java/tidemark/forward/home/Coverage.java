@@ -17,6 +17,9 @@ final class Coverage {
   /** A token costs PostgreSQL a query and a commit, so a body that keeps coming shares them. */
   private static final long PERIOD_NANOS = 10 * MILLIS;
 
+  /** Many servers send a short body just after its head, and one token will do for both. */
+  private static final long BODY_NANOS = 2 * MILLIS;
+
   private final Scheduler scheduler;
   private final TokenSource tokens;
   private final String site;
@@ -40,13 +43,14 @@ final class Coverage {
     if (!piece.needsToken()) {
       return;
     }
-    if (!(piece instanceof Piece.Body)) {
-      // The rest of what was read with it comes along.
-      scheduler.execute(this::ask);
+    if (piece instanceof Piece.Response) {
+      scheduler.schedule(BODY_NANOS, this::ask);
+    } else if (!(piece instanceof Piece.Body)) {
+      ask();
     } else if (!isAskDue) {
       isAskDue = true;
       scheduler.schedule(
-          Math.max(0, nextNanos - scheduler.nowNanos()),
+          Math.max(BODY_NANOS, nextNanos - scheduler.nowNanos()),
           () -> {
             isAskDue = false;
             ask();
