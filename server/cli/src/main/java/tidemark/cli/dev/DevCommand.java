@@ -135,6 +135,13 @@ public final class DevCommand implements Callable<Integer> {
     for (Site site : cluster.sites()) {
       printConnection(site.name(), site.roundTripMillis(), cluster.caches(site.name()), login);
     }
+    for (Site site : cluster.sites()) {
+      Integer port = cluster.caches(site.name()).getFirst().place().forwardPort();
+      if (port != null) {
+        System.out.printf(
+            "%s forwards requests from http://%s:%d/%n", site.name(), Ports.HOST, port);
+      }
+    }
     Place replica = replicas.getFirst().place();
     System.out.printf("%nstatus page: http://%s:%d/%n", Ports.HOST, replica.httpPort());
   }
