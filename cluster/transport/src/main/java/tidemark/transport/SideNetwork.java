@@ -74,6 +74,11 @@ final class SideNetwork implements Network, PeerConnection.Events {
     }
   }
 
+  @Override
+  public boolean isFull(String site) {
+    return main.isFull(site);
+  }
+
   private PeerConnection connectionTo(Peer peer, Service service) {
     return connections.computeIfAbsent(
         peer.name(),

@@ -5,12 +5,14 @@ import static tidemark.core.Scheduler.MILLIS;
 import static tidemark.core.Scheduler.SECONDS;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.forward.site.ForwardPort;
+import tidemark.net.Network;
 
 /** What the application and the client see of each other. */
 class HttpTest {
@@ -264,6 +266,30 @@ class HttpTest {
     assertThat(clients.getFirst().text()).isEmpty();
     assertThat(clients.getLast().text()).startsWith("HTTP/1.1 503");
     assertThat(site.calls).hasSize(1);
+  }
+
+  @Test
+  void manyMiddlingBodiesArePacedLikeOneLongOne() {
+    AtomicLong unpacedBytes = new AtomicLong();
+    site.world
+        .links()
+        .setTap(
+            (_, _, service, lane, message) ->
+                unpacedBytes.addAndGet(
+                    service == Network.Service.APP && lane == Network.Lane.REQUEST
+                        ? message.length
+                        : 0));
+
+    for (int i = 0; i < 20; i++) {
+      site.caches
+          .getFirst()
+          .connect()
+          .send(POST + "Content-Length: 100000||" + "x".repeat(100_000));
+    }
+    site.run(SECONDS);
+
+    assertThat(site.calls).hasSize(20).allMatch(call -> call.received.length() > 100_000);
+    assertThat(unpacedBytes).hasValueBetween(200_000, 300_000);
   }
 
   @Test

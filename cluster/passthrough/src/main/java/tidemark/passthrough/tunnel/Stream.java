@@ -142,6 +142,11 @@ public final class Stream {
     sendWhatFits();
   }
 
+  /** Paces what is written from now on, as for a long transfer, until all of it has arrived. */
+  public void pace() {
+    isLong = true;
+  }
+
   public void interrupt() {
     if (!over && !unsent.isEmpty()) {
       // Otherwise the other end might find nothing to interrupt.

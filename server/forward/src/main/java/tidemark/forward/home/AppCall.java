@@ -53,7 +53,7 @@ final class AppCall implements Conduit.Owner {
 
   AppCall(AppGateway gateway, String site) {
     this.gateway = gateway;
-    conduit = new Conduit(gateway.scheduler, gateway.room, this);
+    conduit = new Conduit(gateway.scheduler, gateway.room, gateway.allowance, site, this);
     response = new Coverage(gateway.scheduler, gateway.tokens, site, conduit);
   }
 

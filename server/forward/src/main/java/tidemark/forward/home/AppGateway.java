@@ -13,6 +13,7 @@ import tidemark.forward.link.AppNetwork;
 import tidemark.forward.link.BodyRoom;
 import tidemark.forward.link.Failure;
 import tidemark.forward.link.Outcome;
+import tidemark.forward.link.UnpacedAllowance;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.HomeEnd;
@@ -27,6 +28,7 @@ public final class AppGateway {
   final AppConnections connections;
   final String authority;
   final BodyRoom room = new BodyRoom();
+  final UnpacedAllowance allowance;
   final Consumer<Outcome> outcomes;
 
   private final HomeEnd tunnel;
@@ -43,6 +45,7 @@ public final class AppGateway {
       Metrics metrics) {
     this.scheduler = scheduler;
     this.tokens = tokens;
+    allowance = new UnpacedAllowance(scheduler, network);
     authority = sockets.authority();
     connections = new AppConnections(scheduler, sockets);
     outcomes =

@@ -42,6 +42,8 @@ public final class Conduit implements Stream.Listener {
 
   private final Scheduler scheduler;
   private final BodyRoom room;
+  private final UnpacedAllowance allowance;
+  private final String farSite;
   private final Owner owner;
   private final Splitter input = new Splitter("", MAX_PIECE_BYTES);
   private @Nullable ByteWriter unsent;
@@ -54,9 +56,12 @@ public final class Conduit implements Stream.Listener {
   private boolean hasSent;
   private Stage stage = Stage.OPEN;
 
-  public Conduit(Scheduler scheduler, BodyRoom room, Owner owner) {
+  public Conduit(
+      Scheduler scheduler, BodyRoom room, UnpacedAllowance allowance, String farSite, Owner owner) {
     this.scheduler = scheduler;
     this.room = room;
+    this.allowance = allowance;
+    this.farSite = farSite;
     this.owner = owner;
     activeNanos = scheduler.nowNanos();
   }
@@ -80,6 +85,9 @@ public final class Conduit implements Stream.Listener {
 
   private void flush() {
     if (stream != null && unsent != null) {
+      if (!allowance.tryTake(farSite, unsent.size())) {
+        stream.pace();
+      }
       stream.write(unsent.toBytes());
       unsent = null;
       hasSent = true;

@@ -15,6 +15,7 @@ import tidemark.core.Scheduler;
 import tidemark.forward.link.AppNetwork;
 import tidemark.forward.link.BodyRoom;
 import tidemark.forward.link.Outcome;
+import tidemark.forward.link.UnpacedAllowance;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.passthrough.tunnel.SiteEnd;
@@ -40,6 +41,8 @@ public final class ForwardPort {
   final Floors floors;
   final SiteEnd tunnel;
   final BodyRoom room = new BodyRoom();
+  final UnpacedAllowance allowance;
+  final String homeSite;
 
   private final Consumer<Outcome> outcomes;
   private final Set<ClientConnection> connections = new LinkedHashSet<>();
@@ -56,6 +59,8 @@ public final class ForwardPort {
       Metrics metrics) {
     this.scheduler = scheduler;
     this.floors = floors;
+    allowance = new UnpacedAllowance(scheduler, network);
+    homeSite = homeNodes.getFirst().site();
     outcomes =
         Outcome.counter(
             metrics,

@@ -44,7 +44,7 @@ final class ForwardedRequest implements Conduit.Owner {
     this.port = port;
     this.client = client;
     this.head = head;
-    conduit = new Conduit(port.scheduler, port.room, this);
+    conduit = new Conduit(port.scheduler, port.room, port.allowance, port.homeSite, this);
     response = new HeldResponse(port.floors, this::onRelease);
   }
 
