@@ -73,9 +73,12 @@ final class HomeLinks {
 
   /** Call it before anything is sent. */
   void prepare(ClusterNetwork network) {
-    network.listing().set(first.stream().map(Peer::name).toList());
+
     network.useTransits(ways.transits());
-    if (choice != null) {
+    if (choice == null) {
+      // With two homes, a lone node of one would take this list for a sign that it has strayed.
+      network.listing().set(first.stream().map(Peer::name).toList());
+    } else {
       network.setAside(choice::bars);
     }
   }

@@ -1,0 +1,108 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.harness.Programs;
+import tidemark.harness.Session;
+import tidemark.testkit.Postgres;
+
+/** The home region is lost, and the operator takes the steps in docs/operations.md. */
+class SecondHomeTest {
+  private static final String READ = "SELECT n FROM t WHERE id = 1";
+  private static final int FIRST = 1;
+  private static final int SECOND = 2;
+  private static final int CACHE = 3;
+
+  @Test
+  void cachesMoveToThePromotedStandbyAndGoBackOnlyForAnAdoption(@TempDir Path dir)
+      throws Exception {
+    try (Postgres primary = Postgres.startLogical(Postgres.versions().getLast());
+        Machines machines = new Machines(dir, "db-1", "db-4", "eu-1")) {
+      Machines.prepare(primary);
+      try (Postgres standby = primary.startStandby()) {
+        String first = "db-1=" + machines.address(FIRST);
+        String second = "db-4=" + machines.address(SECOND);
+        String[] cache = {"db = " + first, "second-home = " + second, machines.disk(CACHE)};
+        machines.startHome(FIRST, "db-1", primary, first);
+        machines.startHome(SECOND, "db-4", standby, second);
+        machines.startCache(CACHE, "eu-1", cache);
+        machines.awaitReady(CACHE);
+        machines.await(SECOND, "/v1/cluster", "Caches use another home");
+        machines.await(CACHE, "/v1/cluster", "\"problems\":[]");
+
+        try (Session app = machines.connect(CACHE)) {
+          app.write("UPDATE t SET n = 2");
+          Eventually.expect("the standby to follow", () -> stored(standby).equals("2"));
+          standby.stop();
+          long lostToken = app.write("UPDATE t SET n = 3");
+          awaitLocal(app, "3");
+          machines.kill(FIRST);
+          primary.crash();
+          standby.resume();
+
+          standby.promote();
+          Eventually.expect("the same session to move", () -> app.read(READ).equals("2"));
+          assertTrue(app.write("UPDATE t SET n = 4") > lostToken);
+          assertEquals("4", app.read(READ));
+          adopt(standby);
+          awaitLocal(app, "4");
+          assertEquals("4", stored(standby));
+        }
+
+        // The fence fails, and only the cache's disk knows better.
+        machines.kill(CACHE);
+        machines.kill(SECOND);
+        primary.resume();
+        machines.startHome(FIRST, "db-1", primary, first);
+        machines.startCache(CACHE, "eu-1", cache);
+        machines.awaitReady(FIRST);
+        machines.await(CACHE, "/v1/cluster", "The home of db-1 has a primary that is not used");
+        assertThrows(SQLException.class, () -> write(machines, 5));
+        machines.startHome(SECOND, "db-4", standby, second);
+        Eventually.expect("the second home to serve again", () -> write(machines, 6));
+        assertEquals(List.of("3", "6"), List.of(stored(primary), stored(standby)));
+
+        standby.stop();
+        adopt(primary);
+        Eventually.expect("the cache to go back", () -> write(machines, 7));
+        assertEquals("7", stored(primary));
+        try (Session app = machines.connect(CACHE)) {
+          awaitLocal(app, "7");
+        }
+      }
+    }
+  }
+
+  private static void adopt(Postgres server) throws Exception {
+    Programs.run(Programs.tidemark("postgres", "adopt", Machines.url(server))).requireSuccess();
+  }
+
+  private static boolean write(Machines machines, int value) throws SQLException {
+    try (Session app = machines.connect(CACHE)) {
+      return app.write("UPDATE t SET n = " + value) > 0;
+    }
+  }
+
+  private static String stored(Postgres server) throws SQLException {
+    try (Session direct = Machines.direct(server)) {
+      return direct.read(READ);
+    }
+  }
+
+  private static void awaitLocal(Session app, String expected) throws InterruptedException {
+    Eventually.expect(
+        "the site to answer",
+        () -> {
+          assertEquals(expected, app.read(READ));
+          return app.source().equals("node");
+        });
+  }
+}
