@@ -14,3 +14,9 @@ Kubernetes's variables for Services are turned off, because a Service named `tid
 Certificates from another authority needed no code: a node's name is the common name, and its role the organizational unit. `CredentialsTest` now shows that with OpenSSL's, through an intermediate.
 
 JSON logs are Logback's own encoder.
+
+## What was tried
+
+We had no container engine and no registry. The base was a tar of one machine's Bash and JDK. The image's layers were unpacked, and three home nodes and a cache ran in them, read-only and as the image's user.
+Their flags were those that Helm 4.2 renders, and their certificates OpenSSL's, with the chart's subjects. All became ready, a read stayed in the site, and every line of their logs was JSON.
+The chart passes `helm lint --strict`. No API server has seen it, nor has cert-manager.

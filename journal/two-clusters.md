@@ -62,6 +62,17 @@ A restart of PostgreSQL can part the two again, since the old release follows it
 
 `OffsetsTest` fails in its first histories if a cluster ignores the other. `simulate --two-clusters` runs both for real, with readers who take the newest token from either. It needed 282 seeds to find the same planted bug, since the two choose differently only if one has been away.
 
+Of its first 1,000 seeds on fe84cf20, none gave a wrong or stale answer, and **eight failed otherwise.** These are open.
+
+| seeds | what happened |
+|---|---|
+| 223, 407, 415, 636 | No answer in 5 s, with PostgreSQL stopping two or three times within seconds. With the same readers, one cluster was late in 1 of 700 seeds. |
+| 509, 720 | One Query with a `SET` and a read got `08007`, since home holds back the commit only of a Query that is all reads. One cluster does so too, in 3 of 700. The readers of this mode are the first to send that. |
+| 456 | After two losses of commits, one cluster made tokens a little beyond the log, and the other refused one with `22023`. The first pads the log, which the model does not, so on a real server that should last a moment. |
+| 573 | The last home node of three waited its 10 s before it led, and the site was a round short of serving every table at 15 s. |
+
+On real processes, two clusters of three home nodes went through a restart, a failover without their slots, and a stop of 11 s. All 369 reads with the other's token showed the write.
+
 ## Time zones within a cluster
 
 `Hello` refused a node with other rules. We had taken those for the JDK's, but they ship in a library, so a patch of the JDK never was refused. A new edition of that library was.

@@ -17,7 +17,7 @@ final class Unreadiness {
   private static final Logger LOG = LoggerFactory.getLogger(Unreadiness.class);
   private static final long PERIOD_NANOS = 5 * Scheduler.SECONDS;
   private static final String SILENCE =
-      "No home node in --db answers as a leader that is up to date. Check that they run, that their own --db lists have all of these, that their node"
+      "No home node in --db answers as a leader that is up to date. Check that they run, with this release and --cluster, that their own --db lists have all of these, that their node"
           + " ports can be reached by UDP, and that any PostgreSQL behind them answers. `tidemark status` says which";
 
   private final Scheduler scheduler;

@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import tidemark.postgres.connect.Machine;
+import tidemark.testkit.KnownBug;
 
 /**
  * Three nodes with wrong clocks are paused, cut off from each other and from the board, and started
@@ -71,6 +72,17 @@ class OffsetsTest {
       long agreed = nodes.get("a").offsets.agreed(server());
       assertNotEquals(0, agreed);
       nodes.values().forEach(node -> assertEquals(agreed, node.offsets.agreed(server())));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "two clusters use different offsets")
+  void aClusterThatHasNeverLoggedInStillAgreesWithTheOther() {
+    apart = List.of("c");
+    NAMES.forEach(name -> nodes.put(name, new Node(name, Claim.NONE)));
+    nodes.values().forEach(node -> node.isLockedOut = !apart.contains(node.name));
+    while (nowNanos < 5 * SECONDS) {
+      step("two clusters use different offsets");
     }
   }
 
