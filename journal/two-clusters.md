@@ -79,6 +79,7 @@ On real processes, two clusters of three home nodes went through a restart, a fa
 
 We meant to keep results from passing between editions. That proved needless, and not enough. Every node [follows PostgreSQL's rules](time-zones.md), so all right results are equal. But the catalog carries those rules as *differences from the leader's edition*, which give wrong times on any other.
 The differences now name their edition, and a node with another knows only UTC and the fixed offsets. A digest for each zone would keep more reads local during the roll, at some kilobytes in every catalog.
+Our first version asked only the node that takes a query whether it knows the session's zone. But a neighbour or a home node may run it, so that one now checks too.
 The built-in database has no server to follow, and still refuses.
 
 ## `pg_upgrade`

@@ -332,6 +332,7 @@ public final class Compilation implements JoinContext {
         List.copyOf(dependencies),
         constants.toArray(Expr[]::new),
         zones(),
+        usesTimeZone,
         readsNewerForms());
   }
 

@@ -22,6 +22,7 @@ public record Program(
     List<Dependency> scans,
     Expr[] constants,
     DifferingZones zones,
+    boolean usesTimeZone,
     boolean readsNewerForms) {
   /**
    * The rows and columns of its ranges that a scan depends on.

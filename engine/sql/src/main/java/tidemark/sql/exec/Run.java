@@ -61,6 +61,7 @@ public final class Run {
 
   private final List<Scanned> scanned;
   private final int[] rangeCounts;
+  private final boolean usesTimeZone;
   private int @Nullable [] overflowPositions;
   private @Nullable SessionFunctions session;
   private @Nullable ZoneId zone;
@@ -76,6 +77,7 @@ public final class Run {
   public Run(Program program, Call call, RowSource source, List<Scanned> scanned) {
     this.call = call;
     zones = program.zones();
+    usesTimeZone = program.usesTimeZone();
     readsNewerForms = program.readsNewerForms();
     this.source = source;
     this.scanned = scanned;
@@ -101,6 +103,10 @@ public final class Run {
 
   public ZoneId zone() {
     if (zone == null) {
+      if (usesTimeZone) {
+        // The node that has sent the call may have another edition of the zones.
+        zones.requireNoneIn(call.timeZone());
+      }
       zones.follow();
       zone = TimeZones.parse(call.timeZone());
     }

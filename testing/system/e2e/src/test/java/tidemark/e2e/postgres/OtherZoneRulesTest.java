@@ -17,6 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
+import tidemark.testkit.Postgres;
 
 /** A new edition of the time zones, in which Berlin has Tokyo's time, comes a node at a time. */
 class OtherZoneRulesTest {
@@ -27,7 +28,8 @@ class OtherZoneRulesTest {
     List<Process> patched = new ArrayList<>();
     String schema =
         "CREATE TABLE item (id int PRIMARY KEY, at timestamptz); INSERT INTO item VALUES (1, '2020-01-01Z')";
-    try (Fronted fronted = Fronted.start(dir, 10, 4, schema)) {
+    try (Fronted fronted =
+        Fronted.start(dir, Postgres.versions().getLast(), "", 10, 4, schema, "--site-nodes=eu=2")) {
       Path edition = otherEdition(dir);
       expect(fronted, "Europe/Berlin", "01", /* isLocal= */ true);
 
@@ -36,7 +38,10 @@ class OtherZoneRulesTest {
       expect(fronted, "Europe/Berlin", "01", /* isLocal= */ false);
 
       patched.add(restartWith(edition, fronted, "db-1"));
-      expect(fronted, "Europe/Berlin", "01", /* isLocal= */ true);
+      // The neighbour still has the old edition, and may be asked to run some of these.
+      for (int i = 0; i < 20; i++) {
+        expect(fronted, "Europe/Berlin", "01", /* isLocal= */ true);
+      }
     } finally {
       patched.forEach(Programs::kill);
     }
