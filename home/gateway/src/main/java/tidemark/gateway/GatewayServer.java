@@ -71,7 +71,7 @@ public final class GatewayServer implements AutoCloseable {
     while (own.call(service.pool::isBusy) && own.nowNanos() - startNanos < DRAIN_NANOS) {
       LockSupport.parkNanos(STEP_NANOS);
     }
-    own.execute(service.pool::closeAll);
+    own.execute(service.pool.retirement::closeAll);
     LockSupport.parkNanos(STEP_NANOS);
     own.close();
     service.pool.watches.close();

@@ -62,7 +62,7 @@ public final class GatewayService {
             url,
             settings,
             metrics);
-    roles = new RoleWatch(thread, url, pool::hasConnections, pool::onRolesAltered);
+    roles = new RoleWatch(thread, url, pool.stock::hasConnections, pool.retirement::onRolesAltered);
     Profiles profiles = new Profiles(pool);
     LoginChecks checks = new LoginChecks(pool, profiles, roles);
     Convoys convoys = new Convoys(pool, readLimit, metrics);

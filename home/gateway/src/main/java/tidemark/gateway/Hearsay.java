@@ -15,7 +15,7 @@ record Hearsay(Pool pool, Offsets offsets, Failovers known) implements HomeEnd.G
 
   @Override
   public boolean isHindered() {
-    return !offsets.isCurrent() || pool.isTiedUp();
+    return !offsets.isCurrent() || pool.stock.isTiedUp();
   }
 
   @Override

@@ -336,9 +336,9 @@ public final class LoginChecks {
       passed.put(login, now);
       pool.external.onAccepted(login, watch.mayExpire());
       if (before != null && !before.start.server.equals(start.server)) {
-        pool.retire(login);
+        pool.retirement.retire(login);
       } else if (before != null && !before.start.profile.equals(start.profile)) {
-        pool.renew(login, start.fixedAtLogin);
+        pool.retirement.renew(login, start.fixedAtLogin);
       }
       pool.allowance.learn(start.profile);
       finish(admitted(now));
@@ -348,7 +348,7 @@ public final class LoginChecks {
     public void fail(SqlException error) {
       if (exchange != null && exchange.hasMetTrigger && !error.state().startsWith("57")) {
         // All that ends open sessions is checked before a trigger runs.
-        pool.renew(login, null);
+        pool.retirement.renew(login, null);
         finish(noNewSessions(error));
       } else if (error.is(ConnectionLimit.TOO_MANY_CONNECTIONS)) {
         onFull(error);
@@ -372,7 +372,8 @@ public final class LoginChecks {
       boolean hasSpared =
           !hasMadeRoom
               && !(isAsBefore && limit != null)
-              && (pool.spareOne(limit) || (hasPassed() && !isKnown && pool.endPinUnder(limit)));
+              && (pool.retirement.spareOne(limit)
+                  || (hasPassed() && !isKnown && pool.retirement.endPinUnder(limit)));
       if (hasPassed() ? hasSpared && !isAsBefore : !hasMadeRoom) {
         hasMadeRoom = true;
         pool.scheduler.schedule(ROOM_NANOS, this::start);
@@ -385,7 +386,7 @@ public final class LoginChecks {
         finish(noNewSessions(error));
       } else {
         // PostgreSQL checks the right to connect after the limit, so only the catalog can tell.
-        pool.retire(login);
+        pool.retirement.retire(login);
         finish(
             pool.isMirrored(login) && hasRight() ? noNewSessions(error) : Note.Refused.of(error));
       }
@@ -402,7 +403,7 @@ public final class LoginChecks {
       pool.external.onRefused(login);
       // Connections that many tokens share outlast any one of those.
       if (hasPassed() || !pool.external.has(login)) {
-        pool.retire(login);
+        pool.retirement.retire(login);
       }
       if (hasExpired && !knowsRoles) {
         finish(Note.Refused.of(new SqlException("57P03", error.getMessage())));

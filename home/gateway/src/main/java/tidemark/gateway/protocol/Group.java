@@ -43,7 +43,7 @@ final class Group {
     PROVED
   }
 
-  Commit commit = Commit.NOT_BEGUN;
+  private Commit commit = Commit.NOT_BEGUN;
   private Phase phase = Phase.TAKING;
   private Portals portals = Portals.NONE;
 
@@ -79,6 +79,17 @@ final class Group {
       throw new IllegalStateException("a group cannot go from %s to %s".formatted(phase, next));
     }
     phase = next;
+  }
+
+  Commit commit() {
+    return commit;
+  }
+
+  void moveCommit(Commit next) {
+    if (next.compareTo(commit) <= 0) {
+      throw new IllegalStateException("a commit cannot go from %s to %s".formatted(commit, next));
+    }
+    commit = next;
   }
 
   void onExecute(String portal) {

@@ -198,7 +198,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     if (message.type() == Note.TYPE && Note.read(message) instanceof Note.Heard heard) {
       // The site has taken them all back, so a pipeline pays for one objection only.
       taken.removeIf(it -> it.type() == Note.TYPE && Note.read(it) instanceof Note.Presume);
-      objector.onHeard(heard);
+      objector.proving.onHeard(heard);
     } else {
       taken.add(message);
     }
@@ -254,7 +254,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
             && outlook() == WaitQueue.Outlook.MOVING;
     boolean isUnstarted = exchange == null && (isWaiting || awaitsLogin || connection != null);
     if (isUnstarted && (!hasRun || hasQueued) && !awaitsTurn) {
-      refuse(pool.tooLate());
+      refuse(pool.shedding.tooLate());
     }
     long nowNanos = pool.scheduler.nowNanos();
     if (nowNanos - noticeNanos > NOTICES_NANOS) {
@@ -311,12 +311,12 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
 
   @Override
   public WaitQueue.Outlook outlook() {
-    return pool.outlookOf(this);
+    return pool.shedding.outlookOf(this);
   }
 
   @Override
   public boolean isHeldBack() {
-    return pool.holdsBack(this);
+    return pool.matching.holdsBack(this);
   }
 
   @Override

@@ -154,13 +154,13 @@ final class Replies {
   /** A procedure may have committed before it, or the write have met another's commit. */
   private boolean isErrorOfWrite(FramedMessage message) {
     Exchange current = exchange.get();
-    return isTellingError(message) && current != null && current.mayHaveWritten();
+    return isTellingError(message) && current != null && current.transaction.mayHaveWritten();
   }
 
   private void holdError(ServerConnection connection) {
     CollisionFinder finder =
         pool.isMirrored(connection.login)
-            ? Objects.requireNonNull(exchange.get()).collisionFinder()
+            ? Objects.requireNonNull(exchange.get()).transaction.collisionFinder()
             : null;
     Part part =
         hold(
@@ -190,8 +190,9 @@ final class Replies {
   void expectRows() {
     if (gathering == null && source != null && pool.isMirrored(source.login)) {
       Exchange current = exchange.get();
-      long floorTs = current == null ? 0 : current.floorTs();
-      CollisionFinder collisionFinder = current == null ? null : current.collisionFinder();
+      long floorTs = current == null ? 0 : current.transaction.floorTs();
+      CollisionFinder collisionFinder =
+          current == null ? null : current.transaction.collisionFinder();
       gathering = hold(token -> seen(token, floorTs, collisionFinder));
     }
   }

@@ -267,7 +267,7 @@ class PoolTest {
 
     @Override
     public boolean isHeldBack() {
-      return pool.holdsBack(this);
+      return pool.matching.holdsBack(this);
     }
 
     @Override

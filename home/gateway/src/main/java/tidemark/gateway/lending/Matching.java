@@ -1,0 +1,124 @@
+package tidemark.gateway.lending;
+
+import java.util.Comparator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.lending.Pool.Borrower;
+import tidemark.passthrough.wire.Note;
+import tidemark.passthrough.wire.PostgresLogin;
+
+/** Finds the connection that a borrower could have: an idle one, a new one, or one to replace. */
+public final class Matching {
+  static final int MAX_DIALLING = 8;
+
+  private final Pool pool;
+  private final Stock stock;
+
+  Matching(Pool pool, Stock stock) {
+    this.pool = pool;
+    this.stock = stock;
+  }
+
+  /** Whether a borrower needs a connection that is lent, whatever room the pool has. */
+  public boolean holdsBack(Borrower borrower) {
+    PostgresLogin login = borrower.opening().login();
+    return pool.lockWaits.holdsBack(borrower.topic())
+        || (!pool.isMirrored(login) && haveOthersTheirShare())
+        || (pool.external.newestFor(login) == null
+            && mayYetGetOne(login)
+            && freeFor(borrower) == null)
+        || (pool.rebuffs.limitOn(login) != null
+            && spareFor(login) == null
+            && freeFor(borrower) == null);
+  }
+
+  /** For a login whose tokens have all expired. Others may keep theirs for good. */
+  private boolean mayYetGetOne(PostgresLogin login) {
+    long nowNanos = pool.scheduler.nowNanos();
+    Stream<PostgresLogin> soonFree =
+        Stream.concat(
+            stock.dialling.keySet().stream().map(each -> each.opening().login()),
+            stock.connections().stream()
+                .filter(
+                    each ->
+                        stock.idle.contains(each)
+                            ? each.reservedNanos > nowNanos
+                            : !stock.pinned.contains(each))
+                .map(each -> each.login));
+    return pool.external.expectsToken(login, nowNanos)
+        || soonFree.anyMatch(each -> pool.external.areAlike(each, login));
+  }
+
+  /** Other databases leave half of the pool to the mirrored one. */
+  private boolean haveOthersTheirShare() {
+    long pins = stock.pinned.count(each -> !pool.isMirrored(each.login));
+    return stock.busyLogins().filter(login -> !pool.isMirrored(login)).count()
+        >= pool.allowance.besides((int) pins) + Math.max(1L, pool.allowance.size() / 2);
+  }
+
+  private boolean canDial() {
+    return stock.hasRoom() && stock.dialling.size() < MAX_DIALLING && mayDial();
+  }
+
+  boolean canDialFor(PostgresLogin login) {
+    return canDial()
+        && pool.external.newestFor(login) != null
+        && pool.rebuffs.limitOn(login) == null;
+  }
+
+  boolean mayDial() {
+    return pool.rebuffs.isDialDue() && (pool.rebuffs.outage() == null || stock.dialling.isEmpty());
+  }
+
+  /** The session's last connection, or else the one that is least likely to be missed. */
+  @Nullable ServerConnection freeFor(Borrower borrower) {
+    return freeFor(borrower, /* mayDial= */ true);
+  }
+
+  @Nullable ServerConnection freeFor(Borrower borrower, boolean mayDial) {
+    if (borrower.state().isArriving) {
+      return null; // The login triggers have to run after it has come.
+    }
+    Note.Open opening = borrower.opening();
+    long session = borrower.state().session;
+    ServerConnection best = null;
+    int bestFit = -1;
+    for (ServerConnection each : stock.idle) {
+      if ((!each.isPrivate() || each.isLastOf(session))
+          && (each.residue == null || !borrower.state().needsNewConnection)
+          && pool.external.areAlike(each.login, opening.login())
+          && (each.isLastOf(session) || each.suits(borrower.state()))) {
+        if (each.isLastOf(session) && !each.residue().isBetterLeftBy(borrower.state())) {
+          return each;
+        }
+        int fit = each.residue == null ? 0 : each.residue.fitFor(borrower.state());
+        boolean isMissed = isMissed(each);
+        fit =
+            fit < 0 || (isMissed && mayDial && !each.isIrreplaceable && canDialFor(opening.login()))
+                ? -1
+                : isMissed ? 0 : fit + 1;
+        if (fit > bestFit && each.reservedNanos <= pool.scheduler.nowNanos()) {
+          best = each;
+          bestFit = fit;
+        }
+      }
+    }
+    return best;
+  }
+
+  /** Whether its session would lose currval() with it, which nothing can restore. */
+  static boolean isMissed(ServerConnection connection) {
+    return connection.residue != null && connection.residue.hasSequences();
+  }
+
+  @Nullable ServerConnection spareFor(PostgresLogin login) {
+    return stock
+        .idleUnder(pool.rebuffs.limitOn(login))
+        .filter(each -> each.reservedNanos <= pool.scheduler.nowNanos())
+        .min(
+            Comparator.comparing(
+                each -> each.isPrivate() || each.isIrreplaceable || pool.external.has(each.login)))
+        .orElse(null);
+  }
+}

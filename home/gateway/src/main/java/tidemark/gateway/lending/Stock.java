@@ -1,0 +1,94 @@
+package tidemark.gateway.lending;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.lending.Pool.Borrower;
+import tidemark.gateway.passwords.ConnectionLimit;
+import tidemark.passthrough.wire.PostgresLogin;
+
+/**
+ * Where each of the pool's connections is. These are its moves, and any can end in its closing.
+ *
+ * <pre>
+ * dialling  to  lent, idle      idle if its borrower has given up
+ * idle      to  lent, vetted
+ * vetted    to  lent, idle
+ * lent      to  idle, pinned    a pinned one is still lent
+ * pinned    to  idle
+ * </pre>
+ */
+public final class Stock {
+
+  /** A connection that is being made, for one who has waited since then. */
+  record Call(WaitQueue.Line line, long sinceNanos) {}
+
+  private final Allowance allowance;
+  private final LockWaits lockWaits;
+  final Map<Borrower, Call> dialling = new HashMap<>();
+  final Map<ServerConnection, WaitQueue.Line> lent = new LinkedHashMap<>();
+
+  final Pins pinned = new Pins();
+
+  /** Those that wait for a look at the catalog, on their way to a borrower. */
+  final Set<ServerConnection> vetted = new HashSet<>();
+
+  /** The longest idle first. */
+  final SequencedSet<ServerConnection> idle = new LinkedHashSet<>();
+
+  /** Connections in any state, from dialling to closing. */
+  int count;
+
+  Stock(Allowance allowance, LockWaits lockWaits) {
+    this.allowance = allowance;
+    this.lockWaits = lockWaits;
+  }
+
+  Stream<PostgresLogin> busyLogins() {
+    return Stream.concat(
+        lent.keySet().stream().map(each -> each.login),
+        dialling.keySet().stream().map(each -> each.opening().login()));
+  }
+
+  Stream<PostgresLogin> connectedLogins() {
+    return Stream.concat(busyLogins(), idle.stream().map(each -> each.login));
+  }
+
+  boolean hasRoom() {
+    return count < allowance.size() + beyondSize();
+  }
+
+  int held() {
+    return pinned.size() + lockWaits.count();
+  }
+
+  int beyondSize() {
+    return allowance.besides(held());
+  }
+
+  List<ServerConnection> connections() {
+    return Stream.of(lent.keySet(), vetted, idle).flatMap(Set::stream).toList();
+  }
+
+  /** Whether pinned sessions have all of its share, though the other gateways have their own. */
+  public boolean isTiedUp() {
+    return !allowance.isAlone() && WaitQueue.fills(pinned.size() - beyondSize(), allowance.size());
+  }
+
+  public boolean hasConnections() {
+    return count > 0;
+  }
+
+  /** Those that count against a limit, or against the server's own if it is null. */
+  Stream<ServerConnection> idleUnder(@Nullable ConnectionLimit limit) {
+    return idle.stream().filter(each -> limit == null || limit.counts(each.login));
+  }
+}

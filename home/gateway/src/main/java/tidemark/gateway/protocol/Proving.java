@@ -1,0 +1,326 @@
+package tidemark.gateway.protocol;
+
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.effects.CatalogGraph;
+import tidemark.gateway.effects.Effect;
+import tidemark.gateway.effects.Lookout;
+import tidemark.gateway.effects.Statement;
+import tidemark.gateway.lending.Pool;
+import tidemark.gateway.session.SessionSql;
+import tidemark.gateway.verdict.PresumedReads;
+import tidemark.gateway.verdict.SiteCatalog;
+import tidemark.gateway.verdict.Transcript;
+import tidemark.passthrough.wire.Awaited;
+import tidemark.passthrough.wire.Doings;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+
+/**
+ * Proves what a site has presumed of a transaction before it commits: that its reads only read,
+ * that its token was issued, and that the site's catalog had all that its writes set off. Each
+ * proof takes a look after the statements have run, so this holds the commit apart from them. If
+ * there is none, the commit waits until the site has heard so.
+ */
+final class Proving {
+
+  private static final String RUN_DEFERRED = "SET CONSTRAINTS ALL IMMEDIATE";
+  private static final String NO_TRANSACTION_BLOCK = "25P01";
+
+  private final Pool pool;
+  private final ServerConnection connection;
+  private final Exchange.Owner owner;
+  private final Exchange exchange;
+  private final Clearances clearances;
+  private final Errands errands;
+  private final Awaited<?> awaited;
+  final PresumedReads presumed = new PresumedReads();
+
+  /** Whether a look at the catalog has begun since the last statement ran. */
+  boolean hasLookedSinceRun;
+
+  /** The proof that is due again between the group's Query and its COMMIT; null if none is. */
+  private Note.@Nullable Prove beforeCommit;
+
+  Proving(
+      Pool pool,
+      ServerConnection connection,
+      Exchange.Owner owner,
+      Exchange exchange,
+      Clearances clearances,
+      Errands errands,
+      Awaited<?> awaited) {
+    this.pool = pool;
+    this.connection = connection;
+    this.owner = owner;
+    this.exchange = exchange;
+    this.clearances = clearances;
+    this.errands = errands;
+    this.awaited = awaited;
+  }
+
+  private Group group() {
+    return exchange.group;
+  }
+
+  private Transcript transcript() {
+    return exchange.transaction.transcript();
+  }
+
+  void onHeard(Note.Heard heard) {
+    heard.veto().forEach(clearances::runUnseen);
+    presumed.forgetRuns();
+    presumed.dropNext();
+    errands.end(Errands.Kind.OBJECTION);
+  }
+
+  /**
+   * A migration may commit while a Query's writes run, as when they wait for its lock. If it cannot
+   * be cut for a look before its commit, the site has to take them to write anything.
+   */
+  private boolean doubtsUncut(FramedMessage query) {
+    Note.Prove ask = beforeCommit;
+    if (ask == null) {
+      return false;
+    }
+    boolean isInBlock = exchange.status != 'I' && group().portals() != Group.Portals.CLIENTS;
+    if (isInBlock && ask.commitOffset() == ask.query().length()) {
+      beforeCommit = null;
+    } else if (!isInBlock || !canCut(query, ask)) {
+      beforeCommit = null;
+      object(new Note.Doubt(Doings.ANYTHING));
+      return true;
+    }
+    return false;
+  }
+
+  /** Whether a Query has to wait, and be offered again. */
+  boolean holdsBack(FramedMessage message) {
+    return doubtsUncut(message) || preparesForPresumed();
+  }
+
+  void onGroupEnd() {
+    beforeCommit = null;
+  }
+
+  private static boolean canCut(FramedMessage query, Note.Prove ask) {
+    return ask.commitOffset() != 0
+        && query.isLast()
+        && FramedMessage.string(query.body()).equals(ask.query())
+        && Statement.readsAlikeAlways(ask.query().substring(ask.commitOffset()));
+  }
+
+  FramedMessage withoutCommit(FramedMessage query) {
+    return beforeCommit == null
+        ? query
+        : FramedMessage.query(beforeCommit.query().substring(0, beforeCommit.commitOffset()));
+  }
+
+  private void commitOnceProved(Note.Prove ask) {
+    if (owesTriggers()) {
+      group().moveCommit(Group.Commit.TRIGGERED);
+      exchange.sendUnseen(FramedMessage.query(RUN_DEFERRED), _ -> {});
+      return;
+    }
+    beforeCommit = null;
+    FramedMessage rest = clearances.inRest(ask.query(), ask.commitOffset());
+    prove(new Note.Prove(ask.catalogTs(), "", 0, true));
+    // All that can be awaited by then is the site's veto.
+    errands.afterAll(() -> exchange.send(awaited.isEmpty() ? rest : FramedMessage.SYNC, () -> {}));
+  }
+
+  /** Whether a commit would run code after the look that is to prove what has run. */
+  private boolean owesTriggers() {
+    return group().commit() == Group.Commit.NOT_BEGUN
+        && pool.watchOf(connection)
+            .graph()
+            .consequencesOf(transcript().code)
+            .has(Effect.DEFERS_TRIGGER);
+  }
+
+  /** Whether a presumed Query has to wait, for a block of ours or for an objection to be heard. */
+  private boolean preparesForPresumed() {
+    String sql = presumed.nextThatEnds();
+    if (sql == null
+        || group().isInOurBlock()
+        || (exchange.status != 'I' && group().portals() != Group.Portals.CLIENTS)) {
+      return false;
+    }
+    if (group().portals() != Group.Portals.NONE) {
+      // After an Execute, there is no telling whether a transaction is open.
+      object(new Note.Objection(sql, false));
+      return true;
+    }
+    if (transcript().wouldTimeItself(sql)) {
+      // In a block of ours, now() would be earlier than its statement_timestamp().
+      object(new Note.Objection(sql, true));
+      return true;
+    }
+    exchange.query(
+        "BEGIN",
+        outcome -> {
+          group().onGuarded();
+          if (outcome.status() != 'T') {
+            owner.lose();
+          }
+        });
+    return true;
+  }
+
+  /** Whether a reply is kept from the client, as it only ends a step towards the commit. */
+  boolean intercepts(FramedMessage message) {
+    char type = message.type();
+    if (type == 'Z' && group().isInOurBlock()) {
+      endOurBlock(message.status() == 'T');
+      return true;
+    }
+    if (type == 'Z' && beforeCommit != null && message.status() == 'T') {
+      commitOnceProved(beforeCommit);
+      return true;
+    }
+    if (type == 'Z' && group().commit() == Group.Commit.FAILED && message.status() == 'E') {
+      group().close();
+      exchange.sendUnseen(FramedMessage.query("ROLLBACK"), _ -> {});
+      return true;
+    }
+    boolean runsTriggers = group().commit() == Group.Commit.TRIGGERED;
+    if (runsTriggers && type == 'E') {
+      group().moveCommit(Group.Commit.FAILED);
+    }
+    return runsTriggers && type == 'N' && message.field('C').equals(NO_TRANSACTION_BLOCK);
+  }
+
+  private void endOurBlock(boolean hasSucceeded) {
+    group().leaveBlock();
+    if (hasSucceeded) {
+      prove(Note.Prove.ONLY_READS);
+    }
+    errands.afterAll(
+        () -> {
+          group().close();
+          exchange.sendUnseen(FramedMessage.query(hasSucceeded ? "COMMIT" : "ROLLBACK"), _ -> {});
+        });
+  }
+
+  /** False if the transaction that has read in the site is over, or can only be rolled back. */
+  private boolean mayCommitLoads(Note.Prove ask) {
+    return group().commit() != Group.Commit.PROVED
+        && !(exchange.status == 'E'
+            && group().portals() != Group.Portals.CLIENTS
+            && ask.query().isEmpty());
+  }
+
+  boolean offerProof(Note.Prove asked) {
+    Note.Prove ask = mayCommitLoads(asked) ? asked : Note.Prove.ONLY_READS;
+    if (awaited.skips()) {
+      return true;
+    }
+    boolean owesTriggers = ask.commitsAtOnce() && owesTriggers();
+    if (!owesTriggers && presumed.isEmpty() && isCatalogProved(ask)) {
+      onProved(ask);
+      return true;
+    } else if (awaited.isEmpty() && !owesTriggers) {
+      beforeCommit = ask.query().isEmpty() ? null : ask;
+      prove(ask);
+      return true;
+    } else if (awaited.isEmpty()) {
+      group().moveCommit(Group.Commit.TRIGGERED);
+      clearances.runUnseen(RUN_DEFERRED);
+    }
+    group().awaitProof();
+    exchange.drain();
+    return false;
+  }
+
+  /** What it does outside the transaction could not be held back, so one that may write waits. */
+  void weigh(Note.Presume presume) {
+    presumed.expect(presume);
+    String sql = presume.sql();
+    if (!transcript().wouldOnlyRead(sql, pool.watchOf(connection).graph())) {
+      look(
+          look -> {
+            if (look == null || !transcript().wouldOnlyRead(sql, look.graph())) {
+              object(new Note.Objection(sql, look != null));
+            }
+          });
+    }
+  }
+
+  void guard(Note.Guard guard) {
+    if (guard.token() == 0) {
+      clearances.runUnseen(guard.sql());
+    } else if (pool.tokens.doubts(guard.token())) {
+      look(
+          look -> {
+            if (look == null) {
+              return;
+            }
+            long position = SessionSql.position(look.position());
+            if (pool.tokens.isAhead(guard.token(), look.server(), position)) {
+              clearances.runUnseen(guard.sql());
+            } else if (pool.tokens.isUnforeseen(guard.token(), look.server(), position)) {
+              owner.lose();
+            }
+          });
+    }
+  }
+
+  private void prove(Note.Prove ask) {
+    look(
+        look -> {
+          boolean isEarly = ask.commitsAtOnce() && owesTriggers();
+          Note.Doubt doubt = doubt(ask, look == null || isEarly ? null : look.graph());
+          onProved(ask);
+          if (doubt != null) {
+            // The site must not refuse a transaction that has just committed.
+            exchange.releaseCompletion();
+            object(doubt);
+          } else if (!presumed.isEmpty()) {
+            presumed
+                .review(look, transcript(), exchange.transaction.blindSpotsAtStart)
+                .ifPresent(this::object);
+          }
+        });
+  }
+
+  private void onProved(Note.Prove ask) {
+    if (ask.commitsAtOnce()) {
+      group().moveCommit(Group.Commit.PROVED);
+    }
+  }
+
+  /** Whether that takes no further look. */
+  private boolean isCatalogProved(Note.Prove ask) {
+    return ask.catalogTs() == 0
+        || (hasLookedSinceRun
+            && ask.query().isEmpty()
+            && doubt(ask, pool.watchOf(connection).graph()) == null);
+  }
+
+  private Note.@Nullable Doubt doubt(Note.Prove ask, @Nullable CatalogGraph graph) {
+    return SiteCatalog.doubt(ask, transcript(), graph, at -> pool.timestampOf(connection, at));
+  }
+
+  /** Nothing is sent meanwhile. It gives null unless the look was of the connection's server. */
+  private void look(Consumer<Lookout.@Nullable Look> then) {
+    errands.begin(Errands.Kind.LOOK);
+    pool.watchOf(connection)
+        .look(
+            look -> {
+              if (connection.isOpen()) {
+                then.accept(
+                    look != null && look.server().equals(connection.residue().server)
+                        ? look
+                        : null);
+                errands.end(Errands.Kind.LOOK);
+                owner.proceed();
+              }
+            });
+  }
+
+  private void object(Note objection) {
+    errands.begin(Errands.Kind.OBJECTION);
+    owner.tell(objection.message());
+  }
+}

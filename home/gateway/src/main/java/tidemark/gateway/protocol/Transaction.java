@@ -1,0 +1,85 @@
+package tidemark.gateway.protocol;
+
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.lending.Pool;
+import tidemark.gateway.session.SessionState;
+import tidemark.gateway.verdict.CollisionFinder;
+import tidemark.gateway.verdict.Transcript;
+
+/** What an {@link Exchange} has given PostgreSQL since the session was last settled. */
+final class Transaction {
+
+  /** It moves down this list. */
+  enum Progress {
+    NOTHING_RUN,
+    /** A transaction of our own has cleared the way for it. */
+    CLEARED,
+    RUNNING
+  }
+
+  private final Pool pool;
+  private final ServerConnection connection;
+  private final SessionState state;
+  Progress progress = Progress.NOTHING_RUN;
+
+  private long floorTs;
+  long closedTsAtStart;
+  long blindSpotsAtStart;
+
+  /** Null while nothing has been sent. */
+  private @Nullable Transcript transcript;
+
+  Transaction(Pool pool, ServerConnection connection, SessionState state) {
+    this.pool = pool;
+    this.connection = connection;
+    this.state = state;
+  }
+
+  /**
+   * What was closed before PostgreSQL was given anything of the transaction, and so is in its
+   * snapshot.
+   */
+  long floorTs() {
+    return floorTs;
+  }
+
+  /** Whether the catalog fails to prove that it has changed no rows. */
+  boolean mayHaveWritten() {
+    return transcript != null
+        && !Set.of().equals(transcript.graphBefore.consequencesOf(transcript.code).written());
+  }
+
+  /** For the group at hand. Null unless the transaction has run something. */
+  @Nullable CollisionFinder collisionFinder() {
+    return progress == Progress.RUNNING
+        ? new CollisionFinder(pool, connection, state, transcript(), blindSpotsAtStart)
+        : null;
+  }
+
+  Transcript transcript() {
+    if (transcript == null) {
+      transcript = new Transcript(pool, connection);
+      floorTs = pool.timeline.closedTs();
+    }
+    return transcript;
+  }
+
+  boolean isEmpty() {
+    return transcript == null;
+  }
+
+  void noteRun() {
+    if (progress != Progress.RUNNING) {
+      progress = Progress.RUNNING;
+      closedTsAtStart = pool.timeline.closedTs();
+      blindSpotsAtStart = pool.watchOf(connection).blindSpots();
+    }
+  }
+
+  boolean mayCollide() {
+    CollisionFinder collisionFinder = collisionFinder();
+    return collisionFinder != null && collisionFinder.expectsCollisions();
+  }
+}
