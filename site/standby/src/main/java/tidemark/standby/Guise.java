@@ -100,11 +100,11 @@ record Guise(Fixed fixed, Map<String, String> customs) {
   }
 
   /** Throws unless each of these custom settings is sure to read as it would on the primary. */
-  void requireKnown(Set<String> names) {
+  void requireKnown(Set<String> names, boolean mayHideSettings) {
     for (String name : names) {
       String value = customs.getOrDefault(name, fixed.settings.get(name));
       if ((value == null || isReset(value))
-          && !(" " + fixed.missingNames + " ").contains(" " + name + " ")) {
+          && (mayHideSettings || !(" " + fixed.missingNames + " ").contains(" " + name + " "))) {
         throw Refusals.unfit("the site does not know the value of a setting that it reads");
       }
     }

@@ -79,7 +79,7 @@ final class Visit {
   private void onAdmitted(Gate.Pass<Judge> given) {
     pass = given;
     Needs needs = given.survey().on(inquiry);
-    guise.requireKnown(needs.settings());
+    guise.requireKnown(needs.settings(), inquiry.mayHideSettings());
     // The wait for the primary's clock takes about as long as a trip.
     if (needs.readsClock() && (first == null || given.isClockBehind())) {
       throw unfit("the query may read the clock, which only the primary has");

@@ -11,6 +11,7 @@ import tidemark.passthrough.wire.Profile;
  * One query of a session.
  *
  * @param changed the settings that the session has changed since it began
+ * @param mayHideSettings whether it may have custom ones besides, which nobody could read back
  * @param sql a byte to a character
  * @param floorTs what the answer must reflect, in that history of the log
  */
@@ -18,6 +19,7 @@ public record Inquiry(
     PostgresLogin login,
     Profile profile,
     Map<String, String> changed,
+    boolean mayHideSettings,
     String sql,
     Form form,
     UUID history,

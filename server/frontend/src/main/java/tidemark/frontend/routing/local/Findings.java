@@ -125,6 +125,7 @@ final class Findings {
         client.admission.login(),
         profile,
         question.settings,
+        run.passage.mayHideSettings(),
         question.sql,
         question.form,
         sight.history(),

@@ -18,6 +18,7 @@ import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.session.StandbyUse;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.routing.text.Traits;
 import tidemark.passthrough.standby.Finding;
 import tidemark.passthrough.standby.Inquiry;
 
@@ -110,7 +111,6 @@ public final class StandbyRoute {
         && failed.current.traits().reads
         && (holdsTransaction() || !failed.reads.hasFallenBack)
         && !passage.isOpen()
-        && !passage.mayHideSettings()
         && client.state.settings.readsAsWeDo
         && !isUnfinished(group)
         && textsOf(group).stream().allMatch(text -> text.traits().hasNoWrite);
@@ -150,7 +150,8 @@ public final class StandbyRoute {
     if (client.state.status == 'E' && texts.stream().noneMatch(text -> text.traits().rollsBack)) {
       return State.aborted();
     }
-    if (!texts.isEmpty() && texts.getFirst().traits().writes && texts.getFirst().traits().isData) {
+    Traits first = texts.isEmpty() ? null : texts.getFirst().traits();
+    if (first != null && first.writes && first.isData && first.statementEnds.size() == 1) {
       return new SqlException("25006", "cannot write or lock rows in a read-only transaction");
     }
     if (!reason.is(SqlState.READ_REFUSED)) {

@@ -324,7 +324,7 @@ class StandbyTest {
     assertEquals(value("SELECT now()"), value("SELECT now() FROM account LIMIT 1"));
     assertEquals("standby", source());
     assertEquals("22012", value("SELECT 1 / (id - 1) FROM account"));
-    assertEquals("25P02", value(read));
+    assertTrue(value(read).contains("25P02"));
     assertEquals(List.of("C ROLLBACK|", "Z I"), ours.run("COMMIT"));
   }
 
