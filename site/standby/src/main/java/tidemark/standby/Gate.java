@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.passthrough.standby.Inquiry.Floor;
 
 /**
  * Decides when a query may begin on the standby, and when its answer may be given. A timestamp is a
@@ -63,7 +64,8 @@ final class Gate<S> {
    * @param sinceTs a seal that the standby has replayed
    * @param isClockBehind whether its time may be earlier than one that the log has had
    */
-  record Pass<S>(Era era, S survey, long sinceTs, boolean isClockBehind, long patienceNanos) {}
+  record Pass<S>(
+      Era era, long lineage, S survey, long sinceTs, boolean isClockBehind, long patienceNanos) {}
 
   /** Its attempt gives null while it has to wait, and throws the reason if it never will pass. */
   private record Waiter<T>(
@@ -83,6 +85,9 @@ final class Gate<S> {
   private @Nullable Era era;
   private SqlException whyNoLook = because("it has not been reached yet");
   private Kinship kinship = new Kinship();
+
+  /** Counts the changes of either server. */
+  private long lineage;
 
   private long looksBegun;
   private long looksEnded;
@@ -111,8 +116,8 @@ final class Gate<S> {
   }
 
   /** Waits, for a moment, until the standby has all up to a floor. */
-  void admit(UUID history, long floorTs, Reply<Pass<S>> reply) {
-    await(() -> tryAdmit(history, floorTs), PATIENCE_NANOS, "it lacks what the read needs", reply);
+  void admit(UUID history, Floor floor, Reply<Pass<S>> reply) {
+    await(() -> tryAdmit(history, floor), PATIENCE_NANOS, "it lacks what the read needs", reply);
   }
 
   /** The same for a later query of a transaction, which has its snapshot already. */
@@ -153,11 +158,12 @@ final class Gate<S> {
     return lacked == null ? 0 : Math.max(0, lookNanos - lacked.getValue());
   }
 
-  private @Nullable Pass<S> tryAdmit(UUID history, long floorTs) {
+  private @Nullable Pass<S> tryAdmit(UUID history, Floor floor) {
     Era now = requireKin();
     if (!now.primary.history().equals(history)) {
       throw because("the log has begun again");
     }
+    long floorTs = floor.lineage() == lineage ? floor.lesserTs() : floor.ts();
     Long needed = seals.ceilingKey(Math.max(floorTs, now.redefinedTs));
     boolean isReached = needed != null && replayedTs() >= needed;
     if (!isReached && isLagging()) {
@@ -169,7 +175,7 @@ final class Gate<S> {
     }
     if (isReached) {
       long sinceTs = Objects.requireNonNull(seals.floorKey(replayedTs()));
-      return new Pass<>(now, survey, sinceTs, isClockBehind(), PATIENCE_NANOS);
+      return new Pass<>(now, lineage, survey, sinceTs, isClockBehind(), PATIENCE_NANOS);
     }
     if (needed != null && scheduler.nowNanos() - lookNanos >= POLL_NANOS) {
       wantLook();
@@ -182,7 +188,7 @@ final class Gate<S> {
     S survey = surveys.find(now);
     return survey == null
         ? null
-        : new Pass<>(now, survey, first.sinceTs, first.isClockBehind, LONG_PATIENCE_NANOS);
+        : new Pass<>(now, lineage, survey, first.sinceTs, first.isClockBehind, LONG_PATIENCE_NANOS);
   }
 
   private final class Confirmation {
@@ -313,6 +319,7 @@ final class Gate<S> {
     Era now = new Era(log.primary(), log.redefinedTs(), look.server());
     if (era == null || !era.hasServersOf(now)) {
       kinship = new Kinship();
+      lineage++;
     }
     era = now;
     kinship.compare(log, look);

@@ -5,11 +5,13 @@ import static tidemark.standby.Refusals.because;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.Reply;
 import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.session.HeldStatements;
 import tidemark.passthrough.standby.Finding.Replies;
 import tidemark.passthrough.standby.Inquiry;
 import tidemark.passthrough.wire.FramedMessage;
@@ -31,6 +33,8 @@ final class Hearing implements ServerConnection.Listener {
   private @Nullable FramedMessage parameters;
   private @Nullable FramedMessage columns;
   private @Nullable FramedMessage error;
+  private int rows;
+  private boolean hasNotices;
   private boolean isSuspended;
 
   /**
@@ -46,7 +50,7 @@ final class Hearing implements ServerConnection.Listener {
   }
 
   /** Sends texts of our own, of which any may be empty, and then the query. */
-  void put(List<String> before, Inquiry inquiry) {
+  void put(List<String> before, Inquiry inquiry, boolean mayKeepPlan) {
     connection.handOver(this);
     for (String sql : before) {
       if (!sql.isEmpty()) {
@@ -57,11 +61,15 @@ final class Hearing implements ServerConnection.Listener {
     switch (inquiry.form()) {
       case Inquiry.Simple _ -> connection.sendNow(FramedMessage.query(inquiry.sql()));
       case Inquiry.Described(List<Integer> types) -> {
-        connection.send(FramedMessage.about('D', 'S', prepare(inquiry.sql(), types)));
+        connection.send(FramedMessage.about('D', 'S', prepare("", inquiry.sql(), types)));
         connection.sendNow(FramedMessage.SYNC);
       }
-      case Inquiry.Bound(List<Integer> types, ByteBuffer values, int maxRows) -> {
-        connection.send(bind(prepare(inquiry.sql(), types), values));
+      case Inquiry.Bound(List<Integer> types, ByteBuffer values, int maxRows, boolean isNamed) -> {
+        String statement =
+            isNamed && mayKeepPlan
+                ? share(inquiry.sql(), types)
+                : prepare("", inquiry.sql(), types);
+        connection.send(bind(statement, values));
         connection.send(FramedMessage.DESCRIBE);
         connection.send(
             FramedMessage.of('E', out -> out.int8(0).bigEndian(maxRows, Integer.BYTES)));
@@ -71,10 +79,23 @@ final class Hearing implements ServerConnection.Listener {
   }
 
   /** Gives the statement's name. */
-  private String prepare(String sql, List<Integer> types) {
+  private String prepare(String name, String sql, List<Integer> types) {
     awaitsParse = true;
-    connection.send(FramedMessage.parse("", sql, types));
-    return "";
+    connection.send(FramedMessage.parse(name, sql, types));
+    return name;
+  }
+
+  /** The same for a statement that stays on the connection, and may be there already. */
+  private String share(String sql, List<Integer> types) {
+    var key = new HeldStatements.Key(FramedMessage.parse("", sql, types).body(), 0, Map.of(), 0);
+    String name = key.name();
+    if (connection.statements.useShared(name, key)) {
+      return name;
+    }
+    connection.statements.sweep(false, connection::closeUnseen);
+    connection.closeUnseen(name);
+    connection.statements.addShared(name, key);
+    return prepare(name, sql, types);
   }
 
   private static FramedMessage bind(String statement, ByteBuffer values) {
@@ -99,11 +120,15 @@ final class Hearing implements ServerConnection.Listener {
       case '2' -> {}
       case 't' -> parameters = message;
       case 'T' -> columns = message;
-      case 'E' -> error = message;
+      case 'E' -> {
+        error = message;
+        connection.statements.doubtShared();
+      }
       case 'D', 'C', 's', 'N' -> keep(message);
       case 'Z' -> {
         endRun();
-        reply.succeed(new Replies(parameters, columns, result, isSuspended, error));
+        reply.succeed(
+            new Replies(parameters, columns, result, rows, hasNotices, isSuspended, error));
       }
       default -> reply.fail(because("it has replied as to no plain query"));
     }
@@ -116,6 +141,8 @@ final class Hearing implements ServerConnection.Listener {
     } else if (!hasRoomFor.test(message.bytes().length)) {
       reply.fail(Refusals.unfit("the result is too large for a site to hold"));
     } else {
+      rows += message.type() == 'D' && message.isLast() ? 1 : 0;
+      hasNotices |= message.type() == 'N';
       isSuspended |= message.type() == 's';
       if (run.raw(message.bytes()).size() >= RUN_BYTES && message.isLast()) {
         endRun();

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.gateway.effects.Portability;
 import tidemark.gateway.effects.Portability.Needs;
+import tidemark.gateway.effects.Portability.Trait;
 import tidemark.passthrough.standby.Inquiry;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.syntax.Mentions;
@@ -39,7 +40,7 @@ final class Judge {
       throw Refusals.unfit(verdict.reason);
     }
     return inquiry.form() instanceof Inquiry.Bound bound && mayReadClock(bound)
-        ? needs.withClock()
+        ? needs.with(Trait.READS_CLOCK)
         : needs;
   }
 

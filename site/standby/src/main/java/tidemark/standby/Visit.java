@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.gateway.effects.Portability.Needs;
+import tidemark.gateway.effects.Portability.Trait;
 import tidemark.passthrough.standby.Finding;
 import tidemark.passthrough.standby.Inquiry;
 import tidemark.passthrough.wire.FramedMessage;
@@ -49,7 +50,7 @@ final class Visit {
 
   void begin() {
     if (first == null) {
-      visits.gate.admit(inquiry.history(), inquiry.floorTs(), then(this::onAdmitted));
+      visits.gate.admit(inquiry.history(), inquiry.floor(), then(this::onAdmitted));
     } else {
       visits.gate.readmit(first, then(this::onAdmitted));
     }
@@ -79,13 +80,16 @@ final class Visit {
   private void onAdmitted(Gate.Pass<Judge> given) {
     pass = given;
     Needs needs = given.survey().on(inquiry);
-    guise.requireKnown(needs.settings(), inquiry.mayHideSettings());
+    guise.requireKnown(needs.settings(), inquiry.unseen() != Inquiry.Unseen.NOTHING);
+    if (needs.has(Trait.DRAWS_RANDOM_NUMBERS) && inquiry.unseen() == Inquiry.Unseen.ANY_STATE) {
+      throw unfit("its session may have set a seed on the primary");
+    }
     // The wait for the primary's clock takes about as long as a trip.
-    if (needs.readsClock() && (first == null || given.isClockBehind())) {
+    if (needs.has(Trait.READS_CLOCK) && (first == null || given.isClockBehind())) {
       throw unfit("the query may read the clock, which only the primary has");
     }
     // Tools such as pg_dump begin with the catalog, and go on to what only the primary can do.
-    if (stay != null && first == null && !needs.readsRelations()) {
+    if (stay != null && first == null && !needs.has(Trait.READS_RELATIONS)) {
       throw unfit("its transaction does not begin with a query of a table");
     }
     if (stay != null && first != null) {
@@ -104,10 +108,10 @@ final class Visit {
     List<String> before =
         List.of(
             // A routine's plan may have kept a value, which the primary would work out again.
-            settings + (needs.runsRoutines() ? "DISCARD PLANS" : ""),
+            settings + (needs.has(Trait.RUNS_ROUTINES) ? "DISCARD PLANS" : ""),
             stay != null && first == null ? BEGIN : "");
     new Hearing(seat.connection, this::takeRoom, then(replies -> onHeard(replies, given, needs)))
-        .put(before, inquiry);
+        .put(before, inquiry, !needs.has(Trait.RUNS_ROUTINES) && !needs.has(Trait.READS_CLOCK));
   }
 
   private boolean takeRoom(int more) {
@@ -129,12 +133,14 @@ final class Visit {
     }
     visits.gate.confirm(
         given,
-        needs.readsClock(),
+        needs.has(Trait.READS_CLOCK),
         then(
             token -> {
               end();
               UUID history = given.era().primary().history();
-              reply.succeed(new Finding(replies, needs.tables(), history, given.sinceTs(), token));
+              reply.succeed(
+                  new Finding(
+                      replies, needs.tables(), history, given.sinceTs(), token, given.lineage()));
             }));
   }
 

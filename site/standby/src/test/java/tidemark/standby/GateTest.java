@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Reply;
+import tidemark.passthrough.standby.Inquiry.Floor;
 import tidemark.standby.Replication.Commit;
 import tidemark.standby.Replication.Seal;
 import tidemark.testkit.SimNode;
@@ -31,6 +32,11 @@ class GateTest {
     }
   }
 
+  /** A session's last answer. */
+  private record Answered(LogMoment.Primary primary, int commits, long token, long lineage) {
+    static final Answered NOTHING = new Answered(null, 0, 0, 0);
+  }
+
   private static final class Run {
     private final World world;
     private final RandomGenerator random;
@@ -40,6 +46,7 @@ class GateTest {
     /** A survey finds how many changes of the schema the standby has replayed. */
     private final Gate<Long> gate;
 
+    private Answered last = Answered.NOTHING;
     private int answered;
     private int refused;
 
@@ -102,16 +109,26 @@ class GateTest {
       long floorTs =
           model.seals.get(Math.max(0, model.seals.size() - 1 - back)).ts() + random.nextInt(2);
       long beganNanos = world.nowNanos();
+      Answered before = random.nextBoolean() ? last : Answered.NOTHING;
       gate.admit(
           model.log.primary().history(),
-          floorTs,
-          Reply.of(pass -> soon(() -> run(pass, floorTs, beganNanos)), _ -> refuse(beganNanos)));
+          new Floor(Math.max(floorTs, before.token), floorTs, before.lineage),
+          Reply.of(
+              pass -> soon(() -> run(pass, floorTs, before, beganNanos)), _ -> refuse(beganNanos)));
     }
 
-    private void run(Gate.Pass<Long> pass, long floorTs, long beganNanos) {
+    private void run(Gate.Pass<Long> pass, long floorTs, Answered before, long beganNanos) {
       List<Commit> seen = model.snapshot();
       Reply<Long> reply =
-          Reply.of(token -> check(seen, pass, floorTs, token), _ -> refuse(beganNanos));
+          Reply.of(
+              token -> {
+                check(seen, pass, floorTs, token);
+                last = new Answered(pass.era().primary(), seen.size(), token, pass.lineage());
+                assertTrue(
+                    last.commits >= before.commits || !last.primary.equals(before.primary),
+                    "its session has gone back");
+              },
+              _ -> refuse(beganNanos));
       soon(() -> gate.confirm(pass, false, reply));
     }
 

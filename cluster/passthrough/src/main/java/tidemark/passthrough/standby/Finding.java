@@ -12,9 +12,10 @@ import tidemark.passthrough.wire.FramedMessage;
  * @param tables the bare names of all that it may have read
  * @param sinceTs it reflects every commit up to this, in that history of the log
  * @param tokenTs and none beyond this, which the site's log has reached
+ * @param lineage while this stays the same, each later query sees all that this one has
  */
 public record Finding(
-    Replies replies, Set<String> tables, UUID history, long sinceTs, long tokenTs) {
+    Replies replies, Set<String> tables, UUID history, long sinceTs, long tokenTs, long lineage) {
 
   /**
    * PostgreSQL's own messages.
@@ -28,6 +29,8 @@ public record Finding(
       @Nullable FramedMessage parameters,
       @Nullable FramedMessage columns,
       List<byte[]> result,
+      int rows,
+      boolean hasNotices,
       boolean isSuspended,
       @Nullable FramedMessage error) {
 

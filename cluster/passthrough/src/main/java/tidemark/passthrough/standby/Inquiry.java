@@ -11,19 +11,34 @@ import tidemark.passthrough.wire.Profile;
  * One query of a session.
  *
  * @param changed the settings that the session has changed since it began
- * @param mayHideSettings whether it may have custom ones besides, which nobody could read back
  * @param sql a byte to a character
- * @param floorTs what the answer must reflect, in that history of the log
+ * @param history that of the log in which the floor is a timestamp
  */
 public record Inquiry(
     PostgresLogin login,
     Profile profile,
     Map<String, String> changed,
-    boolean mayHideSettings,
+    Unseen unseen,
     String sql,
     Form form,
     UUID history,
-    long floorTs) {
+    Floor floor) {
+
+  /**
+   * What an answer must reflect.
+   *
+   * @param lesserTs enough if the standby still has that {@link Finding#lineage}, since the rest is
+   *     only what the session has seen there
+   */
+  public record Floor(long ts, long lesserTs, long lineage) {}
+
+  /** What the session may have on the primary that the site does not know of. */
+  public enum Unseen {
+    NOTHING,
+    CUSTOM_SETTINGS,
+    /** Such as a seed for random numbers. */
+    ANY_STATE
+  }
 
   /** How the client has put it. */
   public sealed interface Form {}
@@ -39,6 +54,8 @@ public record Inquiry(
    *
    * @param values the end of its Bind: the formats and the values
    * @param maxRows 0 for all
+   * @param isNamed whether its statement is, so that PostgreSQL would keep a plan for it
    */
-  public record Bound(List<Integer> types, ByteBuffer values, int maxRows) implements Form {}
+  public record Bound(List<Integer> types, ByteBuffer values, int maxRows, boolean isNamed)
+      implements Form {}
 }

@@ -1,6 +1,7 @@
 package tidemark.gateway.effects;
 
 import java.util.ArrayDeque;
+import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,23 +36,31 @@ public final class Portability {
           Effect.FIXES_TYPES,
           Effect.FIXES_TYPES_BY_PATH);
 
+  /** Something that a portable query may do. */
+  public enum Trait {
+    /** It reads a table or a view of the user's. */
+    READS_RELATIONS,
+    /** It may leave the plans of users' routines on its connection. */
+    RUNS_ROUTINES,
+    READS_CLOCK,
+    DRAWS_RANDOM_NUMBERS
+  }
+
   /**
    * What a portable query depends on.
    *
    * @param tables their bare names
    * @param settings the custom ones that it reads by name
-   * @param readsRelations whether it reads any table or view of the user's
-   * @param runsRoutines whether it may leave the plans of users' routines on its connection
    */
-  public record Needs(
-      Set<String> tables,
-      Set<String> settings,
-      boolean readsRelations,
-      boolean runsRoutines,
-      boolean readsClock) {
+  public record Needs(Set<String> tables, Set<String> settings, Set<Trait> traits) {
+    public boolean has(Trait trait) {
+      return traits.contains(trait);
+    }
 
-    public Needs withClock() {
-      return new Needs(tables, settings, readsRelations, runsRoutines, true);
+    public Needs with(Trait trait) {
+      Set<Trait> more = EnumSet.of(trait);
+      more.addAll(traits);
+      return new Needs(tables, settings, more);
     }
   }
 
@@ -83,18 +92,15 @@ public final class Portability {
     Code code = TextScan.ofStatements(sql);
     dropColumns(code, words);
     Walk walk = new Walk();
-    walk.readsClock =
+    walk.addIf(
         words.all().stream()
-            .anyMatch(word -> word.isString() && Mentions.CLOCK_WORD.matcher(word.text()).find());
+            .anyMatch(word -> word.isString() && Mentions.CLOCK_WORD.matcher(word.text()).find()),
+        Trait.READS_CLOCK);
     walk.takeAll(code, "it");
-    boolean runsRoutines = walk.runsRoutines;
+    walk.addIf(walk.effects.contains(Effect.RUNS_ROUTINES), Trait.RUNS_ROUTINES);
     walk.takeAll(unnamed, "an operator, a cast or a domain");
-    return new Needs(
-        Set.copyOf(walk.read),
-        Set.copyOf(walk.settings),
-        walk.readsRelations,
-        runsRoutines || walk.foldsState,
-        walk.readsClock);
+    walk.addIf(walk.effects.contains(Effect.FOLDS_STATE), Trait.RUNS_ROUTINES);
+    return new Needs(Set.copyOf(walk.read), Set.copyOf(walk.settings), walk.traits);
   }
 
   /** These are common names of columns, which a scan also takes for a command or a call. */
@@ -122,13 +128,17 @@ public final class Portability {
   private final class Walk {
     final Set<String> read = new HashSet<>();
     final Set<String> settings = new HashSet<>();
-    boolean runsRoutines;
-    boolean readsRelations;
-    boolean foldsState;
-    boolean readsClock;
+    final Set<Trait> traits = EnumSet.noneOf(Trait.class);
+    final Set<Effect> effects = EnumSet.noneOf(Effect.class);
 
     private final Set<Name> seen = new HashSet<>();
     private final ArrayDeque<Name> rest = new ArrayDeque<>();
+
+    void addIf(boolean condition, Trait trait) {
+      if (condition) {
+        traits.add(trait);
+      }
+    }
 
     void takeAll(Code start, String subject) {
       take(start, subject);
@@ -137,8 +147,11 @@ public final class Portability {
         if (particular.contains(name)) {
           refuse("%s uses %s, which may differ between servers".formatted(subject, name.name()));
         }
-        readsClock |= ofClock.contains(name);
-        readsRelations |= !isCall && graph.relations.contains(name.name());
+        addIf(ofClock.contains(name), Trait.READS_CLOCK);
+        addIf(
+            isCall && PortableBuiltIns.CHANCE_FUNCTIONS.contains(name.name()),
+            Trait.DRAWS_RANDOM_NUMBERS);
+        addIf(!isCall && graph.relations.contains(name.name()), Trait.READS_RELATIONS);
         if (!isCall && tables.contains(name.name())) {
           read.add(name.name());
         }
@@ -159,8 +172,7 @@ public final class Portability {
         refuse(owner + " may do more than read");
       }
       settings.addAll(code.readSettings);
-      runsRoutines |= code.has(Effect.RUNS_ROUTINES);
-      foldsState |= code.has(Effect.FOLDS_STATE);
+      effects.addAll(code.effects);
       used.forEach(this::follow);
       for (long id : code.calledIds) {
         // The graph leaves out only the built-in functions that are immutable.

@@ -15,8 +15,13 @@ final class PortableBuiltIns {
   static final Set<String> CLOCK_KEYWORDS =
       words("current_date current_time current_timestamp localtime localtimestamp");
 
-  /** The WAL does not carry all that a row's header has. */
-  static final Set<String> PARTICULAR_WORDS = words("cmax cmin pg_temp show system_user xmax");
+  /** These follow a session's seed, if it has set one. */
+  static final Set<String> CHANCE_FUNCTIONS =
+      words("array_sample array_shuffle bernoulli random random_normal system");
+
+  /** The WAL lacks a part of a row's header, and no verdict tells of a new large object. */
+  static final Set<String> PARTICULAR_WORDS =
+      words("cmax cmin pg_largeobject pg_largeobject_metadata pg_temp show system_user xmax");
 
   static final Set<String> VIEWS =
       words(
@@ -43,8 +48,7 @@ final class PortableBuiltIns {
               "jsonb?_(object_)?agg_(strict|unique|unique_strict)|jsonb?_populate_record(set)?",
               "jsonb_path_\\w+_tz|enum_(first|last|range)|pg_typeof|pg_input_is_valid",
               "get_current_ts_config|ts_(debug|parse|token_type)|current_setting",
-              // By chance, which no other session could repeat either.
-              "random(_normal)?|gen_random_uuid|uuidv4|array_(sample|shuffle)|bernoulli|system",
+              "gen_random_uuid|uuidv4|pg_sleep",
               // On the catalog.
               "(col|obj|shobj)_description|format_type|has_\\w+_privilege|pg_has_role|aclexplode",
               "pg_\\w+_is_visible|to_reg\\w+|oidvectortypes|row_security_active|_pg_index_position",
@@ -57,7 +61,7 @@ final class PortableBuiltIns {
   static boolean hasFunction(String name) {
     return SteadyFunctions.NAMES.contains(name)
         ? !name.equals("version")
-        : FUNCTIONS.matcher(name).matches();
+        : CHANCE_FUNCTIONS.contains(name) || FUNCTIONS.matcher(name).matches();
   }
 
   private static Set<String> words(String list) {

@@ -12,6 +12,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.queries.Place;
 import tidemark.frontend.routing.overwrite.Asked;
+import tidemark.frontend.routing.passage.Descriptions;
 import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.requests.Portal;
 import tidemark.frontend.routing.requests.RoutedStatement;
@@ -57,6 +58,7 @@ final class Consultation {
   private final Map<RoutedStatement, PostgresSettings> unproved = new LinkedHashMap<>();
 
   private final Map<Text, List<Text>> parts = new HashMap<>(0);
+  private final Map<Text, Finding> descriptions = new HashMap<>(0);
   private @Nullable String suspended;
 
   Consultation(RoutedSession client, StandbyRoute route, LocalRun run) {
@@ -149,12 +151,13 @@ final class Consultation {
   }
 
   /** The run has come to the end of its group. */
-  void finish() {
+  void finish(List<WaitingMessage> group) {
     if (!run.reads.isSaturated() && !portals.isEmpty()) {
       throw because("its portal outlasts its pipeline");
     } else if (!run.reads.waits() && !unproved.isEmpty()) {
       throw because("only PostgreSQL can say whether its Parse comes before its error");
     }
+    run.onCommit.add(() -> keepDescriptions(group));
     findings.send();
   }
 
@@ -172,7 +175,8 @@ final class Consultation {
         new Inquiry.Bound(
             portal.statement.types(),
             portal.bind.message.body().position(portal.bind.valuesStart),
-            request.maxRows == Long.MAX_VALUE ? 0 : (int) request.maxRows);
+            request.maxRows == Long.MAX_VALUE ? 0 : (int) request.maxRows,
+            !portal.statement.name.isEmpty());
     Finding finding = find(portal.statement, form);
     if (finding == null) {
       return;
@@ -197,6 +201,7 @@ final class Consultation {
         run.steps.add(stepOf(message));
         run.onCommit.add(() -> statement.remember(message));
       }
+      keepLater(finding, new Asked(state.settings, statement.text, 0, statement, null));
     }
   }
 
@@ -206,6 +211,9 @@ final class Consultation {
       throw because("a setting changed after it was parsed");
     }
     Finding finding = find(statement.text, form);
+    if (finding != null && form instanceof Inquiry.Described) {
+      descriptions.put(statement.text, finding);
+    }
     FramedMessage columns = finding == null ? null : finding.replies().columns();
     if (columns != null && statement.hasToldColumns()) {
       if (statement.resultType != columns.resultType()) {
@@ -220,6 +228,7 @@ final class Consultation {
 
   private @Nullable Finding find(Text text, Inquiry.Form form) {
     run.planner.admitQuery(text);
+    run.commands.requireNoPingOfHeldSession();
     run.takeToken(text.traits().givenToken);
     Finding finding = findings.find(text, form);
     FramedMessage error = finding == null ? null : finding.replies().error();
@@ -232,14 +241,35 @@ final class Consultation {
   }
 
   private void sendRows(Finding finding, Asked asked) {
-    if (run.reads.mayFeedWrite() && !(state.status == 'T' && state.isReadOnly)) {
+    if (run.reads.mayFeedWrite() && !findings.isReadOnlyHere()) {
       StandbyLoads.note(finding, asked, run);
     }
+    keepLater(finding, asked);
     state.snapshot = State.NO_SNAPSHOT;
     state.raiseToken(finding.tokenTs());
     state.source = State.STANDBY;
     run.queries.admitRows(asked.text(), Place.STANDBY);
     finding.replies().result().forEach(bytes -> run.steps.add(Step.of(out -> out.raw(bytes))));
+  }
+
+  private void keepLater(Finding finding, Asked asked) {
+    run.onCommit.add(() -> StandbyKeeping.maybeKeep(client.routing, finding, asked));
+  }
+
+  /** For a group that only prepares statements. */
+  private void keepDescriptions(List<WaitingMessage> group) {
+    for (List<WaitingMessage> part : Descriptions.partsOf(group)) {
+      Finding found = descriptions.get(part.getFirst().text());
+      if (found != null) {
+        byte[] replies =
+            StandbyKeeping.joined(
+                List.of(),
+                StandbyKeeping.PARSED,
+                found.replies().parameters(),
+                found.replies().columns());
+        run.passage.descriptions.keep(part, state.settings, replies, found.sinceTs());
+      }
+    }
   }
 
   private static Step stepOf(@Nullable FramedMessage message) {

@@ -42,8 +42,7 @@ final class Findings {
   /** Null while the run waits. Throws the reason if the standby does not answer. */
   @Nullable Finding find(Text text, Inquiry.Form form) {
     boolean hasRows = !(form instanceof Inquiry.Described);
-    boolean sharesSnapshot =
-        state.status == 'T' && state.isReadOnly && state.isolation.equals("repeatable read");
+    boolean sharesSnapshot = isReadOnlyHere() && state.isolation.equals("repeatable read");
     if (hasRows && !sharesSnapshot) {
       var _ = run.queries.requireSnapshotFor(List.of());
     }
@@ -65,11 +64,23 @@ final class Findings {
     StandbyTransaction own = ownTransaction();
     if (own != null) {
       own.sinceTs = finding.sinceTs();
-    } else if (!sharesSnapshot && state.token > finding.sinceTs()) {
+    } else if (!sharesSnapshot && state.token > Math.max(fetch.token, finding.sinceTs())) {
       throw because("its session changed as it ran");
+    }
+    if (hasRows && !sharesSnapshot) {
+      run.onCommit.add(
+          () -> {
+            route.lastTokenTs = finding.tokenTs();
+            route.lastLineage = finding.lineage();
+          });
     }
     run.reads.hold(finding.replies().bytes());
     return finding;
+  }
+
+  /** Whether its transaction is declared read-only, and PostgreSQL has nothing of the session's. */
+  boolean isReadOnlyHere() {
+    return state.status == 'T' && state.isReadOnly && !run.passage.isOpen();
   }
 
   void send() {
@@ -87,10 +98,10 @@ final class Findings {
     StandbyTransaction own = ownTransaction();
     if (own != null) {
       own.requireReflects(state);
-    } else {
-      run.reads.shareToken(null, null);
     }
-    Inquiry inquiry = inquiryOf(question, own == null);
+    long sharedTs = own == null ? run.reads.sharedTs() : 0;
+    state.raiseToken(sharedTs);
+    Inquiry inquiry = inquiryOf(question, sharedTs, own == null);
     Fetch<Finding> fetch = new Fetch<>(question, state.token, state.stalenessNanos());
     if (own != null || !sharesSnapshot || !hasRows) {
       unsent = () -> route.send(inquiry, own, fetch);
@@ -111,7 +122,7 @@ final class Findings {
         };
   }
 
-  private Inquiry inquiryOf(Question question, boolean takesSnapshot) {
+  private Inquiry inquiryOf(Question question, long sharedTs, boolean takesSnapshot) {
     Profile profile = state.settings.profile;
     LogSight sight = client.routing.backend.sight(state.token, state.stalenessNanos());
     if (sight == null || (takesSnapshot && !sight.isFloorProved())) {
@@ -125,10 +136,28 @@ final class Findings {
         client.admission.login(),
         profile,
         question.settings,
-        run.passage.mayHideSettings(),
+        unseen(),
         question.sql,
         question.form,
         sight.history(),
-        sight.floorTs());
+        floorOf(sight, sharedTs));
+  }
+
+  private Inquiry.Unseen unseen() {
+    if (run.passage.isOpen()) {
+      return Inquiry.Unseen.ANY_STATE;
+    }
+    return run.passage.mayHideSettings() ? Inquiry.Unseen.CUSTOM_SETTINGS : Inquiry.Unseen.NOTHING;
+  }
+
+  /** The standby's own token would have the next read wait for the seal after it. */
+  private Inquiry.Floor floorOf(LogSight sight, long sharedTs) {
+    boolean isOwnToken =
+        state.source.equals(State.STANDBY) && state.token == route.lastTokenTs && taken == 1;
+    long othersTs = Math.max(state.givenToken, sharedTs);
+    LogSight lesser =
+        isOwnToken ? client.routing.backend.sight(othersTs, state.stalenessNanos()) : null;
+    long lesserTs = lesser != null && lesser.isFloorProved() ? lesser.floorTs() : sight.floorTs();
+    return new Inquiry.Floor(sight.floorTs(), lesserTs, route.lastLineage);
   }
 }

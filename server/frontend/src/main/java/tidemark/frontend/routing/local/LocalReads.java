@@ -153,6 +153,11 @@ public final class LocalReads {
     state.raiseToken(earlier == null ? shared : Math.min(shared, earlier.token));
   }
 
+  /** Covers what its role's other sessions have written to any table. */
+  long sharedTs() {
+    return othersWrites(null).highestTs();
+  }
+
   private PendingWrites othersWrites(@Nullable List<Integer> tables) {
     return client
         .admission

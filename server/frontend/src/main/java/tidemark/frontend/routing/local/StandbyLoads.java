@@ -5,12 +5,12 @@ import static tidemark.frontend.routing.text.Reasons.because;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import tidemark.core.ByteWriter;
 import tidemark.frontend.routing.kept.Dependencies;
 import tidemark.frontend.routing.kept.KeptAnswers;
 import tidemark.frontend.routing.overwrite.Aside;
 import tidemark.frontend.routing.overwrite.Asked;
 import tidemark.frontend.routing.overwrite.Given;
+import tidemark.frontend.routing.text.Reasons;
 import tidemark.passthrough.standby.Finding;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions;
@@ -19,7 +19,10 @@ import tidemark.sql.catalog.Definitions;
 final class StandbyLoads {
   private StandbyLoads() {}
 
-  /** Throws if the guard could not tell whether a later write overwrites the answer. */
+  /**
+   * Throws if the answer may lack the transaction's own writes, or if the guard could not tell
+   * whether a later one overwrites it.
+   */
   static void note(Finding finding, Asked asked, LocalRun run) {
     String shape = asked.text().shown();
     if (run.reads.mustBeFresh(shape) || finding.replies().bytes() > Aside.MAX_BYTES / 2) {
@@ -27,12 +30,12 @@ final class StandbyLoads {
     }
     List<Integer> tables = new ArrayList<>();
     finding.tables().forEach(name -> tables.addAll(idsOf(name, run.reads.requireCatalog())));
-    ByteWriter messages = new ByteWriter();
-    messages.raw(Objects.requireNonNull(finding.replies().columns()).bytes());
-    finding.replies().result().forEach(messages::raw);
+    if (run.commands.isInPostgres() && !run.queries.requireSnapshotFor(tables).isEmpty()) {
+      throw because(Reasons.WRITTEN);
+    }
     KeptAnswers.Answer answer =
         new KeptAnswers.Answer(
-            messages.toBytes(),
+            StandbyKeeping.joined(finding.replies().result(), finding.replies().columns()),
             0,
             Dependencies.on(tables),
             finding.history(),

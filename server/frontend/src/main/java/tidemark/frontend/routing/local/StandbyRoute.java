@@ -40,6 +40,10 @@ public final class StandbyRoute {
 
   @Nullable StandbyTransaction transaction;
 
+  // Of the last rows that the client has had from the standby.
+  long lastTokenTs;
+  long lastLineage;
+
   // Of the group at the front.
   private final List<Fetch<Finding>> inquiries = new ArrayList<>(0);
   private @Nullable Cause cause;
@@ -90,7 +94,7 @@ public final class StandbyRoute {
       Consultation consultation = run.consulting(this);
       try {
         run.run(group);
-        consultation.finish();
+        consultation.finish(group);
         return run;
       } catch (SqlException refusal) {
         whyNot = refusal;
@@ -110,7 +114,6 @@ public final class StandbyRoute {
     return failed.current != null
         && failed.current.traits().reads
         && (holdsTransaction() || !failed.reads.hasFallenBack)
-        && !passage.isOpen()
         && client.state.settings.readsAsWeDo
         && !isUnfinished(group)
         && textsOf(group).stream().allMatch(text -> text.traits().hasNoWrite);

@@ -3,6 +3,7 @@ package tidemark.frontend.routing.passage;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -147,23 +148,31 @@ public final class Descriptions {
     boolean isWhole = lastReplies.indexOf(reply.type()) >= 0;
     current.replies.raw(reply.bytes());
     if (isWhole && asked.remove().isKept) {
-      LogSight sight = current.sight;
-      long sinceTs = sight.closedTs();
-      routing.kept.put(
-          current.question,
-          new KeptAnswers.Answer(
-              current.replies.toBytes(),
-              0,
-              Dependencies.on(ANY_RELATION),
-              sight.history(),
-              sinceTs,
-              sinceTs),
-          sight);
-      routing.kept.flights.onAnswered(current.question);
+      keep(current.question, current.replies.toBytes(), current.sight, current.sight.closedTs());
     } else if (!isWhole && reply.type() != '1' && reply.type() != 't') {
       asked.forEach(each -> routing.kept.flights.onFailed(each.question, routing.nowNanos()));
       asked.clear();
     }
+  }
+
+  /** Keeps what the site's standby has said to a part, with all up to a timestamp at hand. */
+  public void keep(
+      List<WaitingMessage> part, PostgresSettings settings, byte[] replies, long sinceTs) {
+    LogSight sight = routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos());
+    if (sight != null && isKept(part)) {
+      byte[] wanted =
+          hasColumns(part) ? replies : Arrays.copyOf(replies, FramedMessage.HEADER_BYTES);
+      keep(question(part, settings), wanted, sight, sinceTs);
+    }
+  }
+
+  private void keep(KeptAnswers.Question question, byte[] replies, LogSight sight, long sinceTs) {
+    routing.kept.put(
+        question,
+        new KeptAnswers.Answer(
+            replies, 0, Dependencies.on(ANY_RELATION), sight.history(), sinceTs, sight.closedTs()),
+        sight);
+    routing.kept.flights.onAnswered(question);
   }
 
   /**

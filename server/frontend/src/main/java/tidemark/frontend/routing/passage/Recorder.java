@@ -32,7 +32,7 @@ import tidemark.sql.syntax.Statement;
  * starts whenever PostgreSQL has nothing of the session's under way, and stops at the first
  * statement that is not known to leave the data and the settings alone.
  */
-final class Recorder {
+public final class Recorder {
   private static final int MAX_CAPTURES = 256;
 
   private record Start(PostgresSettings settings, LogSight sight, Basis basis) {}
@@ -61,7 +61,7 @@ final class Recorder {
     }
   }
 
-  private static Dependencies dependenciesOf(
+  public static Dependencies dependenciesOf(
       Part part,
       Footprint footprint,
       @Nullable RoutedStatement statement,

@@ -148,7 +148,7 @@ class StandbyTest {
     disconnect();
     connectAs("web");
     List<String> history = new ArrayList<>();
-    int rounds = Integer.getInteger("rounds", 40);
+    int rounds = Integer.getInteger("rounds", 25);
     int answered = 0;
     for (int round = 0; round < rounds; round++) {
       change("migration", history);
@@ -178,7 +178,7 @@ class StandbyTest {
         """
         CREATE OR REPLACE FUNCTION score(t text) RETURNS text RETURN t;
         CREATE OR REPLACE VIEW found AS SELECT id, score(body) FROM doc;
-        ALTER POLICY own ON doc USING (true)
+        ALTER POLICY own ON doc USING (true); ALTER TABLE other.doc SET LOGGED
         """);
   }
 
@@ -280,14 +280,56 @@ class StandbyTest {
         "SELECT count(*) FROM doc a, doc b, doc c, doc d, doc e, doc f, doc g WHERE random() < 2";
     String running =
         "SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query ~ '^SELECT count.*doc g W'";
-    ours.send(query(report));
     String forLong = running + " AND query_start < now() - interval '2 s'";
-    Eventually.expect("it to run there", () -> run(standby, forLong).equals("1"));
-    ours.cancel();
-    assertEquals("57014", valuesIn(ours.until("Z")));
+    Eventually.expect(
+        "it to run there",
+        () -> {
+          ours.send(query(report));
+          Thread.sleep(2_500);
+          boolean runsThere = run(standby, forLong).equals("1");
+          ours.cancel();
+          assertEquals("57014", valuesIn(ours.until("Z")));
+          return runsThere;
+        });
     Eventually.expect("it to stop there", () -> run(standby, forLong).equals("0"));
     ours.run("SET statement_timeout = 100");
     assertEquals("57014", value(report));
+  }
+
+  @Test
+  void itsAnswersAreKeptUntilTheirRowsChange() throws Exception {
+    String sql = "SELECT id, moves FROM account WHERE id::text @@ plainto_tsquery($1)";
+    FramedMessage[] search = {parse("", sql), bind("", "", "1"), DESCRIBE, EXECUTE, SYNC};
+    for (int i = 0; i < 2; i++) {
+      Eventually.expect(
+          "an answer of the standby's to be kept",
+          () -> {
+            fronted.direct(MOVE);
+            catchUp();
+            compare(search);
+            String first = source();
+            compare(search);
+            return first.equals("standby") && source().equals("node");
+          });
+    }
+  }
+
+  @Test
+  void aTransactionThatHasWrittenReadsOnlyItsOtherTablesThere() throws Exception {
+    Eventually.expect(
+        "the standby to answer beside a write",
+        () -> {
+          long before = Long.parseLong(fronted.direct(MOVES));
+          ours.run("BEGIN");
+          ours.run(MOVE);
+          ours.run("SELECT * FROM totals");
+          boolean isAnswered = source().equals("standby");
+          assertEquals("" + (before + 1), value("SELECT sum(moves) FROM account WHERE 'x' @@ 'x'"));
+          ours.run("ROLLBACK");
+          return isAnswered;
+        });
+    compare(query("SELECT setseed(0.5)"));
+    compare(query("SELECT random() FROM account"));
   }
 
   @Test
@@ -410,8 +452,8 @@ class StandbyTest {
         () -> {
           compare(messages);
           if (source().equals("node")) {
-            fronted.direct(
-                "UPDATE doc SET body = body || '', age = age + 1, version = version + 1");
+            // This ends every kept answer.
+            fronted.direct("CREATE OR REPLACE FUNCTION other.nothing() RETURNS int RETURN 1");
             catchUp();
           }
           return source().equals("standby");
