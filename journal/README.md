@@ -36,6 +36,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Long values beside a counter](long-values.md)
 - [Proving that a site answers as PostgreSQL would](proving-a-read.md)
 - [Keeping PostgreSQL's answers](kept-answers.md)
+- [A standby in the site](standby-in-the-site.md)
 - [Collations](collations.md)
 - [Whose rules of time zones](time-zones.md)
 - [Resuming the mirror before the sites' proofs run out](resuming-the-mirror.md)
