@@ -7,7 +7,7 @@ Nodes of two releases refuse each other, so an upgrade stopped all of them. Ever
 | option | against it |
 |---|---|
 | A node at a time, in one cluster | Every codec would need a range of versions, for ever. Nodes exchange results, so a release that mends a wrong answer would take the old one's. |
-| Stop and start faster | The drain and the start alone outlast a statement's 5 s. |
+| Stop and start faster | The drain and the start alone outlast a statement's 5 s. From 00d04479 to c8b348c7, one run still lost 15 s of reads and 21 s of writes. |
 | **A second cluster beside the first** | Chosen. It costs a second set of machines for an hour, and PostgreSQL decodes twice. |
 
 Only the last was built. Two releases then share nothing but [a few names in PostgreSQL](workings/shared-formats.md).
