@@ -104,7 +104,7 @@ final class LocalCommands {
               || (run.current != null && run.current.traits().isPlainSetConfig);
       ResultRows rows = run.queries.select(planned.verdict(), arguments, request, index);
       if (rows != null) {
-        run.queries.answer(rows, run.format(planned, formats), request, "SELECT", rows.count());
+        run.queries.answer(planned.verdict(), rows, formats, run.format(planned, formats), request);
         run.queries.count(planned.verdict());
       }
       return planned.verdict().query.readsTables() ? rows : null;

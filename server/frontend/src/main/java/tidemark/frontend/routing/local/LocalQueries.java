@@ -12,13 +12,16 @@ import tidemark.frontend.queries.Place;
 import tidemark.frontend.queries.QueriesView;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.proofs.Verdict;
+import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.requests.Step;
 import tidemark.frontend.routing.requests.UnsentRows;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.session.Routing;
+import tidemark.frontend.routing.state.LocalCursor;
 import tidemark.frontend.routing.state.ParameterReporter;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.SuspendedPortal;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.uplink.LoginShare;
@@ -141,14 +144,49 @@ final class LocalQueries {
     return OwnWrites.NONE;
   }
 
+  void answer(
+      Verdict verdict, ResultRows rows, Formats formats, RowFormat format, WaitingMessage request) {
+    if (request.type != 'E'
+        || rows.count() < request.maxRows
+        || !maySuspend(verdict, rows, request)) {
+      answer(rows, format, request, "SELECT", rows.count());
+      return;
+    }
+    requireKnownBytes(rows, format);
+    reportLabels();
+    resume(new SuspendedPortal(new LocalCursor(verdict, rows, 0), formats, format), request);
+  }
+
+  /** A hand-over is a Query, which would end the unnamed portal. */
+  private boolean maySuspend(Verdict verdict, ResultRows rows, WaitingMessage execute) {
+    return state.status == 'T'
+        && !run.commands.isInPostgres()
+        && state.savepoint == null
+        && !execute.portal.isEmpty()
+        && !verdict.isOwn()
+        && verdict.query.readsTables()
+        && rows.bytes().length <= LocalCursor.MAX_BYTES
+        && LocalCursor.canHandOver(verdict.query.columns())
+        && SuspendedPortal.among(state.portals).size() < LocalCursor.MAX_OPEN;
+  }
+
+  void resume(SuspendedPortal portal, WaitingMessage execute) {
+    run.steps.add(portal.send(execute.maxRows));
+    state.portals = Portals.with(state.portals, execute.portal, portal.after(execute.maxRows));
+  }
+
+  private static void requireKnownBytes(ResultRows rows, RowFormat format) {
+    if (format.hasBinaryNan(rows)) {
+      throw because("it has a NaN in binary, whose bits depend on how PostgreSQL came by it");
+    }
+  }
+
   void answer(ResultRows rows, RowFormat format, WaitingMessage request, String tag, long count) {
     long maxRows = request.type == 'E' ? request.maxRows : Long.MAX_VALUE;
     if (rows.count() > maxRows) {
       throw because("its rows are fetched in parts");
     }
-    if (format.hasBinaryNan(rows)) {
-      throw because("it has a NaN in binary, whose bits depend on how PostgreSQL came by it");
-    }
+    requireKnownBytes(rows, format);
     reportLabels();
     if (request.type == 'Q') {
       run.steps.add(Step.of(format::describe));

@@ -27,6 +27,7 @@ import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.session.Run;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.SuspendedPortal;
 import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
@@ -404,6 +405,10 @@ public final class LocalRun extends Run<WaitingMessage> {
 
   @Override
   protected boolean execute(Portal portal, WaitingMessage request) {
+    if (portal instanceof SuspendedPortal suspended) {
+      queries.resume(suspended, request);
+      return true;
+    }
     Bound bound = (Bound) portal;
     Planned planned = bound.planned;
     RoutedStatement statement = bound.statement;

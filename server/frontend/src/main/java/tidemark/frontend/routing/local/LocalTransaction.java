@@ -6,6 +6,7 @@ import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.SuspendedPortal;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Sql;
 import tidemark.sql.syntax.Statement;
@@ -155,6 +156,10 @@ final class LocalTransaction {
   }
 
   private void defer(String sql) {
+    if (!SuspendedPortal.among(state.portals).isEmpty()) {
+      // PostgreSQL would be given the portal after this statement, and not before it.
+      throw Reasons.because("a portal of its transaction is fetched in parts");
+    }
     if (state.deferred.length() + sql.length() > MAX_DEFERRED_CHARS) {
       throw Reasons.because("its transaction has changed too many settings");
     }

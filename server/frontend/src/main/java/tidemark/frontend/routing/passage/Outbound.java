@@ -21,11 +21,13 @@ import tidemark.frontend.routing.state.LocalCursor;
 import tidemark.frontend.routing.state.ParameterReporter;
 import tidemark.frontend.routing.state.Postponed;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.SuspendedPortal;
 import tidemark.frontend.routing.text.LiteralSettings;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.Output;
+import tidemark.frontend.wire.RowFormat;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
@@ -226,6 +228,28 @@ final class Outbound {
     state.postponed = postponed.sent(state);
   }
 
+  /** Gives PostgreSQL a portal of the transaction that it has just been handed. */
+  void handOver(String name, SuspendedPortal portal) {
+    String statement = OwnSettings.UPDATE;
+    String sql = FramedMessage.fromText(portal.queryOfRest(routing.formats));
+    FramedMessage close = FramedMessage.about('C', 'S', statement);
+    sendUnseen(
+        List.of(
+            close,
+            FramedMessage.parse(statement, sql, List.of()),
+            portal.bind(name, statement),
+            close),
+        null);
+    portals.remove(name);
+    movedCursors.add(name, descriptionIn(portal.format()));
+  }
+
+  private static FramedMessage descriptionIn(RowFormat format) {
+    Output description = new Output(256);
+    format.describe(description);
+    return new FramedMessage('T', description.since(0), true, true);
+  }
+
   /** Gives a connection that the session has just taken the cursors that the site holds. */
   void handOver(Map<String, LocalCursor> cursors) {
     movedCursors.clear();
@@ -233,11 +257,9 @@ final class Outbound {
         (name, cursor) -> {
           String sql = cursor.declaration(name, routing.formats);
           note(new Note.Replay(FramedMessage.fromText(sql), 'I'));
-          Output description = new Output(256);
-          routing.formats.of(cursor.columns(), Formats.TEXT, ZoneOffset.UTC).describe(description);
           movedCursors.add(
               FramedMessage.fromText(name),
-              new FramedMessage('T', description.since(0), true, true));
+              descriptionIn(routing.formats.of(cursor.columns(), Formats.TEXT, ZoneOffset.UTC)));
         });
   }
 

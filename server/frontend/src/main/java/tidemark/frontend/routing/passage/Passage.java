@@ -10,11 +10,13 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.overwrite.OverwriteGuard;
+import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.SuspendedPortal;
 import tidemark.frontend.routing.text.LiteralSettings;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
@@ -330,6 +332,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     for (WaitingMessage request : requests) {
       if (!isInGroup && !request.isOfCopy() && request.type != 'H') {
         outbound.beginGroup(requests, state);
+        SuspendedPortal.among(state.portals).forEach(this::handOver);
         isInGroup = true;
       }
       outbound.handOverPortal(request, state);
@@ -360,6 +363,12 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       }
     }
     pipe.write(outbound.take());
+  }
+
+  private void handOver(String name, SuspendedPortal portal) {
+    outbound.handOver(name, portal);
+    transaction.onBound(name);
+    client.state.portals = Portals.without(client.state.portals, name);
   }
 
   private void maybeAskForProof(WaitingMessage commit) {

@@ -92,9 +92,7 @@ public final class RemoteTransaction {
 
   /** Notes a statement that PostgreSQL is to run. Null stands for one that is not known. */
   void onRun(String portal, @Nullable Text text, PostgresSettings settings) {
-    if (!portal.isEmpty() && portals.size() < MAX_PORTALS) {
-      portals.add(portal);
-    }
+    onBound(portal);
     // Home's proof says nothing of Tidemark's own settings.
     if (!isFollowed || text == null || text.traits().callsSetConfig) {
       isFollowed = false;
@@ -108,6 +106,12 @@ public final class RemoteTransaction {
       isFollowed = false;
     }
     hasSent = true;
+  }
+
+  void onBound(String portal) {
+    if (!portal.isEmpty() && portals.size() < MAX_PORTALS) {
+      portals.add(portal);
+    }
   }
 
   private boolean follow(Text text, PostgresSettings settings) {

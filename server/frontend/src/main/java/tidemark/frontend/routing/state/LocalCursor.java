@@ -63,6 +63,12 @@ public record LocalCursor(Verdict verdict, ResultRows rows, int position) {
 
   /** Statements that give PostgreSQL a cursor in the same state. */
   public String declaration(String name, RowFormat.Recent formats) {
+    return "DECLARE %s NO SCROLL CURSOR WITH HOLD FOR %s;".formatted(Sql.name(name), query(formats))
+        + (position == 0 ? "" : "MOVE %d IN %s;".formatted(position, Sql.name(name)));
+  }
+
+  /** One that gives all of its rows. */
+  String query(RowFormat.Recent formats) {
     RowFormat format = formats.of(columns(), Formats.TEXT, ZoneOffset.UTC);
     StringJoiner values = new StringJoiner(",");
     for (ByteReader reader = new ByteReader(rows.bytes()); reader.remaining() > 0; ) {
@@ -77,9 +83,7 @@ public record LocalCursor(Verdict verdict, ResultRows rows, int position) {
       selected.add(
           "column%d::%s AS %s".formatted(++number, typeOf(column), Sql.name(column.name())));
     }
-    return "DECLARE %s NO SCROLL CURSOR WITH HOLD FOR SELECT %s FROM (VALUES %s) AS held LIMIT %d;"
-            .formatted(Sql.name(name), selected, values, rows.count())
-        + (position == 0 ? "" : "MOVE %d IN %s;".formatted(position, Sql.name(name)));
+    return "SELECT %s FROM (VALUES %s) AS held LIMIT %d".formatted(selected, values, rows.count());
   }
 
   private static String row(List<@Nullable String> values) {

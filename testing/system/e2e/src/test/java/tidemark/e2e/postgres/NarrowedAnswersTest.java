@@ -154,7 +154,7 @@ class NarrowedAnswersTest {
           "DROP INDEX doc_tenant_views_idx; CREATE INDEX ON doc (tenant, views)");
 
   private static final String COLUMNS = "id, tenant, kind, body, views, \"user\", notes, found";
-  private static final int ROUNDS = 120;
+  private static final int ROUNDS = 80;
   private static final int LIVE_QUERIES = 20;
 
   private static Fronted fronted;

@@ -1,0 +1,64 @@
+package tidemark.frontend.routing.state;
+
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import tidemark.frontend.routing.requests.Portal;
+import tidemark.frontend.routing.requests.Portals;
+import tidemark.frontend.routing.requests.Step;
+import tidemark.frontend.routing.requests.UnsentRows;
+import tidemark.frontend.wire.Formats;
+import tidemark.frontend.wire.RowFormat;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.sql.ResultRows;
+
+/**
+ * A portal of a transaction in the site, whose rows are fetched in parts. It goes to PostgreSQL
+ * with its transaction, as a query of the rows that are left.
+ */
+public record SuspendedPortal(LocalCursor cursor, Formats formats, RowFormat format)
+    implements Portal {
+  /** By their names. */
+  public static Map<String, SuspendedPortal> among(@Nullable Portals all) {
+    Map<String, SuspendedPortal> found = new TreeMap<>();
+    for (Portals each = all; each != null; each = each.earlier()) {
+      if (each.portal() instanceof SuspendedPortal suspended) {
+        found.put(each.name(), suspended);
+      }
+    }
+    return found;
+  }
+
+  /** The reply to an Execute. */
+  public Step send(long maxRows) {
+    ResultRows rows = cursor.next(maxRows);
+    return new UnsentRows(rows, null, "SELECT", rows.count()).send(format, maxRows);
+  }
+
+  public SuspendedPortal after(long maxRows) {
+    return new SuspendedPortal(cursor.after(maxRows), formats, format);
+  }
+
+  public String queryOfRest(RowFormat.Recent recent) {
+    return new LocalCursor(cursor.verdict(), cursor.next(Long.MAX_VALUE), 0).query(recent);
+  }
+
+  /** Makes a portal of that query, with the same formats. */
+  public FramedMessage bind(String portal, String statement) {
+    int columns = cursor.columns().size();
+    return FramedMessage.of(
+        'B',
+        out -> {
+          FramedMessage.put(FramedMessage.put(out, portal), statement);
+          out.bigEndian(0, Short.BYTES).bigEndian(0, Short.BYTES).bigEndian(columns, Short.BYTES);
+          for (int i = 0; i < columns; i++) {
+            out.bigEndian(formats.isBinary(i) ? 1 : 0, Short.BYTES);
+          }
+        });
+  }
+
+  @Override
+  public long heldBytes() {
+    return cursor.rows().bytes().length;
+  }
+}
