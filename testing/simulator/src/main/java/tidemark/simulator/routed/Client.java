@@ -61,6 +61,8 @@ final class Client {
         new Line(
             context.world,
             door,
+            // Half of the clients, without drawing a number that would change every run.
+            name.hashCode() % 2 == 0 ? "2s" : "0",
             write -> {
               context.diary.note("notifications", () -> name + " of write " + write);
               ledger.onNotification(write);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Profile;
 import tidemark.passthrough.wire.Splitter;
 import tidemark.simulator.Promise;
 import tidemark.simulator.machine.NodeChannel;
@@ -72,7 +73,12 @@ final class Line {
   String source = "";
 
   /** It starts to log in. */
-  Line(World world, Deployment.Door door, IntConsumer onNotification, Consumer<Reply> onLogin) {
+  Line(
+      World world,
+      Deployment.Door door,
+      String loginStaleness,
+      IntConsumer onNotification,
+      Consumer<Reply> onLogin) {
     this.door = door;
     this.onNotification = onNotification;
     socket =
@@ -89,7 +95,14 @@ final class Line {
                 '?',
                 out -> {
                   out.bigEndian(PROTOCOL, Integer.BYTES);
-                  Stream.of("user", Postgres.USER, "database", Postgres.DATABASE, "")
+                  Stream.of(
+                          "user",
+                          Postgres.USER,
+                          "database",
+                          Postgres.DATABASE,
+                          Profile.LOGIN_STALENESS,
+                          loginStaleness,
+                          "")
                       .forEach(word -> put(out, word));
                 })
             .bytes();
