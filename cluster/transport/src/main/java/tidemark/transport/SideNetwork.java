@@ -75,6 +75,11 @@ final class SideNetwork implements Network, PeerConnection.Events {
   }
 
   @Override
+  public boolean isQueued(byte[] message) {
+    return main.isQueued(message);
+  }
+
+  @Override
   public boolean isFull(String site) {
     return main.isFull(site);
   }

@@ -293,6 +293,24 @@ class HttpTest {
   }
 
   @Test
+  void anUploadThatWaitsBehindAnAbandonedOneCrossesOnlyOnce() {
+    site.world.links().setCapacity("eu", 1_000_000);
+    AtomicLong sentBytes = new AtomicLong();
+    site.request(POST + "Content-Length: 9000000||" + "x".repeat(3_000_000)).hangUp();
+    site.run(MILLIS);
+    site.world
+        .links()
+        .setTap(
+            (_, _, service, _, message) ->
+                sentBytes.addAndGet(service == Network.Service.APP ? message.length : 0));
+
+    site.request(POST + "Content-Length: 1000000||" + "x".repeat(1_000_000));
+    site.run(10 * SECONDS);
+
+    assertThat(sentBytes).hasValueBetween(1_000_000, 1_100_000);
+  }
+
+  @Test
   void requestsSpreadOverTheGatewaysThatStay() {
     IntStream.range(0, 4).forEach(_ -> site.request(POST + "|"));
     keepToOneGateway();

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import tidemark.core.ByteReader;
@@ -201,8 +202,10 @@ public final class HomeEnd implements Network.Receiver {
     }
 
     @Override
-    public void send(TunnelMessage frame, Lane lane) {
-      network.send(peer, Service.POSTGRES_REPLY, lane, frame.encode());
+    public BooleanSupplier send(TunnelMessage frame, Lane lane) {
+      byte[] message = frame.encode();
+      network.send(peer, Service.POSTGRES_REPLY, lane, message);
+      return () -> network.isQueued(message);
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -416,8 +417,10 @@ public final class SiteEnd implements Network.Receiver {
     }
 
     @Override
-    public void send(TunnelMessage frame, Lane lane) {
-      network.send(gateway, Service.POSTGRES, lane, frame.encode());
+    public BooleanSupplier send(TunnelMessage frame, Lane lane) {
+      byte[] message = frame.encode();
+      network.send(gateway, Service.POSTGRES, lane, message);
+      return () -> network.isQueued(message);
     }
 
     @Override

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
@@ -79,7 +80,8 @@ public final class Stream {
   interface Carrier {
     long nowNanos();
 
-    void send(TunnelMessage frame, Lane lane);
+    /** Gives what says whether the frame still waits at this end for room on the link. */
+    BooleanSupplier send(TunnelMessage frame, Lane lane);
 
     void onClose(Stream stream);
   }
@@ -109,6 +111,7 @@ public final class Stream {
   /** From when it has much on its way until it has nothing. */
   private boolean isLong;
 
+  private BooleanSupplier isLastPacedQueued = () -> false;
   private long dueNanos;
   private long lateNanos;
   private boolean isStalledThere;
@@ -281,7 +284,7 @@ public final class Stream {
     if (unacknowledged.isEmpty() && sentBytes - consumedThere < WINDOW_BYTES / 2) {
       idleTicks = 0;
       resent = FIRST_RESENT;
-    } else if (!unacknowledged.isEmpty() && transfers.isStillQueued(unacknowledged.peek())) {
+    } else if (!unacknowledged.isEmpty() && isStillQueued(unacknowledged.peek())) {
       idleTicks = 0;
     } else if (++idleTicks >= TICKS_BEFORE_RESENDING) {
       idleTicks = 0;
@@ -290,6 +293,11 @@ public final class Stream {
     if (reportIsDue) {
       send(TunnelMessage.Segment.NONE, NOTHING, false);
     }
+  }
+
+  /** The queue may be full of what nobody acknowledges, such as the rest of a closed stream. */
+  private boolean isStillQueued(Sent oldest) {
+    return transfers.isStillQueued(oldest) || (oldest.isLong() && isLastPacedQueued.getAsBoolean());
   }
 
   private void resend() {
@@ -364,8 +372,10 @@ public final class Stream {
     reportIsDue = false;
     consumedAsReported = consumed;
     // A long transfer is paced, and needs no redundancy. As bulk it would starve on a busy link.
-    carrier.send(
-        new TunnelMessage.Segment(epoch, id, lastReceived, consumed, number, bytes),
-        isPaced ? Lane.AWAITED : Lane.REQUEST);
+    BooleanSupplier isQueued =
+        carrier.send(
+            new TunnelMessage.Segment(epoch, id, lastReceived, consumed, number, bytes),
+            isPaced ? Lane.AWAITED : Lane.REQUEST);
+    isLastPacedQueued = isPaced ? isQueued : isLastPacedQueued;
   }
 }

@@ -20,6 +20,11 @@ public record AppNetwork(Network network) implements Network {
     network.send(to, inPlaceOf(service), lane, message);
   }
 
+  @Override
+  public boolean isQueued(byte[] message) {
+    return network.isQueued(message);
+  }
+
   private static Network.Service inPlaceOf(Network.Service service) {
     return service == Network.Service.POSTGRES ? Network.Service.APP : Network.Service.APP_REPLY;
   }
