@@ -59,6 +59,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Pinning a session as it logs in](pinning-at-login.md)
 - [Managed services, passwords that expire, and other databases](managed-services.md)
 - [A token for applications that know of none](shared-token.md)
+- [Sending the request home](forwarding-requests.md)
 - [Who waits for a write](imprints.md)
 - [What a failing write costs other readers](cost-of-an-error.md)
 - [Holding a read against many pending writes](pending-index.md)
