@@ -57,6 +57,13 @@ final class TrafficOptions {
   boolean writesAtSites;
 
   @Option(
+      names = "--direct",
+      paramLabel = "HOST:PORT",
+      description =
+          "Sends home's writes straight to the PostgreSQL here, without TLS, as an application at home would.")
+  @Nullable String direct;
+
+  @Option(
       names = "--failing",
       paramLabel = "PERCENT",
       description =
@@ -173,6 +180,7 @@ final class TrafficOptions {
         reads,
         writes,
         writesAtSites,
+        direct == null ? null : Cluster.of(Map.of(Cluster.HOME, direct)).database(),
         new WriteMix(failingPercent, batchPercent, batchRows, orm),
         rampSeconds,
         parts,

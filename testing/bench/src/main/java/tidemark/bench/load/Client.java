@@ -139,20 +139,28 @@ final class Client {
   }
 
   private void onCommit(Ledger.Entry entry, Write write, Reply.Answered reply) {
+    boolean isDirect = shared.labelled() && !writePool.equals(readPool);
     if (write.failsWith() != null) {
       shared
           .checker()
           .reportWrong(
               "%s%nthrough %s succeeded in place of %s"
                   .formatted(write.calls(), reply.node(), write.failsWith()));
-    } else if (shared.labelled() && reply.label() < entry.seenBefore() && shared.checks()) {
+    } else if (shared.labelled()
+        && !isDirect
+        && reply.label() < entry.seenBefore()
+        && shared.checks()) {
       shared
           .checker()
           .reportWrong(
               "%s%nthrough %s committed at %d, below the timestamp %d seen before it was sent"
                   .formatted(write.calls(), reply.node(), reply.label(), entry.seenBefore()));
     }
-    shared.ledger().committed(entry, reply.label());
+    if (isDirect) {
+      shared.directCommits().add(entry);
+    } else {
+      shared.ledger().committed(entry, reply.label());
+    }
   }
 
   private Request request(

@@ -49,6 +49,9 @@ final class Driver {
   /** This thread's part of its site's load, as a stretch of the numbers from 0 to 1. */
   record Share(double from, double size) {}
 
+  /** Where one kind of operation is sent, and how. */
+  record Entrance(List<Node> nodes, PoolSettings settings) {}
+
   private record Planned(long dueNanos, Ledger.Entry entry, Visits.Visit visit) {}
 
   private final String site;
@@ -72,9 +75,8 @@ final class Driver {
   Driver(
       String site,
       Share share,
-      List<Node> readNodes,
-      List<Node> writeNodes,
-      PoolSettings settings,
+      Entrance reads,
+      Entrance writes,
       boolean spins,
       Shared shared,
       RandomGenerator random) {
@@ -86,16 +88,16 @@ final class Driver {
         spins ? (poll, _) -> poll.get() : DefaultSelectStrategyFactory.INSTANCE.newSelectStrategy();
     group = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory(0, () -> strategy));
     loop = group.next();
-    readPool = pool(readNodes, settings);
-    SitePool writePool = writeNodes.equals(readNodes) ? readPool : pool(writeNodes, settings);
+    readPool = pool(reads);
+    SitePool writePool = writes.equals(reads) ? readPool : pool(writes);
     pools = new HashSet<>(List.of(readPool, writePool));
     client = new Client(site, shared, readPool, writePool);
   }
 
-  private SitePool pool(List<Node> nodes, PoolSettings settings) {
+  private SitePool pool(Entrance entrance) {
     return new SitePool(
-        nodes.stream().collect(Collectors.toMap(Node::name, Node::sqlAddress)),
-        settings,
+        entrance.nodes().stream().collect(Collectors.toMap(Node::name, Node::sqlAddress)),
+        entrance.settings(),
         loop,
         random);
   }

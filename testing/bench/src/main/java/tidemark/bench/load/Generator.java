@@ -28,6 +28,8 @@ import tidemark.bench.model.Model;
 import tidemark.bench.model.Read;
 import tidemark.bench.model.Verdict;
 import tidemark.bench.model.Write;
+import tidemark.bench.pg.Login;
+import tidemark.bench.pg.PoolSettings;
 import tidemark.bench.report.Series;
 import tidemark.bench.report.Tally;
 import tidemark.bench.team.Seat;
@@ -38,6 +40,7 @@ import tidemark.bench.workload.Workload;
 /** This process's part of a run: its threads of load, and its checker. */
 public final class Generator implements AutoCloseable {
   private static final double OPERATIONS_PER_THREAD = 15_000;
+  private static final int DIRECT_CONNECTIONS = 64;
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
   private static final Duration CHECKER_CATCH_UP_TIME = Duration.ofSeconds(45);
@@ -71,6 +74,7 @@ public final class Generator implements AutoCloseable {
             settings.mix(),
             labelled,
             ledger,
+            new DirectCommits(cluster.entrances(Cluster.HOME), settings.pools().login(), ledger),
             checker,
             settings.check(),
             settings.tick().toNanos(),
@@ -96,8 +100,7 @@ public final class Generator implements AutoCloseable {
             ? settings.threads()
             : (int) Math.max(1, Math.ceil((reads + homeWrites) * share / OPERATIONS_PER_THREAD));
     List<Node> entrances = Objects.requireNonNull(settings.entrances().get(site));
-    // A PostgreSQL standby takes no writes.
-    List<Node> writeNodes = shared.labelled() ? entrances : cluster.entrances(Cluster.HOME);
+    var forReads = new Driver.Entrance(entrances, settings.pools().sharedBy(threads));
     double part = share / threads;
     for (int i = 0; i < threads; i++) {
       var own =
@@ -106,14 +109,30 @@ public final class Generator implements AutoCloseable {
           new Driver(
               site,
               own,
-              entrances,
-              writeNodes,
-              settings.pools().sharedBy(threads),
+              forReads,
+              forWrites(cluster, site, forReads, threads),
               settings.spins() && reads > 0,
               shared,
               random.split()),
           new Driver.Rates(reads * part, userWrites * part, homeWrites * part));
     }
+  }
+
+  private Driver.Entrance forWrites(
+      Cluster cluster, String site, Driver.Entrance forReads, int threads) {
+    PoolSettings pools = forReads.settings();
+    if (!shared.labelled()) {
+      // A PostgreSQL standby takes no writes.
+      return new Driver.Entrance(cluster.entrances(Cluster.HOME), pools);
+    }
+    Node postgres = settings.postgres();
+    if (postgres == null || !site.equals(Cluster.HOME)) {
+      return forReads;
+    }
+    Login plain = pools.login().inTheClear().withoutTokens();
+    return new Driver.Entrance(
+        List.of(postgres),
+        new PoolSettings(plain, pools.statements(), DIRECT_CONNECTIONS, 1).sharedBy(threads));
   }
 
   /** The servers are in front of PostgreSQL. Comes before {@link #start}. */
@@ -127,6 +146,9 @@ public final class Generator implements AutoCloseable {
     team.exchange(shared.ledger(), checker::onChapter);
     drivers.forEach((driver, rates) -> driver.start(rates, startNanos, settings.rampSeconds()));
     Thread.ofPlatform().name("checker").daemon().start(this::check);
+    if (settings.postgres() != null) {
+      shared.directCommits().start();
+    }
     return startNanos;
   }
 
@@ -210,6 +232,7 @@ public final class Generator implements AutoCloseable {
     await(drained, DRAIN_TIME);
     drivers.keySet().forEach(Driver::disconnect);
     await(drained, DRAIN_TIME);
+    await(shared.directCommits()::areAllPlaced, DRAIN_TIME);
     drivers.keySet().forEach(Driver::finish);
     shared.ledger().close();
     await(() -> checker.answersWaiting() == 0, CHECKER_CATCH_UP_TIME);
@@ -233,6 +256,7 @@ public final class Generator implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    shared.directCommits().close();
     drivers.keySet().forEach(Driver::shutDown);
   }
 }

@@ -19,6 +19,7 @@ record Shared(
     WriteMix mix,
     boolean labelled,
     Ledger ledger,
+    DirectCommits directCommits,
     Checker checker,
     boolean checks,
     long tickNanos,

@@ -2,11 +2,16 @@ package tidemark.bench.model;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -87,7 +92,8 @@ public final class Checker {
   private final LongAdder inDoubt = new LongAdder();
   private final LongAdder dropped = new LongAdder();
   private final Queue<String> examples = new ArrayBlockingQueue<>(MAX_EXAMPLES);
-  private final List<Early> early = new ArrayList<>();
+  private final SequencedSet<Early> early = new LinkedHashSet<>();
+  private final Map<Long, Set<Early>> earlyByArea = new HashMap<>();
   private long completeThrough;
   private boolean expectsSeals;
 
@@ -149,7 +155,14 @@ public final class Checker {
     if (!early.isEmpty()) {
       Footprint changed = new Footprint();
       effect.accept(changed);
-      early.removeIf(each -> each.footprint.meets(changed) && settles(each));
+      Set<Early> near = new HashSet<>();
+      changed.areas().forEach(area -> near.addAll(earlyByArea.getOrDefault(area, Set.of())));
+      for (Early each : near) {
+        if (each.footprint.meets(changed) && settles(each)) {
+          early.remove(each);
+          unwatch(each);
+        }
+      }
     }
   }
 
@@ -166,13 +179,25 @@ public final class Checker {
   }
 
   private void watch(Early each) {
+    unwatch(each);
     each.footprint = model.footprint(each.answer.read(), scratch);
+    each.footprint
+        .areas()
+        .forEach(area -> earlyByArea.computeIfAbsent(area, _ -> new HashSet<>()).add(each));
     each.isUnsure |= model.isUnsure(each.footprint);
+  }
+
+  private void unwatch(Early each) {
+    for (Long area : each.footprint.areas()) {
+      earlyByArea.computeIfPresent(
+          area, (_, all) -> all.remove(each) && all.isEmpty() ? null : all);
+    }
   }
 
   private void giveUpThrough(long ts) {
     while (!early.isEmpty() && early.getFirst().horizon < ts) {
       Early each = early.removeFirst();
+      unwatch(each);
       waiting.decrementAndGet();
       if (each.isUnsure) {
         inDoubt.increment();

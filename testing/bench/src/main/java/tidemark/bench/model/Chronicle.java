@@ -16,10 +16,18 @@ public final class Chronicle {
     long completeThrough;
   }
 
+  private record Arrival(Commit commit, long number) {}
+
   private final Map<Integer, Writer> writers = new HashMap<>();
-  // A settlement follows the commits of its timestamp, since it has seen them.
-  private final PriorityQueue<Commit> waiting =
-      new PriorityQueue<>(Comparator.comparingLong(Commit::ts).thenComparing(Commit::kind));
+  // A settlement follows the commits of its timestamp, since it has seen them. Commits that share a
+  // timestamp keep the order of their replies, which is as a rule the order in which they had a
+  // row.
+  private final PriorityQueue<Arrival> waiting =
+      new PriorityQueue<>(
+          Comparator.comparing(
+                  Arrival::commit, Comparator.comparingLong(Commit::ts).thenComparing(Commit::kind))
+              .thenComparingLong(Arrival::number));
+  private long arrivals;
   private long completeThrough;
   private long highestSeen;
   private long highestConfirmed;
@@ -41,12 +49,12 @@ public final class Chronicle {
         writer.unended.remove(ending.number());
       }
       switch (ending.outcome()) {
-        case POSSIBLE -> waiting.add(new Commit(ending.ts(), Commit.Kind.POSSIBLE, words));
+        case POSSIBLE -> enter(new Commit(ending.ts(), Commit.Kind.POSSIBLE, words));
         case CONFIRMED -> {
-          waiting.add(new Commit(ending.ts(), Commit.Kind.CONFIRMED, words));
+          enter(new Commit(ending.ts(), Commit.Kind.CONFIRMED, words));
           highestConfirmed = Math.max(highestConfirmed, ending.ts());
         }
-        case UNKNOWN -> waiting.add(new Commit(ending.ts(), Commit.Kind.UNKNOWN, words));
+        case UNKNOWN -> enter(new Commit(ending.ts(), Commit.Kind.UNKNOWN, words));
         case NO_EFFECT -> {}
       }
     }
@@ -62,7 +70,7 @@ public final class Chronicle {
     Writer writer = writers.remove(generator);
     if (writer != null) {
       for (long[] words : writer.unended.values()) {
-        waiting.add(new Commit(writer.completeThrough + 1, Commit.Kind.UNKNOWN, words));
+        enter(new Commit(writer.completeThrough + 1, Commit.Kind.UNKNOWN, words));
       }
     }
   }
@@ -75,7 +83,7 @@ public final class Chronicle {
 
   /** The settlements must not be below the timestamp of the pause. */
   public synchronized void resume(List<Commit> settlements) {
-    waiting.addAll(settlements);
+    settlements.forEach(this::enter);
     paused = false;
   }
 
@@ -88,9 +96,13 @@ public final class Chronicle {
               .orElse(Long.MAX_VALUE);
     }
     List<Commit> commits = new ArrayList<>();
-    while (!waiting.isEmpty() && waiting.element().ts() <= completeThrough) {
-      commits.add(waiting.remove());
+    while (!waiting.isEmpty() && waiting.element().commit().ts() <= completeThrough) {
+      commits.add(waiting.remove().commit());
     }
     return new Chapter(commits, completeThrough, highestSeen, highestConfirmed);
+  }
+
+  private void enter(Commit commit) {
+    waiting.add(new Arrival(commit, arrivals++));
   }
 }

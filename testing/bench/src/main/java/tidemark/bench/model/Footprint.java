@@ -6,6 +6,8 @@ import java.util.function.LongUnaryOperator;
 
 /** The cells and owners that a read looks at, or that a write changes. */
 final class Footprint implements Changes {
+  private static final int AREA_BITS = 4;
+
   final Set<Integer> cells = new HashSet<>();
   final Set<Long> owners = new HashSet<>();
 
@@ -17,6 +19,13 @@ final class Footprint implements Changes {
   @Override
   public void insert(long owner, Object... row) {
     owners.add(owner);
+  }
+
+  /** Footprints that meet have one of these in common. */
+  Set<Long> areas() {
+    Set<Long> areas = new HashSet<>(owners);
+    cells.forEach(cell -> areas.add(~(long) (cell >> AREA_BITS)));
+    return areas;
   }
 
   boolean meets(Footprint other) {

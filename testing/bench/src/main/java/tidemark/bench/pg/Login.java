@@ -42,6 +42,14 @@ public record Login(
     return new Login(user, database, password, tls, /* knowsTokens= */ false);
   }
 
+  public Login withTokens() {
+    return new Login(user, database, password, tls);
+  }
+
+  public Login inTheClear() {
+    return new Login(user, database, password, null, knowsTokens);
+  }
+
   /** An ordinary driver's connection, for everything that is not timed. */
   public Connection connect(InetSocketAddress address) throws SQLException {
     var source = new PGSimpleDataSource();
