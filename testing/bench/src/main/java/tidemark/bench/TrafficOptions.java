@@ -64,6 +64,12 @@ final class TrafficOptions {
   @Nullable String direct;
 
   @Option(
+      names = "--hasty",
+      description =
+          "Sends those in pipelines, with synchronous_commit off, so that a small server can commit many.")
+  boolean hasty;
+
+  @Option(
       names = "--failing",
       paramLabel = "PERCENT",
       description =
@@ -180,7 +186,11 @@ final class TrafficOptions {
         reads,
         writes,
         writesAtSites,
-        direct == null ? null : Cluster.of(Map.of(Cluster.HOME, direct)).database(),
+        direct == null
+            ? null
+            : new LoadSettings.Direct(
+                Cluster.of(Map.of(Cluster.HOME, direct)).database(),
+                login.inTheClear(hasty ? Login.Manner.HASTY : Login.Manner.PLAIN)),
         new WriteMix(failingPercent, batchPercent, batchRows, orm),
         rampSeconds,
         parts,

@@ -61,7 +61,7 @@ final class Driver {
   private final EventLoopGroup group;
   private final EventLoop loop;
   private final Set<SitePool> pools;
-  private final SitePool readPool;
+
   private final Client client;
   private final List<Arrivals> streams = new ArrayList<>();
   private final List<Arrivals> plans = new ArrayList<>();
@@ -88,7 +88,7 @@ final class Driver {
         spins ? (poll, _) -> poll.get() : DefaultSelectStrategyFactory.INSTANCE.newSelectStrategy();
     group = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory(0, () -> strategy));
     loop = group.next();
-    readPool = pool(reads);
+    SitePool readPool = pool(reads);
     SitePool writePool = writes.equals(reads) ? readPool : pool(writes);
     pools = new HashSet<>(List.of(readPool, writePool));
     client = new Client(site, shared, readPool, writePool);
@@ -245,7 +245,7 @@ final class Driver {
       }
     }
     sleepNanos = Math.min(sleepNanos, sendPlannedWrites(now));
-    readPool.flush();
+    pools.forEach(SitePool::flush);
     if (now - handedOverNanos >= MAX_SLEEP_NANOS) {
       handedOverNanos = now;
       client.handOver();

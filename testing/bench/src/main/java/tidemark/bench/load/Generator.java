@@ -41,6 +41,8 @@ import tidemark.bench.workload.Workload;
 public final class Generator implements AutoCloseable {
   private static final double OPERATIONS_PER_THREAD = 15_000;
   private static final int DIRECT_CONNECTIONS = 64;
+  private static final int HASTY_CONNECTIONS = 6;
+ private static final int DIRECT_PIPELINE = 16;
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
   private static final Duration CHECKER_CATCH_UP_TIME = Duration.ofSeconds(45);
@@ -125,14 +127,14 @@ public final class Generator implements AutoCloseable {
       // A PostgreSQL standby takes no writes.
       return new Driver.Entrance(cluster.entrances(Cluster.HOME), pools);
     }
-    Node postgres = settings.postgres();
-    if (postgres == null || !site.equals(Cluster.HOME)) {
+    LoadSettings.Direct direct = settings.direct();
+    if (direct == null || !site.equals(Cluster.HOME)) {
       return forReads;
     }
-    Login plain = pools.login().inTheClear().withoutTokens();
     return new Driver.Entrance(
-        List.of(postgres),
-        new PoolSettings(plain, pools.statements(), DIRECT_CONNECTIONS, 1).sharedBy(threads));
+        List.of(direct.postgres()),
+        new PoolSettings(direct.login(), pools.statements(), direct.login().manner() == Login.Manner.HASTY ? HASTY_CONNECTIONS : DIRECT_CONNECTIONS, DIRECT_PIPELINE)
+            .sharedBy(threads));
   }
 
   /** The servers are in front of PostgreSQL. Comes before {@link #start}. */
@@ -146,7 +148,7 @@ public final class Generator implements AutoCloseable {
     team.exchange(shared.ledger(), checker::onChapter);
     drivers.forEach((driver, rates) -> driver.start(rates, startNanos, settings.rampSeconds()));
     Thread.ofPlatform().name("checker").daemon().start(this::check);
-    if (settings.postgres() != null) {
+    if (settings.direct() != null) {
       shared.directCommits().start();
     }
     return startNanos;

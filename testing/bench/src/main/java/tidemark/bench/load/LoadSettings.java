@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tidemark.bench.cluster.Node;
+import tidemark.bench.pg.Login;
 import tidemark.bench.pg.PoolSettings;
 
 /**
  * What one generator sends.
  *
  * @param writesAtSites whether the sites that have users also make the writes that home would
- * @param postgres where home's writes go, if not through Tidemark
+ * @param direct where home's writes go, if not through Tidemark
  * @param shares the part of each site's load that falls to this generator
  * @param entrances the nodes that it connects to at each of those sites
  * @param threads for each site with users; 0 to choose from the rate
@@ -22,7 +23,7 @@ public record LoadSettings(
     double readsPerSite,
     double writes,
     boolean writesAtSites,
-    @Nullable Node postgres,
+    @Nullable Direct direct,
     WriteMix mix,
     int rampSeconds,
     Map<String, Double> shares,
@@ -32,4 +33,6 @@ public record LoadSettings(
     Duration tick,
     boolean spins,
     PoolSettings pools,
-    boolean check) {}
+    boolean check) {
+  public record Direct(Node postgres, Login login) {}
+}

@@ -15,11 +15,19 @@ import org.postgresql.ds.PGSimpleDataSource;
  *
  * @param password empty if the server trusts the user
  * @param tls null for connections in the clear
- * @param knowsTokens whether timed connections start with a token, and so share none with others
+ * @param manner how timed connections behave
  */
 public record Login(
-    String user, String database, String password, @Nullable Tls tls, boolean knowsTokens) {
+    String user, String database, String password, @Nullable Tls tls, Manner manner) {
   public static final Login DEV = new Login("tidemark", "tidemark");
+
+  public enum Manner {
+    /** Each starts with a token, and so shares none with others. */
+    WITH_TOKENS,
+    PLAIN,
+    /** Writes go in pipelines and wait for no disk, so that a small server can commit many. */
+    HASTY
+  }
 
   /** Trusts only servers whose certificate names them and comes from this authority. */
   public record Tls(Path authority, SslContext context) {
@@ -30,7 +38,7 @@ public record Login(
   }
 
   public Login(String user, String database, String password, @Nullable Tls tls) {
-    this(user, database, password, tls, /* knowsTokens= */ true);
+    this(user, database, password, tls, Manner.WITH_TOKENS);
   }
 
   public Login(String user, String database) {
@@ -39,15 +47,15 @@ public record Login(
 
   /** As an application that has changed only its connection string. */
   public Login withoutTokens() {
-    return new Login(user, database, password, tls, /* knowsTokens= */ false);
+    return new Login(user, database, password, tls, Manner.PLAIN);
   }
 
   public Login withTokens() {
     return new Login(user, database, password, tls);
   }
 
-  public Login inTheClear() {
-    return new Login(user, database, password, null, knowsTokens);
+  public Login inTheClear(Manner other) {
+    return new Login(user, database, password, null, other);
   }
 
   /** An ordinary driver's connection, for everything that is not timed. */

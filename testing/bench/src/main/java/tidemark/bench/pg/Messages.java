@@ -34,9 +34,13 @@ final class Messages {
     out.writeInt(0).writeInt(PROTOCOL_3);
     List.of("user", login.user(), "database", login.database(), "DateStyle", "ISO")
         .forEach(word -> string(out, word));
-    if (login.knowsTokens()) {
-      List.of("tidemark.token", "0").forEach(word -> string(out, word));
-    }
+    List<String> settings =
+        switch (login.manner()) {
+          case WITH_TOKENS -> List.of("tidemark.token", "0");
+          case PLAIN -> List.of();
+          case HASTY -> List.of("synchronous_commit", "off");
+        };
+    settings.forEach(word -> string(out, word));
     string(out, "");
     end(out, start);
   }

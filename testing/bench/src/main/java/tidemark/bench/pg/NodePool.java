@@ -72,19 +72,26 @@ final class NodePool implements PgConnection.Listener {
   }
 
   void send(Request request) {
-    if (filling != null && request.readOnly()) {
+    if (filling != null && mayShare(request)) {
       addToPipeline(filling, request);
       return;
     }
     PgConnection connection = idle.pollLast();
     if (connection == null) {
       enqueue(request);
-    } else if (request.readOnly()) {
+    } else if (mayShare(request)) {
       addToPipeline(connection, request);
     } else {
       connection.write(request);
       connection.flush();
     }
+  }
+
+  private boolean mayShare(Request request) {
+    return request.readOnly()
+        || (settings.login().manner() == Login.Manner.HASTY
+            && request.calls().size() == 1
+            && request.next() == null);
   }
 
   private void addToPipeline(PgConnection connection, Request request) {
@@ -167,7 +174,7 @@ final class NodePool implements PgConnection.Listener {
     up = true;
     idle.add(connection);
     while (!waiting.isEmpty()
-        && (filling != null ? waiting.element().readOnly() : !idle.isEmpty())) {
+        && (filling != null ? mayShare(waiting.element()) : !idle.isEmpty())) {
       send(waiting.remove());
     }
     flush();
