@@ -48,7 +48,7 @@ public final class ChangeStream implements AutoCloseable {
   private final CopyDual wire;
   private final Assembler assembler;
   private final BlockingQueue<StreamedCommit> commits = new LinkedBlockingQueue<>();
-  private final FloodDelay delay = new FloodDelay();
+  private final FloodDelay delay = new FloodDelay(System.nanoTime());
   private final Semaphore room = new Semaphore(MAX_QUEUED_BYTES);
   private final Thread thread =
       Thread.ofPlatform().name("postgres-stream").daemon().unstarted(this::run);
@@ -193,6 +193,7 @@ public final class ChangeStream implements AutoCloseable {
     long nowNanos = System.nanoTime();
     assembler.onRead(message.getLong(1), nowNanos);
     if (commit != null) {
+      delay.onCommit(commit.anchor().micros(), message.getLong(SENT_AT));
       room.acquire(weight(commit));
       commits.add(commit);
     }

@@ -1,25 +1,33 @@
 package tidemark.postgres.stream;
 
+import java.util.concurrent.TimeUnit;
 import tidemark.core.Scheduler;
+import tidemark.postgres.connect.PacedSockets;
 
 /**
- * Keeps the reader of a flooded stream a little behind the server. PostgreSQL writes each row to
- * its socket by itself, and sending a packet for each costs it more than decoding does. While the
- * reader's buffer stays full, the server's kernel joins them.
+ * Keeps the reader a little behind a server that cannot keep up with a flood. PostgreSQL writes
+ * each message to its socket by itself, and sending a packet for each costs it more than decoding
+ * does. While the reader's buffer stays full, the server's kernel joins them. See
+ * journal/full-size-in-front.md.
  */
 final class FloodDelay {
-  private static final long MAX_DELAY_NANOS = 25 * Scheduler.MILLIS;
+  private static final long MAX_DELAY_NANOS = 60 * Scheduler.MILLIS;
   private static final long WINDOW_NANOS = 30 * Scheduler.MILLIS;
 
-  /** A large transaction, or some 45,000 small ones a second. */
-  private static final long FLOOD_BYTES_PER_SECOND = 9_000_000;
+  /** A sender that is behind at a lower rate has some other trouble. */
+  private static final long FLOOD_MESSAGES_PER_SECOND = 25_000;
 
-  /** About what the reader's buffer holds. Any more delay only makes the sites staler. */
-  private static final long HELD_BYTES = 230_000;
+  /** A sender that keeps up sends some commit of each window sooner than this. */
+  private static final long BEHIND_MICROS = 8_000;
 
-  private long windowNanos = System.nanoTime();
+  /** The delay itself makes the sender look prompt, so it goes on for this long. */
+  private static final long SPELL_NANOS = 3 * Scheduler.SECONDS;
+
+  private long windowNanos;
   private long windowBytes;
-  private boolean isFlood;
+  private long windowMessages;
+  private long leastAgeMicros = Long.MAX_VALUE;
+  private long spellEndNanos;
   private long delayNanos;
 
   /**
@@ -27,24 +35,54 @@ final class FloodDelay {
    */
   private long promptNanos = Long.MAX_VALUE;
 
+  FloodDelay(long nowNanos) {
+    windowNanos = nowNanos;
+    spellEndNanos = nowNanos;
+  }
+
+  /** Both times are by the server's clock. */
+  void onCommit(long committedMicros, long sentMicros) {
+    leastAgeMicros = Math.min(leastAgeMicros, sentMicros - committedMicros);
+  }
+
   /**
    * How long to wait before reading on, after a message that was sent then by the server's clock.
    */
   long nanosAfter(int bytes, long sentMicros, long nowNanos) {
     long lateNanos = nowNanos - sentMicros * 1_000;
-    if (nowNanos - windowNanos >= WINDOW_NANOS + (isFlood ? MAX_DELAY_NANOS : 0)) {
-      boolean wasFlood = isFlood;
-      long bytesPerSecond = windowBytes * Scheduler.SECONDS / (nowNanos - windowNanos);
-      isFlood = bytesPerSecond >= FLOOD_BYTES_PER_SECOND;
-      delayNanos =
-          Math.min(MAX_DELAY_NANOS, HELD_BYTES * Scheduler.SECONDS / Math.max(1, bytesPerSecond));
-      promptNanos = isFlood || wasFlood ? promptNanos : lateNanos;
-      windowNanos = nowNanos;
-      windowBytes = 0;
+    if (nowNanos - windowNanos >= WINDOW_NANOS + delayNanos) {
+      boolean wasCalm = delayNanos == 0;
+      endWindow(nowNanos);
+      promptNanos = wasCalm && delayNanos == 0 ? lateNanos : promptNanos;
     }
     windowBytes += bytes;
+    windowMessages++;
     promptNanos = Math.min(promptNanos, lateNanos);
     long waitNanos = delayNanos - (lateNanos - promptNanos);
-    return isFlood && waitNanos >= Scheduler.MILLIS ? waitNanos : 0;
+    return waitNanos >= Scheduler.MILLIS ? waitNanos : 0;
+  }
+
+  private void endWindow(long nowNanos) {
+    long nanos = nowNanos - windowNanos;
+    boolean isFlood = windowMessages * Scheduler.SECONDS / nanos >= FLOOD_MESSAGES_PER_SECOND;
+    if (isFlood && leastAgeMicros > BEHIND_MICROS) {
+      spellEndNanos = nowNanos + SPELL_NANOS;
+    }
+    delayNanos =
+        isFlood && nowNanos - spellEndNanos < 0
+            ? Math.min(MAX_DELAY_NANOS, fillingNanos(nanos))
+            : 0;
+    windowNanos = nowNanos;
+    windowBytes = 0;
+    windowMessages = 0;
+    leastAgeMicros = Long.MAX_VALUE;
+  }
+
+  /** The buffer's size is not known here, so a sender that is far behind gets the longest. */
+  private long fillingNanos(long nanos) {
+    return Math.clamp(
+        TimeUnit.MICROSECONDS.toNanos(leastAgeMicros),
+        PacedSockets.LEAST_HELD_BYTES * nanos / windowBytes,
+        PacedSockets.MOST_HELD_BYTES * nanos / windowBytes);
   }
 }

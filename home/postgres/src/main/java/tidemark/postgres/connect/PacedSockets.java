@@ -22,10 +22,14 @@ public final class PacedSockets extends ProbedSockets {
 
   private static final long BUSY_PAUSE_NANOS = Scheduler.MILLIS;
 
-  /** A flood fills it within a few milliseconds, and it still lets 60 MB a second cross 3 ms. */
-  private static final int BUFFER_BYTES = 128 << 10;
+  /** What the buffer holds beside the server. It still lets 60 MB a second cross a millisecond. */
+  public static final int LEAST_HELD_BYTES = 64 << 10;
 
-  /** From further away it would limit the stream, so there the kernel chooses. */
+  public static final int MOST_HELD_BYTES = 256 << 10;
+
+  private static final long BESIDE_NANOS = 4 * Scheduler.MILLIS;
+
+  /** From further away either would limit the stream, so there the kernel chooses. */
   private static final long NEAR_NANOS = 8 * Scheduler.MILLIS;
 
   @Override
@@ -35,8 +39,10 @@ public final class PacedSockets extends ProbedSockets {
       public void connect(SocketAddress address, int timeoutMillis) throws IOException {
         long startNanos = System.nanoTime();
         super.connect(address, timeoutMillis);
-        if (System.nanoTime() - startNanos < NEAR_NANOS) {
-          setReceiveBufferSize(BUFFER_BYTES);
+        long tripNanos = System.nanoTime() - startNanos;
+        if (tripNanos < NEAR_NANOS) {
+          // The kernel doubles it.
+          setReceiveBufferSize((tripNanos < BESIDE_NANOS ? LEAST_HELD_BYTES : MOST_HELD_BYTES) / 2);
         }
       }
 
