@@ -66,6 +66,15 @@ public final class Awaited<T> {
     return requests.stream().anyMatch(test);
   }
 
+  /** Whether anything follows the group that is being answered. */
+  public boolean hasLaterGroup() {
+    return requests.stream()
+        .dropWhile(request -> !request.endsGroup())
+        .skip(1)
+        .findAny()
+        .isPresent();
+  }
+
   public void clear() {
     requests.clear();
     skips = false;

@@ -42,7 +42,7 @@ public final class Generator implements AutoCloseable {
   private static final double OPERATIONS_PER_THREAD = 15_000;
   private static final int DIRECT_CONNECTIONS = 64;
   private static final int HASTY_CONNECTIONS = 6;
- private static final int DIRECT_PIPELINE = 16;
+  private static final int DIRECT_PIPELINE = 16;
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final Duration DRAIN_TIME = Duration.ofSeconds(10);
   private static final Duration CHECKER_CATCH_UP_TIME = Duration.ofSeconds(45);
@@ -133,7 +133,13 @@ public final class Generator implements AutoCloseable {
     }
     return new Driver.Entrance(
         List.of(direct.postgres()),
-        new PoolSettings(direct.login(), pools.statements(), direct.login().manner() == Login.Manner.HASTY ? HASTY_CONNECTIONS : DIRECT_CONNECTIONS, DIRECT_PIPELINE)
+        new PoolSettings(
+                direct.login(),
+                pools.statements(),
+                direct.login().manner() == Login.Manner.HASTY
+                    ? HASTY_CONNECTIONS
+                    : DIRECT_CONNECTIONS,
+                DIRECT_PIPELINE)
             .sharedBy(threads));
   }
 

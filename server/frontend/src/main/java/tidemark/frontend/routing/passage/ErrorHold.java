@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.uplink.Committed;
+import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Note;
 
 /**
@@ -12,11 +13,15 @@ import tidemark.passthrough.wire.Note;
  * confirms nothing, and so may wait in their place. See journal/cost-of-an-error.md.
  */
 final class ErrorHold {
-  private static final long PATIENCE_NANOS = 50 * Scheduler.MILLIS;
+  /** Enough for a lost frame to be fetched from far away. */
+  private static final long PATIENCE_NANOS = 600 * Scheduler.MILLIS;
+
+  /** For an error behind which a commit's reply may be waiting. */
+  private static final long BRIEF_PATIENCE_NANOS = 50 * Scheduler.MILLIS;
 
   private final RoutedSession client;
   private @Nullable Committed held;
-  private long untilNanos;
+  private long sinceNanos;
 
   /** The last token that the log was too late for. No error waits until that has come. */
   private long lateToken;
@@ -32,7 +37,7 @@ final class ErrorHold {
     boolean isWorthwhile =
         client.admission.readers() != Note.Readers.NONE && client.routing.isInLog.test(lateToken);
     held = told;
-    untilNanos = client.routing.nowNanos() + (isWorthwhile ? PATIENCE_NANOS : 0);
+    sinceNanos = client.routing.nowNanos() - (isWorthwhile ? 0 : PATIENCE_NANOS);
   }
 
   boolean isHolding() {
@@ -40,10 +45,11 @@ final class ErrorHold {
   }
 
   /** Gives what is to be shared once the wait is over, and until then has the session woken. */
-  @Nullable Committed tryToEnd() {
+  @Nullable Committed tryToEnd(Awaited<?> awaited) {
     Committed told = held;
     if (told != null && !client.routing.isInLog.test(told.token())) {
-      if (client.routing.nowNanos() - untilNanos < 0) {
+      long patienceNanos = awaited.hasLaterGroup() ? BRIEF_PATIENCE_NANOS : PATIENCE_NANOS;
+      if (client.routing.nowNanos() - sinceNanos < patienceNanos) {
         client.wakeSoon();
         return null;
       }

@@ -465,7 +465,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       client.wakeSoon();
     }
     Pipe current = pipe;
-    if (current == null || settlement.holdsReplies()) {
+    if (current == null || settlement.holdsReplies(awaited)) {
       return false;
     }
     maybeAnswerDoubt();

@@ -16,6 +16,7 @@ import tidemark.frontend.uplink.Committed;
 import tidemark.frontend.uplink.SharedToken;
 import tidemark.frontend.uplink.SharedTokens;
 import tidemark.frontend.wire.Output;
+import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
@@ -216,8 +217,8 @@ final class Settlement {
    * A write's reply leaves once the site's other nodes have heard of it, since its client may read
    * there. An error waits for the log before that.
    */
-  boolean holdsReplies() {
-    Committed told = errorHold.tryToEnd();
+  boolean holdsReplies(Awaited<?> awaited) {
+    Committed told = errorHold.tryToEnd(awaited);
     if (told != null) {
       share(told);
     }
