@@ -22,6 +22,9 @@ import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.core.Rows;
 import tidemark.log.BulkChange;
+import tidemark.log.LogRecord;
+import tidemark.log.Passing;
+import tidemark.log.RowChange;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
@@ -157,6 +160,36 @@ class IntakeTest {
     seal(bulk);
     BulkChange outline = (BulkChange) lastBatch().frame().records().getFirst();
     assertEquals(3, outline.ranges().stream().map(KeyRange::indexId).distinct().count());
+    applyAll();
+  }
+
+  @Test
+  void changesThatShareASealWithADraftAreListedAndWidenNoRange() throws Exception {
+    seal(inserting(IDS, "narrow"));
+    try (Draft draft = intake.draft(table)) {
+      draft.add(inserting(10, "in bulk"));
+      Delta delta = new Delta(table);
+      delta.lay(draft);
+      put(delta, 5, new Object[] {5L, 5L, 5L, "after the draft"});
+      put(delta, 800, new Object[] {800L, 800L, 800L, "far away"});
+      seal(delta);
+    }
+    List<LogRecord> records =
+        lastBatch().frame().records().stream()
+            .filter(record -> !(record instanceof Passing))
+            .toList();
+    BulkChange outline = (BulkChange) records.getFirst();
+    assertEquals(
+        List.of(),
+        outline.ranges().stream()
+            .filter(range -> range.overlaps(KeyRange.prefix(range.indexId(), Keys.of(800L))))
+            .toList());
+    assertEquals(
+        List.of("after the draft", "far away"),
+        records.stream()
+            .skip(1)
+            .map(record -> Rows.decode(((RowChange) record).newRow())[3])
+            .toList());
     applyAll();
   }
 

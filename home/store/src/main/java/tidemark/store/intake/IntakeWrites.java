@@ -37,6 +37,11 @@ final class IntakeWrites {
   /** Beyond this much in one batch, further tables are logged in outline. */
   private static final int MAX_LISTED_BYTES = 18 << 20;
 
+  /**
+   * Changes that share a seal with a draft are scattered, and would stretch its ranges over all.
+   */
+  private static final int MAX_LISTED_BESIDE_DRAFT_BYTES = 3 << 20;
+
   private static final int MAX_INLINE_BYTES = 4 << 20;
 
   /** About half a millisecond of look-ups, which is worth waking a thread for. */
@@ -127,6 +132,8 @@ final class IntakeWrites {
   private final RowWrites writes = new RowWrites();
   private final List<Draft> drafts = new ArrayList<>();
   private final List<ByteWriter> listed = new ArrayList<>();
+  private final List<LogRecord> besideDrafts = new ArrayList<>();
+  private final List<Draft> loneDrafts = new ArrayList<>();
   private final List<Passing> passings = new ArrayList<>();
   private final List<Outline.Extent> extents = new ArrayList<>();
   private final List<Supplier<Outline>> outlines = new ArrayList<>();
@@ -231,6 +238,14 @@ final class IntakeWrites {
     if (isListed) {
       listedBytes += bytes;
       slices.forEach(slice -> listed.add(slice.records));
+    } else if (draft != null
+        && isDrafted
+        && bytes <= Math.min(MAX_LISTED_BESIDE_DRAFT_BYTES, MAX_LISTED_BYTES - listedBytes)) {
+      listedBytes += bytes;
+      slices.forEach(slice -> slice.steps.forEach(step -> besideDrafts.add(step.asLogged())));
+      loneDrafts.add(draft);
+      outlines.add(
+          () -> new Outline(draft.extent(), List.of(), draft, overruled, editBudget, nowNanos));
     } else if (!netsToNothing) {
       outline(delta, slices, overruled);
     }
@@ -314,6 +329,7 @@ final class IntakeWrites {
     runs.add(writes.pack(chunkBytes));
     SortedChunks run = Runs.merge(runs, chunkBytes);
     extents.forEach(extent -> extent.cover(run));
+    loneDrafts.forEach(draft -> draft.extent().cover(Runs.merge(draft.unstaged(), chunkBytes)));
     outlined =
         drawn.thenApply(all -> all.stream().flatMap(each -> each.records(commitTs)).toList());
     return run;
@@ -323,6 +339,7 @@ final class IntakeWrites {
     listed.forEach(part -> out.raw(part.array(), 0, part.size()));
     passings.forEach(passing -> Frame.append(out, passing));
     outlined.join().forEach(record -> Frame.append(out, patches.getOrDefault(record, record)));
+    besideDrafts.forEach(record -> Frame.append(out, record));
   }
 
   private List<Step> steps(Delta delta, List<RowKey> keys, Intake.Head head) {
