@@ -10,3 +10,6 @@ A site's 240,000 reads take some twenty cores with their generators, and Postgre
 3. Does home still hold with 750 caches to serve? That is asked only once the first holds.
 
 The smallest cluster for the first two is PostgreSQL and three home nodes of eight cores each, eight such machines for the busy site, and four cores for each light one: 112 cores.
+
+The first cluster's machines had too little to spare at 30,000 reads a second each, and it showed three faults, which are below. A second asks all three questions of the mended code.
+It has eleven machines at the busy site, and 23 small caches on each of 32 more, which are added only once the mirror has its copy.

@@ -10,6 +10,7 @@ import static tidemark.e2e.postgres.RawClient.parse;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -283,5 +284,14 @@ class CollisionsTest {
     write(groups, true);
     assertEquals("0", last(reader, filled("SELECT count(*) FROM " + rows)));
     assertEquals("node", reader.parameters.get("tidemark.source"));
+  }
+
+  @Test
+  void anErrorWaitsForALateLogInThePlaceOfItsTablesReaders() throws Exception {
+    stallAndInsert();
+    last(reader, "SELECT count(*) FROM calm");
+    long startNanos = System.nanoTime();
+    assertEquals("23505", last(writer, filled(INSERT)));
+    assertTrue(Duration.ofNanos(System.nanoTime() - startNanos).toMillis() >= 500);
   }
 }
