@@ -33,5 +33,8 @@ A trigger, a view or a default cannot be dropped before the commit, since the tr
 | `row.function`, with no parentheses, and `query_to_xml('SELECT save()')` | Home doubts these too, and also event triggers and volatile operators in C. |
 | `CREATE OPERATOR ... FUNCTION = save` in the same transaction | A definition that names a writer counts as a call of it. |
 | The protocol's FunctionCall | The site had not read it at all. It counts for the tables that home names. |
+| `(7).save`, a name with Unicode escapes, and a user's `lower` inside a function in SQL | We found these while giving the four readers of texts one `TextSummary`. A call after a dot is now a use of its own in home's graph. |
+
+A default argument and an aggregate's step function were tried too, and had held.
 
 **Why no test saw it.** The two known forms had tests that were expected to fail, and nobody had asked what else shares their causes.

@@ -13,6 +13,7 @@ import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.sql.syntax.Lexer.Kind;
+import tidemark.sql.syntax.TextSummary.Deed;
 
 /**
  * What a text of any of PostgreSQL's SQL may refer to, going by its words alone. It errs wide. It
@@ -30,8 +31,6 @@ public final class Mentions {
 
   private static final Pattern ESCAPED_V = Pattern.compile("(?s)[eE]'.*\\\\v");
 
-  private static final Set<String> QUERIES = words("select with values table");
-  private static final Set<String> WRITES = words("insert update delete merge");
   private static final Set<String> CLOCKS =
       words("current_date current_time current_timestamp localtime localtimestamp");
   private static final Set<String> UNFOLLOWED =
@@ -250,7 +249,7 @@ public final class Mentions {
       first++;
     }
     boolean mayFollow = start == 0 || form == Form.QUERIES;
-    if (form != Form.PROGRAM && !(mayFollow && QUERIES.contains(at(first).keyword()))) {
+    if (form != Form.PROGRAM && !(mayFollow && TextSummary.beginsQuery(at(first).keyword()))) {
       throw because("it is not a single query");
     }
   }
@@ -345,9 +344,8 @@ public final class Mentions {
 
   private void requireFollowed(int i) {
     String word = at(i).keyword();
-    if (WRITES.contains(word)
-        || (word.equals("into") && form != Form.PROGRAM)
-        || (word.equals("share") && (at(i - 1).is("for") || at(i - 1).is("key")))) {
+    Deed deed = TextSummary.deedOf(at(i - 1).keyword(), word);
+    if (deed != Deed.NONE && !(deed == Deed.SELECTS_INTO && form == Form.PROGRAM)) {
       throw because("it writes or locks rows");
     }
     if (CLOCKS.contains(word)) {

@@ -36,7 +36,7 @@ public final class CatalogGraph {
   /** Operators, casts and domains can run their routines in any statement. */
   static final String ANYWHERE = "\0anywhere";
 
-  /** The volatile ones of operators and casts, with the compiled ones that those leave out. */
+  /** The volatile routines in C of operators and casts, which that leaves out. */
   static final String COMPILED_ANYWHERE = "\0compiled anywhere";
 
   /** Stands for a relation. A computed name after a dot can call any routine that takes a row. */
@@ -304,8 +304,23 @@ public final class CatalogGraph {
 
   /** Whether some code may write where no site looks, as by an operator or a stable routine. */
   public boolean hidesWritesOf(Code code) {
-    return unsuspectedWriters.contains(COMPILED_ANYWHERE)
-        || callsOf(code).anyMatch(unsuspectedWriters::contains);
+    return code.has(Effect.KEEPS_UNREAD_STATE)
+        || code.has(Effect.NAMES_ANY_RELATION)
+        || namesReachedBy(code).stream().anyMatch(this::hidesWrite);
+  }
+
+  private boolean hidesWrite(Name name) {
+    Name call = new Name(Use.CALL, name.name());
+    return switch (name.use()) {
+      case CALL, GIVE -> unsuspectedWriters.contains(name.name());
+      case FIELD -> nodes.containsKey(call) && mayWrite(List.of(call), /* readsMayWrite= */ true);
+      default -> false;
+    };
+  }
+
+  /** Whether a compiled operator or cast may write, which no {@link Consequences} show. */
+  public boolean hidesWritesAnywhere() {
+    return unsuspectedWriters.contains(COMPILED_ANYWHERE);
   }
 
   /** Whether some code may have called a routine that neither graph has as it was then. */
@@ -424,7 +439,7 @@ public final class CatalogGraph {
       }
       case CALL, GIVE ->
           consequences.declared.addAll(declarations.getOrDefault(name.name(), Set.of()));
-      case DECLARE, ASSIGN -> {}
+      case DECLARE, ASSIGN, FIELD -> {}
     }
   }
 }

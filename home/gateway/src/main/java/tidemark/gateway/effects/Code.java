@@ -35,6 +35,9 @@ public final class Code {
     /** What inserts and changes have in common. */
     WRITE,
     CALL,
+    /** After a dot and with no parenthesis, where it is a {@link #CALL} that no site sees. */
+    FIELD,
+
     /** A call of a routine that runs its argument, which has been read. */
     GIVE,
     /** As the type of a routine's variable. */

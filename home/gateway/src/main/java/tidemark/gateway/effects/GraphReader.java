@@ -151,7 +151,7 @@ final class GraphReader {
       WHERE lanname NOT IN ('c', 'internal') OR provolatile = 'v' AND (lanname = 'internal' OR name <> 'anywhere')
       UNION ALL SELECT 'anywhere', conbin::text FROM pg_constraint WHERE contypid >= 16384 AND conbin IS NOT NULL
       UNION ALL SELECT 'anywhere', typdefaultbin::text FROM pg_type WHERE oid >= 16384 AND typdefaultbin IS NOT NULL
-      UNION ALL SELECT 'compiled', ':funcid ' || oid FROM pg_proc WHERE provolatile = 'v' AND oid IN (
+      UNION ALL SELECT 'compiled', ':funcid ' || oid FROM pg_proc WHERE provolatile = 'v' AND probin IS NOT NULL AND oid IN (
         SELECT oprcode::oid FROM pg_operator WHERE oid >= 16384 UNION SELECT castfunc FROM pg_cast WHERE oid >= 16384)
       UNION ALL SELECT evtevent, ':funcid ' || evtfoid FROM pg_event_trigger WHERE evtenabled <> 'D'
       """;

@@ -10,6 +10,8 @@ import tidemark.gateway.effects.Code.Use;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Lexer;
+import tidemark.sql.syntax.TextSummary;
+import tidemark.sql.syntax.TextSummary.Deed;
 
 /**
  * Reads SQL or PL/pgSQL as {@link Code}. Any word counts as a relation that is read, and any before
@@ -33,12 +35,10 @@ final class TextScan {
               + " listen load lock notify prepare reassign refresh reindex reset revoke security set"
               + " truncate unlisten");
 
-  private static final Set<String> MUTATIONS = words("insert update delete merge");
   private static final Set<String> BEFORE_STATEMENT = words("; begin then else loop");
   private static final Set<String> AFTER_VARIABLE = words(": = . [ ; , ) end when else");
   private static final Set<String> AFTER_COMPUTED_SQL = words("; into using loop");
 
-  private static final Set<String> BEFORE_LOCKING = words("for key");
   private static final Set<String> AFTER_INSERTED =
       words("( as default overriding select values with");
   private static final Set<String> AFTER_ROWS = words("; ) returning");
@@ -90,7 +90,7 @@ final class TextScan {
 
   /** Such a name may be any, and such a string is as obscure as one with a backslash. */
   private static Lexeme withoutUnicodeEscapes(Lexeme lexeme) {
-    if (lexeme.keyword().regionMatches(true, 0, "u&\"", 0, 3)) {
+    if (TextSummary.isEscapedName(lexeme)) {
       return new Lexeme(Lexer.Kind.QUOTED_NAME, Code.ANY_NAME, "");
     }
     return lexeme.keyword().regionMatches(true, 0, "u&'", 0, 3)
@@ -103,7 +103,7 @@ final class TextScan {
     TextScan scan = new TextScan(sql, false, 0, code);
     scan.run();
     code.onlyWrites =
-        MUTATIONS.contains(scan.tokens.at(0).keyword()) && !scan.tokens.has("returning");
+        TextSummary.beginsMutation(scan.tokens.at(0).keyword()) && !scan.tokens.has("returning");
     return code;
   }
 
@@ -272,10 +272,14 @@ final class TextScan {
     String name = tokens.at(at).text();
     code.use(Use.READ, name);
     addIf(name.startsWith("pg_") && !name.equals("pg_catalog"), Effect.NEEDS_OWN_TRANSACTION);
-    boolean isCalled = tokens.at(at + 1).is("(") && at != lastTarget;
+    int next = at + (tokens.at(at + 1).is("uescape") ? 3 : 1);
+    boolean isCalled = tokens.at(next).is("(") && at != lastTarget;
     boolean isQualified = tokens.at(at - 1).is(".");
     if (isCalled || (isQualified && !name.equals(Code.ANY_NAME))) {
       code.use(Use.CALL, name);
+      if (!isCalled) {
+        code.use(Use.FIELD, name);
+      }
     }
 
     if (isCalled
@@ -327,16 +331,17 @@ final class TextScan {
   private void takeKeyword(int at) {
     String before = tokens.at(at - 1).keyword();
     String keyword = tokens.at(at).keyword();
+    Deed deed = TextSummary.deedOf(before, keyword);
     switch (keyword) {
-      case "into" -> takeInto(at, before);
+      case "into" -> takeInto(at, before, deed);
       case "from" -> {
         if (before.equals("delete")) {
           takeTarget(targetFrom(at + 1), Use.CHANGE);
         }
       }
-      case "update" -> takeUpdate(at, before);
+      case "update" -> takeUpdate(at, before, deed);
       case "open", "cursor" -> addIf(depth > 0, Effect.OPENS_CURSOR);
-      case "share" -> addIf(BEFORE_LOCKING.contains(before), Effect.LOCKS);
+      case "share" -> addIf(deed == Deed.LOCKS_FOR_SHARE, Effect.LOCKS);
       case "default" -> targets.forEach(target -> code.use(Use.INSERT, target));
       // It may follow EXPLAIN.
       case "create" -> define();
@@ -346,7 +351,7 @@ final class TextScan {
     }
   }
 
-  private void takeUpdate(int at, String before) {
+  private void takeUpdate(int at, String before, Deed deed) {
     int target = targetFrom(at + 1);
     boolean isStatement = tokens.at(target).isName() && leadsTo(target, "set");
     if (isStatement) {
@@ -359,7 +364,7 @@ final class TextScan {
     }
     if (tokens.at(at + 1).is("set") && (before.equals("do") || before.equals("then"))) {
       targets.forEach(earlier -> takeAssignments(earlier, at + 2));
-    } else if (BEFORE_LOCKING.contains(before)) {
+    } else if (deed == Deed.LOCKS_FOR_UPDATE) {
       code.effects.add(Effect.LOCKS);
     } else if (!isStatement && !before.equals(".")) {
       define();
@@ -374,7 +379,7 @@ final class TextScan {
     }
   }
 
-  private void takeInto(int at, String before) {
+  private void takeInto(int at, String before, Deed deed) {
     int target = targetFrom(at + 1);
     if (before.equals("insert") && AFTER_INSERTED.contains(tokens.at(target + 1).keyword())) {
       lastTarget = target;
@@ -384,7 +389,7 @@ final class TextScan {
       code.mayInsertFewer = true;
       takeTarget(target, Use.INSERT);
       takeTarget(target, Use.CHANGE);
-    } else if (!isProgram || MUTATIONS.contains(before)) {
+    } else if (!isProgram || deed == Deed.MUTATES) {
       define();
     }
   }

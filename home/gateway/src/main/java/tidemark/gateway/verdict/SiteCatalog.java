@@ -28,7 +28,7 @@ public final class SiteCatalog {
       LongUnaryOperator tokenOf) {
     if (ask.catalogTs() == 0) {
       return null;
-    } else if (graph == null) {
+    } else if (graph == null || graph.hidesWritesAnywhere()) {
       return new Note.Doubt(Doings.ANYTHING);
     }
     Code code = transcript.codeWith(ask.query());

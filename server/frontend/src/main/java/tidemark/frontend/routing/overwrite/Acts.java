@@ -13,15 +13,18 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.imprint.Targets;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
+import tidemark.sql.syntax.TextSummary;
 
 /** Reads the {@link Act}s of one transaction's texts. */
 final class Acts {
   /** It bounds what one text asks of the event loop. */
   private static final int MAX_CHARS = 1 << 20;
 
-  /** These write no row but by the mutations and the calls among their words. */
-  private static final Set<String> PLAIN =
-      wordsIn("select with values table ( insert update delete merge copy declare fetch move");
+  /**
+   * Like queries and mutations, these write no row but by the mutations and the calls among their
+   * words.
+   */
+  private static final Set<String> PLAIN = wordsIn("copy declare fetch move");
 
   private static final Set<String> WRITING_NOTHING =
       wordsIn("set reset show discard deallocate prepare close lock listen unlisten notify");
@@ -87,7 +90,8 @@ final class Acts {
     } else if (targets == null || !malformed.isEmpty()) {
       return Act.Write.UNREADABLE;
     }
-    boolean isPlain = PLAIN.contains(verb);
+    boolean isPlain =
+        TextSummary.beginsQuery(verb) || TextSummary.beginsMutation(verb) || PLAIN.contains(verb);
     if (!isPlain && (!verb.matches("create|drop|do") || mayOverwrite(words, targets))) {
       return Act.Write.UNREADABLE;
     }

@@ -11,6 +11,7 @@ import tidemark.sql.catalog.Reaction;
 import tidemark.sql.imprint.Targets;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
+import tidemark.sql.syntax.TextSummary;
 
 /** Finds the {@link Overwrite}s and {@link Change}s in the words of one statement. It errs wide. */
 final class Mutations {
@@ -24,8 +25,6 @@ final class Mutations {
           "uuid_generate_v1",
           "uuid_generate_v1mc",
           "uuid_generate_v4");
-
-  private static final Set<String> VERBS = Set.of("insert", "update", "delete", "merge");
 
   /** After these a verb is a name, or a part of a locking clause or of another mutation. */
   private static final Set<String> BEFORE_OTHER_USES = Set.of(".", "as", "for", "key", "do");
@@ -75,7 +74,7 @@ final class Mutations {
   }
 
   static boolean isVerb(Lexeme word) {
-    return VERBS.contains(word.keyword());
+    return TextSummary.beginsMutation(word.keyword());
   }
 
   private static boolean beginsMutation(Lexemes words, int at) {

@@ -12,6 +12,7 @@ import tidemark.sql.imprint.Targets;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Lexer;
+import tidemark.sql.syntax.TextSummary;
 
 /** The words of a routine's body, in SQL or PL/pgSQL. */
 final class Program {
@@ -42,10 +43,7 @@ final class Program {
   /** The user's routines that some code calls, and that may write. */
   static Stream<String> writersIn(Lexemes code, Targets targets) {
     Definitions definitions = Layout.definitionsOf(targets);
-    return IntStream.range(0, code.size())
-        .filter(i -> code.at(i).isName() && code.at(i + 1).is("("))
-        .filter(i -> !code.at(i - 1).is("into"))
-        .mapToObj(i -> code.at(i).text())
+    return TextSummary.callsIn(code)
         .filter(name -> !Mutations.KEY_MAKERS.contains(name))
         .filter(name -> Harm.mayBeWriter(name, definitions));
   }
@@ -59,6 +57,7 @@ final class Program {
   /** False if it may write where its words do not show, or they may mean something else. */
   boolean isReadable() {
     return malformed.isEmpty()
+        && words.all().stream().noneMatch(TextSummary::isEscapedName)
         && !words.has("use_variable")
         && IntStream.range(0, words.size()).noneMatch(this::isCommand);
   }

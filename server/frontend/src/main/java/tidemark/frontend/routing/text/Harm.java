@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
+import tidemark.sql.syntax.TextSummary;
 
 /**
  * Guesses from a site's catalog that a text changes nothing, for home to prove. If home is lost
@@ -43,9 +44,9 @@ public final class Harm {
       return false;
     }
     return routine.isOpaque()
-        || routine.queries().stream().anyMatch(sql -> !traitsOf(sql).hasNoWrite)
+        || routine.queries().stream().anyMatch(sql -> !TextSummary.of(sql).onlyReads())
         || Stream.concat(routine.queries().stream(), routine.programs().stream())
-            .flatMap(source -> traitsOf(source).routines.stream())
+            .flatMap(source -> TextSummary.of(source).calls().stream())
             .anyMatch(this::mayWrite);
   }
 

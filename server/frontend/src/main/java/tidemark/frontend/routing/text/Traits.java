@@ -13,6 +13,8 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Limits;
 import tidemark.sql.footprint.SteadyFunctions;
 import tidemark.sql.syntax.Lexer;
+import tidemark.sql.syntax.TextSummary;
+import tidemark.sql.syntax.TextSummary.Deed;
 
 /**
  * What the words of any SQL text suggest that it does. Where PostgreSQL can be asked, these only
@@ -21,8 +23,6 @@ import tidemark.sql.syntax.Lexer;
 public final class Traits {
   public static final String TOKEN_NAME = "'" + OwnChange.TOKEN + "'";
 
-  private static final Set<String> QUERIES = words("select with values table (");
-  private static final Set<String> MUTATIONS = words("insert update delete merge");
   private static final Set<String> OPENINGS = words("begin start savepoint release");
   private static final Set<String> TRANSACTIONAL =
       words(
@@ -328,9 +328,9 @@ public final class Traits {
           traits.tokenReads.add(lexer.start());
         }
       } else if (kind == Lexer.Kind.WORD) {
-        // SELECT INTO makes a table, which may be temporary.
-        makesTable |= token.equals("into") && !MUTATIONS.contains(last);
-        mutates |= MUTATIONS.contains(token) || token.equals("into");
+        Deed deed = TextSummary.deedOf(last, token);
+        makesTable |= deed == Deed.SELECTS_INTO;
+        mutates |= deed != Deed.NONE && deed != Deed.LOCKS_FOR_SHARE;
         traits.changesSession |=
             last.equals("into") && token.matches("temp|temporary|local|pg_temp");
         traits.defers |= token.equals("deferrable") || token.equals("chain");
@@ -385,7 +385,8 @@ public final class Traits {
         classify(leading.getFirst());
         boolean shows = namesOurs && (asksForSetting || word(0).equals("show"));
         traits.showsOurs |= shows;
-        traits.reads |= QUERIES.contains(word(0)) && !mutates && (!shows || hasFrom || callsOthers);
+        traits.reads |=
+            TextSummary.beginsQuery(word(0)) && !mutates && (!shows || hasFrom || callsOthers);
         traits.statementStarts.add(statementStart);
         traits.statementEnds.add(end);
         if (setsConfig || Set.of("begin", "start", "set").contains(leading.getFirst())) {
@@ -419,12 +420,12 @@ public final class Traits {
     }
 
     private void classify(String verb) {
-      traits.isData = QUERIES.contains(verb) || MUTATIONS.contains(verb);
-      boolean isRead = (QUERIES.contains(verb) && !mutates) || verb.equals("show");
+      traits.isData = TextSummary.beginsQuery(verb) || TextSummary.beginsMutation(verb);
+      boolean isRead = (TextSummary.beginsQuery(verb) && !mutates) || verb.equals("show");
       traits.onlyReads &= isRead;
       boolean isInert = INERT.contains(verb) && !word(1).equals("prepared");
       traits.isInert &= isInert;
-      traits.onlyMutates &= MUTATIONS.contains(verb);
+      traits.onlyMutates &= TextSummary.beginsMutation(verb);
       traits.takesSnapshot |=
           verb.equals("discard") || verb.equals("deallocate") || verb.equals("close");
       traits.importsSnapshot |=
@@ -435,7 +436,7 @@ public final class Traits {
           verb.equals("savepoint")
               || verb.equals("release")
               || (verb.equals("rollback") && leading.contains("to"));
-      traits.writes |= QUERIES.contains(verb) ? mutates : !OF_SESSION.contains(verb);
+      traits.writes |= TextSummary.beginsQuery(verb) ? mutates : !OF_SESSION.contains(verb);
       boolean isOfTransaction =
           verb.equals("set") && Set.of("local", "transaction", "constraints").contains(word(1));
       traits.changesSession |= !traits.isData && !TRANSACTIONAL.contains(verb) && !isOfTransaction;

@@ -397,7 +397,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 45;
+  private static final int TABLES = STORIES.size() + 50;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -700,6 +700,10 @@ class LostUpdatesTest {
         "ALTER TABLE @_line ADD CHECK (unread.steady(total) > 0)|UPDATE @_line SET total = 7",
         "CREATE FUNCTION @_saved(@_line) RETURNS int RETURN unread.computed(7)"
             + "|UPDATE @_line l SET total = l.@_saved",
+        "CREATE FUNCTION unread.lower(int, int) RETURNS int RETURN unread.named(7); CREATE FUNCTION unread.wrap()"
+            + " RETURNS int LANGUAGE sql AS 'SELECT unread.lower(1, 1)'|SELECT unread.wrap()",
+        "|SELECT unread.U&\"n!0061med\" UESCAPE '!' (7)",
+        "CREATE FUNCTION @_one(n int) RETURNS int RETURN unread.named(n)|SELECT (7).@_one",
         "|SELECT query_to_xml('SELECT @_set(1, 1)', true, true, '')",
         "|CREATE OPERATOR ~~~ (FUNCTION = unread.named, RIGHTARG = int); SELECT ~~~ 7"
       })
