@@ -10,25 +10,18 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.overwrite.OverwriteGuard;
-import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
-import tidemark.frontend.routing.state.SuspendedPortal;
-import tidemark.frontend.routing.text.LiteralSettings;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
-import tidemark.frontend.routing.text.Traits;
-import tidemark.frontend.uplink.Pipe;
 import tidemark.frontend.wire.Output;
-import tidemark.origin.LogSight;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
-import tidemark.passthrough.wire.Splitter;
 import tidemark.passthrough.wire.TriggerRun;
 
 /**
@@ -36,23 +29,13 @@ import tidemark.passthrough.wire.TriggerRun;
  * PostgreSQL holds something of the session's, so an idle session costs home nothing and outlives
  * any home node.
  *
- * <p>Its state is that of its {@link Hold}, its {@link Break}, the client's {@link Interest} and
- * the {@link Answering} of the group at hand. Each of those gives its moves.
+ * <p>Its state is that of its {@link Hold}, its {@link Conduit}, the client's {@link Interest} and
+ * the {@link Answering} of the group at hand. Each of those gives its moves. {@link Dispatch} sends
+ * the requests, and {@link Inbound} takes the replies.
  */
-public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
-  private static final int MAX_WHOLE_BYTES = 256 << 20;
-  private static final int REPORT_BYTES = 128 << 10;
-
+public final class Passage implements OverwriteGuard.Way {
   /** Nearer than this, PostgreSQL answers sooner than the log brings a token. */
   private static final long FAR_NANOS = 5 * Scheduler.MILLIS;
-
-  /** A pipe leaves {@code NONE} once, and the replies that came before are still passed on. */
-  private enum Break {
-    NONE,
-    /** Nothing had left by then. */
-    BEFORE_OPENING,
-    AFTER_OPENING
-  }
 
   /**
    * The client's, in what is unanswered. It moves down this list. A ReadyForQuery ends a cancel,
@@ -76,11 +59,12 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   private final Recorder recorder;
   private final Settlement settlement;
   private final Outcomes outcomes;
+  private final Dispatch dispatch;
+  private final Inbound inbound;
   public final Descriptions descriptions;
   public final OverwriteGuard overwrites;
   public final RemoteTransaction transaction;
-  private Splitter replies = newSplitter();
-  private @Nullable Pipe pipe;
+  private @Nullable Conduit conduit;
   private Hold hold = Hold.CLOSED;
 
   /** Names the session to the pool, which keeps its last connection for it while it can. */
@@ -88,24 +72,21 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
 
   private Hidden hidden = Hidden.NOTHING;
 
-  private long reportedBytes;
   private long sentNanos;
   private long patienceNanos;
 
   /** What has come for the next ReadyForQuery. */
   private Note.@Nullable SoFar news;
 
-  private Break broken = Break.NONE;
   private Interest interest = Interest.IDLE;
-  private Answering answering = new Answering();
 
   /** What the pipe was opened for. A read that fell back ceases to count so at any write. */
-  private Note.Need need = Note.Need.WRITE;
+  Note.Need need = Note.Need.WRITE;
 
   private @Nullable CatchUp catchUp;
 
-  private boolean isInGroup;
-  private boolean hasTemporaries;
+  boolean isInGroup;
+  boolean hasTemporaries;
   private boolean owesToken;
 
   public Passage(RoutedSession client) {
@@ -126,14 +107,12 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
             overwrites);
     outcomes = new Outcomes(awaited, outbound, settlement);
     descriptions = new Descriptions(client.routing);
+    dispatch = new Dispatch(this, client, awaited, outbound, recorder, settlement);
+    inbound = new Inbound(this, client, awaited, outbound, recorder, settlement);
     session = client.routing.random.nextLong();
   }
 
-  private static Splitter newSplitter() {
-    return new Splitter("", MAX_WHOLE_BYTES);
-  }
-
-  private void settleChanges(Awaited.Request<Outbound.Sent> request, boolean succeeded) {
+  void settleChanges(Awaited.Request<Outbound.Sent> request, boolean succeeded) {
     request.remark().changes().forEach(change -> client.namespace.settle(change, succeeded));
   }
 
@@ -158,7 +137,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   }
 
   public boolean isOpen() {
-    return pipe != null;
+    return conduit != null;
   }
 
   /** Whether PostgreSQL has yet to answer, or to be sent the end of a group. */
@@ -220,15 +199,15 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   }
 
   public boolean isInMessage() {
-    return answering.isInMessage();
+    return inbound.answering.isInMessage();
   }
 
   public boolean isFull() {
-    return pipe != null && pipe.isFull();
+    return conduit != null && conduit.pipe.isFull();
   }
 
   public long heldBytes() {
-    return recorder.heldBytes() + replies.queuedBytes() + (pipe == null ? 0 : pipe.backlogBytes());
+    return recorder.heldBytes() + (conduit == null ? 0 : conduit.heldBytes());
   }
 
   public @Nullable Text textOf(WaitingMessage request) {
@@ -289,30 +268,21 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       settlement.ownChanges.clear();
     }
     overwrites.onSend(requests);
-    takeOwnChanges(requests, state);
+    dispatch.takeOwnChanges(requests, state);
     transaction.onNews(null);
-    long token = onlyReads(requests) ? settlement.ownChanges.expectedToken() : 0;
-    outbound.doubtedToken = pipe == null ? 0 : token;
-    if (pipe == null) {
+    long token = dispatch.onlyReads(requests) ? settlement.ownChanges.expectedToken() : 0;
+    outbound.doubtedToken = conduit == null ? 0 : token;
+    if (conduit == null) {
       hold = hold.after(Hold.Event.OPENED);
       outcomes.onNewPipe();
-      need = needOf(requests, isFallback || why.awaitsCopy());
-      pipe =
-          client.routing.uplink.open(
-              client.routing.loop, patienceNanos, client.admission, need, this);
-      outbound.note(
-          new Note.Open(
-              client.admission.login(),
-              client.admission.ticket(),
-              session,
-              hidden,
-              state.settings.profile.defaults(),
-              state.settingsOutside().changed,
-              client.initial.settings.changed.getOrDefault("application_name", ""),
-              need,
-              client.admission.readers(),
-              token,
-              state.settings.nanosOf("statement_timeout")));
+      need = dispatch.needOf(requests, isFallback || why.awaitsCopy());
+      conduit =
+          new Conduit(
+              client.wake,
+              listener ->
+                  client.routing.uplink.open(
+                      client.routing.loop, patienceNanos, client.admission, need, listener));
+      outbound.note(opening(token));
       if (client.admission.isProvisional()) {
         outbound.note(new Note.Provisional());
       }
@@ -320,7 +290,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       outbound.handOver(state.cursors);
     }
     if (!isBusy()) {
-      pipe.expectAnswer(patienceNanos);
+      conduit.pipe.expectAnswer(patienceNanos);
     }
     if (interest == Interest.IDLE || (interest == Interest.WAITING && awaited.isEmpty())) {
       interest =
@@ -328,135 +298,48 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
               ? Interest.IDLE
               : Interest.WAITING;
     }
-    outbound.foresee(requests);
-    for (WaitingMessage request : requests) {
-      if (!isInGroup && !request.isOfCopy() && request.type != 'H') {
-        outbound.beginGroup(requests, state);
-        SuspendedPortal.among(state.portals).forEach(this::handOver);
-        isInGroup = true;
-      }
-      outbound.handOverPortal(request, state);
-      if (outbound.mayCommitEarlier(request)) {
-        maybeAskForProof(request);
-      }
-      if (request.type == 'Q' || request.type == 'B' || request.type == 'F') {
-
-        need =
-            hasFallenBack() && !CatchUp.mayDelay(outbound.textOf(request)) ? Note.Need.WRITE : need;
-        settlement.writes.add(request, client.namespace);
-        transaction.onRun(request.portal, outbound.textOf(request), state.settings);
-        Note presume =
-            settlement.presumptions.onRun(
-                outbound.textOf(request), request.type == 'Q', hasTemporaries);
-        if (presume != null) {
-          outbound.note(presume);
-        }
-      }
-      if (Awaited.endsGroup(request.type) && (transaction.wantsNews() || overwrites.wantsNews())) {
-        outbound.note(new Note.AskSoFar());
-      }
-      recorder.send(request, () -> outbound.send(request, why, state));
-      if (Awaited.endsGroup(request.type)) {
-        // A Query that is skipped ends nothing.
-        isInGroup = awaited.skips();
-        client.namespace.endGroup();
-      }
-    }
-    pipe.write(outbound.take());
+    dispatch.write(requests, why, state);
+    conduit.pipe.write(outbound.take());
   }
 
-  private void handOver(String name, SuspendedPortal portal) {
-    outbound.handOver(name, portal);
-    transaction.onBound(name);
-    client.state.portals = Portals.without(client.state.portals, name);
+  private Note.Open opening(long token) {
+    State state = client.state;
+    return new Note.Open(
+        client.admission.login(),
+        client.admission.ticket(),
+        session,
+        hidden,
+        state.settings.profile.defaults(),
+        state.settingsOutside().changed,
+        client.initial.settings.changed.getOrDefault("application_name", ""),
+        need,
+        client.admission.readers(),
+        token,
+        state.settings.nanosOf("statement_timeout"));
   }
 
-  private void maybeAskForProof(WaitingMessage commit) {
-    Note.Prove proof = overwrites.proofBefore(commit);
-    if (proof != null) {
-      outbound.note(proof);
-    } else if (settlement.presumptions.hasAny()) {
-      outbound.note(Note.Prove.ONLY_READS);
-    }
-  }
-
-  private void takeOwnChanges(List<WaitingMessage> requests, State state) {
-    Routing routing = client.routing;
-    outbound.ownSettings.noteStaleness(state);
-    settlement.ownChanges.onSend(requests, outbound::textOf);
-    LogSight sight = routing.backend.sight(0, State.Staleness.DEFAULT.limitNanos());
-    outbound.snapshot.onSend(
-        Math.max(state.token, sight == null ? 0 : sight.closedTs()), routing.nowNanos() | 1);
-  }
-
-  /** A token that was never issued fails reads, but no write, and nothing that takes it back. */
-  private boolean onlyReads(List<WaitingMessage> requests) {
-    List<Traits> all = traitsOf(requests);
-    return all.stream().anyMatch(traits -> traits.reads)
-        && all.stream().allMatch(traits -> traits.hasNoWrite);
-  }
-
-  private List<Traits> traitsOf(List<WaitingMessage> requests) {
-    return requests.stream()
-        .map(outbound::textOf)
-        .filter(Objects::nonNull)
-        .map(Text::traits)
-        .toList();
-  }
-
-  /** A transaction that has fallen back has done nothing but read so far. */
-  private Note.Need needOf(List<WaitingMessage> requests, boolean isFallback) {
-    List<Traits> all = traitsOf(requests);
-    if (isFallback && all.stream().noneMatch(traits -> traits.writes)) {
-      return Note.Need.FALLBACK;
-    }
-    return client.state.status == 'I' && all.stream().allMatch(traits -> traits.onlyReads)
-        ? Note.Need.READ
-        : Note.Need.WRITE;
-  }
-
-  private boolean hasFallenBack() {
+  boolean hasFallenBack() {
     return need == Note.Need.FALLBACK;
   }
 
   /** Gives false if PostgreSQL is running nothing that the client can be waiting for. */
   public boolean cancel() {
-    if (pipe == null || awaited.isEmpty() || interest == Interest.IDLE) {
+    if (conduit == null || awaited.isEmpty() || interest == Interest.IDLE) {
       return false;
     }
     interest = Interest.CANCELLED;
-    pipe.interrupt();
+    conduit.pipe.interrupt();
     return true;
   }
 
   /** Rolls back whatever is open, and frees whatever is held. */
   public void close() {
-    if (pipe != null) {
-      pipe.close();
+    if (conduit != null) {
+      conduit.pipe.close();
       client.admission.comeBack();
-      pipe = null;
-      replies = newSplitter();
-      reportedBytes = 0;
-      broken = Break.NONE;
+      conduit = null;
       hold = Hold.CLOSED;
     }
-  }
-
-  @Override
-  public void onBytes(byte[] bytes) {
-    replies.add(bytes);
-    client.wake.run();
-  }
-
-  @Override
-  public void onRoom() {
-    client.wake.run();
-  }
-
-  @Override
-  public void onEnd(boolean wasOpen) {
-    broken = wasOpen ? Break.AFTER_OPENING : Break.BEFORE_OPENING;
-    client.wake.run();
   }
 
   /** Passes on the next reply, if one has come. */
@@ -464,7 +347,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     if (keepsToken() && outbound.snapshot.own.awaitsLog()) {
       client.wakeSoon();
     }
-    Pipe current = pipe;
+    Conduit current = conduit;
     if (current == null || settlement.holdsReplies(awaited)) {
       return false;
     }
@@ -478,125 +361,18 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       return false;
     }
     catchUp = null;
-    FramedMessage reply = replies.next();
-    if (replies.consumedBytes() - reportedBytes >= REPORT_BYTES) {
-      reportedBytes = replies.consumedBytes();
-      current.consumed(reportedBytes);
-    }
-    if (reply == null && broken == Break.NONE) {
+    FramedMessage reply = current.next();
+    if (reply == null && !current.isBroken()) {
       return false;
     }
     if (reply == null) {
-      onFailure(broken == Break.AFTER_OPENING, out);
+      onFailure(current.brokeAfterOpening(), out);
     } else if (reply.type() == Note.TYPE) {
       heed(Note.read(reply), out);
     } else {
-      take(reply, out);
+      inbound.take(reply, out);
     }
     return true;
-  }
-
-  private void forward(FramedMessage reply, Output out) {
-    answering.onForwarded(reply);
-    out.raw(reply.bytes());
-  }
-
-  private void take(FramedMessage reply, Output out) {
-    outbound.beforeHandOver = null;
-    settlement.cover(reply, out);
-    if (reply.type() == 'E' && reply.isFatal()) {
-      onFatal(reply, out);
-      return;
-    }
-    Awaited.Request<Outbound.Sent> request = awaited.onReply(reply.type());
-    isInGroup |= awaited.skips();
-    Outbound.Sent sent = request == null ? null : request.remark();
-    if (sent != null && sent.isOurs() && sent.described() != null && reply.type() == 'D') {
-      sent.described().literals = LiteralSettings.shownIn(reply);
-      return;
-    }
-    if (request != null
-        && sent != null
-        && sent.isOurs()
-        && request.type() == 'D'
-        && "tTn".indexOf(reply.type()) >= 0) {
-      if (reply.type() != 't') {
-        Objects.requireNonNull(sent.described()).remember(reply);
-        descriptions.onReply(reply);
-      }
-      return;
-    }
-    if (sent != null && (sent.isOurs() || answering.isInUpdate()) && reply.type() == 'D') {
-      if (OwnSettings.isTooLow(reply, client.state.token)) {
-        // What follows would show a token that does not cover the session's writes.
-        onFailure(true, out);
-      }
-      return;
-    }
-    if (sent != null && isUnseen(sent, reply)) {
-      return;
-    }
-    if (sent != null && sent.described() != null) {
-      sent.described().remember(reply);
-    }
-    if (request != null && sent != null && sent.text() != null) {
-      outbound.movedCursors.onReply(sent.subject(), reply);
-      settlement.onReply(sent.text(), reply, out);
-      outbound.snapshot.onReply(sent.text(), reply);
-      if (request.type() == 'Q'
-          ? reply.type() == 'Z' && !answering.hasFailed()
-          : reply.type() == 'C') {
-        settlement.ownChanges.onRun(sent.text());
-      }
-    }
-    if (sent != null && sent.onReply() != null) {
-      sent.onReply().accept(reply);
-    }
-    if (request != null && !request.remark().changes().isEmpty()) {
-      String tag = reply.type() == 'C' ? FramedMessage.string(reply.body()) : "";
-      boolean isDone =
-          "13".indexOf(reply.type()) >= 0
-              || tag.startsWith("DEALLOCATE")
-              || tag.equals("DISCARD ALL");
-      if (isDone || reply.type() == 'Z') {
-        settleChanges(request, isDone);
-      }
-    }
-    if (outbound.snapshot.isSurelyOne()) {
-      outbound.snapshot.own.onReply(reply, client.state.token);
-    }
-    recorder.onReply(reply);
-    descriptions.onReply(reply);
-    switch (reply.type()) {
-      case 'Z' -> {
-        onReady(reply.status(), out);
-        return;
-      }
-      case 'S' -> {
-        client.reporter.pass(reply, client.initial.settings, out);
-        return;
-      }
-      case 'A' -> {
-        client.reporter.notify(reply, client.state, out);
-        return;
-      }
-      case 'E' -> {
-        settlement.onError();
-        if (Veto.STALE_OVERWRITE.isCauseOf(reply)) {
-          overwrites.onRefused();
-        }
-        answering.fail();
-        client.reporter.reportLabels(client.state, out);
-        forward(Veto.translate(reply), out);
-        return;
-      }
-      default -> {}
-    }
-    forward(
-        sent != null && reply.type() == 'T'
-            ? outbound.movedCursors.restore(reply, sent.subject())
-            : reply,
-        out);
   }
 
   /** Whether its transaction has one snapshot, which the session's token covers already. */
@@ -609,7 +385,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     OwnToken own = outbound.snapshot.own;
     return keepsToken()
         && own.awaitsLog()
-        && traitsOf(group).stream()
+        && dispatch.traitsOf(group).stream()
             .anyMatch(
                 traits ->
                     !traits.isInert
@@ -619,26 +395,10 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
                             || own.is(traits.givenToken)));
   }
 
-  /** Whether it answers an update of {@link OwnSettings}, which has not failed. */
-  private boolean isUnseen(Outbound.Sent sent, FramedMessage reply) {
-    boolean mayUpdate = sent.text() != null && sent.text().traits().showsOurs;
-    if (mayUpdate && OwnSettings.beginsUpdate(reply)) {
-      answering.beginUpdate();
-      return true;
-    }
-    boolean isOurs =
-        sent.isOurs() || (sent.text() != null && sent.text().sql.equals(Outbound.FAILED_COMMIT));
-    boolean isUnseen = (isOurs || answering.isInUpdate()) && "123C".indexOf(reply.type()) >= 0;
-    if (reply.type() == 'C') {
-      answering.onCompleted();
-    }
-    return isUnseen;
-  }
-
   private void heed(Note note, Output out) {
     switch (note) {
-      case Note.Piece(FramedMessage piece) when piece.isFirst() -> take(piece, out);
-      case Note.Piece(FramedMessage piece) -> forward(piece, out);
+      case Note.Piece(FramedMessage piece) when piece.isFirst() -> inbound.take(piece, out);
+      case Note.Piece(FramedMessage piece) -> inbound.forward(piece, out);
       case Note.SoFar soFar -> {
         // The site reads nothing in a transaction that has one snapshot.
         if (!outbound.snapshot.isSurelyOne()) {
@@ -654,7 +414,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
         if (!outbound.snapshot.keepsToken() || isTokenShort(client.state)) {
           settlement.ownChanges.onIssued(seen.token());
           outbound.snapshot.own.onFloor(seen.floorTs());
-          answering.hasToken = true;
+          inbound.answering.hasToken = true;
         }
       }
       case Note.Objection objection -> answer(objection, List.of());
@@ -675,7 +435,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
 
   private void answer(Note.Objection objection, List<String> veto) {
     settlement.presumptions.onObjection(objection);
-    Objects.requireNonNull(pipe).write(new Note.Heard(veto).message().bytes());
+    Objects.requireNonNull(conduit).pipe.write(new Note.Heard(veto).message().bytes());
   }
 
   private void maybeAnswerDoubt() {
@@ -694,7 +454,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   private void settle(Note.Settled settled, Output out) {
     hold = hold.after(settled.isPinned() ? Hold.Event.PINNED : Hold.Event.UNPINNED);
     hasTemporaries = settled.hasTemporaries();
-    answering.hasToken |= settled.token() != 0;
+    inbound.answering.hasToken |= settled.token() != 0;
     session = settled.session();
     hidden = settled.hidden();
     owesToken &= settled.token() == 0;
@@ -713,7 +473,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     settlement.settle(settled, outbound.ownSettings.hasStaleness, out);
   }
 
-  private void onReady(char status, Output out) {
+  void onReady(char status, Output out) {
     State state = client.state;
     state.status = status;
     state.cursors = Map.of();
@@ -734,16 +494,16 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
       overwrites.onReady(status == 'T' ? news : null);
     }
     news = null;
-    if (answering.hasToken && !isBusy()) {
+    if (inbound.answering.hasToken && !isBusy()) {
       outbound.ownSettings.onCovered(state);
     }
-    answering = new Answering();
+    inbound.answering = new Answering();
     client.reporter.ready(state, out);
     if (!isBusy()) {
       outbound.expectsTransaction = isInTransaction();
       outbound.onAnswered();
-      if (pipe != null) {
-        pipe.onAnswered();
+      if (conduit != null) {
+        conduit.pipe.onAnswered();
       }
       Routing routing = client.routing;
       routing.leastTripNanos =
@@ -756,7 +516,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
   }
 
   /** PostgreSQL may be stopped between a commit and its answer, which only 08007 allows for. */
-  private void onFatal(FramedMessage error, Output out) {
+  void onFatal(FramedMessage error, Output out) {
     SqlException told = explain(error.asError());
     client.reporter.reportLabels(client.state, out);
     client.end(told.is(error.field('C')) ? error : FramedMessage.error("FATAL", told));
@@ -779,10 +539,10 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     }
   }
 
-  private void onFailure(boolean wasOpen, Output out) {
+  void onFailure(boolean wasOpen, Output out) {
     Loss loss = outcomes.ofLoss(wasOpen, hold, isInGroup);
     owesToken |= wasOpen;
-    if (answering.isInMessage()) {
+    if (inbound.answering.isInMessage()) {
       client.end(null);
     } else if (loss.endsSession()) {
       client.reporter.reportLabels(client.state, out);
@@ -813,20 +573,20 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
           .forEach(_ -> client.routing.refusedReads.increment());
     }
     for (Awaited.Request<Outbound.Sent> first; (first = awaited.first()) != null; ) {
-      if (!answering.hasFailed()) {
-        answering.fail();
+      if (!inbound.answering.hasFailed()) {
+        inbound.answering.fail();
         out.error(error);
       }
       awaited.onReply(first.endsGroup() ? 'Z' : 'E');
       if (first.endsGroup()) {
         settleChanges(first, false);
-        answering = new Answering();
+        inbound.answering = new Answering();
         leaveFailed(first.remark().leavesOpen());
         client.reporter.ready(state, out);
       }
     }
     if (isInGroup) {
-      if (!answering.hasFailed()) {
+      if (!inbound.answering.hasFailed()) {
         out.error(error);
       }
       leaveFailed(outbound.expectsTransaction);
@@ -834,7 +594,7 @@ public final class Passage implements Pipe.Listener, OverwriteGuard.Way {
     }
     awaited.clear();
     isInGroup = false;
-    answering = new Answering();
+    inbound.answering = new Answering();
     interest = interest.afterGroup();
     news = null;
     settlement.clear();
