@@ -306,3 +306,4 @@ among [the known issues](../README.md#known-issues).
 - [Writes and settings that the pool's scan did not see](bug-unseen-writes-and-settings.md)
 - [One late answer shrank a link to 128 KB a second](bug-late-answer-shrank-a-link.md)
 - [Writes were refused on one gateway while the others' queues moved](bug-writes-starved-on-one-gateway.md)
+- [Followers' gateways asked for no seal](bug-followers-asked-for-no-seal.md)

@@ -272,13 +272,17 @@ public final class ReplicaRole {
               : new GatewayServer(
                   wiring.network()::on,
                   postgres.url(),
-                  new MirrorTimeline(
-                      Objects.requireNonNull(accord).offsets,
+                  new LeadersTimeline(
                       scheduler,
-                      store.database(),
-                      Objects.requireNonNull(mirror),
-                      settings.self().name(),
-                      new FeedHurrier(scheduler, wiring.network(), feed, this::leader)::hurry),
+                      wiring.network(),
+                      new MirrorTimeline(
+                          Objects.requireNonNull(accord).offsets,
+                          scheduler,
+                          store.database(),
+                          Objects.requireNonNull(mirror),
+                          settings.self().name(),
+                          feed::hurry),
+                      this::leader),
                   accord,
                   poolSettings,
                   wiring.network().credentials(),
