@@ -36,6 +36,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Long values beside a counter](long-values.md)
 - [Proving that a site answers as PostgreSQL would](proving-a-read.md)
 - [Keeping PostgreSQL's answers](kept-answers.md)
+- [Ending a kept answer only by writes to what it read](narrowing-kept-answers.md)
 - [A standby in the site](standby-in-the-site.md)
 - [Collations](collations.md)
 - [Whose rules of time zones](time-zones.md)
@@ -44,6 +45,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [The gateway's layout](gateway-layout.md)
 - [Keeping transactions in the site](transactions-in-the-site.md)
 - [Reads in a transaction that has written](reads-after-writes.md)
+- [`now()` inside a transaction](time-of-a-transaction.md)
 - [A second look at what a transaction has read](lost-updates.md)
 - [One connection for both kinds of database](one-connection.md)
 - [Judging a transaction by the catalog](judging-by-the-catalog.md)
@@ -55,6 +57,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [One deadline for a statement, and what a lost one is told](one-deadline.md)
 - [Convoys: many sessions' reads on one connection](convoys.md)
 - [Watching logins](watching-logins.md)
+- [Logins without a round trip](provisional-logins.md)
 - [Defaults that the pool cannot restore](defaults-that-cannot-be-restored.md)
 - [Pinning a session as it logs in](pinning-at-login.md)
 - [Managed services, passwords that expire, and other databases](managed-services.md)

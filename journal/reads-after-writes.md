@@ -49,8 +49,4 @@ It now knows which names were bound there, home says whether a routine may have 
 `OwnWritesTest` sends random transactions to a site and to twin tables in PostgreSQL, with migrations and another session's writes in between.
 Given a table with an index on `citext`, it halted the cache within seconds. The written row's value was taken for a key, which it is only once it has been folded. The shared token uses the same code. Such a column now gives no bounds.
 
-## `now()` inside `BEGIN`, not built
-
-PostgreSQL fixes a transaction's time at [its hand-over](bug-transaction-begins-late.md), and cannot be given an earlier one. So the site may answer only with rows that are the same for every time up to some horizon,
-and must hand the transaction over by itself before that horizon, with no message from the client to do it with. Failing a later hand-over instead would fail a slow job at every retry. Equal answers at both ends
-are no proof in general: `starts <= now() AND ends > now()`, a `LIMIT` or a sum can differ in between.
+`now()` inside `BEGIN` has [an entry of its own](time-of-a-transaction.md).
