@@ -61,7 +61,7 @@ final class Functions {
       case "ceil", "ceiling" -> toWhole(Unary.CEILING);
       case "now", "current_timestamp", "transaction_timestamp" -> now(SqlType.TIMESTAMPTZ);
       case "statement_timestamp" -> {
-        // In front of PostgreSQL a site reads the clock only in a transaction's one statement.
+        // In front of PostgreSQL a site gives the time only in a transaction's one statement.
         if (compilation.catalog.origin() == null) {
           throw Errors.unsupported("function " + name);
         }
