@@ -25,7 +25,8 @@ The others were reasoned about, not built. At 150 ms, a login with one read take
 Two things made these take more than a trip. Home rested between looks for four times as long as the last one had taken, and on a busy server most of that time is waiting for a core. It now goes by the least that a look has lately taken.
 And beyond 256 unanswered questions a site fell back on tries. Logins that come within 2 ms now share one question.
 
-@@LOGINS@@
+With PostgreSQL on two cores that twelve clients kept busy, and 30 logins a second at 250 ms, the mean was 293, 290 and 281 ms before, and 268, 275 and 267 ms after, in alternating runs.
+That is the gain of the shorter rest, since so few logins seldom share a question. The sharing has a test, but was not timed. A reported 410 ms was not reproduced.
 
 ## Checks
 
