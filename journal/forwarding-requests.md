@@ -28,7 +28,7 @@ The floor rises even when the log is on time, since a cache may otherwise answer
 The plan was one token after the head and one at the end. But a page may be loaded because of an event in a stream, or a message on a WebSocket. So home sends every piece at once and follows it with a token, at most each 10 ms, and the cache holds it.
 Only the middle of a body with a stated length needs none. A 502 for an application that died is covered too, as it may have committed first. If no token can be had, 2.1 s of waiting does as well.
 
-MLflow's server sends a head and its body apart, which cost 1.85 tokens a request, each with a seal. A head's token now waits 2 ms for the body. Wagtail's server also writes twice, and then took 1.02.
+MLflow's server sends a head and its body apart, which cost 1.85 tokens a request, each with a seal. A head's token now waits 2 ms for the body, which left 1.26.
 
 ### A cache that does not answer
 
@@ -73,6 +73,57 @@ Each ran three times over: at home, on a site of two caches, and on a hot standb
 - Keycloak cannot start on a standby, so it was started on the primary and then switched. Its cache of users was off everywhere, since its servers formed no cluster.
 - Wagtail's editor writes on a `GET`. That is an error on a standby, and only slow in a site. Both got a rule for that path.
 - Wagtail's search index deadlocked at home under eight editors, so its updates were turned off. We first blamed some missed deletions on that. But home showed them too: our client had kept a cookie with an old message in it.
+
+These are medians of 12 calls in ms, with the ways taking turns, on 32 cores with a load of 20 to 60. The last column is one call. The pages under faults were counted before [the followers' seals](bug-followers-asked-for-no-seal.md) were mended, when writes took up to 1.21 times as long as from home.
+
+| | Forwarding | All at home | Standby and nginx | A site with no forwarding |
+|---|---|---|---|---|
+| **Directus 11.3** | | | | |
+| Read: activity | 14 | 167 | 12 | 9 |
+| Read: item | 14 | 162 | 11 | 11 |
+| Read: list | 13 | 162 | 10 | 8 |
+| Read: own profile | 18 | 164 | 14 | 10 |
+| Read: search | 13 | 162 | 11 | 8 |
+| Write: create | 198 | 188 | 182 | 2377 |
+| Write: delete | 174 | 162 | 162 | 476 |
+| Write: log in | 671 | 659 | 660 | 1126 |
+| Write: update | 185 | 172 | 172 | 835 |
+| **Keycloak 26.4** | | | | |
+| Read: list | 42 | 231 | 36 | 60 |
+| Read: roles | 12 | 160 | 11 | 14 |
+| Read: search | 21 | 167 | 17 | 17 |
+| Read: user | 16 | 164 | 14 | 20 |
+| Read: userinfo | 22 | 163 | 19 | 20 |
+| Write: create user | 179 | 163 | 163 | 721 |
+| Write: delete user | 190 | 173 | 174 | 4134 |
+| Write: log in | 260 | 250 | 248 | 1607 |
+| Write: refresh | 184 | 168 | 168 | 551 |
+| Write: update user | 178 | 164 | 163 | 355 |
+| **MLflow 3.10** | | | | |
+| Read: experiment | 17 | 164 | 13 | 14 |
+| Read: list | 17 | 176 | 15 | 16 |
+| Read: metric history | 11 | 161 | 10 | 9 |
+| Read: model | 18 | 168 | 18 | 15 |
+| Read: run | 23 | 170 | 22 | 21 |
+| Write: create experiment | 179 | 163 | 164 | 629 |
+| Write: create run | 185 | 171 | 172 | 547 |
+| Write: log batch | 205 | 185 | 187 | 1767 |
+| Write: register model | 177 | 165 | 165 | 536 |
+| **Wagtail 7.3** | | | | |
+| Read: dashboard | 48 | 219 | 54 | 56 |
+| Read: editor | 289 | 355 | 354 | 1617 |
+| Read: explorer | 81 | 282 | 80 | 102 |
+| Read: history | 58 | 242 | 52 | 68 |
+| Read: login form | 10 | 170 | 11 | 16 |
+| Read: public page | 26 | 193 | 29 | 43 |
+| Write: create draft | 227 | 212 | 213 | 3226 |
+| Write: delete | 252 | 233 | 236 | 10401 |
+| Write: log in | 411 | 387 | 378 | 1509 |
+| Write: publish | 294 | 290 | 287 | 4487 |
+
+The targets were 1.1 times home's for each kind, a third of it for the mix, and under 15 ms added at p95. MLflow's batch misses the first, at 1.11. Wagtail misses the second, at 0.43, since its pages take up to 80 ms of its own work and its editor goes home.
+The p95 was 13.7 to 16.1 ms in eight series, with a median of 10, and has not been measured on a quiet machine. A look is 0.9 ms of that and a seal about 4. Reads beside those requests had a p99 of 1.2 to 1.9 ms.
+The TCP proxy was HAProxy over BBR. With responses of 20 KB and 1% loss it added 172 ms at the median even on an open connection.
 
 With a small application of our own, forty users and 1% loss, no request ran twice and none that got a 503 ran. No read of 29,000 missed its write while the log stalled, partitions lagged, a cache was paused, the site was cut off, or caches and gateways were killed or stopped.
 Stopping a node failed no request that it had taken.
