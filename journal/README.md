@@ -95,6 +95,8 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [A lagging partition](lagging-partition.md)
 - [The link between sites](link-between-sites.md)
 - [When UDP does not pass](when-udp-fails.md)
+- [Reaching home through another site](through-another-site.md)
+- [A second home](a-second-home.md)
 - [Thin links](thin-links.md)
 
 ## The built-in database

@@ -302,6 +302,7 @@ among [the known issues](../README.md#known-issues).
 - [While the mirror could not follow a restarted server, replies were slow and one token failed](bug-server-that-is-not-followed.md)
 - [With a helper, an application missed writes that it saw without one](bug-helpers-worse-than-none.md)
 - [With many roles or policies, each temporary table delayed the seals](bug-temporary-tables-and-many-roles.md)
+- [Any home certificate could join, and a replaced node displaced its successor](bug-who-is-a-home-node.md)
 - [Without a locale, `--exclude bücher` excluded nothing](bug-arguments-without-a-locale.md)
 - [Writes and settings that the pool's scan did not see](bug-unseen-writes-and-settings.md)
 - [One late answer shrank a link to 128 KB a second](bug-late-answer-shrank-a-link.md)

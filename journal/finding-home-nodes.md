@@ -16,7 +16,29 @@ We built only the last, so there are no figures.
 | **In each node's memory. Every node asks each home node once a second, and the higher version of a name wins.** | It is lost if all restart, so each `db` setting must still lead to one running node. |
 
 A newcomer is admitted by the election and not by that exchange, because only there does it say which database it mirrors. Otherwise one wrong line in another cluster's settings would have our caches send their writes to that cluster's PostgreSQL.
-With TLS it must also have shown a home node's certificate. So leaving a name out of `db` no longer keeps its key from joining.
+With TLS an operator must also have [vouched for its name](#whose-word-admits-a-name).
+
+## Whose word admits a name
+
+At first a home node's certificate was enough, so [a lost machine's key could not be shut out](bug-who-is-a-home-node.md).
+
+| option | against it |
+|---|---|
+| A list of revoked names | It is off until someone writes it, and has to outlast the loss of every disk. |
+| Each node goes by its own `db` alone | One address would no longer lead to the rest. |
+| Trust whomever a trusted node trusts | Nodes that restart in turn teach each other the name again, for ever. |
+| **Trust the names in one's own setting, and in the settings of those** | Chosen. A node passes on only what it was itself given. |
+
+An address with no name vouches for the node that answers there. The address that a newcomer claims would prove nothing, so its knock starts a search. A dead node's last setting still counts, until a reload or `status --forget` strikes the name.
+A node that all the others refuse closes its copy, or it would take the slot whenever it found that free. Without certificates anyone may still join, since anyone could take a listed name.
+
+## Two processes of one name
+
+Connections go by names, and the newest won, since a peer may have restarted. Now each end tells which process it is, and one that has been heard in the last 1.5 s keeps the name. Addresses would not do, since a scheduler gives both the same host name.
+Nor would the time of starting, since the old machine may have been frozen or restarted.
+
+The loser is told where the winner is. It stops talking to all other nodes, and asks the winner again four times a second, so it stays aside even when no third node is left. If the winner stops, the loser takes over, which costs only its catching up.
+Two that no third node has ever heard together do not find each other. The one without the slot then says that it hears no leader.
 
 ## Addresses
 

@@ -48,11 +48,19 @@ Under the whole load, with two caches, 3,000 reads and 2,000 writes a second thr
 
 So the stream is opened first after all. Its gain under that load has not been measured by itself, since the WAL to decode again differs from run to run.
 
+## Keeping the restart position close
+
+The figures in the next section are from before this. With 30 to 151 MB to decode again, one restart had 105 reads refused, and a killed leader 12,828.
+`RestartPoints` now has PostgreSQL log its running transactions after every 12 MB of WAL. `pg_log_standby_snapshot()` does that, but needs a grant and version 16. Otherwise home makes and drops a temporary logical slot, which leaves lines in the server's log.
+It does neither beside a long writer, and makes no slot unless two are free. Each record also has the sender save a snapshot, whose cost we have not measured.
+
+Two restarts under that load then had 8 MB or less to decode again, and no read failed in either. **It is not the whole cure.** With a load average of 45 to 90 the first seal still took 1.8 to 2.5 s, and of two killed leaders one cost no read and the other 26,188.
+Alternating runs on another machine gave no figures, since its host withheld the cores. We have not timed the steps again.
+
 ## What is left
 
 With 4 MB and with 0 MB to decode again, no read failed through a restart of about a second. With 56 and 57 MB, before the stream was opened first, 968 and 1,697 did. A killed leader cost 1,636 to 18,603 reads in three runs. None of these had quiet cores.
 In two more runs the machine was so busy that reads failed before the restart, and the site was not calm 33 s after it, with 35,004 and 81,024 reads refused.
 
-- The restart position could be kept close by logging the running transactions each second. `pg_log_standby_snapshot()` does that, but needs a grant and version 16. Making a temporary logical slot should too. Neither has been tried.
 - The pool opens a hundred connections just as the mirror needs the processor.
 - A site was local again only about 2 s after its first proof, and by then the [respite](bug-short-stall-refused-reads.md) had run out. We did not find out why, nor try a longer respite.

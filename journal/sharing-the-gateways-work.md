@@ -69,7 +69,18 @@ These are three alternating runs against each release, on quiet cores, with all 
 
 We have not looked into why the rate is lower than c7923c7b's.
 
+## A gateway that dies, and returns
+
+Across a link, a dead process refuses nothing. A site 250 ms away went on sending to it for most of a second, and those writes got `08007` only after 4 s. The other gateways see its connection break at once, so their answers now name it.
+The site avoids it as soon as one of its own answers is late too, and ends its streams once the link has given up. The word alone is not enough, or a cut between home nodes would move sessions to and fro.
+
+A returning node got a third of the sessions at once, with cold code and no connections, while it was catching up. Its share now grows with the square of its age, over 20 s. Waiting until it has caught up would leave the code as cold.
+
+| 2,000 writes a second, on busy cores | before, three runs | after, two runs |
+|---|---|---|
+| Writes that failed at the death, of which about 170 were under way | 521, 604, 689 | 342, 379 |
+| The worst second's p99 of writes at the return | 1.4, 1.6, 2.7 s | Under 0.8 s |
+
 ## Leads
 
-- A returning node made some writes take 2 s under load. Its gateway gets its sessions back at once, with cold code and no connections.
 - On starved cores, the fault check's last read of 19,000 rows took 9 s to cross the link. We guessed that packets lost in a cut pass for a full link. [It was one late answer](bug-late-answer-shrank-a-link.md).
