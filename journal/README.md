@@ -68,6 +68,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [Holding a read against many pending writes](pending-index.md)
 - [A migration's one slow second](a-migrations-second.md)
 - [What real applications showed](real-applications.md)
+- [The trips of requests that only read](trips-of-reading-requests.md)
 - [Drivers' own tests, through a site](drivers-own-tests.md)
 
 ## The cache
