@@ -28,7 +28,7 @@ As with the failovers that caches hand on, a stolen cache's key could tell lies 
 ## What was measured
 
 In one run at 80 ms on a very busy machine, with 200 reads and 40 writes a second, writes were down for 4 s, of which the promotion took 1.4. Reads were away from the site for 7 s while 2M rows were copied, and 197 of them were refused.
-The last failed statement ended 9.7 s after the promotion. **A larger database takes longer, in which its reads are rationed like any that fall back.** A mirror that followed the standby beforehand would mend that, but a seal has to write.
+The last failed statement ended 9.7 s after the promotion. In a second run no read failed, and the last slow statement ended after 4.6 s. **A larger database takes longer, in which its reads are rationed like any that fall back.** A mirror that followed the standby beforehand would mend that, but a seal has to write.
 
 `--lost-region` brings the old primary and its home back, and restarts the caches either without their disks or without the second home. With the disk's memory taken out, 5 seeds of 16 gave stale reads.
 Real processes found what the simulator could not: a second home of one node took a cache's list of the first for a sign that it had been started wrongly, and turned it away.

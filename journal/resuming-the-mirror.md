@@ -54,7 +54,7 @@ The figures in the next section are from before this. With 30 to 151 MB to decod
 `RestartPoints` now has PostgreSQL log its running transactions after every 12 MB of WAL. `pg_log_standby_snapshot()` does that, but needs a grant and version 16. Otherwise home makes and drops a temporary logical slot, which leaves lines in the server's log.
 It does neither beside a long writer, and makes no slot unless two are free. Each record also has the sender save a snapshot, whose cost we have not measured.
 
-Two restarts under that load then had 8 MB or less to decode again, and no read failed in either. **It is not the whole cure.** With a load average of 45 to 90 the first seal still took 1.8 to 2.5 s, and of two killed leaders one cost no read and the other 26,188.
+Two restarts under that load then had 8 MB or less to decode again, and no read failed in either. **It is not the whole cure.** With a load average of 45 to 90 the first seal still took 1.8 to 2.5 s, and three killed leaders cost 0, 1,394 and 26,188 reads.
 Alternating runs on another machine gave no figures, since its host withheld the cores. We have not timed the steps again.
 
 ## What is left

@@ -76,9 +76,9 @@ The site avoids it as soon as one of its own answers is late too, and ends its s
 
 A returning node got a third of the sessions at once, with cold code and no connections, while it was catching up. Its share now grows with the square of its age, over 20 s. Waiting until it has caught up would leave the code as cold.
 
-| 2,000 writes a second, on busy cores | before, three runs | after, two runs |
+| 2,000 writes a second, on busy cores | before, three runs | after, three runs |
 |---|---|---|
-| Writes that failed at the death, of which about 170 were under way | 521, 604, 689 | 342, 379 |
+| Writes that failed at the death, of which about 170 were under way | 521, 604, 689 | 342, 379, 418 |
 | The worst second's p99 of writes at the return | 1.4, 1.6, 2.7 s | Under 0.8 s |
 
 ## Leads
