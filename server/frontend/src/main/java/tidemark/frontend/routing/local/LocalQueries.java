@@ -86,6 +86,9 @@ final class LocalQueries {
       }
       return verdict.query.executeInSession(call, run.session);
     }
+    if (!verdict.query.isVolatile() && run.reads.snapshot.maybeTake(passage)) {
+      return read(verdict, arguments, OwnWrites.NONE, request, index);
+    }
     OwnWrites own = requireSnapshotFor(verdict.served.tables());
     if (verdict.query.isVolatile() && state.status == 'T' && !run.commands.isInPostgres()) {
       return read(spanningTime(verdict), arguments, own, request, index);

@@ -56,6 +56,8 @@ public final class LocalReads {
   /** What a fetch that is still under way fails with, once the session has stopped waiting. */
   private final @Nullable RuntimeException impatience;
 
+  final OneSnapshot snapshot;
+
   private int pending;
   private long bytes;
   private @Nullable WaitingMessage lastOfGroup;
@@ -78,6 +80,7 @@ public final class LocalReads {
     wake = client.wake;
     this.impatience = impatience;
     catalog = routing.backend.catalogAt(0);
+    snapshot = new OneSnapshot(routing.backend, state);
   }
 
   /** Of the results that it has been given. */
@@ -186,11 +189,13 @@ public final class LocalReads {
     if (!mayPassWrites) {
       shareToken(verdict.tables, fetch);
     }
+    Fetch.Pin pin = snapshot.isTaken() ? snapshot.pinFor(fetch, sharedTs()) : null;
     long token = Math.max(state.token, verdict.catalogVersion);
     if (fetch == null
         || (fetch.wasDropped && !isAhead)
         || !serves(fetch, verdict, token)
         || !fetch.hasArguments(arguments)
+        || !Objects.equals(fetch.pin, pin)
         || (verdict.query.isVolatile() && fetch.token < token)) {
       if (verdict.gaveUpNanos != 0 && routing.nowNanos() - verdict.gaveUpNanos < REST_NANOS) {
         throw Reasons.because(verdict.whyGaveUp);
@@ -222,8 +227,11 @@ public final class LocalReads {
       Call call =
           new Call(verdict.shape, arguments, verdict.view.zoneName, nowMicros, patienceNanos);
       asked.call = call;
-      Read read = new Read(call, state.token, asked.maxStalenessNanos, 0, verdict.catalogVersion);
-      if (mayPassWrites) {
+      asked.pin = pin;
+      long pinnedTs = pin == null ? 0 : pin.ts();
+      Read read =
+          new Read(call, state.token, asked.maxStalenessNanos, pinnedTs, verdict.catalogVersion);
+      if (pin == null && !verdict.query.isVolatile()) {
         // Later writes must not keep a read waiting that is made again.
         asked.others =
             fetch != null && fetch.others != null && fetch.basis.equals(verdict)
@@ -246,6 +254,9 @@ public final class LocalReads {
       throw Reasons.because("its result is too large for a site to hold");
     }
     requireVersion(result.catalogVersion());
+    if (pin != null && !pin.equals(new Fetch.Pin(result.history(), result.label()))) {
+      throw Reasons.because("the site has lost its transaction's snapshot");
+    }
     if (verdict.shape.viewpoint().spansTime()) {
       relyOnSpanFrom(Objects.requireNonNull(fetch.call).nowMicros());
     }

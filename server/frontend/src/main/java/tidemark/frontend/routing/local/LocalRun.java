@@ -140,6 +140,9 @@ public final class LocalRun extends Run<WaitingMessage> {
   /** Throws the reason if the group has to be passed through. */
   public void run(List<WaitingMessage> group) {
     reads.beginGroup(group.getLast());
+    if (recall == null && consultation == null && !passage.isOpen()) {
+      reads.snapshot.beginGroup(group);
+    }
     for (WaitingMessage request : group) {
       try {
         do {
@@ -151,6 +154,7 @@ public final class LocalRun extends Run<WaitingMessage> {
         fail(refusal.error, request);
       }
     }
+    reads.snapshot.requireEnded();
     if (unexecuted > 0
         || (recall != null && recall.hasPortals())
         || (queries.hasSuspended && (state.status != 'I' || group.getLast().type != 'S'))) {

@@ -1,6 +1,7 @@
 package tidemark.frontend.routing.requests;
 
 import java.util.Arrays;
+import java.util.UUID;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.origin.PendingWrites;
@@ -12,6 +13,9 @@ import tidemark.sql.Call;
  * message's turn, but never before the message arrived.
  */
 public final class Fetch<T> extends Pending<T> {
+
+  /** The one snapshot that a read must reflect. */
+  public record Pin(UUID history, long ts) {}
 
   /** What it was made under, which its user checks. */
   public final Object basis;
@@ -29,6 +33,8 @@ public final class Fetch<T> extends Pending<T> {
 
   /** The writes of its role's other sessions that a read has to reflect besides its token. */
   public @Nullable PendingWrites others;
+
+  public @Nullable Pin pin;
 
   private LongConsumer account = _ -> {};
   private long chargedBytes;

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -184,26 +185,59 @@ class StandbyTest {
 
   @Test
   void aSessionNeverGoesBackAmongTheSiteTheStandbyAndThePrimary() throws Exception {
-    AtomicBoolean isDone = new AtomicBoolean();
-    CompletableFuture<Void> writer =
-        CompletableFuture.runAsync(
-            () -> {
-              while (!isDone.get()) {
-                run(fronted.server(), MOVE);
-              }
-            });
-    try {
-      List<String> reads =
-          List.of(MOVES, "SELECT sum(moves) FROM account", MOVES + " AND pg_backend_pid() > 0");
+    List<String> reads =
+        List.of(MOVES, "SELECT sum(moves) FROM account", MOVES + " AND pg_backend_pid() > 0");
+    try (AutoCloseable _ = keepMoving()) {
       for (long last = 0, i = 0; i < 200; i++) {
         long seen = Long.parseLong(value(reads.get(random.nextInt(reads.size()))));
         assertTrue(seen >= last, "%d from %s, after %d".formatted(seen, source(), last));
         last = seen;
       }
-    } finally {
+    }
+  }
+
+  @Test
+  void aTransactionThatComesWholeHasOneSnapshotWithoutTheStandby() throws Exception {
+    String read = "SELECT balance FROM account WHERE id = ";
+    int inSite = 0;
+    try (AutoCloseable _ = keepMoving()) {
+      for (int round = 0; round < 300; round++) {
+        List<FramedMessage> all = new ArrayList<>();
+        List<String> statements = new ArrayList<>(List.of(BEGIN));
+        for (int id = 1; id <= 10; id++) {
+          // A new shape takes long enough for the log to move on.
+          statements.add(read + id + " AND moves >= 0".repeat(random.nextInt(60)));
+        }
+        statements.add("COMMIT");
+        statements.forEach(sql -> all.addAll(List.of(parse("", sql), bind("", ""), EXECUTE)));
+        all.add(SYNC);
+        String balances =
+            random.nextBoolean()
+                ? value(String.join(";", statements))
+                : valuesIn(ours.exchange(all.toArray(FramedMessage[]::new)));
+        assertEquals(
+            1_000, Stream.of(balances.split(" ")).mapToInt(Integer::parseInt).sum(), source());
+        inSite += source().equals("node") ? 1 : 0;
+      }
+    }
+    assertTrue(inSite > 0);
+  }
+
+  /** Moves money among the accounts until it is closed. */
+  private static AutoCloseable keepMoving() {
+    String transfer = "UPDATE account SET moves = moves + 1, balance = balance + 2 * id - 11";
+    AtomicBoolean isDone = new AtomicBoolean();
+    CompletableFuture<Void> writer =
+        CompletableFuture.runAsync(
+            () -> {
+              while (!isDone.get()) {
+                run(fronted.server(), transfer);
+              }
+            });
+    return () -> {
       isDone.set(true);
       writer.join();
-    }
+    };
   }
 
   @Test
