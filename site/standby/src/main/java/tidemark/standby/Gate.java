@@ -221,7 +221,7 @@ final class Gate<S> {
 
   private Era requireKin() {
     if (era == null) {
-      throw look == null ? whyNoLook : because("the node has not joined the log");
+      throw look == null ? whyNoLook : because("the node does not follow PostgreSQL yet");
     }
     if (!era.server.isInRecovery()) {
       throw because("it has been promoted, or is no standby");

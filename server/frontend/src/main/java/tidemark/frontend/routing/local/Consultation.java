@@ -15,6 +15,7 @@ import tidemark.frontend.routing.overwrite.Asked;
 import tidemark.frontend.routing.passage.Descriptions;
 import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.requests.Portal;
+import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.Step;
 import tidemark.frontend.routing.requests.WaitingMessage;
@@ -48,6 +49,9 @@ final class Consultation {
     }
   }
 
+  /** One that has stopped at its limit on rows. The standby has not kept the rest. */
+  private record Suspended() implements Portal {}
+
   private final RoutedSession client;
   private final LocalRun run;
   private final State state;
@@ -59,13 +63,17 @@ final class Consultation {
 
   private final Map<Text, List<Text>> parts = new HashMap<>(0);
   private final Map<Text, Finding> descriptions = new HashMap<>(0);
-  private @Nullable String suspended;
 
   Consultation(RoutedSession client, StandbyRoute route, LocalRun run) {
     this.client = client;
     this.run = run;
     state = run.state;
     findings = new Findings(client, route, run);
+  }
+
+  /** Whether the standby has the snapshot of the present transaction, or is about to. */
+  boolean hasSnapshot() {
+    return findings.hasSnapshot() || run.reads.waits();
   }
 
   private static boolean isQuery(Text text) {
@@ -118,8 +126,6 @@ final class Consultation {
     if (portal != null) {
       takeOfPortal(request, portal);
       return true;
-    } else if (request.type == 'E' && request.portal.equals(suspended)) {
-      throw because("its rows are fetched in parts");
     } else if (!portals.isEmpty() && "EQ".indexOf(request.type) >= 0) {
       throw because("a portal is bound and not run");
     }
@@ -183,11 +189,9 @@ final class Consultation {
     }
     portal.descriptions.forEach(at -> run.steps.set(at, stepOf(finding.replies().columns())));
     if (finding.replies().isSuspended()) {
-      if (suspended != null && !suspended.equals(request.portal)) {
-        throw because("its rows are fetched in parts");
-      }
-      suspended = request.portal;
-      run.queries.hasSuspended = true;
+      state.portals = Portals.with(state.portals, request.portal, new Suspended());
+      // Drivers ask for one row when they want no more. Any other limit is a page's size.
+      run.queries.hasSuspended |= !findings.hasSnapshot() || request.maxRows > 1;
     }
     sendRows(finding, portal.asked);
   }

@@ -83,6 +83,10 @@ final class Findings {
     return state.status == 'T' && state.isReadOnly && !run.passage.isOpen();
   }
 
+  boolean hasSnapshot() {
+    return ownTransaction() != null;
+  }
+
   void send() {
     if (unsent != null) {
       unsent.run();

@@ -81,7 +81,8 @@ final class LocalQueries {
       if (!verdict.isOwn()
           && state.status == 'T'
           && !run.commands.isInPostgres()
-          && !state.isolation.startsWith("read ")) {
+          && !state.isolation.startsWith("read ")
+          && !run.sharesSnapshot()) {
         throw because(Reasons.CHOOSES_SNAPSHOT);
       }
       return verdict.query.executeInSession(call, run.session);

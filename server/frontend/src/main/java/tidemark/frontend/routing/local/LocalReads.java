@@ -231,7 +231,7 @@ public final class LocalReads {
       long pinnedTs = pin == null ? 0 : pin.ts();
       Read read =
           new Read(call, state.token, asked.maxStalenessNanos, pinnedTs, verdict.catalogVersion);
-      if (pin == null && !verdict.query.isVolatile()) {
+      if (pin == null && mayPassWrites) {
         // Later writes must not keep a read waiting that is made again.
         asked.others =
             fetch != null && fetch.others != null && fetch.basis.equals(verdict)

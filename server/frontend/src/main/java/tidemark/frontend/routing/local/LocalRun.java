@@ -124,6 +124,11 @@ public final class LocalRun extends Run<WaitingMessage> {
     return consultation;
   }
 
+  /** Whether PostgreSQL will never be asked for the snapshot of the present transaction. */
+  boolean sharesSnapshot() {
+    return consultation != null ? consultation.hasSnapshot() : reads.snapshot.maybeTake(passage);
+  }
+
   /** Answers a group's first message with an error, and skips what PostgreSQL would then. */
   void refuse(SqlException error, List<WaitingMessage> group) {
     fail(error, group.getFirst());
@@ -413,7 +418,9 @@ public final class LocalRun extends Run<WaitingMessage> {
       queries.resume(suspended, request);
       return true;
     }
-    Bound bound = (Bound) portal;
+    if (!(portal instanceof Bound bound)) {
+      throw because("its rows are fetched in parts");
+    }
     Planned planned = bound.planned;
     RoutedStatement statement = bound.statement;
     unexecuted--;

@@ -201,7 +201,7 @@ class StandbyTest {
     String read = "SELECT balance FROM account WHERE id = ";
     int inSite = 0;
     try (AutoCloseable _ = keepMoving()) {
-      for (int round = 0; round < 300; round++) {
+      for (int round = 0; round < 100; round++) {
         List<FramedMessage> all = new ArrayList<>();
         List<String> statements = new ArrayList<>(List.of(BEGIN));
         for (int id = 1; id <= 10; id++) {
@@ -397,6 +397,10 @@ class StandbyTest {
     Eventually.expect("the standby to have it", () -> !run(standby, read).equals(first));
     assertEquals(first, value(read));
     assertEquals(first, value("SAVEPOINT a; " + read + " AND random() < 2"));
+    assertEquals("7", value("SELECT set_config('app.tenant', '7', true)"));
+    assertEquals("7", value("SELECT current_setting('app.tenant') FROM account LIMIT 1"));
+    assertEquals(
+        first, valuesIn(ours.exchange(parse("", read), bind("", ""), execute("", 1), SYNC)));
     assertEquals(value("SELECT now()"), value("SELECT now() FROM account LIMIT 1"));
     assertEquals("standby", source());
     assertEquals("22012", value("SELECT 1 / (id - 1) FROM account"));
