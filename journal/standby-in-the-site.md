@@ -110,6 +110,21 @@ A read-only `REPEATABLE READ` transaction keeps a connection, and the site goes 
 the cache remembers its role and first query, and sends such transactions home. One whose first query reads only the
 catalog goes home from the start, which keeps `pg_dump` working.
 
+## Without a standby
+
+A transaction that comes in one group with its end needs no standby. `OneSnapshot` pins all of its reads to the log's
+present timestamp, and the site answers all of them or none. With the pin taken out, ten balances that always add up to
+1,000 gave 1,979 within a second.
+
+One that comes a statement at a time still goes home. The site could answer its first query, but PostgreSQL must be able
+to go on in that very snapshot, and only an exported one can be imported. That is not built, for three reasons:
+
+- An export is at no seal, so the site may answer for it only while no version between the two seals around it meets the read.
+- Every read raises its session's token, mostly past the last export. To serve a busy session, home would export at
+  nearly every seal, and hold each for seconds.
+- The hand-over would have to lock the tables, compare their files and hold back the client's messages meanwhile, which is
+  where [the first attempt](bug-snapshot-in-site.md) applied a write twice.
+
 ## Tests
 
 `GateTest` runs the gate against a model of a WAL, under lag, restarts, forks, failovers and a synchronous standby that
@@ -118,3 +133,11 @@ the log, an old look, no check of the catalog, of the servers, or of kinship.
 
 `StandbyTest` compares with a real primary. Its generated run found that a session which had once read at home beside a
 migration never used the standby again, since it is suspected of hidden settings. Only a missing setting is in doubt then.
+
+Attacks on the finished code found more, each of which now has a test:
+
+- A URL that named another database of the right server passed every check, so queries were judged by an empty catalog,
+  and a policy's setting was not seen to be read. The database is now compared too.
+- A named statement that was kept on a connection outlived `SET LOCAL TimeZone`, with its literals as first read.
+- An error that we had not listed, or any migration during a long report, gave `40001` on every retry. Now every
+  failure sends the retry home.

@@ -22,7 +22,8 @@ final class StandbyWiring {
             () ->
                 new SiteStandby(
                     new GatewayLoop(thread),
-                    wiring.network().on(thread),
+                    wiring.network(),
+                    wiring.scheduler(),
                     wiring.homeNodes(),
                     role.backend(),
                     url,

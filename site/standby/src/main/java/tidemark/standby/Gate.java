@@ -51,6 +51,11 @@ final class Gate<S> {
   /** Longer than any read may be stale. */
   private static final long SEAL_MEMORY_NANOS = 3 * Scheduler.SECONDS;
 
+  private static final SqlException BEHIND = because("it lacks what the read needs");
+  private static final SqlException AHEAD = because("it is ahead of the site's log");
+  private static final SqlException CLOCK_AHEAD =
+      Refusals.unfit("its clock is ahead of the primary's");
+
   /** All that has to stay the same, from before a query until the log has reached its token. */
   record Era(LogMoment.Primary primary, long redefinedTs, Look.Server server) {
     boolean hasServersOf(Era other) {
@@ -69,7 +74,7 @@ final class Gate<S> {
 
   /** Its attempt gives null while it has to wait, and throws the reason if it never will pass. */
   private record Waiter<T>(
-      Supplier<@Nullable T> attempt, long deadlineNanos, String whyLate, Reply<T> reply) {}
+      Supplier<@Nullable T> attempt, long deadlineNanos, SqlException whyLate, Reply<T> reply) {}
 
   private final Scheduler scheduler;
   private final Supplier<@Nullable LogMoment> logs;
@@ -117,12 +122,12 @@ final class Gate<S> {
 
   /** Waits, for a moment, until the standby has all up to a floor. */
   void admit(UUID history, Floor floor, Reply<Pass<S>> reply) {
-    await(() -> tryAdmit(history, floor), PATIENCE_NANOS, "it lacks what the read needs", reply);
+    await(() -> tryAdmit(history, floor), PATIENCE_NANOS, BEHIND, reply);
   }
 
   /** The same for a later query of a transaction, which has its snapshot already. */
   void readmit(Pass<S> first, Reply<Pass<S>> reply) {
-    await(() -> tryReadmit(first), LONG_PATIENCE_NANOS, Surveys.UNDER_WAY, reply);
+    await(() -> tryReadmit(first), LONG_PATIENCE_NANOS, because(Surveys.UNDER_WAY), reply);
   }
 
   /**
@@ -132,7 +137,7 @@ final class Gate<S> {
    */
   void confirm(Pass<S> pass, boolean readsClock, Reply<Long> reply) {
     Confirmation confirmation = new Confirmation(pass, readsClock, wantLook());
-    await(confirmation::attempt, pass.patienceNanos, "it is ahead of the site's log", reply);
+    await(confirmation::attempt, pass.patienceNanos, readsClock ? CLOCK_AHEAD : AHEAD, reply);
   }
 
   /** Why it would not admit a read with this floor; null if it would, or if that will soon pass. */
@@ -255,7 +260,7 @@ final class Gate<S> {
   }
 
   private <T> void await(
-      Supplier<@Nullable T> attempt, long patienceNanos, String whyLate, Reply<T> reply) {
+      Supplier<@Nullable T> attempt, long patienceNanos, SqlException whyLate, Reply<T> reply) {
     observe();
     serve(new Waiter<>(attempt, scheduler.nowNanos() + patienceNanos, whyLate, reply));
     keepMoving();
@@ -272,7 +277,7 @@ final class Gate<S> {
     if (outcome != null) {
       waiter.reply.succeed(outcome);
     } else if (scheduler.nowNanos() > waiter.deadlineNanos) {
-      waiter.reply.fail(because(waiter.whyLate));
+      waiter.reply.fail(waiter.whyLate);
     } else {
       waiters.add(waiter);
     }

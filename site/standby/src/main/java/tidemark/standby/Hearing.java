@@ -111,7 +111,7 @@ final class Hearing implements ServerConnection.Listener {
     if (preludes > 0) {
       preludes -= message.type() == 'Z' ? 1 : 0;
       if (message.type() == 'E') {
-        reply.fail(because("it refuses the session's settings, with " + message.field('C')));
+        reply.fail(Refusals.unfit("it refuses the session's settings, with " + message.field('C')));
       }
       return;
     }
@@ -130,7 +130,7 @@ final class Hearing implements ServerConnection.Listener {
         reply.succeed(
             new Replies(parameters, columns, result, rows, hasNotices, isSuspended, error));
       }
-      default -> reply.fail(because("it has replied as to no plain query"));
+      default -> reply.fail(Refusals.unfit("it has replied as to no plain query"));
     }
   }
 

@@ -34,6 +34,7 @@ final class Likeness {
         pg_trgm.word_similarity_threshold, plpgsql.check_asserts, plpgsql.extra_errors,
         plpgsql.variable_conflict}'::text[]) AS name
       WHERE name NOT IN (SELECT listed.name FROM pg_settings listed WHERE source = 'default')
+      UNION ALL SELECT 'database', current_database()
       UNION ALL SELECT 'installed version of ' || name, coalesce(default_version, '')
         FROM pg_available_extensions WHERE installed_version IS NOT NULL
       """;

@@ -2,6 +2,7 @@ package tidemark.standby;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ public final class SiteStandby implements Standby {
   public SiteStandby(
       GatewayThread thread,
       Network network,
+      Executor networkThread,
       List<Peer> homeNodes,
       Backend backend,
       PostgresUrl url,
@@ -57,7 +59,7 @@ public final class SiteStandby implements Standby {
     this.url = url;
     Dialler dialler = Dialler.ofStandby(thread, url);
     Watch watch = new Watch(thread, dialler, url);
-    Surveyor surveyor = new Surveyor(thread, network, homeNodes, url);
+    Surveyor surveyor = new Surveyor(thread, network, networkThread, homeNodes, url);
     IntSupplier share = () -> Math.max(2, watch.maxConnections() / 2 / caches.getAsInt());
     visits =
         new Visits(

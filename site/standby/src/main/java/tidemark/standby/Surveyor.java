@@ -26,6 +26,7 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
 
   private final Scheduler scheduler;
   private final Network network;
+  private final Executor networkThread;
   private final List<Peer> homeNodes;
   private final PostgresUrl url;
   private final Executor worker;
@@ -36,14 +37,21 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
 
   private @Nullable Round current;
 
-  Surveyor(Scheduler scheduler, Network network, List<Peer> homeNodes, PostgresUrl url) {
+  Surveyor(
+      Scheduler scheduler,
+      Network network,
+      Executor networkThread,
+      List<Peer> homeNodes,
+      PostgresUrl url) {
     this.scheduler = scheduler;
     this.network = network;
+    this.networkThread = networkThread;
     this.homeNodes = homeNodes;
     this.url = url;
     worker = url.machine().newThreads("standby-survey", 1);
     likeness = new Likeness(scheduler::nowNanos);
-    network.listen(Network.Service.LIKENESS, (_, message) -> onAnswer(new ByteReader(message)));
+    Network.Receiver answers = (_, message) -> onAnswer(new ByteReader(message));
+    networkThread.execute(() -> network.listen(Network.Service.LIKENESS, answers));
   }
 
   @Override
@@ -51,19 +59,28 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
     Round round = new Round(era, reply);
     current = round;
     List<Peer> known = List.copyOf(homeNodes);
-    network.send(
-        known.get(Math.floorMod(turn, known.size())),
-        Network.Service.LIKENESS,
-        Network.Lane.REQUEST,
-        new ByteWriter().int64(round.number).toBytes());
+    Peer home = known.get(Math.floorMod(turn, known.size()));
+    networkThread.execute(
+        () ->
+            network.send(
+                home,
+                Network.Service.LIKENESS,
+                Network.Lane.REQUEST,
+                new ByteWriter().int64(round.number).toBytes()));
     scheduler.schedule(HOME_NANOS, () -> round.onPrimary(Map.of()));
     worker.execute(round::readStandby);
   }
 
+  /** On the network's thread. */
   private void onAnswer(ByteReader in) {
-    if (current != null && current.number == in.int64()) {
-      current.onPrimary(Note.readMap(in));
-    }
+    long number = in.int64();
+    Map<String, String> primary = Note.readMap(in);
+    scheduler.execute(
+        () -> {
+          if (current != null && current.number == number) {
+            current.onPrimary(primary);
+          }
+        });
   }
 
   private final class Round {

@@ -28,7 +28,8 @@ final class Surveys<S> {
   private final Surveyor<S> surveyor;
   private Gate.@Nullable Era surveyed;
   private @Nullable S found;
-  private @Nullable SqlException failure;
+  private @Nullable SqlException failure =
+      Refusals.because("it has yet to be compared with the primary");
   private boolean isUnderWay;
   private long endedNanos;
   private long tookNanos;

@@ -110,8 +110,12 @@ final class Visit {
             // A routine's plan may have kept a value, which the primary would work out again.
             settings + (needs.has(Trait.RUNS_ROUTINES) ? "DISCARD PLANS" : ""),
             stay != null && first == null ? BEGIN : "");
+    boolean mayKeepPlan =
+        guise.fixed().equals(seat.key.fixed())
+            && !needs.has(Trait.RUNS_ROUTINES)
+            && !needs.has(Trait.READS_CLOCK);
     new Hearing(seat.connection, this::takeRoom, then(replies -> onHeard(replies, given, needs)))
-        .put(before, inquiry, !needs.has(Trait.RUNS_ROUTINES) && !needs.has(Trait.READS_CLOCK));
+        .put(before, inquiry, mayKeepPlan);
   }
 
   private boolean takeRoom(int more) {
@@ -129,7 +133,8 @@ final class Visit {
     }
     FramedMessage error = replies.error();
     if (error != null && (first == null || !isOfQuery(error))) {
-      throw because("the query failed there, with " + error.field('C'));
+      String reason = "the query failed there, with " + error.field('C');
+      throw isPassing(error) ? because(reason) : unfit(reason);
     }
     visits.gate.confirm(
         given,
@@ -142,6 +147,12 @@ final class Visit {
                   new Finding(
                       replies, needs.tables(), history, given.sinceTs(), token, given.lineage()));
             }));
+  }
+
+  /** Whether it is of a conflict, a lock or a shutdown, so that a retry may well succeed there. */
+  private static boolean isPassing(FramedMessage error) {
+    return error.field('C').matches("40001|40P01|55P03|57...")
+        && !error.field('R').equals("exec_stmt_raise");
   }
 
   /** Whether the primary would have failed too. */

@@ -106,7 +106,8 @@ public final class LocalRun extends Run<WaitingMessage> {
       state.settings = local;
     }
     reads = new LocalReads(client, state, impatience);
-    session = new SessionStatements(routing, state, client.initial, passage, reads);
+    session =
+        new SessionStatements(routing, state, client.initial, passage, reads, this::sharesSnapshot);
     planner = new LocalPlanner(this, client);
     queries = new LocalQueries(this, client);
     commands = new LocalCommands(this, client);

@@ -3,6 +3,7 @@ package tidemark.frontend.routing.local;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Comparisons;
 import tidemark.core.SqlException;
@@ -43,13 +44,20 @@ public final class SessionStatements implements SessionFunctions {
 
   private final Passage passage;
   private final LocalReads reads;
+  private final BooleanSupplier sharesSnapshot;
   final LocalTransaction transaction;
 
   /** Whether the query that is running may change PostgreSQL's settings. */
   boolean maySetConfig;
 
   SessionStatements(
-      Routing routing, State state, State initial, Passage passage, LocalReads reads) {
+      Routing routing,
+      State state,
+      State initial,
+      Passage passage,
+      LocalReads reads,
+      BooleanSupplier sharesSnapshot) {
+    this.sharesSnapshot = sharesSnapshot;
     this.reads = reads;
     this.routing = routing;
     this.state = state;
@@ -222,7 +230,9 @@ public final class SessionStatements implements SessionFunctions {
         && name != null
         && arguments.get(1) instanceof String value
         && arguments.get(2) instanceof Boolean isLocal) {
-      if (state.status != 'I' && !state.isolation.startsWith("read ")) {
+      if (state.status != 'I'
+          && !state.isolation.startsWith("read ")
+          && !sharesSnapshot.getAsBoolean()) {
         throw Reasons.because(Reasons.CHOOSES_SNAPSHOT);
       }
       BuiltInRoutines.require("set_config", state.settings.view(routing.verdicts), reads);

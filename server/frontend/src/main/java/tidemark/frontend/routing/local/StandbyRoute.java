@@ -140,10 +140,15 @@ public final class StandbyRoute {
     return texts;
   }
 
+  /** None if the group runs nothing. */
+  private List<Text> textsUpToFirstRun(List<WaitingMessage> group) {
+    int end = 1 + (int) group.stream().takeWhile(each -> "QE".indexOf(each.type) < 0).count();
+    return end > group.size() ? List.of() : textsOf(group.subList(0, end));
+  }
+
   /** Whether all that PostgreSQL would run of the transaction is its end. */
   private boolean beginsWithEnd(List<WaitingMessage> group) {
-    int end = 1 + (int) group.stream().takeWhile(each -> "QE".indexOf(each.type) < 0).count();
-    List<Text> first = end > group.size() ? List.of() : textsOf(group.subList(0, end));
+    List<Text> first = textsUpToFirstRun(group);
     return !first.isEmpty() && first.stream().allMatch(text -> text.traits().beginsWithEnd);
   }
 
@@ -153,11 +158,14 @@ public final class StandbyRoute {
     if (client.state.status == 'E' && texts.stream().noneMatch(text -> text.traits().rollsBack)) {
       return State.aborted();
     }
-    Traits first = texts.isEmpty() ? null : texts.getFirst().traits();
+    List<Text> run = textsUpToFirstRun(group);
+    Traits first = run.size() == 1 ? run.getFirst().traits() : null;
     if (first != null && first.writes && first.isData && first.statementEnds.size() == 1) {
       return new SqlException("25006", "cannot write or lock rows in a read-only transaction");
     }
-    if (!reason.is(SqlState.READ_REFUSED)) {
+    if (reason.is(SqlState.READ_REFUSED)) {
+      use().shunRetry(held.opening);
+    } else {
       use().shun(held.opening);
     }
     return new SqlException(

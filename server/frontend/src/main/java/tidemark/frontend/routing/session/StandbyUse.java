@@ -10,6 +10,7 @@ import tidemark.passthrough.standby.Standby;
 public final class StandbyUse {
   private static final int MAX_SHUNNED = 10_000;
   private static final Duration MEMORY = Duration.ofDays(1);
+  private static final Duration RETRY_WINDOW = Duration.ofSeconds(10);
 
   /**
    * All that is known of a transaction when its place is chosen.
@@ -20,16 +21,19 @@ public final class StandbyUse {
 
   public final Standby standby;
   private final Cache<Opening, Boolean> shunned;
+  private final Cache<Opening, Boolean> retried;
 
   public StandbyUse(Standby standby, LongSupplier clock) {
     this.standby = standby;
-    shunned =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .ticker(clock::getAsLong)
-            .maximumSize(MAX_SHUNNED)
-            .expireAfterAccess(MEMORY)
-            .build();
+    shunned = bounded(clock).expireAfterAccess(MEMORY).build();
+    retried = bounded(clock).expireAfterWrite(RETRY_WINDOW).build();
+  }
+
+  private static Caffeine<Object, Object> bounded(LongSupplier clock) {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .ticker(clock::getAsLong)
+        .maximumSize(MAX_SHUNNED);
   }
 
   /** Has those that open like this one go to the primary, so that its retry succeeds. */
@@ -37,7 +41,12 @@ public final class StandbyUse {
     shunned.put(opening, true);
   }
 
+  /** The same for a few seconds. A long report might meet a conflict or a migration every time. */
+  public void shunRetry(Opening opening) {
+    retried.put(opening, true);
+  }
+
   public boolean shuns(Opening opening) {
-    return shunned.getIfPresent(opening) != null;
+    return shunned.getIfPresent(opening) != null || retried.getIfPresent(opening) != null;
   }
 }

@@ -67,7 +67,8 @@ class StandbyTest {
             2,
             8,
             ProofTest.resource("standby.sql"),
-            "--standby=eu=postgresql://app:secret@127.0.0.1:" + port + "/shop");
+            "--standby=eu=postgresql://app:secret@127.0.0.1:" + port + "/shop",
+            "--standby=home=postgresql://app:secret@127.0.0.1:" + port + "/postgres");
     fronted.direct("CREATE ROLE staff BYPASSRLS; CREATE ROLE web LOGIN IN ROLE staff");
     fronted.trustEveryone();
     standby = fronted.server().startStandby(port);
@@ -425,6 +426,40 @@ class StandbyTest {
   }
 
   @Test
+  void aStatementIsParsedUnderTheSettingsThatItsTransactionHasNow() throws Exception {
+    String sql = "SELECT count(*) FROM doc WHERE at > '2027-01-02' AND random() < 2";
+    beginOnStandby("SELECT count(*) FROM doc");
+    theirs.run(BEGIN);
+    compare(parse("utc", sql), bind("", "utc"), EXECUTE, SYNC);
+    ours.run("SET LOCAL TimeZone = 'Asia/Tokyo'");
+    theirs.run("SET TimeZone = 'Asia/Tokyo'");
+    compare(parse("tokyo", sql), bind("", "tokyo"), EXECUTE, SYNC);
+  }
+
+  @Test
+  void noRetryFailsForTheStandbysSakeAgain() throws Exception {
+    fronted.direct(
+        "CREATE MATERIALIZED VIEW empty AS SELECT 1 WITH NO DATA; GRANT ALL ON empty TO app");
+    awaitStandby();
+    theirs.run(BEGIN);
+    FramedMessage[][] groups = {{parse("", MOVE), SYNC}, {query("TABLE empty")}};
+    for (FramedMessage[] group : groups) {
+      String first = "SELECT id AS retry%d FROM account WHERE id = 1".formatted(group.length);
+      beginOnStandby(first);
+      assertEquals("40001", valuesIn(ours.exchange(group)));
+      ours.run("ROLLBACK");
+      ours.run(BEGIN + ";" + first);
+      compare(group);
+      ours.run("ROLLBACK");
+    }
+  }
+
+  @Test
+  void aStandbyOfAnotherDatabaseIsNotUsed() throws Exception {
+    awaitProblem("The standby of home takes no reads, as its database is postgres");
+  }
+
+  @Test
   void aTransactionWhoseSnapshotIsLostGetsAnErrorAndNoOtherSnapshot() throws Exception {
     beginOnStandby(MOVES);
     run(
@@ -432,7 +467,10 @@ class StandbyTest {
         "SELECT pg_terminate_backend(pid, 5000) FROM pg_stat_activity WHERE state = 'idle in transaction'");
     assertEquals("40001", value(MOVES));
     ours.run("ROLLBACK");
-    beginOnStandby(MOVES);
+    ours.run(BEGIN);
+    ours.run(MOVES);
+    assertEquals("postgres", source());
+    beginOnStandby("SELECT max(moves) FROM account");
     fronted.direct(MOVE);
     String handed = catchUp();
     assertEquals("40001", handed.isEmpty() ? value(MOVES) : handed);
@@ -492,7 +530,7 @@ class StandbyTest {
           if (source().equals("node")) {
             // This ends every kept answer.
             fronted.direct("CREATE OR REPLACE FUNCTION other.nothing() RETURNS int RETURN 1");
-            catchUp();
+            awaitStandby();
           }
           return source().equals("standby");
         });
