@@ -47,7 +47,8 @@ needs `REPLICATION`, and why each cache takes one of the standby's `max_wal_send
 materialized view from a foreign table, and takes PostGIS for opaque. Widening it would have sent all of that to every
 site. Instead the cache reads the gateway's `CatalogGraph` from the standby itself. `Portability` walks it, and allows
 only a list of effects, and a list of the built-in functions that are not immutable. An effect that is added to the
-graph later is refused until someone lists it. That happened at once: a new effect for rare operators sent every `@@` home.
+graph later is refused until someone lists it. That happened at once: a new effect for rare operators sent every `@@` home,
+and a new kind of use every dotted column.
 
 The clock is the primary's alone. To vouch for the standby's `now()` we would wait until the log has shown that time,
 which takes half a trip and up to 200 ms more. So a lone query that reads it goes home, and only a transaction that
@@ -139,5 +140,7 @@ Attacks on the finished code found more, each of which now has a test:
 - A URL that named another database of the right server passed every check, so queries were judged by an empty catalog,
   and a policy's setting was not seen to be read. The database is now compared too.
 - A named statement that was kept on a connection outlived `SET LOCAL TimeZone`, with its literals as first read.
+- A session that had set `pg_trgm.similarity_threshold` under a computed name got the default there. Compiled code reads
+  such a setting with no call that a graph could show, so a pinned session now uses no standby.
 - An error that we had not listed, or any migration during a long report, gave `40001` on every retry. Now every
   failure sends the retry home.

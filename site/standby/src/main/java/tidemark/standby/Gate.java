@@ -51,10 +51,9 @@ final class Gate<S> {
   /** Longer than any read may be stale. */
   private static final long SEAL_MEMORY_NANOS = 3 * Scheduler.SECONDS;
 
-  private static final SqlException BEHIND = because("it lacks what the read needs");
-  private static final SqlException AHEAD = because("it is ahead of the site's log");
-  private static final SqlException CLOCK_AHEAD =
-      Refusals.unfit("its clock is ahead of the primary's");
+  private final SqlException behind = because("it lacks what the read needs");
+  private final SqlException ahead = because("it is ahead of the site's log");
+  private final SqlException clockAhead = Refusals.unfit("its clock is ahead of the primary's");
 
   /** All that has to stay the same, from before a query until the log has reached its token. */
   record Era(LogMoment.Primary primary, long redefinedTs, Look.Server server) {
@@ -122,7 +121,7 @@ final class Gate<S> {
 
   /** Waits, for a moment, until the standby has all up to a floor. */
   void admit(UUID history, Floor floor, Reply<Pass<S>> reply) {
-    await(() -> tryAdmit(history, floor), PATIENCE_NANOS, BEHIND, reply);
+    await(() -> tryAdmit(history, floor), PATIENCE_NANOS, behind, reply);
   }
 
   /** The same for a later query of a transaction, which has its snapshot already. */
@@ -137,7 +136,7 @@ final class Gate<S> {
    */
   void confirm(Pass<S> pass, boolean readsClock, Reply<Long> reply) {
     Confirmation confirmation = new Confirmation(pass, readsClock, wantLook());
-    await(confirmation::attempt, pass.patienceNanos, readsClock ? CLOCK_AHEAD : AHEAD, reply);
+    await(confirmation::attempt, pass.patienceNanos, readsClock ? clockAhead : ahead, reply);
   }
 
   /** Why it would not admit a read with this floor; null if it would, or if that will soon pass. */

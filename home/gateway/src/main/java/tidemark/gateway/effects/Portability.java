@@ -164,7 +164,10 @@ public final class Portability {
     }
 
     private void take(Code code, String owner) {
-      List<Name> used = code.names.stream().filter(name -> name.use() != Use.DECLARE).toList();
+      List<Name> used =
+          code.names.stream()
+              .filter(name -> name.use() != Use.DECLARE && name.use() != Use.FIELD)
+              .toList();
       if (!HARMLESS.containsAll(code.effects)
           || !code.settings.isEmpty()
           || !code.nameParameters.isEmpty()

@@ -131,6 +131,8 @@ final class Findings {
     LogSight sight = client.routing.backend.sight(state.token, state.stalenessNanos());
     if (sight == null || (takesSnapshot && !sight.isFloorProved())) {
       throw because("only home can say how fresh the read has to be");
+    } else if (run.passage.isPinned()) {
+      throw because("its session is pinned, and may have settings that the site does not know");
     } else if (profile.hasLoginTriggers()) {
       throw because("the database has a login trigger");
     } else if (takesSnapshot && !profile.defaults().equals(client.admission.profile().defaults())) {

@@ -184,6 +184,10 @@ public final class Passage implements OverwriteGuard.Way {
     return isOpen() && (hold != Hold.TRANSACTION || transaction.mayHavePortal(name));
   }
 
+  public boolean isPinned() {
+    return hold.isPinned();
+  }
+
   public boolean hasTemporaries() {
     return hasTemporaries;
   }

@@ -368,6 +368,14 @@ class StandbyTest {
   }
 
   @Test
+  void anExtensionsSettingUnderAComputedNameIsNotLost() throws Exception {
+    compare(
+        query(
+            "SELECT set_config('pg_trgm.' || max(k), '0.9', false) FROM lower('similarity_threshold') k"));
+    compare(query("SELECT count(*) FROM doc WHERE body % 'red fax' OR 'red fox' % 'red fax'"));
+  }
+
+  @Test
   void aStaleAnswerCannotBeWrittenBack() throws Exception {
     String read = "SELECT moves FROM account WHERE id = 1 AND random() < 2";
     Eventually.expect(
