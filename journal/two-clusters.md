@@ -66,7 +66,7 @@ Of its first 1,000 seeds on fe84cf20, none gave a wrong or stale answer, and **e
 
 | seeds | what happened |
 |---|---|
-| 223, 407, 415, 636 | No answer in 5 s, with PostgreSQL stopping two or three times within seconds. With the same readers, one cluster was late in 1 of 700 seeds. |
+| 223, 407, 415, 636 | No answer in 5 s, with PostgreSQL stopping two or three times within seconds. With the same readers, one cluster was late in 1 of 700 seeds. These four waited in a queue that moved, which the simulator excused only for the first cluster. They pass now that both count. |
 | 509, 720 | One Query with a `SET` and a read got `08007`, since home holds back the commit only of a Query that is all reads. One cluster does so too, in 3 of 700. The readers of this mode are the first to send that. |
 | 456 | After two losses of commits, one cluster made tokens a little beyond the log, and the other refused one with `22023`. The first pads the log, which the model does not, so on a real server that should last a moment. |
 | 573 | The last home node of three waited its 10 s before it led, and the site was a round short of serving every table at 15 s. |

@@ -95,7 +95,7 @@ final class Deployment {
   final List<Peer> replicas = new ArrayList<>();
   final List<Peer> secondHome = new ArrayList<>();
   final List<Peer> caches = new ArrayList<>();
-  final RecordedMetrics metrics = new RecordedMetrics();
+  final RecordedMetrics metrics;
 
   final Mirrors mirrors;
 
@@ -117,7 +117,14 @@ final class Deployment {
   private final Map<Peer, Accord> accords = new HashMap<>();
 
   Deployment(
-      World world, Setup setup, Postgres postgres, Baton baton, Diary diary, ClusterName cluster) {
+      World world,
+      Setup setup,
+      Postgres postgres,
+      Baton baton,
+      Diary diary,
+      ClusterName cluster,
+      RecordedMetrics metrics) {
+    this.metrics = metrics;
     this.cluster = cluster;
     postgres.publications.add(cluster.publication());
     this.world = world;

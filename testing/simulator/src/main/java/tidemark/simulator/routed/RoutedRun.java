@@ -22,6 +22,7 @@ import tidemark.simulator.postgres.Contents;
 import tidemark.simulator.postgres.DirectUser;
 import tidemark.simulator.postgres.Postgres;
 import tidemark.simulator.postgres.Query;
+import tidemark.testkit.RecordedMetrics;
 import tidemark.testkit.World;
 
 /**
@@ -51,7 +52,9 @@ public final class RoutedRun {
     diary = new Diary(world);
     diary.note("runs", setup::toString);
     postgres = new Postgres(world, setup.postgres(), diary);
-    deployment = new Deployment(world, setup, postgres, baton, diary, ClusterName.NONE);
+    deployment =
+        new Deployment(
+            world, setup, postgres, baton, diary, ClusterName.NONE, new RecordedMetrics());
     clusters.add(deployment);
     this.baton = baton;
     context =
@@ -98,7 +101,8 @@ public final class RoutedRun {
     users.start();
     world.runFor(random.nextLong(3 * SECONDS));
     for (ClusterName name : newcomers) {
-      Deployment newcomer = new Deployment(world, setup, postgres, baton, diary, name);
+      Deployment newcomer =
+          new Deployment(world, setup, postgres, baton, diary, name, deployment.metrics);
       clusters.add(newcomer);
       troubles.add(new Troubles(context, setup, postgres, newcomer, users));
       users.spreadTo(newcomer);
