@@ -43,3 +43,5 @@ Seventeen sessions of one gateway in a pool of 30 never all had their `currval()
 
 **A read waited twice for a token.** After five failovers and the loss of home no offset was agreed, so its rows waited 2.1 s. Home's objection to a presumed read waited behind them, and the transaction's end then waited 2.1 s more.
 The objection now overtakes the rows, since the site needs no order for it. A doubt does, and so counts as a held answer. One late part also passed for an answer that keeps coming. A pause is now waited out only for as long as the answer had been flowing.
+
+**A follower limited its reads as if the mirror always lagged.** It timed the mirror by a seal, which only the leader can ask for. It now times how long its copy takes to reach a token. We found that by reading, and did not measure it.

@@ -33,7 +33,10 @@ The gateway still gets its tokens' offset from the mirror, through the interface
 ## The same elsewhere
 
 `sql.plan` had 78 files in one cycle around `Compilation`. The choice of a join needed only nine of its methods and six of `Subqueries`, which became two interfaces, and so it is now `plan`, `planner`, `write`, `bind`, `join` and `footprint`.
-`routing.state` became `proofs`, `requests`, `kept`, `state` and `session` with no change of code. `Exchange`, `Residue` and `Admissions` got named states. `Passage` has yet to.
+`routing.state` became `proofs`, `requests`, `kept`, `state` and `session` with no change of code. `Exchange`, `Residue` and `Admissions` got named states. `Passage` followed.
+
+`Pool` (1,056 lines), `Exchange` (over 900) and `Passage` (842) were later split by job, to about 520, 690 and 610. The parts still reach back into their owner, since lending, dialling and closing each set off the others.
+One pass for all four readers of texts was weighed and not built. `Traits` streams on the site's loop and keeps no words, and `TextScan` needs them all. They share the rule instead, in `TextSummary`, and comparing their copies [found three lost updates](bug-code-after-the-last-look.md).
 
 Older entries use the old names.
 

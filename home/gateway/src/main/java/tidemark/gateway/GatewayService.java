@@ -15,6 +15,7 @@ import tidemark.gateway.logins.Profiles;
 import tidemark.gateway.logins.RoleWatch;
 import tidemark.gateway.passwords.Tickets;
 import tidemark.gateway.protocol.Lease;
+import tidemark.gateway.tokens.FollowerLag;
 import tidemark.gateway.tokens.Timeline;
 import tidemark.net.Network;
 import tidemark.net.Peer;
@@ -47,7 +48,13 @@ public final class GatewayService {
       Credentials credentials,
       Metrics metrics) {
     probe = new DelayProbe(thread, url);
-    ReadLimit readLimit = new ReadLimit(thread, probe::measure, timeline::lagNanos);
+    FollowerLag followerLag =
+        new FollowerLag(thread::nowNanos, timeline::closedTs, this::highestToken);
+    ReadLimit readLimit =
+        new ReadLimit(
+            thread,
+            probe::measure,
+            () -> timeline.leads() ? timeline.lagNanos() : followerLag.nanos());
     Dialler dialler = new Dialler(thread, url, credentials.isSecure());
     pool =
         new Pool(
@@ -72,5 +79,9 @@ public final class GatewayService {
     tunnel.speakFor(new Hearsay(pool, accord.offsets, new Failovers(url)));
     directWrites = new DirectWrites(thread, pool, url);
     accord.talkOver(thread, network);
+  }
+
+  private long highestToken() {
+    return pool.tokens.highestKnown();
   }
 }
