@@ -40,6 +40,9 @@ A paused cache wakes with both the word to raise its floor and the user's next r
 | A lease from each forwarding cache, without which reads are strong | Any pause of 50 ms in one cache would send the whole site's reads home. |
 | **A read waits until the floor's thread has lately read its sockets** | Chosen. It costs two volatile reads, and a timer in sites that forward. |
 
+On real processes, one read of 2,856 still missed its write after a pause. A site drops a silent member within a second, but its proofs last for two, and the model had fixed members. With pauses of 0.8 to 1.4 s, all 16 reads were stale.
+A cache now also tells those that were members within 3 s, and none of the 16 was.
+
 That leaves a cache which its neighbours cannot reach while its clients can. Under `fault cut NODE`, 24 of 1,807 reads missed their write. The shared token has the same gap, and closing it takes one of the first two options.
 
 ## Memory
@@ -125,8 +128,8 @@ The targets were 1.1 times home's for each kind, a third of it for the mix, and 
 The p95 was 13.7 to 16.1 ms in eight series, with a median of 10, and has not been measured on a quiet machine. A look is 0.9 ms of that and a seal about 4. Reads beside those requests had a p99 of 1.2 to 1.9 ms.
 The TCP proxy was HAProxy over BBR. With responses of 20 KB and 1% loss it added 172 ms at the median even on an open connection.
 
-With a small application of our own, forty users and 1% loss, no request ran twice and none that got a 503 ran. No read of 29,000 missed its write while the log stalled, partitions lagged, a cache was paused, the site was cut off, or caches and gateways were killed or stopped.
-Stopping a node failed no request that it had taken.
+With a small application of our own, forty users and 1% loss, no request ran twice and none that got a 503 ran. In one run, no read of 29,000 missed its write while the log stalled, partitions lagged, a cache was paused, the site was cut off, or caches and gateways were killed or stopped.
+A second run found the gap after a pause. Stopping a node failed no request that it had taken.
 
 ## Left
 

@@ -102,6 +102,7 @@ final class ForwardWorld {
     final SimNode node;
     final Floor floor;
     final ForwardPort port;
+    boolean isMember = true;
     long lagNanos = 4 * MILLIS;
     final long joinedTs = commits;
     long logTs = commits;
@@ -125,7 +126,7 @@ final class ForwardWorld {
 
     private List<Peer> neighbours() {
       return caches.stream()
-          .filter(other -> !equals(other))
+          .filter(other -> !equals(other) && other.isMember)
           .map(other -> other.node.self())
           .toList();
     }

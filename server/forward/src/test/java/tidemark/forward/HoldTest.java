@@ -7,6 +7,8 @@ import static tidemark.core.Scheduler.SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When a response leaves, and what the site's reads must then reflect. */
 class HoldTest {
@@ -60,9 +62,12 @@ class HoldTest {
     assertThat(floors).containsExactly(0L, 0L, 0L);
   }
 
-  @Test
-  void aPausedCacheIsNotWaitedForAndHearsOfTheWriteBeforeItsNextRead() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPausedCacheIsNotWaitedForAndHearsOfTheWriteBeforeItsNextRead(boolean isStillMember) {
     neighbour.node.pause();
+    neighbour.isMember = isStillMember;
+    site.run(SECONDS);
 
     assertThat(heldNanos(OK, "ok")).isBetween(50 * MILLIS, 52 * MILLIS);
 

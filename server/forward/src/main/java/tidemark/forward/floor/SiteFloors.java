@@ -1,10 +1,12 @@
 package tidemark.forward.floor;
 
 import static tidemark.core.Scheduler.MILLIS;
+import static tidemark.core.Scheduler.SECONDS;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,6 +38,9 @@ public final class SiteFloors {
   private static final long POLL_NANOS = MILLIS / 4;
   private static final long GREETING_PERIOD_NANOS = 250 * MILLIS;
 
+  /** A site drops a silent cache well before that one's last proof of freshness has run out. */
+  private static final long REMEMBERED_NANOS = 3 * SECONDS;
+
   private static final int GREETING = 'g';
   private static final int RAISE = 'r';
   private static final int RAISED = 'a';
@@ -50,6 +55,7 @@ public final class SiteFloors {
   private final LongPredicate isInLog;
   private final Floor floor;
   private final Map<Long, Round> rounds = new HashMap<>();
+  private final Map<Peer, Long> memberNanos = new LinkedHashMap<>();
   private final LongAdder holds;
   private final LongAdder lateHolds;
   private final LongAdder unheardHolds;
@@ -90,19 +96,26 @@ public final class SiteFloors {
     floor.keepListening();
     scheduler.repeat(
         GREETING_PERIOD_NANOS,
-        () -> neighbours.get().forEach(peer -> send(peer, new ByteWriter().int8(GREETING))));
+        () -> recentNeighbours().forEach(peer -> send(peer, new ByteWriter().int8(GREETING))));
   }
 
   /** Runs the task once every read that begins in the site will reflect the token. */
   public void raise(long token, Runnable then) {
     holds.increment();
     long number = ++lastNumber;
-    List<Peer> caches = new ArrayList<>(neighbours.get());
+    List<Peer> caches = recentNeighbours();
     caches.add(network.self());
     Round round = new Round(token, new HashSet<>(caches.stream().map(Peer::name).toList()), then);
     rounds.put(number, round);
     caches.forEach(cache -> ask(cache, number, token, HOLD_NANOS));
     scheduler.schedule(HOLD_NANOS, () -> insist(number, caches));
+  }
+
+  private List<Peer> recentNeighbours() {
+    long nowNanos = scheduler.nowNanos();
+    neighbours.get().forEach(peer -> memberNanos.put(peer, nowNanos));
+    memberNanos.values().removeIf(nanos -> nowNanos - nanos > REMEMBERED_NANOS);
+    return new ArrayList<>(memberNanos.keySet());
   }
 
   private void insist(long number, List<Peer> caches) {
