@@ -142,5 +142,6 @@ Attacks on the finished code found more, each of which now has a test:
 - A named statement that was kept on a connection outlived `SET LOCAL TimeZone`, with its literals as first read.
 - A session that had set `pg_trgm.similarity_threshold` under a computed name got the default there. Compiled code reads
   such a setting with no call that a graph could show, so a pinned session now uses no standby.
+- Slow readers of large results were evicted, where home would have streamed to them. Unread results now have a budget, beyond which reads go home.
 - An error that we had not listed, or any migration during a long report, gave `40001` on every retry. Now every
   failure sends the retry home.

@@ -253,7 +253,7 @@ final class Consultation {
     state.raiseToken(finding.tokenTs());
     state.source = State.STANDBY;
     run.queries.admitRows(asked.text(), Place.STANDBY);
-    finding.replies().result().forEach(bytes -> run.steps.add(Step.of(out -> out.raw(bytes))));
+    findings.reply(finding);
   }
 
   private void keepLater(Finding finding, Asked asked) {

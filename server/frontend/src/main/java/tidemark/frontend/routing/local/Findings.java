@@ -5,7 +5,10 @@ import static tidemark.frontend.routing.text.Reasons.because;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.frontend.routing.requests.Fetch;
+import tidemark.frontend.routing.requests.Step;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.session.StandbyUse;
 import tidemark.frontend.routing.state.State;
@@ -85,6 +88,17 @@ final class Findings {
 
   boolean hasSnapshot() {
     return ownTransaction() != null;
+  }
+
+  /** Has the run reply with the result of one. */
+  void reply(Finding finding) {
+    long bytes = finding.replies().bytes();
+    if (!route.use().hasRoomFor(bytes)) {
+      throw new SqlException(SqlState.READ_REFUSED, "clients have yet to read its earlier results");
+    }
+    run.onCommit.add(() -> route.owe(bytes));
+    finding.replies().result().forEach(part -> run.steps.add(Step.of(out -> out.raw(part))));
+    run.steps.add(Step.of(_ -> route.owe(-bytes)));
   }
 
   void send() {

@@ -44,6 +44,8 @@ public final class StandbyRoute {
   long lastTokenTs;
   long lastLineage;
 
+  private long unsentBytes;
+
   // Of the group at the front.
   private final List<Fetch<Finding>> inquiries = new ArrayList<>(0);
   private @Nullable Cause cause;
@@ -189,11 +191,20 @@ public final class StandbyRoute {
     if (transaction != null && transaction.isThatOf(client.state) && !passage.isOpen()) {
       transaction.isBinding = true;
     } else {
-      close();
+      replaceTransaction(null);
+    }
+  }
+
+  /** Counts bytes that the client has yet to be sent, or takes back those that it has been. */
+  void owe(long bytes) {
+    if (bytes != 0) {
+      unsentBytes += bytes;
+      use().unsentBytes.addAndGet(bytes);
     }
   }
 
   public void close() {
+    owe(-unsentBytes);
     forgetGroup();
     replaceTransaction(null);
   }

@@ -3,12 +3,14 @@ package tidemark.frontend.routing.session;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import tidemark.passthrough.standby.Standby;
 
 /** The site's standby, and the transactions that it has failed to see through. Thread-safe. */
 public final class StandbyUse {
   private static final int MAX_SHUNNED = 10_000;
+  private static final long SMALL_BYTES = 256 << 10;
   private static final Duration MEMORY = Duration.ofDays(1);
   private static final Duration RETRY_WINDOW = Duration.ofSeconds(10);
 
@@ -20,6 +22,10 @@ public final class StandbyUse {
   public record Opening(String user, int shape) {}
 
   public final Standby standby;
+
+  /** Of its results that clients have yet to read. */
+  public final AtomicLong unsentBytes = new AtomicLong();
+
   private final Cache<Opening, Boolean> shunned;
   private final Cache<Opening, Boolean> retried;
 
@@ -34,6 +40,12 @@ public final class StandbyUse {
         .executor(Runnable::run)
         .ticker(clock::getAsLong)
         .maximumSize(MAX_SHUNNED);
+  }
+
+  /** A slow client's large result is better streamed from home than held until it is evicted. */
+  public boolean hasRoomFor(long bytes) {
+    return bytes < SMALL_BYTES
+        || unsentBytes.get() + bytes <= Runtime.getRuntime().maxMemory() / 16;
   }
 
   /** Has those that open like this one go to the primary, so that its retry succeeds. */

@@ -369,10 +369,32 @@ class StandbyTest {
 
   @Test
   void anExtensionsSettingUnderAComputedNameIsNotLost() throws Exception {
-    compare(
-        query(
-            "SELECT set_config('pg_trgm.' || max(k), '0.9', false) FROM lower('similarity_threshold') k"));
-    compare(query("SELECT count(*) FROM doc WHERE body % 'red fax' OR 'red fox' % 'red fax'"));
+    // With options of its own it gets a connection on which the library is not loaded.
+    ours.close();
+    ours = new RawClient(fronted.port(Fronted.FAR), "app", "options", "-c work_mem=5MB");
+    awaitStandby();
+    compare(query("SELECT set_config(reverse('dlohserht_ytiralimis.mgrt_gp'), '0.9', false)"));
+    for (int i = 0; i < 10; i++) {
+      compare(query("SELECT 'red fox' % 'red fax' FROM totals"));
+    }
+  }
+
+  @Test
+  void slowReadersOfLargeResultsAreNotDisconnected() throws Exception {
+    List<RawClient> readers = new ArrayList<>();
+    for (int i = 0; i < 16; i++) {
+      readers.add(new RawClient(fronted.port(Fronted.FAR), "app"));
+      readers.getLast().send(query("SELECT repeat('x', 300000) FROM doc WHERE random() < 2"));
+      readers.getLast().until("D");
+      if (!"standby".equals(readers.getLast().parameters.get("tidemark.source"))) {
+        break;
+      }
+    }
+    for (RawClient reader : readers) {
+      try (reader) {
+        assertTrue(reader.until("Z").contains("C SELECT 40|"));
+      }
+    }
   }
 
   @Test
