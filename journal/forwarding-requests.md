@@ -125,7 +125,7 @@ These are medians of 12 calls in ms, with the ways taking turns, on 32 cores wit
 | Write: publish | 294 | 290 | 287 | 4487 |
 
 The targets were 1.1 times home's for each kind, a third of it for the mix, and under 15 ms added at p95. MLflow's batch misses the first, at 1.11. Wagtail misses the second, at 0.43, since its pages take up to 80 ms of its own work and its editor goes home.
-The p95 was 13.7 to 16.1 ms in eight series, with a median of 10, and has not been measured on a quiet machine. A look is 0.9 ms of that and a seal about 4. Reads beside those requests had a p99 of 1.2 to 1.9 ms.
+The p95 was 13.7 to 16.1 ms in eight series, with a median of 10. On a quiet machine it was 10.7 to 11.9 at 80 requests a second, 12.1 to 14.3 at 660, and 26 to 46 in the first 12 s of new processes at 1,100. A look is 0.9 ms of that and a seal about 4. Reads beside those requests had a p99 of 1.2 to 1.9 ms.
 The TCP proxy was HAProxy over BBR. With responses of 20 KB and 1% loss it added 172 ms at the median even on an open connection.
 
 With a small application of our own, forty users and 1% loss, no request ran twice and none that got a 503 ran. In one run, no read of 29,000 missed its write while the log stalled, partitions lagged, a cache was paused, the site was cut off, or caches and gateways were killed or stopped.
