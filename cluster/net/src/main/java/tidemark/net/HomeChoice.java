@@ -129,7 +129,7 @@ public final class HomeChoice extends ChangingPeers {
     for (Home home : List.of(first, second)) {
       byte[] question = HomeStanding.question(home.rival);
       home.nodes.forEach(
-          peer -> network.send(peer, Network.Service.HOMES, Network.Lane.REQUEST, question));
+          peer -> network.send(peer, Network.Service.HOMES, Network.Lane.PERIODIC, question));
     }
   }
 

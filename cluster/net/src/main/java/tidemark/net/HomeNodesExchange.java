@@ -70,7 +70,7 @@ public final class HomeNodesExchange {
     onChange.run();
     others()
         .forEach(
-            peer -> network.send(peer, Network.Service.MEMBERS, Network.Lane.REQUEST, QUESTION));
+            peer -> network.send(peer, Network.Service.MEMBERS, Network.Lane.PERIODIC, QUESTION));
   }
 
   private void onMessage(Peer from, byte[] message) {

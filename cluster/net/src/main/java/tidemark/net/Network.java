@@ -66,7 +66,9 @@ public interface Network {
     /** For what is large but waited for: retransmitted, paced, and sent ahead of bulk. */
     AWAITED,
     /** Retransmitted, and sent when the other lanes leave room. */
-    BULK
+    BULK,
+    /** For what will soon be said again: as a rule one packet, of which a few in 100 are lost. */
+    PERIODIC
   }
 
   /** Takes one service's messages. */

@@ -134,6 +134,10 @@ final class PauseRelay {
   private void send(Peer to, byte kind) {
     ByteWriter out = new ByteWriter().int8(kind).varLong(ownNotice);
     out.list(List.copyOf(overruled), (notice, into) -> into.varLong(notice));
-    network.send(to, Network.Service.PAUSE, Network.Lane.REQUEST, out.toBytes());
+    network.send(
+        to,
+        Network.Service.PAUSE,
+        kind == ASK ? Network.Lane.PERIODIC : Network.Lane.REQUEST,
+        out.toBytes());
   }
 }

@@ -14,6 +14,9 @@ import tidemark.net.Peer;
 
 /** The network of a {@link World}. */
 public final class Links {
+  /** Beyond this, that lane gets spares. */
+  private static final double PERIODIC_LOSS = 0.025;
+
   /** The site from which round trips are counted. */
   public static final String HOME = "home";
 
@@ -165,6 +168,9 @@ public final class Links {
             + ((lane == Lane.BULK || lane == Lane.AWAITED) && !local
                 ? queueNanos(from, to, message.length)
                 : 0);
+    if (lane == Lane.PERIODIC && !local && happens(Math.min(weather.loss(), PERIODIC_LOSS))) {
+      return;
+    }
     while (happens(weather.loss())) {
       if (lane == Lane.LIVE && !local) {
         return;

@@ -21,7 +21,8 @@ final class Pipe {
   private static final long MAX_LIVE_WAIT_NANOS = 300 * Scheduler.MILLIS;
   private static final long FULL_WAIT_NANOS = 50 * Scheduler.MILLIS;
   private static final long FULL_MEMORY_NANOS = 3 * Scheduler.SECONDS;
-  private static final List<Lane> URGENT = List.of(Lane.LIVE, Lane.REQUEST, Lane.AWAITED);
+  private static final List<Lane> URGENT =
+      List.of(Lane.LIVE, Lane.PERIODIC, Lane.REQUEST, Lane.AWAITED);
 
   private static final class Waiting {
     final byte[] message;

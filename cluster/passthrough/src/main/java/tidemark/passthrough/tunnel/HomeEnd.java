@@ -160,7 +160,7 @@ public final class HomeEnd implements Network.Receiver {
               grants,
               missed(),
               bearings),
-          Lane.REQUEST);
+          ping.lane());
     }
 
     private boolean isLeftOut(long stream) {

@@ -332,10 +332,10 @@ public final class SiteEnd implements Network.Receiver {
               .toList();
       List<String> failovers =
           links.values().stream().map(link -> link.told.failovers()).distinct().toList();
-      send(
+      TunnelMessage.Ping ping =
           new TunnelMessage.Ping(
-              caller, pingNanos, nextStream, open, overdue, wishes, highestTs.get(), failovers),
-          Lane.REQUEST);
+              caller, pingNanos, nextStream, open, overdue, wishes, highestTs.get(), failovers);
+      send(ping, ping.lane());
     }
 
     void tick() {

@@ -3,6 +3,7 @@ package tidemark.passthrough.tunnel;
 import java.util.List;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.net.Network.Lane;
 
 /** A message between the two ends of a tunnel. */
 sealed interface TunnelMessage {
@@ -24,7 +25,14 @@ sealed interface TunnelMessage {
       List<Long> wishes,
       long highestTs,
       List<String> failovers)
-      implements TunnelMessage {}
+      implements TunnelMessage {
+    /**
+     * For it and its answer. Every cache pings every gateway, and mostly nothing depends on one.
+     */
+    Lane lane() {
+      return overdue.isEmpty() && wishes.isEmpty() ? Lane.PERIODIC : Lane.REQUEST;
+    }
+  }
 
   /**
    * Home's answer to it.

@@ -85,7 +85,7 @@ final class PacedSender {
     return switch (message.lane()) {
       case LIVE -> live;
       case BULK -> bulk;
-      case REQUEST, AWAITED ->
+      case REQUEST, PERIODIC, AWAITED ->
           switch (message.service()) {
             case FEED -> catchUp;
             case APP, APP_REPLY -> forwarded;

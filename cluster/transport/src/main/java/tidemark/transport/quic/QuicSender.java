@@ -43,6 +43,8 @@ final class QuicSender {
   private final PacedSender paced;
   private final ParcelPacker live =
       new ParcelPacker(messages -> sendAsDatagrams(Lane.LIVE, messages));
+  private final ParcelPacker periodic =
+      new ParcelPacker(messages -> sendAsDatagrams(Lane.PERIODIC, messages));
   private final ParcelPacker requests = new ParcelPacker(this::sendBothWays);
   private final ParcelPacker uncopied = new ParcelPacker(this::writeApart);
   private final List<Envelope> dueOnBackstop = new ArrayList<>();
@@ -92,6 +94,8 @@ final class QuicSender {
         sendPaced(message);
       } else if (lane == Lane.LIVE) {
         live.add(message);
+      } else if (lane == Lane.PERIODIC) {
+        periodic.add(message);
       } else if (copyRequests && bytes <= ParcelPacker.FULL_BYTES) {
         requests.add(message);
       } else {
@@ -104,6 +108,7 @@ final class QuicSender {
     } else if (!wasGathering && !live.isEmpty()) {
       liveAlarm.setFor(System.nanoTime() + gatherNanos);
     }
+    periodic.finish();
     requests.finish();
     uncopied.finish();
     datagrams.flush();

@@ -17,6 +17,8 @@ final class Redundancy {
    */
   private static final double TOLERATED_REQUEST_LOSS = 3e-4;
 
+  private static final double TOLERATED_PERIODIC_LOSS = 0.025;
+
   /** No measurement proves that a link is better than this. */
   private static final double LEAST_LOSS = 0.001;
 
@@ -34,7 +36,12 @@ final class Redundancy {
   }
 
   static int spares(Lane lane, int dataShards, double measuredLoss) {
-    double tolerated = lane == Lane.LIVE ? TOLERATED_LIVE_LOSS : TOLERATED_REQUEST_LOSS;
+    double tolerated =
+        switch (lane) {
+          case LIVE -> TOLERATED_LIVE_LOSS;
+          case PERIODIC -> TOLERATED_PERIODIC_LOSS;
+          default -> TOLERATED_REQUEST_LOSS;
+        };
     double loss = Math.clamp(measuredLoss, LEAST_LOSS, PathMeter.CONGESTIVE_LOSS);
     // The negative binomial: the chance that exactly this many spares are needed.
     double exactly = Math.pow(1 - loss, dataShards);

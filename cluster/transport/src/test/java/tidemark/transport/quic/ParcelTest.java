@@ -68,6 +68,8 @@ class ParcelTest {
 
   @Test
   void sparesFollowTheLossAndCostLessForLargerParcels() {
+    assertEquals(0, Redundancy.spares(Lane.PERIODIC, 1, 0.02));
+    assertEquals(1, Redundancy.spares(Lane.PERIODIC, 1, 0.05));
     assertEquals(1, Redundancy.spares(Lane.LIVE, 1, 0));
     assertEquals(2, Redundancy.spares(Lane.LIVE, 1, 0.01));
     assertEquals(4, Redundancy.spares(Lane.LIVE, 1, 0.05));
