@@ -23,7 +23,7 @@ The wider of the two comparisons stays as a plain condition, so that an index on
 Failing a late hand-over would fail a slow job at every retry. So after 10 s the site hands the transaction over by itself. It sends a Sync, since even an empty Query would end the client's unnamed statement.
 If home refuses or is away, it tries again each second. The hand-over also carries a check of `now()`, which ends the session if no try succeeded in time.
 
-That hand-over restarts PostgreSQL's count of idle time, so `idle_in_transaction_session_timeout` can strike up to 10 s late in such a transaction.
+That hand-over restarts PostgreSQL's count of idle time, and at first it counted as activity in the site too. A timeout of 11 s struck after 21 s. The site now keeps its own count until the client next sends something.
 
 ## Result
 

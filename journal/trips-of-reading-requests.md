@@ -29,4 +29,4 @@ Without `login_staleness`, all 32 of one pass over Wagtail had one.
 With a fetch size, JDBC leaves a portal suspended, and may run anything before it fetches again. As with [cursors](real-applications.md#cursors), the site holds the rows. At a hand-over it binds the rest to a portal
 of the same name, as `VALUES`. A savepoint or a `SET` after the portal forces the hand-over, since PostgreSQL would otherwise get the two in the wrong order.
 
-In 500 random transactions, the replies equalled PostgreSQL's up to any error for a portal's name that was taken. The site forgets its portals at an error of its own, so a fetch in the failed transaction gets `34000` and not `25P02`. That was left.
+In 500 random transactions, the replies equalled PostgreSQL's up to the site's first error of its own. They missed [three faults](bug-portals-that-were-handed-over.md).

@@ -89,6 +89,10 @@ public final class Awaited<T> {
     return requests.peek();
   }
 
+  public @Nullable Request<T> first(Predicate<Request<T>> test) {
+    return requests.stream().filter(test).findFirst().orElse(null);
+  }
+
   /** Gives the request that a reply belongs to, and forgets it if that was its last reply. */
   public @Nullable Request<T> onReply(char type) {
     Request<T> request = requests.peek();
@@ -105,6 +109,11 @@ public final class Awaited<T> {
       requests.remove();
     }
     return request;
+  }
+
+  /** For one that gets no reply, and so fails nothing that follows it. */
+  public void forgetFirst() {
+    requests.remove();
   }
 
   /** PostgreSQL ignores a Sync in the middle of a {@code COPY}. */

@@ -24,6 +24,10 @@ final class IdleTimeouts {
   private long activeNanos;
   private long heardNanos;
   private long timerNanos;
+
+  /** The limit on an idle time that began before PostgreSQL was handed the transaction; or 0. */
+  private long carriedLimitNanos;
+
   private @Nullable Future<?> timer;
 
   IdleTimeouts(Router router) {
@@ -32,10 +36,16 @@ final class IdleTimeouts {
 
   /** The client has been answered, or has sent something. */
   void onActivity() {
+    carriedLimitNanos = 0;
     if (!router.state.settings.timeouts.isNone()) {
       activeNanos = router.routing.nowNanos();
       watch();
     }
+  }
+
+  /** The site is about to hand over a transaction whose client has sent nothing. */
+  void onIdleHandOver() {
+    carriedLimitNanos = router.state.settings.timeouts.idleInTransactionNanos();
   }
 
   /** PostgreSQL has begun to count the session as idle. */
@@ -55,7 +65,10 @@ final class IdleTimeouts {
     }
   }
 
-  private void watch() {
+  void watch() {
+    if (!router.isOver() && !router.hasRequests()) {
+      expireIdleTransaction(carriedLimitNanos);
+    }
     State state = router.state;
     PostgresSettings.Timeouts limits = state.settings.timeouts;
     if (router.isOver() || router.passage.isInTransaction() || router.passage.isBusy()) {
@@ -64,14 +77,18 @@ final class IdleTimeouts {
     if (state.status != 'I') {
       expire(state.beganNanos, limits.transactionNanos(), "25P04", "transaction");
     }
-    if (router.isBusy()) {
+    if (router.isBusy() || carriedLimitNanos != 0) {
       return;
     }
     if (state.status == 'I') {
       expire(activeNanos, limits.idleNanos(), "57P05", "idle-session");
     } else {
-      expire(activeNanos, limits.idleInTransactionNanos(), "25P03", "idle-in-transaction");
+      expireIdleTransaction(limits.idleInTransactionNanos());
     }
+  }
+
+  private void expireIdleTransaction(long limitNanos) {
+    expire(activeNanos, limitNanos, "25P03", "idle-in-transaction");
   }
 
   /** One timer serves many statements: when it fires early, it is only set again. */

@@ -60,7 +60,7 @@ public final class Router extends RoutedSession {
 
   private final IdleTimeouts timeouts = new IdleTimeouts(this);
   private final Repeats repeats = new Repeats(this, routing, admission, timeouts::onActivity);
-  private final TimelyHandOver handOver = new TimelyHandOver(this);
+  private final TimelyHandOver handOver = new TimelyHandOver(this, timeouts);
   final Passage passage;
   private final StandbyRoute standby;
 
@@ -121,7 +121,7 @@ public final class Router extends RoutedSession {
 
   @Override
   public @Nullable Repeats rest() {
-    if (isOver() || isBusy() || !inbox.hasNoBytes() || !isPlain()) {
+    if (isOver() || isBusy() || hasRequests() || !isPlain()) {
       return null;
     }
     repeats.beginRest(followedProfile);
@@ -131,6 +131,11 @@ public final class Router extends RoutedSession {
   /** For a client that sent its first statement together with its login. */
   public void countWait(long nanos) {
     earlierNanos = nanos;
+  }
+
+  /** Whether the client has sent something whose turn has not come. */
+  boolean hasRequests() {
+    return !inbox.hasNoBytes();
   }
 
   private boolean isPlain() {
@@ -198,17 +203,23 @@ public final class Router extends RoutedSession {
 
   @Override
   public boolean step(Output out) {
+    boolean wasHandingOver = handOver.isUnderWay();
     if (!super.step(out)) {
       return false;
     }
     unsentBytes = isReplying() ? unsentBytes : 0;
-    timeouts.onActivity();
+    if (wasHandingOver || handOver.isUnderWay()) {
+      timeouts.watch();
+    } else {
+      timeouts.onActivity();
+    }
     return true;
   }
 
   @Override
   protected boolean advance(Output out) {
-    SqlException refusal = admission.whyEnded();
+    // Home judges a provisional session that has sent it something, and may have run that.
+    SqlException refusal = passage.isBusy() ? admission.whyRefused() : admission.whyEnded();
     if (handOver.isUnderWay()) {
       return handOver.receive(out);
     }

@@ -1,13 +1,10 @@
 package tidemark.frontend.routing;
 
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
-import tidemark.frontend.routing.passage.Departure;
-import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.state.LatestStart;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.wire.Output;
@@ -23,12 +20,14 @@ final class TimelyHandOver {
   private static final long RETRY_NANOS = Scheduler.SECONDS;
 
   private final Router router;
+  private final IdleTimeouts timeouts;
   private @Nullable Future<?> timer;
 
   /** What the session returns to if the try that is under way fails. Null if there is none. */
   private @Nullable State before;
 
-  TimelyHandOver(Router router) {
+  TimelyHandOver(Router router, IdleTimeouts timeouts) {
+    this.timeouts = timeouts;
     this.router = router;
   }
 
@@ -55,11 +54,8 @@ final class TimelyHandOver {
       return false;
     }
     before = state.copy();
-    router.passage.send(
-        List.of(new WaitingMessage(FramedMessage.SYNC, null)),
-        new Departure(null, null, true, nowNanos, nowNanos),
-        /* isFallback= */ false,
-        PATIENCE_NANOS);
+    timeouts.onIdleHandOver();
+    router.passage.sync(PATIENCE_NANOS);
     return true;
   }
 

@@ -528,10 +528,10 @@ final class Admissions {
                 if (found.startsWith(given.defaults()) && found.own().equals(given.own())) {
                   session.confirm();
                 } else {
-                  session.end(new SqlException("57P01", Note.Provisional.OUTDATED));
+                  session.endIfProvisional(Note.Provisional.OUTDATED);
                 }
               },
-              refusal -> session.end(new SqlException("57P01", Note.Provisional.refused(refusal))));
+              refusal -> session.endIfProvisional(Note.Provisional.refused(refusal)));
       Recency exactly = Recency.exact(waiter.recency.asOfNanos());
       askForLook(new Waiter(waiter.sinceNanos, waiter.isRepeat, exactly, () -> {}, judge));
       return session;

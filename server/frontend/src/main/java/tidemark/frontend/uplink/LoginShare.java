@@ -25,6 +25,9 @@ public final class LoginShare {
   private final Runnable wake;
   private volatile @Nullable SqlException refusal;
 
+  /** Why the exact login that went on beside it has not confirmed it. */
+  private volatile @Nullable SqlException doubt;
+
   /** As of when its defaults are known, while it is provisional; otherwise 0. */
   private volatile long provisionalAsOfNanos;
 
@@ -99,8 +102,19 @@ public final class LoginShare {
   }
 
   /** Why PostgreSQL no longer takes the login, or null while it does. */
-  public @Nullable SqlException whyEnded() {
+  public @Nullable SqlException whyRefused() {
     return refusal;
+  }
+
+  /** The same, or why it cannot go on unless home confirms it. */
+  public @Nullable SqlException whyEnded() {
+    return refusal == null && isProvisional() ? doubt : refusal;
+  }
+
+  /** On the uplink's thread. */
+  void endIfProvisional(String why) {
+    doubt = new SqlException("57P01", why);
+    wake.run();
   }
 
   /** On the uplink's thread. */
@@ -129,7 +143,7 @@ public final class LoginShare {
     provisionalAsOfNanos = (asOfNanos - 1) | 1;
   }
 
-  void confirm() {
+  public void confirm() {
     provisionalAsOfNanos = 0;
     wake.run();
   }

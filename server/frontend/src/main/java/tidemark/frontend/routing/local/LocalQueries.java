@@ -158,7 +158,8 @@ final class LocalQueries {
     }
     requireKnownBytes(rows, format);
     reportLabels();
-    resume(new SuspendedPortal(new LocalCursor(verdict, rows, 0), formats, format), request);
+    Text text = Objects.requireNonNull(run.current);
+    resume(new SuspendedPortal(text, new LocalCursor(verdict, rows, 0), formats, format), request);
   }
 
   /** A hand-over is a Query, which would end the unnamed portal. */

@@ -201,6 +201,9 @@ public final class LocalRun extends Run<WaitingMessage> {
         || (consultation != null && consultation.take(request))) {
       return Progress.DONE;
     }
+    if (state.status == 'E' && asksForRowsOfOwnPortal(request)) {
+      throw new SessionStatements.Refusal(State.aborted());
+    }
     boolean isOfCursor = request.isOfPortal && state.cursors.containsKey(request.portal);
     if (request.type == 'D' && isOfCursor && state.status != 'E') {
       List<ResultColumn> columns = planner.cursor(request.portal).columns();
@@ -221,6 +224,15 @@ public final class LocalRun extends Run<WaitingMessage> {
       unexecuted -= portal instanceof Bound ? 1 : 0;
     }
     return super.take(request);
+  }
+
+  /** PostgreSQL would say that there is no such portal. */
+  private boolean asksForRowsOfOwnPortal(WaitingMessage request) {
+    boolean describes = request.type == 'D' && request.isOfPortal;
+    Portal portal =
+        describes || request.type == 'E' ? Portals.find(state.portals, request.portal) : null;
+    return portal instanceof Portal.Lost
+        || (portal instanceof Portal.Spent spent && (!describes || spent.tag() != null));
   }
 
   /** Only of the portals that it has itself can the site be sure. */
@@ -356,6 +368,10 @@ public final class LocalRun extends Run<WaitingMessage> {
 
   @Override
   public void admitPortal(String name) {
+    if (Portals.find(state.portals, name) instanceof Portal.Lost) {
+      // It may have been closed, and its name may be the one by which the client rolls back.
+      state.portals = Portals.without(state.portals, name);
+    }
     Portal known = Portals.find(state.portals, name);
     if (!name.isEmpty() && known == null && passage.mayHavePortal(name)) {
       throw because("PostgreSQL may have a portal of that name");

@@ -40,11 +40,33 @@ final class Inbound {
 
   void take(FramedMessage reply, Output out) {
     outbound.beforeHandOver = null;
+    if (client.admission.isProvisional()) {
+      // Home has run something, so its own look has found the login good.
+      client.admission.confirm();
+    }
     settlement.cover(reply, out);
     if (reply.type() == 'E' && reply.isFatal()) {
       passage.onFatal(reply, out);
-      return;
+    } else if (reply.type() != 'E' || !wouldSkipQuery()) {
+      match(reply, out);
+    } else if (awaited.hasLaterGroup() || passage.isInGroup) {
+      passage.onFailure(true, out);
+    } else {
+      match(reply, out);
+      passage.endSkipping();
     }
+  }
+
+  /** Whether only messages of ours stand before a Query, for which the client sends no Sync. */
+  private boolean wouldSkipQuery() {
+    Awaited.Request<Outbound.Sent> theirs = awaited.first(request -> !request.remark().isOurs());
+    return theirs != null
+        && theirs.endsGroup()
+        && theirs.type() != 'S'
+        && !theirs.equals(awaited.first());
+  }
+
+  private void match(FramedMessage reply, Output out) {
     Awaited.Request<Outbound.Sent> request = awaited.onReply(reply.type());
     passage.isInGroup |= awaited.skips();
     Outbound.Sent sent = request == null ? null : request.remark();

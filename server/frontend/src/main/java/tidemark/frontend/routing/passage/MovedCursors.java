@@ -25,6 +25,14 @@ final class MovedCursors {
     descriptions.put(name, description);
   }
 
+  boolean has(String name) {
+    return descriptions.containsKey(name);
+  }
+
+  void remove(String name) {
+    descriptions.remove(name);
+  }
+
   /** A new cursor may take the name of one that was closed. */
   void onReply(String sql, FramedMessage reply) {
     if (!descriptions.isEmpty()

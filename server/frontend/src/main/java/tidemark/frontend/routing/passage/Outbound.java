@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.overwrite.OverwriteGuard;
+import tidemark.frontend.routing.requests.Portal;
 import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.requests.RoutedNamespace;
 import tidemark.frontend.routing.requests.RoutedStatement;
@@ -113,8 +114,11 @@ final class Outbound {
   /** One that the reads at hand were handed, and that home has yet to check; or 0. */
   long doubtedToken;
 
-  /** Since all was last answered. After an error, there is no telling which of them have run. */
-  boolean hasSentSavepoints;
+  /**
+   * The names of the site's portals before the first unanswered statement of a savepoint; null if
+   * there is none. After an error, there is no telling which of those have run.
+   */
+  @Nullable Set<String> portalsBeforeSavepoints;
 
   /** Whether a transaction is open once all that was sent has run. */
   boolean expectsTransaction;
@@ -152,7 +156,7 @@ final class Outbound {
   void onAnswered() {
     // PostgreSQL reports only some of them, and the site learns the rest as the transaction ends.
     areSettingsInDoubt &= expectsTransaction;
-    hasSentSavepoints = false;
+    portalsBeforeSavepoints = null;
   }
 
   /** Takes the requests that are about to be sent. */
@@ -217,6 +221,7 @@ final class Outbound {
     state.statementsRun = 0;
     state.hasMetQuery = false;
     namespace.takeClosed().forEach(name -> note(new Note.Forget(name)));
+    closedPortals.forEach(portals::remove);
     closedPortals.forEach(name -> sendUnseen(FramedMessage.about('C', 'P', name), null));
   }
 
@@ -240,7 +245,8 @@ final class Outbound {
             portal.bind(name, statement),
             close),
         null);
-    portals.remove(name);
+    // A portal of no known statement would count as writing anything, and as committing.
+    portals.put(name, namespace.create("", portal.text()));
     movedCursors.add(name, descriptionIn(portal.format()));
   }
 
@@ -411,6 +417,7 @@ final class Outbound {
       portals.clear();
     }
     portals.remove(request.portal);
+    movedCursors.remove(request.portal);
     if (statement != null) {
       portals.put(request.portal, statement);
       snapshot.onPrepared(statement.text.traits());
@@ -425,7 +432,10 @@ final class Outbound {
             : ensureAsPrepared(request.statement, Use.BOUND);
     // Nobody relies on the description of an unnamed statement's portal for the next.
     boolean matters = statement != null && !(request.isOfPortal && statement.name.isEmpty());
-    String subject = statement == null ? request.portal : statement.text.sql;
+    String subject =
+        statement == null || (request.isOfPortal && movedCursors.has(request.portal))
+            ? request.portal
+            : statement.text.sql;
     bytes.raw(request.message.bytes());
     awaited.add(
         'D',
@@ -461,15 +471,27 @@ final class Outbound {
 
   /** Has PostgreSQL refuse a Bind to the name of a portal that the site has run. */
   void handOverPortal(WaitingMessage request, State state) {
-    if (request.type == 'B'
-        && !request.portal.isEmpty()
-        && Portals.find(state.portals, request.portal) != null) {
-      sendUnseen("", request.portal, List.of(), null);
+    Portal own =
+        request.type == 'B' && !request.portal.isEmpty()
+            ? Portals.find(state.portals, request.portal)
+            : null;
+    if (own != null && !(own instanceof Portal.Lost)) {
+      sendUnseen(NO_ROWS, request.portal, List.of(), null);
+    }
+    if (own != null && hasFailed && !endsFailure(textOf(request))) {
+      // PostgreSQL binds nothing, so the portal stays the site's.
+      return;
     }
     RoutedStatement bound = request.type == 'E' ? portals.get(request.portal) : null;
     Text run = request.type == 'Q' ? request.text() : bound == null ? null : bound.text;
-    hasSentSavepoints |= run != null && run.traits().hasSavepoints;
+    if (portalsBeforeSavepoints == null && run != null && run.traits().hasSavepoints) {
+      portalsBeforeSavepoints = Portals.names(state.portals);
+    }
     state.portals = Portals.after(state.portals, request, run);
+  }
+
+  private static boolean endsFailure(@Nullable Text text) {
+    return text != null && (text.traits().rollsBack || text.traits().commits);
   }
 
   /** It takes a snapshot, but does not keep a procedure that follows from committing. */
@@ -554,6 +576,9 @@ final class Outbound {
   }
 
   private void close(WaitingMessage request) {
+    if (request.isOfPortal) {
+      portals.remove(request.portal);
+    }
     pass(
         request,
         null,

@@ -10,6 +10,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.overwrite.OverwriteGuard;
+import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.RoutedSession;
@@ -485,8 +486,11 @@ public final class Passage implements OverwriteGuard.Way {
     if (status == 'E') {
       outbound.snapshot.onFailed();
     }
-    state.portals =
-        status == 'I' || (status == 'E' && outbound.hasSentSavepoints) ? null : state.portals;
+    if (status == 'I') {
+      state.portals = null;
+    } else if (status == 'E' && outbound.portalsBeforeSavepoints != null) {
+      state.portals = Portals.withLost(null, outbound.portalsBeforeSavepoints);
+    }
     hold = hold.after(status == 'I' ? Hold.Event.READY_OUTSIDE : Hold.Event.READY_INSIDE);
     interest = interest.afterGroup();
     if (status == 'I') {
@@ -517,6 +521,21 @@ public final class Passage implements OverwriteGuard.Way {
         close();
       }
     }
+  }
+
+  /** Sends a Sync that the client has not sent. */
+  public void sync(long patienceNanos) {
+    long nowNanos = client.routing.nowNanos();
+    send(
+        List.of(new WaitingMessage(FramedMessage.SYNC, null)),
+        new Departure(null, null, true, nowNanos, nowNanos),
+        /* isFallback= */ false,
+        patienceNanos);
+  }
+
+  /** Gets the ReadyForQuery of a Query that PostgreSQL has skipped. */
+  void endSkipping() {
+    sync(patienceNanos);
   }
 
   /** PostgreSQL may be stopped between a commit and its answer, which only 08007 allows for. */
@@ -577,6 +596,10 @@ public final class Passage implements OverwriteGuard.Way {
           .forEach(_ -> client.routing.refusedReads.increment());
     }
     for (Awaited.Request<Outbound.Sent> first; (first = awaited.first()) != null; ) {
+      if (first.remark().isOurs()) {
+        awaited.forgetFirst();
+        continue;
+      }
       if (!inbound.answering.hasFailed()) {
         inbound.answering.fail();
         out.error(error);
@@ -608,6 +631,7 @@ public final class Passage implements OverwriteGuard.Way {
   /** What the client takes for a transaction must not go on without one. */
   private void leaveFailed(boolean isOpen) {
     if (isOpen) {
+      client.state.portals = Portals.withLost(client.state.portals, transaction.portalNames());
       client.state.fail(false);
     } else {
       client.state.endTransaction(false);

@@ -160,6 +160,10 @@ public final class RemoteTransaction {
     return keepsMeanings() && isolation != null && isolation.startsWith("read ");
   }
 
+  Set<String> portalNames() {
+    return portals;
+  }
+
   boolean hasBound(String portal) {
     return portals.contains(portal);
   }

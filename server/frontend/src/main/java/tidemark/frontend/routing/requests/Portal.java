@@ -9,6 +9,9 @@ public interface Portal {
     return 0;
   }
 
+  /** One of which an error has left only the name. */
+  record Lost() implements Portal {}
+
   /**
    * A portal whose statement has run.
    *

@@ -1,5 +1,7 @@
 package tidemark.frontend.routing.requests;
 
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.text.Phrase;
@@ -37,6 +39,24 @@ public record Portals(String name, Portal portal, @Nullable Portals earlier) {
       return all == null ? null : all.earlier;
     }
     return new Portals(all.name, all.portal, without(all.earlier, name));
+  }
+
+  /** What an error leaves of them. Only spent ones can be older than a savepoint. */
+  public static @Nullable Portals failed(@Nullable Portals all) {
+    if (all == null) {
+      return null;
+    }
+    boolean lasts = all.portal instanceof Portal.Spent || all.portal instanceof Mark;
+    return new Portals(all.name, lasts ? all.portal : new Portal.Lost(), failed(all.earlier));
+  }
+
+  /** Adds those that were on their way to PostgreSQL. */
+  public static @Nullable Portals withLost(@Nullable Portals all, Set<String> names) {
+    Portals more = all;
+    for (String name : names) {
+      more = find(all, name) == null ? new Portals(name, new Portal.Lost(), more) : more;
+    }
+    return countNamed(more) > MAX_MARKED ? all : more;
   }
 
   /** Marks which portals are older than a savepoint. */
@@ -97,6 +117,15 @@ public record Portals(String name, Portal portal, @Nullable Portals earlier) {
     } catch (SqlException _) {
       return null;
     }
+  }
+
+  public static Set<String> names(@Nullable Portals all) {
+    Set<String> names = new HashSet<>();
+    for (Portals each = all; each != null; each = each.earlier) {
+      names.add(each.name);
+    }
+    names.removeAll(Set.of("", MARK));
+    return names;
   }
 
   public static int countNamed(@Nullable Portals all) {

@@ -262,7 +262,7 @@ public final class State {
   public void fail(boolean isOpenAtHome) {
     beganNanos = status == 'I' || beganNanos == 0 ? clock.getAsLong() : beganNanos;
     status = 'E';
-    portals = null;
+    portals = Portals.failed(portals);
     // The error undoes what was set since the savepoint.
     settings = savepoint == null ? settings : savepoint.before.settings;
     latestStart = savepoint == null ? null : latestStart;

@@ -7,6 +7,7 @@ import tidemark.frontend.routing.requests.Portal;
 import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.requests.Step;
 import tidemark.frontend.routing.requests.UnsentRows;
+import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.wire.Formats;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.passthrough.wire.FramedMessage;
@@ -15,8 +16,10 @@ import tidemark.sql.ResultRows;
 /**
  * A portal of a transaction in the site, whose rows are fetched in parts. It goes to PostgreSQL
  * with its transaction, as a query of the rows that are left.
+ *
+ * @param text what the client has bound
  */
-public record SuspendedPortal(LocalCursor cursor, Formats formats, RowFormat format)
+public record SuspendedPortal(Text text, LocalCursor cursor, Formats formats, RowFormat format)
     implements Portal {
   /** By their names. */
   public static Map<String, SuspendedPortal> among(@Nullable Portals all) {
@@ -36,7 +39,7 @@ public record SuspendedPortal(LocalCursor cursor, Formats formats, RowFormat for
   }
 
   public SuspendedPortal after(long maxRows) {
-    return new SuspendedPortal(cursor.after(maxRows), formats, format);
+    return new SuspendedPortal(text, cursor.after(maxRows), formats, format);
   }
 
   public String queryOfRest(RowFormat.Recent recent) {

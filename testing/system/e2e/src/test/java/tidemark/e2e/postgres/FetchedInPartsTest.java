@@ -2,6 +2,7 @@ package tidemark.e2e.postgres;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,9 +16,12 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
 
 /** A transaction may fetch a portal's rows in parts, as JDBC does with a fetch size. */
 class FetchedInPartsTest {
@@ -29,7 +33,8 @@ class FetchedInPartsTest {
         timestamptz '2020-01-01' + g * interval '1 hour', ARRAY['a b', NULL], '\\x00ff', '{"a": 1.0}',
         interval '-1 day 2 hours', g / 7.0
       FROM generate_series(1, 8) g;
-      CREATE TABLE visit (id serial PRIMARY KEY)
+      CREATE TABLE visit (id serial PRIMARY KEY);
+      CREATE TABLE counter (id int PRIMARY KEY, hits int); INSERT INTO counter VALUES (1, 0), (2, 0)
       """;
 
   private static final List<String> OTHERS =
@@ -99,14 +104,114 @@ class FetchedInPartsTest {
                   .toString());
           List<String> expected = withCodesOnly(direct.exchange(group));
           assertEquals(expected, withCodesOnly(far.exchange(group)), history.toString());
-          if (expected.contains("42P03")) {
-            // After an error of its own the site forgets its portals, so later errors have another
-            // code.
-            break;
-          }
         }
         assertEquals(direct.run("ROLLBACK"), far.run("ROLLBACK"));
       }
+    }
+  }
+
+  /** Begins a transaction, and fetches the first row of a portal named a. */
+  private static void open(RawClient client, String sql) throws IOException {
+    client.run("BEGIN");
+    client.exchange(
+        RawClient.parse("", sql), bind("a", 0), RawClient.execute("a", 1), FramedMessage.SYNC);
+  }
+
+  private static String fetch(RawClient client) throws IOException {
+    return RawClient.valuesIn(client.exchange(RawClient.execute("a", 1), FramedMessage.SYNC));
+  }
+
+  private static void assertAborted(String reply) {
+    assertTrue(reply.startsWith("E 25P02"), reply);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SAVEPOINT s", "INSERT INTO visit DEFAULT VALUES"})
+  void fetchingAStaleRowIsNoOverwrite(String handOver) throws Exception {
+    String read = "SELECT hits FROM counter ORDER BY id";
+    Eventually.expect(
+        "a read to outrun the log",
+        () -> {
+          try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
+            fronted.awaitLocal(read);
+            String hits;
+            fronted.cluster().fault("stall", "eu");
+            try {
+              hits =
+                  fronted.direct("UPDATE counter SET hits = hits + 1 WHERE id = 2 RETURNING hits");
+              open(far, read);
+            } finally {
+              fronted.cluster().fault("heal");
+            }
+            far.run(handOver);
+            String fetched = fetch(far);
+            assertEquals(List.of("C COMMIT|", "Z I"), far.run("COMMIT"), fetched);
+            return !fetched.equals(hits);
+          }
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT id FROM item", "SELECT id FROM item WHERE id = 0"})
+  void aFetchInAFailedTransactionSaysSo(String sql) throws Exception {
+    fronted.awaitLocal(sql);
+    for (String portal : List.of("a", "b")) {
+      try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
+        open(far, sql);
+        // The site refuses the name that is taken, and PostgreSQL the division.
+        String failing = portal.equals("a") ? sql : "SELECT 1 / 0";
+        far.exchange(
+            RawClient.parse("", failing),
+            bind(portal, 0),
+            RawClient.execute(portal, 0),
+            FramedMessage.SYNC);
+        assertAborted(fetch(far));
+        assertEquals(List.of("C ROLLBACK|", "Z I"), far.run("COMMIT"));
+      }
+    }
+  }
+
+  @Test
+  void aFetchAfterAFailedHandOverSaysSoToo() throws Exception {
+    String sql = "SELECT id FROM item";
+    fronted.awaitLocal(sql);
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      open(far, sql);
+      fronted.cluster().fault("cut", "eu");
+      try {
+        assertEquals("Z E", far.run("SELECT random()").getLast());
+      } finally {
+        fronted.cluster().fault("heal");
+      }
+      fronted.awaitLocal(sql);
+      assertAborted(fetch(far));
+    }
+  }
+
+  @Test
+  void aQueryIsAnsweredThoughPostgresRefusesThePortalBeforeIt() throws Exception {
+    String sql = "SELECT code FROM item";
+    String right = "EXECUTE ON FUNCTION bpchar(bpchar, int, bool)";
+    fronted.awaitLocal(sql);
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      open(far, sql);
+      // The rows that are handed over need this cast.
+      fronted.direct("REVOKE " + right + " FROM PUBLIC");
+      try {
+        assertEquals("Z E", far.run("SELECT random() / 0").getLast());
+      } finally {
+        fronted.direct("GRANT " + right + " TO PUBLIC");
+      }
+      assertEquals(List.of("C ROLLBACK|", "Z I"), far.run("COMMIT"));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "34000")
+  void sqlCanCloseAPortalWhoseRowsAllCameAtOnce() throws Exception {
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      open(far, "SELECT 1 WHERE false");
+      assertEquals(List.of("C CLOSE CURSOR|", "Z T"), far.run("CLOSE a"));
     }
   }
 

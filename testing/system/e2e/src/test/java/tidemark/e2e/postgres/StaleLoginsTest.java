@@ -102,6 +102,22 @@ class StaleLoginsTest {
   }
 
   @Test
+  void aSessionForWhichHomeHasRunSomethingGoesOn() throws Exception {
+    for (int i = 0; i < 3; i++) {
+      String role = "exact" + i;
+      introduce(role);
+      fronted.direct("ALTER ROLE %s RESET %s".formatted(role, SETTING));
+      try (RawClient client = connect(role)) {
+        for (String name : List.of("zz" + role, "zzz" + role)) {
+          assertEquals(
+              List.of("C INSERT 0 1|", "Z I"),
+              client.run("INSERT INTO item SELECT '%s' FROM pg_sleep(0.4)".formatted(name)));
+        }
+      }
+    }
+  }
+
+  @Test
   void aTokenThatCoversNewDefaultsGetsNoReadUnderTheOld() throws Exception {
     introduce("told");
     String token;

@@ -1,6 +1,8 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -117,20 +119,35 @@ class TransactionTimeTest {
     }
   }
 
+  private static void beginByTheClock(RawClient client) throws Exception {
+    Eventually.expect(
+        "an answer in the site",
+        () -> {
+          client.run("BEGIN");
+          client.run(READ);
+          boolean wasLocal = wasLocal(client);
+          if (!wasLocal) {
+            client.run("COMMIT");
+          }
+          return wasLocal;
+        });
+  }
+
+  @Test
+  void theHandOverDoesNotRestartTheCountOfIdleTime() throws Exception {
+    try (RawClient client = far()) {
+      beginByTheClock(client);
+      client.run("SET LOCAL idle_in_transaction_session_timeout = '11s'");
+      String lastWord = client.until("E").toString();
+      assertTrue(lastWord.contains("25P03"), lastWord);
+      assertFalse(lastWord.contains("postgres.c"), "PostgreSQL counted from the hand-over");
+    }
+  }
+
   @Test
   void anIdleTransactionIsHandedOverInTimeAndUnseen() throws Exception {
     try (RawClient client = far()) {
-      Eventually.expect(
-          "an answer in the site",
-          () -> {
-            client.run("BEGIN");
-            client.run(READ);
-            boolean wasLocal = wasLocal(client);
-            if (!wasLocal) {
-              client.run("COMMIT");
-            }
-            return wasLocal;
-          });
+      beginByTheClock(client);
       client.exchange(
           RawClient.parse("", "SELECT now() < statement_timestamp()"), FramedMessage.SYNC);
       Eventually.expect(
