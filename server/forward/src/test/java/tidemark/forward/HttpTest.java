@@ -64,6 +64,7 @@ class HttpTest {
         "GET / HTTP/1.1||",
         "GET / HTTP/1.1\nHost: a\n\n",
         "nonsense||",
+        "GET / HTTP/1.1|Host: a|Sec-WebSocket-Key1: 1|Sec-WebSocket-Key2: 2||DELETE /",
         POST + "Host: b||",
         POST + "Content-Length: 1|Content-Length: 2||ab",
         POST + "Content-Length: +1||a",
@@ -166,6 +167,69 @@ class HttpTest {
     assertThat(reader.text()).endsWith("||1|a|");
     assertThat(seen()).endsWith("||1|b|");
     assertThat(List.of(reader, site.calls.getLast())).noneMatch(wire -> wire.channel.isOpen());
+  }
+
+  @Test
+  void anApplicationThatAnswersFirstStillGetsTheBody() {
+    Wire client = site.request(POST + "Content-Length: 3||");
+    Wire call = site.calls.getLast();
+    site.respond(OK);
+    assertThat(client.text()).endsWith("||ok");
+
+    client.send("abc" + POST + "|");
+    site.run(SECONDS);
+
+    assertThat(call.text()).endsWith("||abc");
+    assertThat(call.channel.isOpen()).isFalse();
+    assertThat(site.calls).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBodyThatNeverFollowsItsResponseIsGivenUp(boolean applicationHangsUp) {
+    Wire client = site.request(POST + "Content-Length: 3||");
+    site.respond(OK);
+    if (applicationHangsUp) {
+      site.calls.getLast().hangUp();
+    }
+
+    site.run((applicationHangsUp ? 1 : 62) * SECONDS);
+
+    assertThat(client.text()).endsWith("||ok");
+    assertThatNothingIsLeftOpen();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", OK})
+  void aWholeRequestArrivesWholeThoughItsClientHasLeft(String response) {
+    site.world.links().setCapacity("eu", 1_000_000);
+    Wire client = site.request(POST + "Content-Length: 2000001||");
+    client.send("x".repeat(2_000_000) + "!");
+    site.respond(response);
+
+    client.hangUp();
+    site.run(10 * SECONDS);
+
+    assertThat(seen().length() - seen().indexOf("||xx") - 2).isEqualTo(2_000_001);
+    assertThatNothingIsLeftOpen();
+  }
+
+  @Test
+  void aWebSocketsLastMessageArrivesBeforeItsEnd() {
+    Wire client = site.request("GET / HTTP/1.1|Host: a|" + UPGRADE + "|");
+    site.respond("HTTP/1.1 101 Switching|" + UPGRADE + "Sec-WebSocket-Accept: x||");
+
+    client.send("bye").hangUp();
+    site.run(SECONDS);
+
+    assertThat(seen()).endsWith("||bye");
+    assertThatNothingIsLeftOpen();
+  }
+
+  private void assertThatNothingIsLeftOpen() {
+    assertThat(site.calls).noneMatch(call -> call.channel.isOpen());
+    assertThat(site.caches).noneMatch(cache -> cache.port.isBusy());
+    assertThat(site.gateways).noneMatch(home -> home.gateway.isBusy());
   }
 
   @Test

@@ -28,6 +28,9 @@ final class AppCall implements Conduit.Owner {
   /** For a response that has begun, such as an event stream or a WebSocket. */
   private static final long SILENCE_NANOS = 3_600 * SECONDS;
 
+  /** For the rest of a request that has had its response. */
+  private static final long REST_NANOS = 60 * SECONDS;
+
   private enum Stage {
     /** Nothing has been written to the application. */
     CONNECTING,
@@ -36,6 +39,8 @@ final class AppCall implements Conduit.Owner {
     IN_SIZED_BODY,
     /** In a body on any part of which its client may act. */
     IN_OPEN_BODY,
+    /** The response has ended before the request. */
+    ANSWERED_EARLY,
     WEB_SOCKET,
     OVER
   }
@@ -49,6 +54,7 @@ final class AppCall implements Conduit.Owner {
   private Piece.@Nullable Request head;
   private @Nullable AppConnection connection;
   private boolean isRequestWritten;
+  private boolean isRefused;
   private boolean keepsConnection;
 
   AppCall(AppGateway gateway, String site) {
@@ -92,6 +98,10 @@ final class AppCall implements Conduit.Owner {
   }
 
   private void write(AppConnection to, Piece piece) {
+    if (piece instanceof Piece.HangUp) {
+      to.afterWrites(() -> hangUp(Outcome.ABANDONED));
+      return;
+    }
     int bytes = piece.weight();
     boolean isLast = piece instanceof Piece.End;
     to.write(piece)
@@ -99,6 +109,9 @@ final class AppCall implements Conduit.Owner {
             written -> {
               isRequestWritten = isLast && written.isSuccess();
               conduit.onTaken(bytes);
+              if (isLast && stage == Stage.ANSWERED_EARLY) {
+                hangUp(Outcome.ANSWERED);
+              }
             });
   }
 
@@ -107,19 +120,31 @@ final class AppCall implements Conduit.Owner {
   }
 
   void onResponsePart(Object part) {
-    if (part instanceof HttpObject decoded && decoded.decoderResult().isFailure()) {
+    if (stage == Stage.ANSWERED_EARLY) {
+      hangUp(Outcome.ANSWERED);
+    } else if (part instanceof HttpObject decoded && decoded.decoderResult().isFailure()) {
       fail(Failure.LOST_APPLICATION);
     } else if (part instanceof HttpResponse given) {
       onHead(given);
     } else if (part instanceof ByteBuf bytes) {
       response.send(new Piece.Body(ByteBufUtil.getBytes(bytes), true));
     } else if (stage == Stage.IN_SIZED_BODY || stage == Stage.IN_OPEN_BODY) {
-      response.send(Piece.of((HttpContent) part, stage == Stage.IN_OPEN_BODY));
-      if (part instanceof LastHttpContent) {
-        end(Outcome.ANSWERED);
-      }
+      onBody(Piece.of((HttpContent) part, stage == Stage.IN_OPEN_BODY));
     }
     onRoom();
+  }
+
+  private void onBody(Piece piece) {
+    if (!(piece instanceof Piece.End)) {
+      response.send(piece);
+    } else if (isRequestWritten || isRefused) {
+      response.send(piece);
+      end(Outcome.ANSWERED);
+    } else {
+      stage = Stage.ANSWERED_EARLY;
+      conduit.send(new Piece.RestWanted());
+      response.send(piece);
+    }
   }
 
   private void onHead(HttpResponse given) {
@@ -144,6 +169,7 @@ final class AppCall implements Conduit.Owner {
       Objects.requireNonNull(connection).becomeWebSocket();
     } else if (!piece.isInterim()) {
       stage = HttpUtil.isContentLengthSet(given) ? Stage.IN_SIZED_BODY : Stage.IN_OPEN_BODY;
+      isRefused = piece.refuses();
       keepsConnection = isRequestWritten && HttpUtil.isKeepAlive(given);
     }
   }
@@ -152,8 +178,17 @@ final class AppCall implements Conduit.Owner {
     if (stage == Stage.WEB_SOCKET) {
       response.send(Piece.of(LastHttpContent.EMPTY_LAST_CONTENT, true));
       end(Outcome.ANSWERED);
+    } else if (stage == Stage.ANSWERED_EARLY) {
+      hangUp(Outcome.ANSWERED);
     } else {
       fail(Failure.LOST_APPLICATION);
+    }
+  }
+
+  private void hangUp(Outcome outcome) {
+    if (stage != Stage.OVER) {
+      conduit.send(new Piece.HangUp());
+      end(outcome);
     }
   }
 
@@ -179,10 +214,17 @@ final class AppCall implements Conduit.Owner {
   void tick() {
     if (conduit.isClogged()) {
       onClogged();
-    } else if (conduit.silentNanos()
-        > (stage == Stage.AWAITING_HEAD ? RESPONSE_NANOS : SILENCE_NANOS)) {
+    } else if (conduit.silentNanos() > longestSilenceNanos()) {
       fail(Failure.TIMED_OUT);
     }
+  }
+
+  private long longestSilenceNanos() {
+    return switch (stage) {
+      case AWAITING_HEAD -> RESPONSE_NANOS;
+      case ANSWERED_EARLY -> REST_NANOS;
+      default -> SILENCE_NANOS;
+    };
   }
 
   void fail(Failure failure) {

@@ -64,6 +64,11 @@ final class AppConnection extends ChannelInboundHandlerAdapter {
             : isWebSocket ? Unpooled.wrappedBuffer(piece.bytes()) : piece.toContent());
   }
 
+  /** Runs the task once all that has been written has left, or has failed to. */
+  void afterWrites(Runnable then) {
+    channel.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(_ -> then.run());
+  }
+
   void close() {
     call = null;
     var _ = channel.close();

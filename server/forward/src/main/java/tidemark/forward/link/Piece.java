@@ -27,6 +27,11 @@ public sealed interface Piece {
       return status == HttpResponseStatus.SWITCHING_PROTOCOLS.code();
     }
 
+    /** Whether the rest of the request is of no use after it. */
+    public boolean refuses() {
+      return status >= HttpResponseStatus.BAD_REQUEST.code();
+    }
+
     /** Whether another head follows it. */
     public boolean isInterim() {
       return status < HttpResponseStatus.OK.code() && !switchesProtocols();
@@ -52,6 +57,15 @@ public sealed interface Piece {
   /** Pieces of so much more weight have left the receiver's memory. */
   record Taken(long count) implements Piece {}
 
+  /** The response is about to end, but the application may still read the rest of the request. */
+  record RestWanted() implements Piece {}
+
+  /**
+   * From a site: the client has left. From home, after that or {@link RestWanted}: nothing more
+   * will reach the application. Closing the stream instead would drop what is on its way.
+   */
+  record HangUp() implements Piece {}
+
   /** What it has of a body. */
   default byte[] bytes() {
     return new byte[0];
@@ -70,9 +84,10 @@ public sealed interface Piece {
 
   /** About the memory that it takes while it waits for a socket. */
   default int weight() {
-    return this instanceof Covered || this instanceof Taken
-        ? 0
-        : BodyRoom.PART_BYTES + bytes().length;
+    return switch (this) {
+      case Covered _, Taken _, RestWanted _, HangUp _ -> 0;
+      default -> BodyRoom.PART_BYTES + bytes().length;
+    };
   }
 
   /** Copies some of a body. */
@@ -104,6 +119,8 @@ public sealed interface Piece {
       case Covered covered ->
           FramedMessage.of('c', out -> out.varLong(covered.pieces).varLong(covered.token));
       case Taken taken -> FramedMessage.of('t', out -> out.varLong(taken.count));
+      case RestWanted _ -> FramedMessage.of('w', _ -> {});
+      case HangUp _ -> FramedMessage.of('h', _ -> {});
     };
   }
 
@@ -118,6 +135,8 @@ public sealed interface Piece {
       case 'f' -> new Failed(Failure.valueOf(in.string()));
       case 'c' -> new Covered(in.varLong(), in.varLong());
       case 't' -> new Taken(in.varLong());
+      case 'w' -> new RestWanted();
+      case 'h' -> new HangUp();
       default -> throw ByteReader.malformed();
     };
   }

@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 import tidemark.forward.link.BodyRoom;
 import tidemark.forward.link.Failure;
 import tidemark.forward.link.Hop;
-import tidemark.forward.link.Outcome;
 import tidemark.forward.link.Piece;
 
 /** A connection to the forwarding port. Its requests go home one after another. */
@@ -254,7 +253,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     if (request != null) {
-      request.end(Outcome.ABANDONED);
+      request.onClientLeft();
       request = null;
     }
     enter(Stage.LINGERING);

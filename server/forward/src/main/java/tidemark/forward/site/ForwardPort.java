@@ -94,7 +94,7 @@ public final class ForwardPort {
   }
 
   public boolean isBusy() {
-    return !connections.isEmpty();
+    return !connections.isEmpty() || requests.get() > 0;
   }
 
   /** Fails the requests that are still running. */

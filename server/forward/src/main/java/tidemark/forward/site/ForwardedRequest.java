@@ -27,6 +27,17 @@ final class ForwardedRequest implements Conduit.Owner {
     UNSENT,
     AWAITING_HEAD,
     IN_BODY,
+    /** The client has the whole response, though the application may not have the whole request. */
+    ANSWERED,
+    /** The client has sent all and left. */
+    DESERTED,
+    OVER
+  }
+
+  /** For how long home passes the request on to the application. */
+  private enum Delivery {
+    UNTIL_RESPONSE_ENDS,
+    UNTIL_HANG_UP,
     OVER
   }
 
@@ -36,6 +47,7 @@ final class ForwardedRequest implements Conduit.Owner {
   private final Conduit conduit;
   private final HeldResponse response;
   private Stage stage = Stage.UNSENT;
+  private Delivery delivery = Delivery.UNTIL_RESPONSE_ENDS;
   private @Nullable Stream stream;
   private boolean isRead;
   private boolean keepsConnection;
@@ -89,7 +101,34 @@ final class ForwardedRequest implements Conduit.Owner {
 
   @Override
   public void onPiece(Piece piece) {
-    response.add(piece);
+    delivery =
+        switch (piece) {
+          case Piece.RestWanted _ -> Delivery.UNTIL_HANG_UP;
+          case Piece.HangUp _, Piece.Failed _ -> Delivery.OVER;
+          case Piece.End _ when delivery == Delivery.UNTIL_RESPONSE_ENDS -> Delivery.OVER;
+          default -> delivery;
+        };
+    if (stage == Stage.DESERTED) {
+      conduit.onTaken(piece.weight());
+      if (delivery == Delivery.OVER) {
+        end(Outcome.ABANDONED);
+      }
+    } else if (piece instanceof Piece.HangUp) {
+      finishIfDelivered();
+    } else if (!(piece instanceof Piece.RestWanted)) {
+      response.add(piece);
+    }
+  }
+
+  /** A request that it has sent whole still arrives whole, as it would over TCP. */
+  void onClientLeft() {
+    if (isRead && stage != Stage.UNSENT && delivery != Delivery.OVER) {
+      stage = Stage.DESERTED;
+      response.drop();
+      conduit.send(new Piece.HangUp());
+    } else {
+      end(Outcome.ABANDONED);
+    }
   }
 
   private void onRelease(Piece piece) {
@@ -100,7 +139,7 @@ final class ForwardedRequest implements Conduit.Owner {
       boolean isLast = piece instanceof Piece.End;
       (piece instanceof Piece.Response given ? writeHead(given) : client.write(piece))
           .addListener(written -> onWritten(bytes, isLast && written.isSuccess()));
-      if (isLast) {
+      if (isLast && delivery == Delivery.OVER) {
         closeStream();
       }
     }
@@ -122,7 +161,9 @@ final class ForwardedRequest implements Conduit.Owner {
     }
     boolean endsByClosing = Heads.isOpenEnded(passed) && Heads.isOld(head);
     HttpUtil.setTransferEncodingChunked(passed, Heads.isOpenEnded(passed) && !endsByClosing);
-    keepsConnection = isRead && HttpUtil.isKeepAlive(head) && !endsByClosing && !port.isDraining();
+    boolean willBeRead = isRead || !(given.refuses() || HttpUtil.is100ContinueExpected(head));
+    keepsConnection =
+        willBeRead && HttpUtil.isKeepAlive(head) && !endsByClosing && !port.isDraining();
     if (!keepsConnection || Heads.isOld(head)) {
       passed.headers().add("Connection", keepsConnection ? "keep-alive" : "close");
     }
@@ -131,8 +172,16 @@ final class ForwardedRequest implements Conduit.Owner {
 
   private void onWritten(int bytes, boolean isLast) {
     conduit.onTaken(bytes);
-    if (isLast && end(Outcome.ANSWERED)) {
-      client.onAnswered(keepsConnection);
+    if (isLast && stage == Stage.IN_BODY) {
+      stage = Stage.ANSWERED;
+      finishIfDelivered();
+    }
+  }
+
+  private void finishIfDelivered() {
+    if (stage == Stage.ANSWERED && delivery == Delivery.OVER) {
+      end(Outcome.ANSWERED);
+      client.onAnswered(keepsConnection && isRead);
     }
   }
 
@@ -166,28 +215,24 @@ final class ForwardedRequest implements Conduit.Owner {
   }
 
   private void fail(Failure failure) {
-    boolean hasResponded = stage == Stage.IN_BODY;
-    if (!end(failure.outcome())) {
-      return;
-    }
-    if (hasResponded) {
-      client.reset();
-    } else {
-      client.refuse(failure);
+    Stage failed = stage;
+    end(failure.outcome());
+    switch (failed) {
+      case UNSENT, AWAITING_HEAD -> client.refuse(failure);
+      case IN_BODY, ANSWERED -> client.reset();
+      case DESERTED, OVER -> {}
     }
   }
 
-  /** False if it had ended already. */
-  boolean end(Outcome outcome) {
+  private void end(Outcome outcome) {
     if (stage == Stage.OVER) {
-      return false;
+      return;
     }
     stage = Stage.OVER;
     port.onEnd(outcome);
     response.drop();
     conduit.release();
     closeStream();
-    return true;
   }
 
   private void closeStream() {

@@ -56,8 +56,17 @@ final class Heads {
                 ? hosts <= 1
                 : hosts == 1 && head.protocolVersion().equals(HttpVersion.HTTP_1_1))
             && target.chars().allMatch(c -> c > ' ' && c != 0x7F)
-            && Hop.isPlainlyFramed(head);
+            && Hop.isPlainlyFramed(head)
+            && !hasUnstatedBody(head);
     return isSound ? null : Failure.MALFORMED;
+  }
+
+  /**
+   * Netty gives the handshake of an early draft of WebSockets a body, which an application would
+   * take for the start of the next client's request.
+   */
+  private static boolean hasUnstatedBody(HttpRequest head) {
+    return !HttpUtil.isContentLengthSet(head) && HttpUtil.getContentLength(head, 0L) != 0;
   }
 
   /** Whether its client knows neither chunks nor interim responses. */
