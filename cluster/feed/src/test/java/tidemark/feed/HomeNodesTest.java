@@ -72,6 +72,44 @@ class HomeNodesTest {
   }
 
   @Test
+  void aCacheOutlastsTheNodeThroughWhichItFoundHome() {
+    Peer third = new Peer("db-3", "home", "10.0.0.3:7400");
+    start(FIRST, FIRST, SECOND);
+    HomeNodes second = start(SECOND, FIRST, SECOND);
+    HomeNodes cache = start(CACHE, Peer.unnamed("home", "home.example:7400"));
+    HomeNodesExchange.askOnce(
+        world.start("search", "home"), FIRST, answer -> cache.onFound(answer, true));
+    world.runFor(3 * SECONDS);
+
+    second.configure(List.of(SECOND));
+    second.forget("db-1");
+    running.get(FIRST).kill();
+    world.runFor(3 * SECONDS);
+    assertFalse(cache.trusts("db-1"));
+
+    second.configure(List.of(SECOND, third));
+    world.runFor(3 * SECONDS);
+    assertEquals(List.of(SECOND, third), cache);
+  }
+
+  @Test
+  void aCacheOutlastsTheNodeThroughWhichItHeardOfAnother() {
+    Peer third = new Peer("db-3", "home", "10.0.0.3:7400");
+    start(FIRST, FIRST, SECOND);
+    start(SECOND, SECOND, third);
+    HomeNodes last = start(third, SECOND, third);
+    HomeNodes cache = start(CACHE, FIRST);
+    world.runFor(4 * SECONDS);
+
+    List.of(FIRST, SECOND).forEach(node -> running.get(node).kill());
+    world.runFor(SECONDS);
+    last.configure(List.of(third));
+    last.forget("db-2");
+    world.runFor(3 * SECONDS);
+    assertEquals(List.of(FIRST, third), cache);
+  }
+
+  @Test
   void aSilentNodeIsTriedAtItsOwnAddressUnlessAddressesAreTranslated() {
     Peer moved = new Peer("db-2", "home", "10.0.0.4:7400");
     start(FIRST, FIRST, SECOND);

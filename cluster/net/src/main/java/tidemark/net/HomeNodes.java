@@ -194,7 +194,12 @@ public final class HomeNodes extends ChangingPeers {
   synchronized void onAnswer(String from, Answer answer) {
     vouching.onSetting(from, answer.setting, answer.isComplete);
     refusals.put(from, answer.keepsAskerOut);
-    learn(answer.words);
+    if (words.containsKey(self.name())) {
+      learn(answer.words);
+    } else {
+      // A cache's setting need only lead to one home node, which may be replaced.
+      vouching.heed(from, () -> learn(answer.words));
+    }
     refresh();
   }
 

@@ -47,6 +47,15 @@ final class Vouching {
     byOthers.values().forEach(names -> names.remove(name));
   }
 
+  /** Takes in a node's news. If that strikes all who led to that node, it counts as found. */
+  void heed(String informant, Runnable news) {
+    boolean isLent = found.add(informant);
+    news.run();
+    if (isLent && found.remove(informant) && !all().contains(informant)) {
+      found.add(informant);
+    }
+  }
+
   List<String> own() {
     return Stream.concat(named.stream(), found.stream()).distinct().sorted().toList();
   }
