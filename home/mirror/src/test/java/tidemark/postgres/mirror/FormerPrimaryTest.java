@@ -364,6 +364,15 @@ class FormerPrimaryTest extends MirrorTest {
   }
 
   @Test
+  void losesItsSlotThoughItIsTheOnlyHostOfAWaitingHome() throws Exception {
+    configure("max_slot_wal_keep_size", "-1");
+    configure("max_wal_size", "32MB");
+    comeBackAsAStandbyWithTheSlot(18);
+    closing(new HostWatch(url(), () -> new StandbySlot(() -> 0)));
+    Wait.until("the slot to go", () -> app.select(SLOTS).equals("0"));
+  }
+
+  @Test
   void losesItsSlotWhenTidemarkIsRemoved() throws Exception {
     comeBackAsAStandbyWithTheSlot(0);
     assertTrue(Installation.removeFromStandbys(url(), _ -> {}));

@@ -76,15 +76,19 @@ final class Board implements AutoCloseable {
   private void run() {
     try {
       while (true) {
+        Duration pause = AFTER_REFUSAL;
         try (Link link = Link.open(url)) {
           current = link;
-          attend(link);
+          if (!link.isOnStandby()) {
+            attend(link);
+          }
         } catch (SQLException e) {
           LOG.debug("Cannot read the other home nodes' entries at {}", url, e);
-          offsets.onBoardLost();
-          budget.onBoardLost();
-          machine.sleep(HostWatch.isRefusal(e) ? AFTER_REFUSAL : REDIAL_PERIOD);
+          pause = HostWatch.isRefusal(e) ? AFTER_REFUSAL : REDIAL_PERIOD;
         }
+        offsets.onBoardLost();
+        budget.onBoardLost();
+        machine.sleep(pause);
       }
     } catch (InterruptedException _) {
       // The board is closed.

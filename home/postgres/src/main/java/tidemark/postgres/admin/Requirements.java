@@ -182,7 +182,10 @@ public final class Requirements {
   }
 
   private void checkServer() throws SQLException {
-    need(!holds("pg_is_in_recovery()"), "the server is a standby", "give the primary's URL");
+    need(
+        !holds("pg_is_in_recovery()"),
+        "the server is a standby",
+        "give the primary's URL, unless this is a second home, which waits for a promotion");
     need(
         link.setting("server_encoding").equals("UTF8"),
         "the database's encoding is not UTF8",

@@ -2,6 +2,7 @@ package tidemark.postgres.connect;
 
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.jdbc.PgStatement;
@@ -65,6 +66,11 @@ final class AddressWatch implements AutoCloseable {
         close();
       }
     }
+  }
+
+  /** A link to the URL's only host, if that is a standby, as a second home's is. */
+  Optional<Link> loneStandby() {
+    return Optional.ofNullable(last).filter(Link::isOnStandby);
   }
 
   /** Once for each run and host, so that nodes which spell a host differently do not take turns. */

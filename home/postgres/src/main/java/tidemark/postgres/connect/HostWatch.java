@@ -97,7 +97,7 @@ public final class HostWatch implements AutoCloseable {
     try {
       url.machine().await(allSeen, hosts.isEmpty() ? Duration.ZERO : FIRST_LOOK);
       url.primaryChoice().endFirstLooks();
-      threads.execute(() -> redial(purpose));
+      threads.execute(() -> redial(purpose, chores.get()));
       url.machine().await(hasDialled, REDIAL_PERIOD);
     } catch (InterruptedException e) {
       close();
@@ -105,13 +105,14 @@ public final class HostWatch implements AutoCloseable {
     }
   }
 
-  private void redial(Purpose purpose) {
+  private void redial(Purpose purpose, Chore chore) {
     try (AddressWatch address = new AddressWatch(url)) {
       while (true) {
         address.dial();
         hasDialled.complete(true);
         if (purpose == Purpose.SERVE) {
           address.recordSeat();
+          address.loneStandby().ifPresent(link -> attempt(chore, link, url.hosts().getFirst()));
         }
         url.machine().sleep(REDIAL_PERIOD);
       }

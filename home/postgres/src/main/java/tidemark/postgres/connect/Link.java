@@ -81,7 +81,9 @@ public final class Link implements AutoCloseable {
   private final PostgresUrl url;
   private final List<Link> siblings = new CopyOnWriteArrayList<>();
   private volatile boolean isWaiting;
+  private final Thread opener = Thread.currentThread();
   private String primary = "";
+  private boolean isOnStandby;
 
   private Link(Connection connection, PostgresUrl url) {
     this.connection = connection;
@@ -120,6 +122,11 @@ public final class Link implements AutoCloseable {
   /** The {@link #serverStart} of its server; empty if that was a standby. */
   String primary() {
     return primary;
+  }
+
+  /** Whether a URL's only host was a standby as it was opened, as a second home's is. */
+  public boolean isOnStandby() {
+    return isOnStandby;
   }
 
   /** Tells one run of a server from any other. */
@@ -193,6 +200,7 @@ public final class Link implements AutoCloseable {
         Reign reign = new Reign(HostWatch.system(this), found.getValue());
         url.primaryChoice().onDialled(host, primary, reign, url.machine().nowNanos());
       } else {
+        isOnStandby = true;
         url.primaryChoice().onStandbyDialled(host);
       }
       if (!primary.isEmpty()
@@ -362,7 +370,12 @@ public final class Link implements AutoCloseable {
       return;
     }
     try {
-      connection.abort(Runnable::run);
+      // A home that waits for a promotion tries many times a second, perhaps for years.
+      if (isOnStandby && opener.equals(Thread.currentThread())) {
+        hangUp();
+      } else {
+        connection.abort(Runnable::run);
+      }
     } catch (SQLException e) {
       throw new IllegalStateException(e);
     }

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -27,6 +29,9 @@ class SecondHomeTest {
     try (Postgres primary = Postgres.startLogical(Postgres.versions().getLast());
         Machines machines = new Machines(dir, "db-1", "db-4", "eu-1")) {
       Machines.prepare(primary);
+      try (Session direct = Machines.direct(primary)) {
+        direct.jdbc().createStatement().execute("ALTER ROLE ALL SET log_min_messages = error");
+      }
       try (Postgres standby = primary.startStandby()) {
         String first = "db-1=" + machines.address(FIRST);
         String second = "db-4=" + machines.address(SECOND);
@@ -38,6 +43,7 @@ class SecondHomeTest {
         machines.await(SECOND, "/v1/cluster", "Caches use another home");
         machines.await(CACHE, "/v1/cluster", "\"problems\":[]");
 
+        assertEquals(List.of(), complaints(standby));
         try (Session app = machines.connect(CACHE)) {
           app.write("UPDATE t SET n = 2");
           Eventually.expect("the standby to follow", () -> stored(standby).equals("2"));
@@ -79,6 +85,13 @@ class SecondHomeTest {
         }
       }
     }
+  }
+
+  private static List<String> complaints(Postgres server) throws IOException {
+    return Files.readString(server.data().resolveSibling("server.log"))
+        .lines()
+        .filter(line -> line.matches(".*(ERROR|from client).*"))
+        .toList();
   }
 
   private static void adopt(Postgres server) throws Exception {
