@@ -37,9 +37,9 @@ final class Presumptions {
     }
     Traits traits = text.traits();
 
-    // Home can hold back only the commit that comes at the end of a Query of reads.
+    // Home can hold back only the commit at the end of a Query that runs alike in a block.
     boolean presumes =
-        (!isQuery || (!traits.endsTransaction && (traits.onlyReads || traits.begins)))
+        (!isQuery || (!traits.endsTransaction && (traits.onlyReadsOrSets || traits.begins)))
             && !hasTemporaries
             && !text.metObjection
             && !text.traits().mayHideStatements

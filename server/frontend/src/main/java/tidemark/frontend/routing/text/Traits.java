@@ -66,6 +66,9 @@ public final class Traits {
   /** Whether every statement is a query or a {@code SHOW}. It may still call what writes. */
   public boolean onlyReads = true;
 
+  /** The same, but it may also set or reset the session's settings. */
+  public boolean onlyReadsOrSets = true;
+
   /** Whether every statement only concerns the session, or its transaction's course. */
   public boolean isInert = true;
 
@@ -206,6 +209,7 @@ public final class Traits {
         sql.length() > Limits.STATEMENT_CHARS
             || ((traits.isMalformed || sql.contains("\\'")) && sql.indexOf(';') >= 0);
     traits.takesSnapshot |= !traits.isInert;
+    traits.onlyReadsOrSets &= traits.hasNoWrite;
     traits.onlyMutates &= !traits.mayHideStatements;
     return traits;
   }
@@ -439,6 +443,8 @@ public final class Traits {
       traits.writes |= TextSummary.beginsQuery(verb) ? mutates : !OF_SESSION.contains(verb);
       boolean isOfTransaction =
           verb.equals("set") && Set.of("local", "transaction", "constraints").contains(word(1));
+      traits.onlyReadsOrSets &=
+          isRead || verb.equals("reset") || (verb.equals("set") && !isOfTransaction);
       traits.changesSession |= !traits.isData && !TRANSACTIONAL.contains(verb) && !isOfTransaction;
       traits.keepsMeanings &=
           !traits.changesSession && (traits.isData || OPENINGS.contains(verb)) && !makesTable;

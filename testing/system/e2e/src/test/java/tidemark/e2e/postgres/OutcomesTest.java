@@ -500,6 +500,22 @@ class OutcomesTest {
     assertEquals("b", last(client, "SHOW app.tenant"));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SET app.tenant = 'b'", "RESET app.tenant", "SET tidemark.token = '0'"})
+  void aSettingBesideAReadLeavesNoDoubtAndIsUndone(String setting) throws Exception {
+    assertEquals("0", last(client, "SET app.tenant = 'a'; SELECT (random() > 1)::int"));
+    try (Session admin = fronted.admin()) {
+      admin.jdbc().createStatement().execute("BEGIN; LOCK gate");
+      client.send(query(setting + "; SELECT random() FROM gate"));
+      Eventually.expect(
+          "the query to wait",
+          () -> fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("1"));
+      fronted.cluster().fault("cut", "eu");
+    }
+    assertEquals("72000", answers(client).getLast());
+    assertEquals("a", last(client, "SHOW app.tenant"));
+  }
+
   @Test
   void aLossAfterARollbackThatWasAnsweredLeavesNoDoubt() throws Exception {
     last(client, "BEGIN; INSERT INTO receipt DEFAULT VALUES");
