@@ -150,15 +150,19 @@ public final class Tokens {
   /** On a new server, a token of the old one's may be ahead until its offset is agreed. */
   public boolean isAhead(long token, String server, long position) {
     long newest = of(server, position);
-    return newest != 0 && token > Math.max(newest, highestIssued);
+    long leeway = offsets.mayAwaitOthersPadding() ? Offsets.MAX_PADDED_BYTES : 0;
+    return newest != 0 && token > Math.max(newest + leeway, highestIssued);
   }
 
   /**
-   * Whether it has a higher offset than this node can foresee. A snapshot that covers it would seem
-   * to cover later writes too.
+   * Whether it is beyond what this node can foresee, though it may be good. A snapshot that covers
+   * it would seem to cover later writes too.
    */
   public boolean isUnforeseen(long token, String server, long position) {
-    return !knows(server) && token - foreseen(server, position) > Origin.LEAP / 2;
+    long newest = of(server, position);
+    return newest == 0
+        ? token - foreseen(server, position) > Origin.LEAP / 2
+        : token > Math.max(newest, highestIssued);
   }
 
   private long foreseen(String server, long position) {

@@ -122,8 +122,31 @@ class TokenMakingTest {
     assertEquals(List.of(), given);
   }
 
+  @Test
+  void justAfterACrashAnotherClustersTokenMayBeALittleAhead() {
+    Offsets offsets = newOffsets();
+    Tokens beside = startNode("db-2", offsets);
+    offsets.onBoardLost();
+    offsets.onReading(new Offsets.Reading(SEALED, world.nowNanos(), 400, 0, List.of(), 0, 0, true));
+    long others = OFFSET + 801;
+    assertFalse(beside.isAhead(others, SEALED, 400));
+    assertTrue(beside.isUnforeseen(others, SEALED, 400));
+    assertTrue(beside.isAhead(others + Offsets.MAX_PADDED_BYTES, SEALED, 400));
+
+    for (int i = 0; i < 11; i++) {
+      world.runFor(Scheduler.SECONDS);
+      offsets.onReading(
+          new Offsets.Reading(SEALED, world.nowNanos(), 400, 0, List.of(), 0, 0, true));
+    }
+    assertTrue(beside.isAhead(others, SEALED, 400));
+  }
+
   /** It cannot read the board, and has agreed on the first server with itself. */
   private Tokens startNode(String name) {
+    return startNode(name, newOffsets());
+  }
+
+  private Offsets newOffsets() {
     Machine clock =
         (Machine)
             Proxy.newProxyInstance(
@@ -135,6 +158,10 @@ class TokenMakingTest {
         new Offsets(clock, () -> silentMembers, new Claim(SEALED, OFFSET), Duration.ZERO);
     world.runFor(3 * Scheduler.SECONDS);
     offsets.propose(SEALED, 0);
+    return offsets;
+  }
+
+  private Tokens startNode(String name, Offsets offsets) {
     return new Tokens(
         world.start(name, "home"), new Stalled(), offsets, (_, position) -> paddedTo = position);
   }

@@ -71,7 +71,7 @@ public final class Offsets {
    * @param posted what this node had there meanwhile, and since when
    * @param isShared whether another cluster is set up in front of the database
    */
-  record Reading(
+  public record Reading(
       String server,
       long beganNanos,
       long position,
@@ -97,6 +97,7 @@ public final class Offsets {
   private long triedBoardNanos;
   private long readBoardNanos;
   private long attendedSinceNanos;
+  private long settledNanos;
 
   /** Whether servers can well have come and gone since its last lease, without its notice. */
   private boolean wasAway = true;
@@ -124,6 +125,7 @@ public final class Offsets {
     this.used = used;
     seasonedNanos = machine.nowNanos() - age.toNanos() + NOTICE_NANOS;
     boardDueNanos = machine.nowNanos() + STUCK_NANOS;
+    settledNanos = machine.nowNanos() + BRIEF_OUTAGE_NANOS;
   }
 
   /** The server's offset; 0 while that is not agreed. */
@@ -151,6 +153,14 @@ public final class Offsets {
   /** Whether another cluster is set up in front of the database. */
   public synchronized boolean isShared() {
     return isShared;
+  }
+
+  /**
+   * Whether the server may just have lost the end of its log, and another cluster have tokens
+   * beyond that end, to which it has yet to pad it.
+   */
+  public synchronized boolean mayAwaitOthersPadding() {
+    return isShared && machine.nowNanos() - settledNanos < 0;
   }
 
   public synchronized Claim used() {
@@ -230,7 +240,7 @@ public final class Offsets {
     heedAnswers();
   }
 
-  synchronized void onReading(Reading reading) {
+  public synchronized void onReading(Reading reading) {
     noteTry();
     isShared = reading.isShared;
     attendedSinceNanos =
@@ -258,7 +268,8 @@ public final class Offsets {
     return nanos >= LEASE_NANOS;
   }
 
-  synchronized void onBoardLost() {
+  public synchronized void onBoardLost() {
+    settledNanos = machine.nowNanos() + BRIEF_OUTAGE_NANOS;
     noteTry();
     boardDueNanos = machine.nowNanos();
     boardClaims = List.of();
