@@ -13,7 +13,7 @@ hears, so the transaction is rolled back, and its `72000` is true.
 
 - In a pipeline or a transaction, the site marks each message that may commit, and home looks before it sends that on.
 - A lone `Query` would commit by itself, so home runs it between a `BEGIN` and a `COMMIT` of its own.
-- A `Query` that ends a transaction itself, or that mixes reads with other statements, is not taken to only read.
+- A `Query` that ends a transaction itself, or that mixes reads with anything but `SET` and `RESET`, is not taken to only read. Nor is one with `SET LOCAL`, whose value PostgreSQL would report to the client from inside home's block.
 
 Deleting the presumption would have been simpler, but every read that is on its way when a site is cut off would then get `08007`, on which pools evict their connections. Running the query read-only would have been cheaper, but a function can swallow that error. Failing it if it has a transaction id misses `NOTIFY`, and fails `txid_current()`.
 

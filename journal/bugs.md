@@ -139,6 +139,8 @@ among [the known issues](../README.md#known-issues).
 - [A site ran the built-in to_jsonb where the database had its own](bug-row-overloads.md)
 - [A site read some texts as another version of PostgreSQL does](bug-versions-read-differently.md)
 - [A site served the row that a short-lived policy hid](bug-policy-that-came-and-went.md)
+- [A cache went on trusting a forgotten home node, and heard of no new one](bug-cache-lost-its-way-home.md)
+- [A waiting home left a slot on its standby, and filled that server's log](bug-second-home-burdened-its-standby.md)
 - [A slot was left behind, to fill the disk](bug-slots-left-behind.md)
 - [A slower request put an older token back in the cookie](bug-slow-response-lowers-the-cookie.md)
 - [A stall of a second or two got reads refused](bug-short-stall-refused-reads.md)
