@@ -30,7 +30,13 @@ In the first two, the client had its 202 and saw no error. In the model, a WebSo
 Home sends `RestWanted` before a response that ends early, and a cache sends `HangUp` behind the body of a client that has left. Either way the cache keeps the stream until home's `HangUp`.
 A status of 400 or more still ends the upload, so that a refused body does not cross. A body that does not follow its response is given up after a minute of silence.
 
+## The end of TLS went unnoticed
+
+A server on Python's asyncio hangs up by sending `close_notify`, and keeps its socket open for 30 s for the answer. Netty reports that only as an event. With an `https` application, a response that ends with its connection therefore took 30.6 s, against 0.1 s directly. So did the 502 for a server that hung up.
+Both ends now close the connection at that event.
+
 ## What held
 
-About 16,000 requests ran at 1% loss while the log stalled or lagged, and caches and gateways were killed, stopped, paused or cut off. A quarter went through nginx and HAProxy. None ran twice, none that got a 503 ran, and no body differed.
+About 16,000 requests ran at 1% loss, some before these fixes and some after, while the log stalled or lagged, and caches and gateways were killed, stopped, paused or cut off. A quarter went through nginx and HAProxy. None ran twice, none that got a 503 ran, and no body differed.
 None of 40,000 reads missed its write. Some of them went through views, functions, snapshots and a standby.
+No absolute target, `CONNECT`, `Host` or redirect led home to a second server.

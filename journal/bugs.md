@@ -310,5 +310,6 @@ among [the known issues](../README.md#known-issues).
 - [One late answer shrank a link to 128 KB a second](bug-late-answer-shrank-a-link.md)
 - [Writes were refused on one gateway while the others' queues moved](bug-writes-starved-on-one-gateway.md)
 - [Followers' gateways asked for no seal](bug-followers-asked-for-no-seal.md)
+- [Forwarded requests were cut short, or changed by another client](bug-forwarded-requests-cut-or-changed.md)
 - [A half-fetched portal could hang its session, or fail a transaction that only read](bug-portals-that-were-handed-over.md)
 - [A provisional session was ended after its write had run](bug-two-judges-of-a-login.md)

@@ -226,6 +226,19 @@ class HttpTest {
     assertThatNothingIsLeftOpen();
   }
 
+  @Test
+  void theEndOfTlsIsAHangUpAtEitherEnd() {
+    Wire client = site.request(POST + "|");
+    site.calls.getLast().send("HTTP/1.0 200 OK||ok").endTls();
+    site.run(SECONDS);
+    assertThat(client.text()).endsWith("||2|ok|0||");
+
+    client.endTls();
+    site.run(SECONDS);
+
+    assertThatNothingIsLeftOpen();
+  }
+
   private void assertThatNothingIsLeftOpen() {
     assertThat(site.calls).noneMatch(call -> call.channel.isOpen());
     assertThat(site.caches).noneMatch(cache -> cache.port.isBusy());

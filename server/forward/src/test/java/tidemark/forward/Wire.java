@@ -8,6 +8,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,11 @@ final class Wire extends ChannelOutboundHandlerAdapter {
         () -> {
           var _ = channel.close();
         });
+  }
+
+  /** Sends TLS's {@code close_notify}, and leaves the socket open for the answer. */
+  void endTls() {
+    node.execute(() -> channel.pipeline().fireUserEventTriggered(SslCloseCompletionEvent.SUCCESS));
   }
 
   String text() {

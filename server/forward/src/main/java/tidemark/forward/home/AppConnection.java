@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.util.ReferenceCountUtil;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tidemark.forward.link.CloseAfterTls;
 import tidemark.forward.link.Hop;
 import tidemark.forward.link.Piece;
 
@@ -31,7 +32,7 @@ final class AppConnection extends ChannelInboundHandlerAdapter {
 
   AppConnection(Channel channel) {
     this.channel = channel;
-    channel.pipeline().addLast(encoder, new Decoder(), this);
+    channel.pipeline().addLast(new CloseAfterTls(), encoder, new Decoder(), this);
   }
 
   /** Null while it is idle, when anything that the application sends closes it. */

@@ -25,6 +25,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 import tidemark.forward.link.BodyRoom;
+import tidemark.forward.link.CloseAfterTls;
 import tidemark.forward.link.Failure;
 import tidemark.forward.link.Hop;
 import tidemark.forward.link.Piece;
@@ -73,7 +74,7 @@ final class ClientConnection extends ChannelInboundHandlerAdapter {
     this.port = port;
     this.channel = channel;
     sinceNanos = port.scheduler.nowNanos();
-    channel.pipeline().addLast(decoder, encoder, this);
+    channel.pipeline().addLast(new CloseAfterTls(), decoder, encoder, this);
   }
 
   private void enter(Stage next) {
