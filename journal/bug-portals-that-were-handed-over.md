@@ -20,7 +20,7 @@ A transaction fetched from a table that had just been written, made a savepoint,
 
 **Cause.** The site kept no statement for a portal that it had handed over, and an unknown portal may write anything and commit. The generated test had no writer beside it.
 
-**Mending.** The portal keeps its text. Closed portals also leave the site's list now. It is emptied at 1,000 names, which a loop of JDBC's inner queries would reach, losing the outer one. That was reasoned, and not shown.
+**Mending.** The portal keeps its text. My first mending missed a write and a fetch in one pipeline, which is judged before the hand-over. Closed portals also leave the site's list now. It is emptied at 1,000 names, which a loop of JDBC's inner queries would reach, losing the outer one. That was reasoned, and not shown.
 
 ## `34000` for `25P02`
 

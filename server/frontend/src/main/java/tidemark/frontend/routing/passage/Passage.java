@@ -16,6 +16,7 @@ import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.state.SuspendedPortal;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.wire.Output;
@@ -173,7 +174,10 @@ public final class Passage implements OverwriteGuard.Way {
 
   @Override
   public @Nullable RoutedStatement statementOf(String portal) {
-    return outbound.statementOf(portal);
+    // The group that hands a portal over is judged while the site still has it.
+    return Portals.find(client.state.portals, portal) instanceof SuspendedPortal held
+        ? client.namespace.create("", held.text())
+        : outbound.statementOf(portal);
   }
 
   /** Whether the client has bound it in the transaction that PostgreSQL holds. */

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
@@ -126,8 +127,12 @@ class FetchedInPartsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"SAVEPOINT s", "INSERT INTO visit DEFAULT VALUES"})
-  void fetchingAStaleRowIsNoOverwrite(String handOver) throws Exception {
+  @CsvSource({
+    "SAVEPOINT s, false",
+    "INSERT INTO visit DEFAULT VALUES, false",
+    "INSERT INTO visit DEFAULT VALUES, true"
+  })
+  void fetchingAStaleRowIsNoOverwrite(String handOver, boolean isPipelined) throws Exception {
     String read = "SELECT hits FROM counter ORDER BY id";
     Eventually.expect(
         "a read to outrun the log",
@@ -143,7 +148,11 @@ class FetchedInPartsTest {
             } finally {
               fronted.cluster().fault("heal");
             }
-            far.run(handOver);
+            if (isPipelined) {
+              far.send(RawClient.parse("", handOver), bind("", 0), RawClient.execute("", 0));
+            } else {
+              far.run(handOver);
+            }
             String fetched = fetch(far);
             assertEquals(List.of("C COMMIT|", "Z I"), far.run("COMMIT"), fetched);
             return !fetched.equals(hits);
