@@ -26,7 +26,8 @@ A transaction fetched from a table that had just been written, made a savepoint,
 
 The site forgot its portals at an error of its own, and PostgreSQL had never had them. It now keeps their names, and refuses the fetch itself. Such a name may be bound again, since the client may have closed it unseen, and must be able to roll back.
 
-A portal whose rows all came at once is still not handed over, so SQL's `FETCH`, `MOVE` and `CLOSE` do not find it.
+A portal whose rows all came at once is still not handed over, so SQL's `FETCH`, `MOVE` and `CLOSE` do not find it. Nor does an Execute in a pipeline that is passed through, or one after a failed pipeline that would have closed or rebound it.
+Of 1,000 random transactions that misuse portals freely, four got `34000` for these reasons. Before, 62 of 600 differed from PostgreSQL.
 
 ## Checks
 

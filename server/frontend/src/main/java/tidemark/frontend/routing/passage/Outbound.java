@@ -114,11 +114,11 @@ final class Outbound {
   /** One that the reads at hand were handed, and that home has yet to check; or 0. */
   long doubtedToken;
 
-  /**
-   * The names of the site's portals before the first unanswered statement of a savepoint; null if
-   * there is none. After an error, there is no telling which of those have run.
-   */
-  @Nullable Set<String> portalsBeforeSavepoints;
+  /** Since all was last answered. After an error, there is no telling which of them have run. */
+  boolean hasSentSavepoints;
+
+  /** The site's portals from before that, which PostgreSQL lacks and an error may leave open. */
+  final Set<String> earlierPortals = new HashSet<>(0);
 
   /** Whether a transaction is open once all that was sent has run. */
   boolean expectsTransaction;
@@ -156,7 +156,8 @@ final class Outbound {
   void onAnswered() {
     // PostgreSQL reports only some of them, and the site learns the rest as the transaction ends.
     areSettingsInDoubt &= expectsTransaction;
-    portalsBeforeSavepoints = null;
+    hasSentSavepoints = false;
+    earlierPortals.clear();
   }
 
   /** Takes the requests that are about to be sent. */
@@ -188,6 +189,9 @@ final class Outbound {
     mayRunAlone &= !awaited.isEmpty();
     hasBegunInGroup = false;
     hasFailed = state.status == 'E';
+    if (state.portals != null) {
+      earlierPortals.addAll(Portals.names(state.portals));
+    }
     List<String> closedPortals = state.postponed.closedPortals();
     replayPostponed(state);
     boolean namesOurs =
@@ -247,6 +251,7 @@ final class Outbound {
         null);
     // A portal of no known statement would count as writing anything, and as committing.
     portals.put(name, namespace.create("", portal.text()));
+    earlierPortals.remove(name);
     movedCursors.add(name, descriptionIn(portal.format()));
   }
 
@@ -469,7 +474,9 @@ final class Outbound {
     awaited.add('E', running(request, statement.text, changes, why));
   }
 
-  /** Has PostgreSQL refuse a Bind to the name of a portal that the site has run. */
+  /**
+   * Has PostgreSQL refuse a Bind to the name of a site's portal, or a fetch from it after an error.
+   */
   void handOverPortal(WaitingMessage request, State state) {
     Portal own =
         request.type == 'B' && !request.portal.isEmpty()
@@ -477,21 +484,18 @@ final class Outbound {
             : null;
     if (own != null && !(own instanceof Portal.Lost)) {
       sendUnseen(NO_ROWS, request.portal, List.of(), null);
+    } else if (request.type == 'E'
+        && hasFailed
+        && Portals.find(state.portals, request.portal) != null) {
+      parseUnseen(NO_ROWS);
     }
-    if (own != null && hasFailed && !endsFailure(textOf(request))) {
-      // PostgreSQL binds nothing, so the portal stays the site's.
-      return;
+    if (request.type == 'B' && state.status != 'E') {
+      earlierPortals.remove(request.portal);
     }
     RoutedStatement bound = request.type == 'E' ? portals.get(request.portal) : null;
     Text run = request.type == 'Q' ? request.text() : bound == null ? null : bound.text;
-    if (portalsBeforeSavepoints == null && run != null && run.traits().hasSavepoints) {
-      portalsBeforeSavepoints = Portals.names(state.portals);
-    }
+    hasSentSavepoints |= run != null && run.traits().hasSavepoints;
     state.portals = Portals.after(state.portals, request, run);
-  }
-
-  private static boolean endsFailure(@Nullable Text text) {
-    return text != null && (text.traits().rollsBack || text.traits().commits);
   }
 
   /** It takes a snapshot, but does not keep a procedure that follows from committing. */
@@ -578,6 +582,7 @@ final class Outbound {
   private void close(WaitingMessage request) {
     if (request.isOfPortal) {
       portals.remove(request.portal);
+      earlierPortals.remove(request.portal);
     }
     pass(
         request,

@@ -492,8 +492,10 @@ public final class Passage implements OverwriteGuard.Way {
     }
     if (status == 'I') {
       state.portals = null;
-    } else if (status == 'E' && outbound.portalsBeforeSavepoints != null) {
-      state.portals = Portals.withLost(null, outbound.portalsBeforeSavepoints);
+    } else if (status == 'E') {
+      state.portals =
+          Portals.withLost(
+              outbound.hasSentSavepoints ? null : state.portals, outbound.earlierPortals);
     }
     hold = hold.after(status == 'I' ? Hold.Event.READY_OUTSIDE : Hold.Event.READY_INSIDE);
     interest = interest.afterGroup();
@@ -630,6 +632,7 @@ public final class Passage implements OverwriteGuard.Way {
     news = null;
     settlement.clear();
     outbound.expectsTransaction = false;
+    outbound.earlierPortals.clear();
   }
 
   /** What the client takes for a transaction must not go on without one. */

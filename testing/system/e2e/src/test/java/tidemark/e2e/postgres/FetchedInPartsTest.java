@@ -175,6 +175,9 @@ class FetchedInPartsTest {
             RawClient.execute(portal, 0),
             FramedMessage.SYNC);
         assertAborted(fetch(far));
+        far.run("ROLLBACK TO missing");
+        far.send(FramedMessage.about('C', 'P', "other"));
+        assertAborted(fetch(far));
         assertEquals(List.of("C ROLLBACK|", "Z I"), far.run("COMMIT"));
       }
     }
