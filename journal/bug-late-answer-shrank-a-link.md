@@ -10,9 +10,13 @@ It surfaced when sessions were spread over the gateways, since a follower's link
 
 ## Three others that a busy machine showed
 
-**The checker struck too early.** "Home confirmed no write during a cut" came in three of six runs on three cores. Each node's first writes took 3 to 5 s, whether they began before the cut or in it, and PostgreSQL logged no wait for a lock.
-The first fault came 1.5 s after the clients had started, while the nodes were loading classes. The checker now waits until every node has confirmed five writes. It judges those as it does all others.
+**The checker seemed to strike too early.** "Home confirmed no write during a cut" came in three of six runs on three cores. Each node's first writes took 3 to 5 s, whether they began before the cut or in it, and PostgreSQL logged no wait for a lock.
+The first fault came 1.5 s after the clients had started, while the nodes were loading classes. We had the checker wait until every node had confirmed five writes (68abaf46).
 In six more runs on three cores, with both fixes, that complaint never came and no pace fell. Four still failed, on a statement in the first 13 s that took 5.3 to 6.5 s, while the machine's load was 60 to 90. A cold node on so little processor time breaks the 5 s.
+
+A review took that wait out again. The promises make no exception for a node that has just started, and only these first faults meet a whole cluster amid its first logins, fetches and pool connections.
+The wait also ended in silence if a node never wrote, and its calm time, of up to a minute, counted towards the shares of reads and writes that must succeed.
+Without it, five of six runs passed on 32 cores under a load of 70 to 150. In the other, two reads that a cold cache took 0.4 s before the first cut got their error after 6.7 s. The wait would have hidden them. We did not trace their time, and the README lists it.
 
 **A slow sync failed long reads with `72000`.** `GreedyClientsTest` did so once. Six runs on two cores did not, but stalling `fsync` for 2.5 s at a time did. Home stopped saying that it was running a read whenever its log stood still, and the cache gave up a second later.
 A read that has reached its floor needs no log, so it is now vouched for through a stall of 2 s. A longer stall still fails it, and must refuse new reads. The first failure left no message, so we cannot be sure that this was its cause.

@@ -29,7 +29,6 @@ import tidemark.check.model.Warehouse;
 public final class Load implements AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
   private static final Duration WATCH_PAUSE = Duration.ofMillis(200);
-  private static final int FIRST_COMMITS = 5;
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
 
   private final Login login;
@@ -87,11 +86,6 @@ public final class Load implements AutoCloseable {
     // Until then a cache may rightly show the time before the tables.
     Thread.sleep(Session.DEFAULT_STALENESS_MILLIS);
     nodes.forEach(this::use);
-    // A fault that came sooner would meet no load, and be blamed for the nodes' cold start.
-    var _ =
-        patiently(
-            () ->
-                nodes.stream().allMatch(node -> recorder.commitsAt(node.name()) >= FIRST_COMMITS));
   }
 
   /** Adds a client that changes the tables' definitions. Call it after {@link #start}. */
