@@ -45,7 +45,10 @@ public sealed interface Reaction {
   record RepeatingDefault(String column) implements Reaction {}
 
   /** The body of a routine, in SQL or PL/pgSQL. A name has all its routines' bodies, or none. */
-  record Body(String source) implements Reaction {}
+  record Body(String source) implements Reaction {
+    /** It stands for compiled code that is known to change no table. */
+    public static final Body WRITING_NOTHING = new Body("");
+  }
 
   default boolean isToReads() {
     return this instanceof Call call && (call.events & READ) != 0;

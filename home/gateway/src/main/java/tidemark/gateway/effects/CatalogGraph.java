@@ -92,6 +92,12 @@ public final class CatalogGraph {
   /** The relations that are no partition or view, which is what a site can have. */
   final Set<String> tables = new HashSet<>();
 
+  /** Those to the relations that have a deferrable constraint or trigger. */
+  final Set<Name> deferrableWrites = new HashSet<>();
+
+  /** By their relations. */
+  final Map<String, Code> deferredTriggers = new HashMap<>();
+
   /** The names by which routines declare their variables. */
   final Set<String> declaredTypes = new HashSet<>();
 
@@ -150,6 +156,7 @@ public final class CatalogGraph {
         node(Use.CALL, name).effects.add(Effect.FOLDS_STATE);
       }
     }
+    deferredTriggers.forEach(this::noteFurtherDeferring);
     boolean readsMayWrite =
         mayWrite(nodes.keySet().stream().filter(CatalogGraph::isOfRead).toList(), false);
     unsuspectedWriters.removeIf(
@@ -163,6 +170,16 @@ public final class CatalogGraph {
     nodes.values().forEach(code -> code.settings.forEach(this::noteSetting));
     nodes.values().forEach(code -> code.localSettings.forEach(this::noteSetting));
     nodes.values().forEach(code -> code.possibleSettings.forEach(this::noteSetting));
+  }
+
+  private void noteFurtherDeferring(String relation, Code trigger) {
+    Set<Name> reached = namesReachedBy(trigger);
+    Consequences consequences = walk(List.copyOf(reached));
+    if (!Collections.disjoint(reached, deferrableWrites)
+        || consequences.written() == null
+        || consequences.has(Effect.RUNS_UNREAD_CODE)) {
+      node(Use.WRITE, relation).effects.add(Effect.DEFERS_AGAIN);
+    }
   }
 
   private static boolean isOfRead(Name name) {

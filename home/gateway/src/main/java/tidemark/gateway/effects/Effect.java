@@ -10,6 +10,9 @@ public enum Effect {
   /** It may leave a trigger of the user's to run at the commit. */
   DEFERS_TRIGGER,
 
+  /** That trigger's own writes may defer a check or a trigger in turn. */
+  DEFERS_AGAIN,
+
   /** It changes one of PostgreSQL's own settings beyond its transaction. */
   CHANGES_SETTINGS,
 

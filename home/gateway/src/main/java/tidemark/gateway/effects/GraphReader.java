@@ -12,6 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidemark.gateway.effects.Code.Name;
 import tidemark.gateway.effects.Code.Use;
 import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.connect.Batch;
@@ -97,6 +98,7 @@ final class GraphReader {
         UNION ALL SELECT tgrelid, CASE WHEN tgdeferrable THEN 'deferred' ELSE 'rule' END,
           concat(':funcid ', tgfoid, ' ', tgqual), xmin
           FROM pg_trigger WHERE NOT tgisinternal OR tgfoid >= 16384
+        UNION ALL SELECT DISTINCT tgrelid, 'deferrable', '', xmin FROM pg_trigger WHERE tgdeferrable
         UNION ALL SELECT adrelid, CASE attgenerated WHEN '' THEN 'default' ELSE 'check' END,
           adbin::text, d.xmin FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
           WHERE NOT starts_with(adbin::text, '{CONST') OR adbin::text ~ ':consttype 25 '
@@ -325,12 +327,14 @@ final class GraphReader {
         graph.node(Use.WRITE, name).effects.add(Effect.WRITES_INDIRECTLY);
         code.names.forEach(behind -> spread(name, behind.name()));
       }
+      case "deferrable" -> graph.deferrableWrites.add(new Name(Use.WRITE, name));
       case "read" -> graph.node(Use.READ, name).add(code);
       case "default" -> graph.node(Use.INSERT, name).add(code);
       case "check" -> graph.node(Use.WRITE, name).add(code);
       default -> {
         if (row.getString(2).equals("deferred")) {
           code.effects.add(Effect.DEFERS_TRIGGER);
+          graph.deferredTriggers.computeIfAbsent(name, _ -> new Code()).add(code);
         }
         widenUpdates(name);
         code.effects.add(Effect.WRITES_INDIRECTLY);

@@ -118,7 +118,7 @@ final class Proving {
   }
 
   private void commitOnceProved(Note.Prove ask) {
-    if (owesTriggers()) {
+    if (runsTriggersEarly()) {
       group().moveCommit(Group.Commit.TRIGGERED);
       exchange.sendUnseen(FramedMessage.query(RUN_DEFERRED), _ -> {});
       return;
@@ -132,11 +132,16 @@ final class Proving {
 
   /** Whether a commit would run code after the look that is to prove what has run. */
   private boolean owesTriggers() {
-    return group().commit() == Group.Commit.NOT_BEGUN
-        && pool.watchOf(connection)
-            .graph()
-            .consequencesOf(transcript().code)
-            .has(Effect.DEFERS_TRIGGER);
+    return group().commit() == Group.Commit.NOT_BEGUN && mayHave(Effect.DEFERS_TRIGGER);
+  }
+
+  /** Running them early ends all deferring, so a commit whose triggers need that is doubted. */
+  private boolean runsTriggersEarly() {
+    return owesTriggers() && !mayHave(Effect.DEFERS_AGAIN);
+  }
+
+  private boolean mayHave(Effect effect) {
+    return pool.watchOf(connection).graph().consequencesOf(transcript().code).has(effect);
   }
 
   /** Whether a presumed Query has to wait, for a block of ours or for an objection to be heard. */
@@ -220,7 +225,7 @@ final class Proving {
     if (!owesTriggers && presumed.isEmpty() && isCatalogProved(ask)) {
       onProved(ask);
       return true;
-    } else if (awaited.isEmpty() && !owesTriggers) {
+    } else if (awaited.isEmpty() && !(owesTriggers && runsTriggersEarly())) {
       beforeCommit = ask.query().isEmpty() ? null : ask;
       prove(ask);
       return true;

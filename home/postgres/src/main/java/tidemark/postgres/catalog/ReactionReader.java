@@ -31,6 +31,8 @@ final class ReactionReader {
   /** Beyond this in all, the rest count as unreadable, since every site gets them. */
   private static final int MAX_CHARS = 1_000_000;
 
+  private static final int MAX_HARMLESS = 4_000;
+
   /** The relations that are read again. Foreign tables have no version. */
   private static final String DUE =
       "(SELECT unnest(current_setting('tidemark.reacting')::oid[]) UNION ALL SELECT ftrelid FROM pg_foreign_table)";
@@ -225,6 +227,13 @@ final class ReactionReader {
         rest.add(call.routine());
       }
     }
+    // A statement may call these itself, and would otherwise be taken to write anything.
+    byName.entrySet().stream()
+        .filter(named -> named.getValue().stream().allMatch(body -> "".equals(body.source)))
+        .map(Map.Entry::getKey)
+        .sorted()
+        .limit(MAX_HARMLESS)
+        .forEach(rest::add);
     Set<String> seen = new HashSet<>();
     for (int chars = 0; !rest.isEmpty() && chars < MAX_CHARS; ) {
       String name = rest.remove();

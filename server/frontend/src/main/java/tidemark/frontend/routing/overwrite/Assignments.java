@@ -8,16 +8,12 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import tidemark.core.SqlType;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Lexer;
 
 /** Sorts the items of a {@code SET} by what they do with their columns' present values. */
 final class Assignments {
-  /** ORMs give these the time of each write, which takes nothing from a read. */
-  private static final Pattern STAMP = Pattern.compile("(?i).*(updated|modified).*");
-
   private static final Set<String> CLOCKS =
       Set.of(
           "now",
@@ -104,8 +100,7 @@ final class Assignments {
 
   private void take(Layout.Field column, Lexemes value) {
     all.add(column.name());
-    boolean isTime = column.type() == SqlType.TIMESTAMP || column.type() == SqlType.TIMESTAMPTZ;
-    if (isTime && STAMP.matcher(column.name()).matches()) {
+    if (column.isStamp()) {
       takeStamp(column, value);
     } else if (!buildsOn(value, column)) {
       (Mutations.makesKey(value) ? overwritten : mayRepeat).add(column.name());

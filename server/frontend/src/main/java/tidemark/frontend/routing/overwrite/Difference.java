@@ -15,6 +15,11 @@ import java.util.Set;
 record Difference(Kind kind, Layout table, Set<String> columns, Map<String, Set<Object>> rows) {
   enum Kind {
     CHANGED,
+    /**
+     * It goes with the last, and has the values that were read. A write may find its row by those
+     * of them that have come back since the second look, and overwrite the others.
+     */
+    AS_READ,
     /** A row has left the result. */
     VANISHED,
     /**
@@ -25,7 +30,7 @@ record Difference(Kind kind, Layout table, Set<String> columns, Map<String, Set<
     APPEARED,
     /** A value has changed that is computed from some rows. */
     COMPUTED,
-    /** Rows have changed places in a result that is sorted. */
+    /** Rows have changed places in a result that is sorted, or may have swapped values. */
     MOVED,
     /** The results have not been compared, so any of these may have happened. */
     UNSEEN;

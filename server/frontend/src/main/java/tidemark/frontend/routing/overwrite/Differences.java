@@ -74,7 +74,8 @@ final class Differences {
     if (reading.isSorted()) {
       differences.compareOrder(old, newer);
     }
-    return differences.found.size() > MAX_ROWS
+    return differences.found.stream().filter(each -> each.kind() != Difference.Kind.AS_READ).count()
+            > MAX_ROWS
         ? oneOfEachKind(differences.found)
         : differences.found;
   }
@@ -108,11 +109,23 @@ final class Differences {
         if (earlier == null) {
           add(Difference.Kind.APPEARED, reading.named(), valuesOf(row));
         } else {
-          add(Difference.Kind.CHANGED, changedColumns(earlier, row), valuesOf(row));
+          addChange(earlier, row);
         }
       }
     }
     gone.keySet().forEach(key -> add(Difference.Kind.VANISHED, reading.named(), key));
+  }
+
+  private void addChange(List<@Nullable ByteBuffer> before, List<@Nullable ByteBuffer> after) {
+    Set<String> changed = changedColumns(before, after);
+    add(Difference.Kind.CHANGED, changed, valuesOf(after));
+    if (changed.size() > 1) {
+      Map<String, Set<Object>> read = valuesOf(before);
+      IntStream.range(0, columns.size())
+          .filter(i -> before.get(i) == null)
+          .forEach(i -> read.put(columns.get(i).name(), Set.of()));
+      add(Difference.Kind.AS_READ, changed, read);
+    }
   }
 
   /**
@@ -137,20 +150,44 @@ final class Differences {
 
   /** A column that the result lacks may still show in what is computed from it, or joined by it. */
   private void compareOthers(Answer old, Answer newer) {
-    if (unshown.isEmpty() && !positions.isEmpty()) {
+    if (!positions.isEmpty() && showsAllNamed()) {
       return;
     }
     Map<Identity, Map<List<@Nullable ByteBuffer>, Long>> after = othersByRow(newer);
+    List<Identity> changed = new ArrayList<>();
     othersByRow(old)
         .forEach(
             (row, values) -> {
               if (!values.equals(after.getOrDefault(row, values))) {
-                add(Difference.Kind.COMPUTED, unshown, row.key);
-                if (mayHoldRow(row)) {
-                  addMaybeDeleted(row.key, /* hasShrunk= */ false);
-                }
+                changed.add(row);
               }
             });
+    addSwaps(changed.stream().flatMap(row -> Stream.ofNullable(row.shown)).toList());
+    if (unshown.isEmpty() && !positions.isEmpty()) {
+      return;
+    }
+    for (Identity row : changed) {
+      add(Difference.Kind.COMPUTED, unshown, row.key);
+      if (mayHoldRow(row)) {
+        addMaybeDeleted(row.key, /* hasShrunk= */ false);
+      }
+    }
+  }
+
+  private boolean showsAllNamed() {
+    return columns.stream().map(Layout.Field::name).toList().containsAll(reading.named());
+  }
+
+  /**
+   * A join or a cast can tell the client whose values these are, where the result has no key. If
+   * several now stand beside other fields, their rows may have swapped them.
+   */
+  private void addSwaps(List<List<@Nullable ByteBuffer>> rows) {
+    Set<String> swapped = new HashSet<>();
+    rows.forEach(row -> swapped.addAll(changedColumns(rows.getFirst(), row)));
+    if (!swapped.isEmpty()) {
+      found.add(reading.moved(swapped));
+    }
   }
 
   /** Whether a computed value may be a row's own, and no total of many. */

@@ -57,7 +57,8 @@ public record Given(
     return switch (rows instanceof Run run ? run.verdict.served.latitude() : Latitude.NONE) {
       case NONE -> false;
       case ORDER -> found.kind() == Difference.Kind.MOVED;
-      case ROWS -> found.kind() != Difference.Kind.CHANGED;
+      case ROWS ->
+          found.kind() != Difference.Kind.CHANGED && found.kind() != Difference.Kind.AS_READ;
     };
   }
 }

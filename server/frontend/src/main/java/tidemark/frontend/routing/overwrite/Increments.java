@@ -40,6 +40,9 @@ final class Increments {
 
   private static final Set<String> OF_ANY_ARGUMENT = Set.of("greatest", "least", "array_prepend");
 
+  private static final Lexeme OPENING = new Lexeme(Lexer.Kind.SYMBOL, "(", "(");
+  private static final Lexeme CLOSING = new Lexeme(Lexer.Kind.SYMBOL, ")", ")");
+
   private final Layout.Field column;
   private final String alias;
   private final boolean isReadAgain;
@@ -60,7 +63,22 @@ final class Increments {
     return !column.type().isJson()
         && mentionsIn(value) == 1
         && !(value.has("greatest") && value.has("least"))
-        && keeps(value, 0);
+        && keeps(withCasesEnclosed(value), 0);
+  }
+
+  /** A {@code CASE} is one operand, as if it were in parentheses. */
+  private static Lexemes withCasesEnclosed(Lexemes value) {
+    List<Lexeme> words = new ArrayList<>();
+    for (int at = 0; at < value.size(); at++) {
+      String keyword = value.at(at - 1).keyword().matches("[.]|as") ? "" : value.at(at).keyword();
+      words.addAll(
+          switch (keyword) {
+            case "case" -> List.of(OPENING, value.at(at));
+            case "end" -> List.of(value.at(at), CLOSING);
+            default -> List.of(value.at(at));
+          });
+    }
+    return new Lexemes(words);
   }
 
   private long mentionsIn(Lexemes value) {

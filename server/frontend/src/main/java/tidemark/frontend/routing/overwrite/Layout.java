@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
@@ -29,6 +30,19 @@ record Layout(int id, String name, Map<String, Field> columns, List<String> key)
    * @param isComparable whether PostgreSQL takes two of its values for equal only if Java does
    */
   record Field(String name, SqlType type, ColumnSource source, boolean isComparable) {
+    private static final Pattern STAMP = Pattern.compile("(?i).*(updated|modified).*");
+    private static final Pattern VERSION = Pattern.compile("(?i).*(version|revision|etag|stamp)");
+
+    /** ORMs give such a column the time of each write, which takes nothing from a read. */
+    boolean isStamp() {
+      return (type == SqlType.TIMESTAMP || type == SqlType.TIMESTAMPTZ)
+          && STAMP.matcher(name).matches();
+    }
+
+    boolean isVersion() {
+      return isStamp() || VERSION.matcher(name).matches();
+    }
+
     boolean isGenerated() {
       return source.isGenerated();
     }

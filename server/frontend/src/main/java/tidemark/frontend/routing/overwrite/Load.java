@@ -19,7 +19,6 @@ import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.passthrough.wire.Note;
 import tidemark.sql.imprint.Targets;
-import tidemark.sql.syntax.Lexemes;
 
 /**
  * A read that the site has answered in a transaction, and what it has missed that a read sent home
@@ -166,13 +165,8 @@ final class Load {
 
   private List<Reading> readings(Given of) {
     if (readings == null) {
-      Lexemes words = of.asked().words();
-      Operands operands = of.asked().operands(routing);
-      readings =
-          layouts()
-              .map(table -> Reading.of(words, table, operands, targets))
-              .filter(Objects::nonNull)
-              .toList();
+      Asked asked = of.asked();
+      readings = Reading.of(asked.words(), layouts().toList(), asked.operands(routing), targets);
     }
     return readings;
   }

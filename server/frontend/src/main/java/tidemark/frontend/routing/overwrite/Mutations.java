@@ -78,7 +78,9 @@ final class Mutations {
   }
 
   private static boolean beginsMutation(Lexemes words, int at) {
-    if (!isVerb(words.at(at)) || BEFORE_OTHER_USES.contains(words.at(at - 1).keyword())) {
+    if (!isVerb(words.at(at))
+        || !(words.at(at + 1).isName() || TextSummary.isEscapedName(words.at(at + 1)))
+        || BEFORE_OTHER_USES.contains(words.at(at - 1).keyword())) {
       return false;
     } else if (!words.at(at - 1).is("then")) {
       return true;

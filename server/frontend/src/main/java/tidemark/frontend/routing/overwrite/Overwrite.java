@@ -1,5 +1,6 @@
 package tidemark.frontend.routing.overwrite;
 
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
@@ -45,6 +46,8 @@ record Overwrite(
     if ((!isOfAnyTable() && !table.equals(missed.table().name()))
         || !Conditions.mayMeet(rows, missed.rows())) {
       return false;
+    } else if (missed.kind() == Difference.Kind.AS_READ) {
+      return undoesUnchecked(missed);
     }
     return switch (kind) {
       case REPLACE -> missed.kind() != Difference.Kind.MAYBE_DELETED;
@@ -52,6 +55,22 @@ record Overwrite(
       case UPSERT -> missed.kind().mayBeInsertion() || setsAny(missed);
       case UPDATE -> setsAny(missed);
     };
+  }
+
+  /** What a condition checks is as it was read, or no row matches. A version never comes back. */
+  private boolean undoesUnchecked(Difference missed) {
+    Set<String> unchecked = new HashSet<>(missed.columns());
+    for (Map.Entry<String, Set<Object>> condition : rows.entrySet()) {
+      Layout.Field column = missed.table().columns().get(condition.getKey());
+      if (column != null && column.isVersion() && unchecked.contains(column.name())) {
+        return false;
+      } else if (condition.getValue().size() == 1) {
+        unchecked.remove(condition.getKey());
+      }
+    }
+    return !unchecked.isEmpty()
+        && undoes(
+            new Difference(Difference.Kind.CHANGED, missed.table(), unchecked, missed.rows()));
   }
 
   private boolean setsAny(Difference missed) {

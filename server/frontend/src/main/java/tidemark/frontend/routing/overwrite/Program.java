@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import tidemark.core.SqlException;
 import tidemark.frontend.routing.text.Harm;
 import tidemark.sql.catalog.Definitions;
+import tidemark.sql.catalog.Reaction;
 import tidemark.sql.imprint.Targets;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
@@ -45,7 +46,13 @@ final class Program {
     Definitions definitions = Layout.definitionsOf(targets);
     return TextSummary.callsIn(code)
         .filter(name -> !Mutations.KEY_MAKERS.contains(name))
-        .filter(name -> Harm.mayBeWriter(name, definitions));
+        .filter(name -> Harm.mayBeWriter(name, definitions))
+        .filter(
+            name ->
+                !definitions
+                    .reactionsOf(name, Reaction.Body.class)
+                    .toList()
+                    .equals(List.of(Reaction.Body.WRITING_NOTHING)));
   }
 
   static boolean namesWriter(Lexemes code, Targets targets) {

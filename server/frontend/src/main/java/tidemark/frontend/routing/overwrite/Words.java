@@ -65,11 +65,17 @@ final class Words {
         : "";
   }
 
+  /** The index after a relation's name, and after the star that may ask for its children. */
+  static int afterRelation(Lexemes words, int name) {
+    return name + (words.at(name + 1).is("*") ? 2 : 1);
+  }
+
   /** What a relation goes by in the rest of its statement, given the index of its name. */
   static String aliasOf(Lexemes words, int name) {
-    Lexeme next = words.at(name + 1);
+    int after = afterRelation(words, name);
+    Lexeme next = words.at(after);
     if (next.is("as")) {
-      return words.at(name + 2).text();
+      return words.at(after + 1).text();
     }
     boolean isAlias =
         next.isName()

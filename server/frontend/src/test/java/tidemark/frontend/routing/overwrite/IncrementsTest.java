@@ -19,7 +19,8 @@ class IncrementsTest {
         """
         n; n + 1; 1 + t.n; n - $1; n + -1; -n; 1 - n; (n + 1) * 2; n * 1.1; n * -2; n + 2 * price; \
         coalesce(n, 0) - 1; greatest(n - 1, 0); n + excluded.n; n + new.n - old.n; n | 4; n & ~4; \
-        n # 1; n::bigint + 1; n + (CASE WHEN a = 1 THEN 1 ELSE 0 END); n + coalesce(v.n, 0)""");
+        n # 1; n::bigint + 1; n + (CASE WHEN a = 1 THEN 1 ELSE 0 END); n + coalesce(v.n, 0); \
+        n - CASE WHEN a THEN CASE b WHEN 1 THEN 2 END ELSE v.end END""");
     expect(true, SqlType.NUMERIC, "n / 2; n * 3 / 2");
     expect(true, SqlType.TEXT, "n || 'x'; 'x' || n || $1; concat(n, 'x')");
     expect(true, SqlType.BOOLEAN, "NOT n; NOT coalesce(n, false)");
@@ -35,7 +36,8 @@ class IncrementsTest {
         n % 1; n / 1000 + 1; 1 / n; 1 / 2 * n; n & 0; n | -1; n & ~(-1); n # n; n + 1 & 0; n + 1 >> 31; \
         n::bool::int; (n + 1 IS NULL)::int; (n + 1 BETWEEN 0 AND 1)::int; (NOT n = 1)::int; n ^ 0; \
         n + NULL; least(greatest(n, 1), 1); coalesce(1, n); sign(n) + 1; v.n + 1; n * -0; \
-        CASE WHEN a THEN 1 ELSE 2 + n + 3 END; (SELECT 1 + n); (n + 1 IN (1))::int""");
+        CASE WHEN a THEN 1 ELSE 2 + n + 3 END; (SELECT 1 + n); (n + 1 IN (1))::int; \
+        n * CASE WHEN a THEN 0 ELSE 1 END; 1 + CASE WHEN a THEN v.end + n ELSE 1 END""");
     expect(false, SqlType.TEXT, "left(n, 0) || 'x'; n::char(1) || 'x'; n || 'x' LIKE 'y'");
     expect(false, SqlType.BOOLEAN, "NOT n AND false; n OR true; n || 'x' IS NULL");
   }

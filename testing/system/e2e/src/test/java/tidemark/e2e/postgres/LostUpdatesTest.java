@@ -110,6 +110,7 @@ class LostUpdatesTest {
       CREATE TABLE @__shelf (id int PRIMARY KEY, total int) PARTITION BY RANGE (id);
       CREATE TABLE @__low PARTITION OF @__shelf (FOREIGN KEY (id) REFERENCES @__parent ON DELETE CASCADE ON UPDATE CASCADE) DEFAULT;
       CREATE TABLE @__stub (id int DEFAULT @__stable());
+      CREATE FUNCTION @__total(@_line) RETURNS int STABLE LANGUAGE sql AS 'SELECT total FROM @ WHERE id = $1.cart';
       """;
 
   private static final String DEFERRED_TRIGGER =
@@ -118,6 +119,15 @@ class LostUpdatesTest {
         AS $$ BEGIN UPDATE @_line SET total = 1 / NEW.net; RETURN NULL; END $$;
       CREATE CONSTRAINT TRIGGER spread AFTER UPDATE ON @_lot INITIALLY DEFERRED
         FOR EACH ROW EXECUTE FUNCTION @_spread()""";
+
+  /** It writes a row, and only then the one that this refers to. */
+  private static final String DEFERRING_TRIGGER =
+      """
+      ALTER TABLE @_line ADD FOREIGN KEY (cart) REFERENCES @ INITIALLY DEFERRED;
+      CREATE FUNCTION @_open() RETURNS trigger LANGUAGE plpgsql
+        AS $$ BEGIN INSERT INTO @_line VALUES (9, 9, 9); INSERT INTO @ VALUES (9); RETURN NULL; END $$;
+      CREATE CONSTRAINT TRIGGER open AFTER UPDATE ON @_lot INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION @_open()""";
 
   /** Each saves the total if it is given 7. Whatever uses them is dropped with their schema. */
   private static final String UNREAD_WRITERS =
@@ -192,9 +202,32 @@ class LostUpdatesTest {
   private static final String REMOVE_PARENT = "DELETE FROM @__parent WHERE id = 1";
   private static final String SETTING = "SELECT * FROM @__setting";
   private static final String ADD_TO_SETTING = "UPDATE @__setting SET total = total + 10";
+  private static final String SWAP = "UPDATE @ SET owner = 'o' || 3 - id WHERE id < 3";
+  private static final String SAVE_OWNER = "UPDATE @ SET owner = 'o1' WHERE id = 1";
+  private static final String OWNERS =
+      "SELECT l.id, l.total, c.owner FROM @_line l JOIN @ c USING (id) ORDER BY l.id";
+  private static final String TAKE = "UPDATE @ SET total = 10, note = 'taken' WHERE id = 1";
 
   private static final List<Story> LOSING =
       List.of(
+          story(OWNERS, SWAP, SAVE_OWNER),
+          story("SELECT id::text, owner FROM @ ORDER BY 1", SWAP, SAVE_OWNER),
+          story("SELECT id, lag(total) OVER (ORDER BY id) FROM @ ORDER BY id", ADD, SAVE),
+          story(
+              "SELECT * FROM (WITH c AS (SELECT id, total FROM @) SELECT a.id, b.total FROM c a JOIN c b ON a.id = b.id + 2) s",
+              ADD,
+              SAVE),
+          story("SELECT l.@__total AS words FROM @_line l WHERE id = 1", ADD, SAVE),
+          story("SELECT c.to_jsonb -> 'total' AS words FROM @ c WHERE id = 1", ADD, SAVE),
+          story(
+              "SELECT to_json(CASE WHEN id > 0 THEN l END) AS words FROM @_line l WHERE id = 1",
+              "UPDATE @_line SET total = 10",
+              "UPDATE @_line SET total = 6"),
+          story("SELECT c.total AS words FROM @ * c WHERE c.id = 1", ADD, SAVE),
+          story(
+              "SELECT j.net AS words FROM (@ JOIN @_lot USING (id)) j",
+              "UPDATE @_lot SET net = 5",
+              "UPDATE @_lot SET net = 1"),
           story(TOTAL, ADD, "INSERT INTO @__event VALUES (1)"),
           story(LINES, ADD_LINE, "INSERT INTO @__event VALUES (2)"),
           story(BAG, "DELETE FROM @__bag", "INSERT INTO @__event VALUES (3)"),
@@ -324,6 +357,16 @@ class LostUpdatesTest {
 
   private static final List<Story> HARMLESS =
       List.of(
+          story(OWNERS, "UPDATE @_line SET total = 6 WHERE id = 1", SAVE_OWNER),
+          story(
+              "SELECT owner, count(c.id) FROM @ c GROUP BY owner ORDER BY owner",
+              "INSERT INTO @ VALUES (8, 'o1'), (9, 'o2')",
+              SAVE_OWNER),
+          story("SELECT id, total, count(*) OVER () FROM @ ORDER BY id LIMIT 2", ADD_ROW, SAVE),
+          story(ROW, TAKE, "UPDATE @ SET note = 'mine' WHERE note = ''"),
+          story(TOTAL, ADD, "UPDATE @ SET total = total + CASE WHEN id = 1 THEN 1 ELSE 2 END"),
+          story(TOTAL, ADD, "UPDATE @ SET note = crypt('x', gen_salt('md5')) WHERE id = 1"),
+          story(TOTAL, ADD, "UPDATE @ SET note = v.delete FROM (VALUES ('x')) v (delete)"),
           story(CHILD, ADD_TO_CHILD, "INSERT INTO @__event VALUES (4)"),
           story(SETTING, ADD_TO_SETTING, ADD_TO_SETTING),
           story(TOTAL, ADD, ADD_TO_ITEM),
@@ -437,7 +480,9 @@ class LostUpdatesTest {
         IntStream.range(0, TABLES)
             .mapToObj(i -> (SCHEMA + (hasReactions(i) ? REACTIONS : "")).replace("@", "cart" + i))
             .collect(Collectors.joining());
-    fronted = Fronted.start(dir, 200, 40, schema + "CREATE SEQUENCE ids START 100;");
+    fronted =
+        Fronted.start(
+            dir, 200, 40, schema + "CREATE SEQUENCE ids START 100; CREATE EXTENSION pgcrypto;");
     fronted.trustEveryone();
   }
 
@@ -609,6 +654,33 @@ class LostUpdatesTest {
           assertEquals(
               net == 0 ? "5" : "1", fronted.direct(shop.sql("SELECT max(total) FROM @_line")));
         }
+      }
+    }
+  }
+
+  @Test
+  void whatADeferredTriggerWritesIsCheckedOnlyOnceThatHasEnded() throws Exception {
+    try (Shop shop = new Shop()) {
+      assertEquals("", errorsIn(shop.home.run(shop.sql(DEFERRING_TRIGGER))));
+      shop.learnCatalog();
+      for (Form form : List.of(Form.QUERIES_AHEAD, Form.ONE_QUERY, Form.ONE_PIPELINE)) {
+        shop.readStale(TOTAL, "SELECT", form);
+        assertEquals("", errorsIn(shop.finish(List.of("UPDATE @_lot SET net = 1"), form)));
+        assertEquals("9", fronted.direct(shop.sql("SELECT max(total) FROM @_line")));
+      }
+    }
+  }
+
+  @Test
+  void itHoldsForARowThatComesToMeetTheWritesConditionAgain() throws Exception {
+    try (Shop shop = new Shop()) {
+      for (Form form : List.of(Form.PREPARED, Form.ONE_QUERY)) {
+        shop.readStale(ROW, TAKE, form);
+        // This has the second look taken while the row is still another's.
+        shop.far.run(shop.sql(SAVE + " AND false; SELECT pg_sleep(0.3)"));
+        shop.home.run(shop.sql("UPDATE @ SET note = ''"));
+        assertEquals("40001", errorsIn(shop.finish(List.of(SAVE + " AND note = ''"), form)));
+        shop.far.run("ROLLBACK");
       }
     }
   }
