@@ -27,7 +27,8 @@ So home leaves them to the commit if they can write to a table with anything def
 ## Needless failures
 
 These gave `40001` after a stale read though they lose nothing, and no longer do: `n = n + CASE ... END`, a column named `update` or `delete`, and any write to the table beside a call of
-compiled code that writes nothing, such as `gen_salt()`. The catalog had that knowledge only for the routines that triggers reach.
+compiled code that writes nothing, such as `gen_salt()`. The catalog had that knowledge only for the routines that triggers reach. Our first fix of that lost an update, since a body with `RETURN` that reads a view which calls a writer
+had counted as writing nothing. The catalog now lists what such a body reads.
 
 These still do:
 
@@ -38,5 +39,6 @@ These still do:
 ## What held
 
 2,233 random transactions of increments, saves, savepoints and deferred checks followed a stale read, in random mixes of simple queries and pipelines. Each was repeated straight on PostgreSQL. None lost an update.
+After the fixes, 30 clients confirmed 71,000 such commits through 24 kills, stops, pauses and cuts. None was missing or undid another, no statement took over 5.25 s, and 3 of 10,641 refusals were needless.
 
 **Why no test saw it.** Nearly every story changed one row, once, and read it plainly.

@@ -39,14 +39,17 @@ final class ReactionReader {
 
   /**
    * Compiled code writes nothing if it is not volatile, or is one of the few that are known. Those
-   * among them that are triggers only stamp their row.
+   * among them that are triggers only stamp their row. A parsed body that only reads is given as
+   * its reads, since a view may call a writer.
    */
   private static final String BODIES =
       """
       SELECT proname, CASE
         WHEN lanname IN ('sql', 'plpgsql') AND prosqlbody IS NULL AND length(prosrc) <= %d
           THEN prosrc
-        WHEN prosqlbody::text !~ ':commandType [^1]|funcid [0-9]{5}' THEN ''
+        WHEN prosqlbody::text !~ ':commandType [^1]|funcid [0-9]{5}' THEN array_to_string(ARRAY(
+          SELECT DISTINCT 'TABLE ' || quote_ident(relname) FROM pg_depend JOIN pg_class c ON c.oid = refobjid
+          WHERE classid = p.tableoid AND objid = p.oid AND refclassid = c.tableoid ORDER BY 1), '; ')
         WHEN lanname IN ('c', 'internal') AND (provolatile <> 'v'
           OR probin ~ '/(moddatetime|insert_username|pgcrypto|uuid-ossp|tcn)$') THEN '' END
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang

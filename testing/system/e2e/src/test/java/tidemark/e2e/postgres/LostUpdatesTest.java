@@ -70,6 +70,7 @@ class LostUpdatesTest {
       CREATE TRIGGER obey AFTER INSERT ON @__small FOR EACH ROW EXECUTE FUNCTION @_obey();
       CREATE VIEW @__sales AS TABLE @__sale;
       CREATE VIEW @__saving AS SELECT @_set(1, 1);
+      CREATE FUNCTION @__look() RETURNS int RETURN (TABLE @__saving);
       CREATE FUNCTION reverse(@__bag) RETURNS int RETURN @_set(1, 1);
       CREATE FUNCTION @__stable() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN @_set(1, 1); END';
       CREATE TABLE @__ticket (id int DEFAULT @_set(1, 1));
@@ -238,6 +239,7 @@ class LostUpdatesTest {
           story(TOTAL, ADD, "INSERT INTO @__sales VALUES (1)"),
           story(TOTAL, ADD, "INSERT INTO @__ticket DEFAULT VALUES"),
           story(TOTAL, ADD, "SELECT * FROM @__saving"),
+          story(TOTAL, ADD, "SELECT @__look()"),
           story(TOTAL, ADD, "DELETE FROM @__item"),
           story(TOTAL, ADD, "SELECT reverse(NULL::@__bag)"),
           story(TOTAL, ADD, "SELECT @__stable()"),
