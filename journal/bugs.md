@@ -313,3 +313,4 @@ among [the known issues](../README.md#known-issues).
 - [Forwarded requests were cut short, or changed by another client](bug-forwarded-requests-cut-or-changed.md)
 - [A half-fetched portal could hang its session, or fail a transaction that only read](bug-portals-that-were-handed-over.md)
 - [A provisional session was ended after its write had run](bug-two-judges-of-a-login.md)
+- [Two rows that swapped a value passed for unchanged](bug-swapped-values.md)
