@@ -54,15 +54,44 @@ The clock is the primary's alone. To vouch for the standby's `now()` we would wa
 which takes half a trip and up to 200 ms more. So a lone query that reads it goes home, and only a transaction that
 cannot go home waits.
 
-Two holes are left. A text *column* that says `now`, cast to a date, reads the standby's clock. And a view that is made
-and dropped within one seal is in no graph. We could refuse reads that overlap such a stir, but every temporary table is one.
+### Text that says `now`
+
+A text *column* that says `now`, cast to a date, read the standby's clock: 27 of the 28 ways that we listed ran there.
+`TextDates` finds them. In views and policies the stored tree shows each cast by way of text exactly. In SQL text it
+reuses the kept answers' `Conversions`, so an operand must plainly be a literal, a parameter or a column of dates.
+PL/pgSQL converts whatever it assigns, so a routine with a date in its signature qualifies only if it assigns nothing,
+as the usual `RETURN QUERY` search does. The price is that `created_at::date` goes home beside a `WITH`, beside a
+subquery or a function in `FROM`, and in a routine's text, where the name may stand for something else.
+`debug_print_parse` would give the exact tree, but writes it to the server's log too.
+
+### A view that comes and goes
+
+A view that is made and dropped within one seal is in no graph, yet a standby can show it for long. With replay held
+between the two commits by a lock, one gave `pg_is_in_recovery()` as true.
+
+| Option | Outcome |
+|---|---|
+| Refuse reads that overlap any change to a relation | Not built. Every temporary table is one, so long reports would never end there. |
+| Refuse names that the survey does not know | Not built. A new view can also hide a known table, inside a routine too. |
+| **Ask the backend which relations it has locked**, in the query's own transaction (`Witness`) | Chosen. It goes in the same write, and adds no round trip. Straight on PostgreSQL it took a read from 24 µs to between 76 and 91, in three runs of each on a busy machine. |
+
+So simple queries now go by the extended protocol too. An error releases the locks, so its connection is closed, in
+case unjudged code has left a setting there. The error itself has no witness, and a transaction's later query shows it.
+
+### A backend that is paused
+
+The watch has its own backend, so reads waited out a pause of theirs. Now a `Sync` goes before each query, and a
+backend that has not answered it in 0.5 s is given up, with all idle ones. In the middle of a query nothing shows an
+ordinary role whether a backend still runs. Sending every slow query home too would put all reports back on the primary.
+So `Paces` gives up only a text that it has seen end, after a second and four times its longest run.
 
 ## Settings
 
 Comparing all settings would refuse any standby that is tuned for its machine. So the two dozen that bear on answers are
 *set* on each connection, to the session's value or the built-in one. What cannot be set, or is in no session's profile,
 is compared with the primary after each change: collations, zones, extensions' versions, and the settings of
-libraries that are not loaded yet. Dictionary files are not compared.
+libraries that are not loaded yet. Dictionary files are not compared: an ordinary role cannot read them, and no sample
+of words would find one synonym. They are among the assumptions.
 
 ## Connections
 
@@ -100,6 +129,9 @@ With the delay, the wait would move to the next read, whose floor is the seal af
 query on the same run of the standby sees all that an earlier one did, so that token asks for nothing (`Inquiry.Floor`).
 The two were measured only together.
 
+`LogWaits` has `status` suggest the delay once that wait is over half of the reads' time. The value is the age of the
+standby's last commit when the log got it. That is by the standby's clock, as the setting is, so it allows for skew.
+
 Sixteen clients got 6,000 to 8,400 reads a second through one cache, against 55,000 directly. The cache spent 160 to
 200 µs on each, of which 75 were on the one thread that talks to the standby. That thread is the next limit. Keeping
 named statements there made no difference that these runs could show.
@@ -110,6 +142,10 @@ A read-only `REPEATABLE READ` transaction keeps a connection, and the site goes 
 `COMMIT`. Nothing of it can be passed through afterwards. A retry of one that needs the primary would fail for ever, so
 the cache remembers its role and first query, and sends such transactions home. One whose first query reads only the
 catalog goes home from the start, which keeps `pg_dump` working.
+
+A session keeps its temporary schema after its last table, and `current_schemas(true)` lists it. So home says that it
+has one, and its queries that name the function go home. A view or a routine that calls it is neither kept nor sent to
+the standby, for any session.
 
 ## Without a standby
 

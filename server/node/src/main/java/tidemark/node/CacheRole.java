@@ -136,6 +136,12 @@ final class CacheRole implements Role {
   }
 
   @Override
+  public long standbyDelayMillis() {
+    SiteStandby own = standby;
+    return own == null ? 0 : own.suggestedDelayMillis();
+  }
+
+  @Override
   public boolean canPassThrough() {
     Uplink way = uplink;
     return way != null

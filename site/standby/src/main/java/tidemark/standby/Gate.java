@@ -75,6 +75,8 @@ final class Gate<S> {
   private record Waiter<T>(
       Supplier<@Nullable T> attempt, long deadlineNanos, SqlException whyLate, Reply<T> reply) {}
 
+  final LogWaits waits = new LogWaits();
+
   private final Scheduler scheduler;
   private final Supplier<@Nullable LogMoment> logs;
   private final Consumer<Reply<Look>> watch;
@@ -200,6 +202,8 @@ final class Gate<S> {
     private final boolean readsClock;
     private final long firstLook;
     private @Nullable Look after;
+    private long afterNanos;
+    private boolean hasWaited;
 
     Confirmation(Pass<S> pass, boolean readsClock, long firstLook) {
       this.pass = pass;
@@ -213,13 +217,22 @@ final class Gate<S> {
       }
       if (after == null && looksEnded >= firstLook) {
         after = look;
+        afterNanos = scheduler.nowNanos();
       }
       if (after == null || log == null) {
         return null;
       }
       long token = after.replayed() + pass.era.primary.walOffset() + (after.isAtRest() ? 0 : 1);
       boolean isShown = !readsClock || log.clockMicros() >= after.clockMicros();
-      return log.closedTs() >= token && isShown ? token : null;
+      if (log.closedTs() < token || !isShown) {
+        hasWaited = true;
+        return null;
+      }
+      if (hasWaited && !readsClock) {
+        long nanos = scheduler.nowNanos() - afterNanos;
+        waits.onWait(nanos, after.clockMicros() - after.commitMicros() + nanos / 1_000);
+      }
+      return token;
     }
   }
 

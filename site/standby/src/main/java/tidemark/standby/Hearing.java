@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
@@ -20,15 +21,31 @@ import tidemark.passthrough.wire.FramedMessage;
 final class Hearing implements ServerConnection.Listener {
   private static final int RUN_BYTES = 32 << 10;
 
+  /** The end of a Bind with no values, for rows as text. */
+  private static final ByteBuffer NO_VALUES = ByteBuffer.allocate(3 * Short.BYTES);
+
+  /** Whose replies come next. */
+  private enum Stage {
+    /** The backend has given no sign of life yet. */
+    UNHEARD,
+    QUERY,
+    WITNESS
+  }
+
+  /** What the {@link Witness} has said. */
+  final List<String> relationIds = new ArrayList<>();
+
   private final ServerConnection connection;
   private final IntPredicate hasRoomFor;
   private final Reply<Replies> reply;
   private final List<byte[]> result = new ArrayList<>();
   private final ByteWriter run = new ByteWriter();
+  private final ByteWriter witnessRow = new ByteWriter();
 
   /** How many statements of our own come before the query. */
   private int preludes;
 
+  private Stage stage = Stage.UNHEARD;
   private boolean awaitsParse;
   private @Nullable FramedMessage parameters;
   private @Nullable FramedMessage columns;
@@ -52,6 +69,11 @@ final class Hearing implements ServerConnection.Listener {
   /** Sends texts of our own, of which any may be empty, and then the query. */
   void put(List<String> before, Inquiry inquiry, boolean mayKeepPlan) {
     connection.handOver(this);
+    String witness = share(Witness.QUERY, List.of());
+    awaitsParse = false;
+    // This is answered at once, however long the query takes.
+    preludes++;
+    connection.send(FramedMessage.SYNC);
     for (String sql : before) {
       if (!sql.isEmpty()) {
         preludes++;
@@ -59,7 +81,7 @@ final class Hearing implements ServerConnection.Listener {
       }
     }
     switch (inquiry.form()) {
-      case Inquiry.Simple _ -> connection.sendNow(FramedMessage.query(inquiry.sql()));
+      case Inquiry.Simple _ -> run(prepare("", inquiry.sql(), List.of()), NO_VALUES, 0, witness);
       case Inquiry.Described(List<Integer> types) -> {
         connection.send(FramedMessage.about('D', 'S', prepare("", inquiry.sql(), types)));
         connection.sendNow(FramedMessage.SYNC);
@@ -69,13 +91,22 @@ final class Hearing implements ServerConnection.Listener {
             isNamed && mayKeepPlan
                 ? share(inquiry.sql(), types)
                 : prepare("", inquiry.sql(), types);
-        connection.send(bind(statement, values));
-        connection.send(FramedMessage.DESCRIBE);
-        connection.send(
-            FramedMessage.of('E', out -> out.int8(0).bigEndian(maxRows, Integer.BYTES)));
-        connection.sendNow(FramedMessage.SYNC);
+        run(statement, values, maxRows, witness);
       }
     }
+  }
+
+  boolean isUnheard() {
+    return stage == Stage.UNHEARD;
+  }
+
+  private void run(String statement, ByteBuffer values, int maxRows, String witness) {
+    connection.send(bind(statement, values));
+    connection.send(FramedMessage.DESCRIBE);
+    connection.send(FramedMessage.of('E', out -> out.int8(0).bigEndian(maxRows, Integer.BYTES)));
+    connection.send(bind(witness, NO_VALUES));
+    connection.send(FramedMessage.EXECUTE);
+    connection.sendNow(FramedMessage.SYNC);
   }
 
   /** Gives the statement's name. */
@@ -109,10 +140,15 @@ final class Hearing implements ServerConnection.Listener {
   @Override
   public void onMessage(FramedMessage message) {
     if (preludes > 0) {
+      stage = Stage.QUERY;
       preludes -= message.type() == 'Z' ? 1 : 0;
       if (message.type() == 'E') {
         reply.fail(Refusals.unfit("it refuses the session's settings, with " + message.field('C')));
       }
+      return;
+    }
+    if (stage == Stage.WITNESS && message.type() != 'Z') {
+      takeOfWitness(message);
       return;
     }
     switch (message.type()) {
@@ -134,6 +170,19 @@ final class Hearing implements ServerConnection.Listener {
     }
   }
 
+  private void takeOfWitness(FramedMessage message) {
+    if (message.type() == 'E') {
+      reply.fail(because("it cannot say what the query has read, with " + message.field('C')));
+    } else if (message.type() == 'D') {
+      witnessRow.raw(message.bytes());
+      if (message.isLast()) {
+        FramedMessage row = new FramedMessage('D', witnessRow.toBytes(), true, true);
+        relationIds.add(Objects.requireNonNull(row.values().getFirst()));
+        witnessRow.clear();
+      }
+    }
+  }
+
   private void keep(FramedMessage message) {
     if (awaitsParse) {
       // A client hears it once, and here the statement is parsed again and again.
@@ -144,6 +193,7 @@ final class Hearing implements ServerConnection.Listener {
       rows += message.type() == 'D' && message.isLast() ? 1 : 0;
       hasNotices |= message.type() == 'N';
       isSuspended |= message.type() == 's';
+      stage = isSuspended || message.type() == 'C' ? Stage.WITNESS : stage;
       if (run.raw(message.bytes()).size() >= RUN_BYTES && message.isLast()) {
         endRun();
       }

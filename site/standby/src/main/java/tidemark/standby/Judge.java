@@ -3,6 +3,7 @@ package tidemark.standby;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.gateway.effects.Portability;
@@ -42,6 +43,11 @@ final class Judge {
     return inquiry.form() instanceof Inquiry.Bound bound && mayReadClock(bound)
         ? needs.with(Trait.READS_CLOCK)
         : needs;
+  }
+
+  /** For the ids that a {@link Witness} has given. */
+  boolean knowsAll(List<String> relationIds) {
+    return relationIds.stream().allMatch(portability::knowsRelation);
   }
 
   private static boolean mayReadClock(Inquiry.Bound bound) {

@@ -86,6 +86,12 @@ final class Seats {
     seat.connection.leave(this::onGone);
   }
 
+  void discardIdle() {
+    while (!idle.isEmpty()) {
+      discard(idle.remove());
+    }
+  }
+
   /** For one whose query may still be running. */
   void abort(Seat seat) {
     if (seat.connection.isOpen()) {

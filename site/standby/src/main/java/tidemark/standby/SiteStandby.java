@@ -39,6 +39,7 @@ public final class SiteStandby implements Standby {
   private volatile @Nullable String obstacle = "it has not been reached yet";
   private volatile double lagSeconds;
   private volatile int connections;
+  private volatile long suggestedDelayMillis;
 
   /**
    * Make it on that thread, which should have nothing else to do.
@@ -91,6 +92,11 @@ public final class SiteStandby implements Standby {
     return obstacle;
   }
 
+  /** The {@code recovery_min_apply_delay} that it should have, or 0. Any thread may ask. */
+  public long suggestedDelayMillis() {
+    return suggestedDelayMillis;
+  }
+
   @Override
   public void ask(Inquiry inquiry, Reply<Finding> reply) {
     begin(inquiry, null, reply);
@@ -137,6 +143,7 @@ public final class SiteStandby implements Standby {
       LOG.warn("The standby at {} takes no reads, as {}", url, now);
     }
     obstacle = now;
+    suggestedDelayMillis = visits.gate.waits.suggestedDelayMillis(thread.nowNanos());
     lagSeconds = visits.gate.lagNanos() / (double) Scheduler.SECONDS;
     connections = visits.seats.count();
   }

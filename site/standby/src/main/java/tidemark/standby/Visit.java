@@ -36,6 +36,12 @@ final class Visit {
   /** Set while the query runs there. */
   private @Nullable Seat running;
 
+  private @Nullable Hearing hearing;
+
+  /** Counted in checks, so that a pause of this process is not taken for the standby's. */
+  private long ranNanos;
+
+  private final long beganNanos;
   private long bytes;
   private boolean isOver;
 
@@ -44,6 +50,7 @@ final class Visit {
     this.inquiry = inquiry;
     this.stay = stay;
     this.reply = reply;
+    beganNanos = visits.scheduler.nowNanos();
     first = stay == null ? null : stay.first;
     guise = Guise.of(inquiry.login(), inquiry.profile(), inquiry.changed());
   }
@@ -56,12 +63,23 @@ final class Visit {
     }
   }
 
-  /** Stops a query whose answer would be of no use. */
-  void maybeAbort() {
-    if (running != null && !reply.isWanted()) {
+  /** Stops a query whose answer would be of no use, or may never come. */
+  void maybeAbort(long elapsedNanos) {
+    if (running == null || hearing == null || pass == null) {
+      return;
+    }
+    ranNanos += elapsedNanos;
+    if (!reply.isWanted()) {
       fail(because("the query was cancelled"));
-    } else if (running != null && !visits.gate.honours(Objects.requireNonNull(pass))) {
+    } else if (!visits.gate.honours(pass)) {
       fail(because("it, the primary or the schema changed as the query ran"));
+    } else if (hearing.isUnheard() && ranNanos > pass.patienceNanos()) {
+      // The others may have stopped too, and each would cost a read this wait.
+      visits.seats.discardIdle();
+      fail(because("its backend has not taken the query"));
+    } else if (first == null && visits.paces.isOverdue(inquiry.sql(), ranNanos)) {
+      visits.paces.note(inquiry.sql(), ranNanos);
+      fail(because("the query takes far longer there than it has before"));
     }
   }
 
@@ -114,8 +132,10 @@ final class Visit {
         guise.fixed().equals(seat.key.fixed())
             && !needs.has(Trait.RUNS_ROUTINES)
             && !needs.has(Trait.READS_CLOCK);
-    new Hearing(seat.connection, this::takeRoom, then(replies -> onHeard(replies, given, needs)))
-        .put(before, inquiry, mayKeepPlan);
+    hearing =
+        new Hearing(
+            seat.connection, this::takeRoom, then(replies -> onHeard(replies, given, needs)));
+    hearing.put(before, inquiry, mayKeepPlan);
   }
 
   private boolean takeRoom(int more) {
@@ -125,6 +145,14 @@ final class Visit {
 
   private void onHeard(Finding.Replies replies, Gate.Pass<Judge> given, Needs needs) {
     Seat seat = Objects.requireNonNull(running);
+    if (!given.survey().knowsAll(Objects.requireNonNull(hearing).relationIds)) {
+      throw because("the query has read a relation that is new, or already gone");
+    }
+    if (replies.error() == null && !(inquiry.form() instanceof Inquiry.Described)) {
+      visits.paces.note(inquiry.sql(), ranNanos);
+    }
+    // After an error there is no witness, so code that was never judged may have left state.
+    seat.connection.isRetired |= replies.error() != null;
     running = null;
     if (stay == null) {
       visits.seats.giveBack(seat);
@@ -142,6 +170,8 @@ final class Visit {
         then(
             token -> {
               end();
+              long nowNanos = visits.scheduler.nowNanos();
+              visits.gate.waits.onRead(nowNanos - beganNanos, nowNanos);
               UUID history = given.era().primary().history();
               reply.succeed(
                   new Finding(

@@ -15,6 +15,8 @@ final class Visits {
 
   final Gate<Judge> gate;
   final Seats seats;
+  final Scheduler scheduler;
+  final Paces paces = new Paces();
 
   private final Set<Visit> all = new HashSet<>();
   private final Set<Stay> stays = new HashSet<>();
@@ -26,10 +28,12 @@ final class Visits {
    * @param roomBytes for all the replies that are not confirmed yet
    */
   Visits(Scheduler scheduler, Gate<Judge> gate, Seats seats, long roomBytes) {
+    this.scheduler = scheduler;
     this.gate = gate;
     this.seats = seats;
     this.roomBytes = roomBytes;
-    scheduler.repeat(CHECK_NANOS, () -> List.copyOf(all).forEach(Visit::maybeAbort));
+    scheduler.repeat(
+        CHECK_NANOS, () -> List.copyOf(all).forEach(visit -> visit.maybeAbort(CHECK_NANOS)));
   }
 
   void begin(Inquiry inquiry, @Nullable Stay stay, Reply<Finding> reply) {

@@ -23,5 +23,18 @@ CREATE FUNCTION where_am_i() RETURNS text IMMUTABLE LANGUAGE sql AS $$SELECT cur
 CREATE FUNCTION remember(t text) RETURNS text STABLE LANGUAGE sql AS $$SELECT set_config('app.last', t, false)$$;
 CREATE FUNCTION try_to_write() RETURNS bool LANGUAGE plpgsql AS $$
   BEGIN UPDATE account SET moves = moves WHERE id = 1; RETURN true; EXCEPTION WHEN OTHERS THEN RETURN false; END$$;
+CREATE TABLE memo AS SELECT text 'now' AS due, text 'now' AS at, jsonb '{"at": "now"}' AS fields;
+CREATE VIEW memo_cast AS SELECT due::date FROM memo;
+CREATE VIEW memo_array AS SELECT ARRAY[due]::stamp[] FROM memo;
+CREATE VIEW memo_record AS SELECT r.at FROM memo, jsonb_to_record(fields) AS r (at date);
+CREATE VIEW schema_count AS SELECT cardinality(current_schemas(true));
+CREATE VIEW days AS SELECT at::date AS day, age::text::int FROM other.doc;
+CREATE FUNCTION by_cast(t text) RETURNS text STABLE LANGUAGE sql AS $$SELECT t::date::text$$;
+CREATE FUNCTION by_tree(t text) RETURNS text STABLE RETURN t::date::text;
+CREATE FUNCTION by_return(t text) RETURNS date STABLE LANGUAGE plpgsql AS $$BEGIN RETURN t; END$$;
+CREATE FUNCTION by_output(t text, OUT d date) STABLE LANGUAGE plpgsql AS $$BEGIN d = t; END$$;
+CREATE FUNCTION by_variable(t text) RETURNS text STABLE LANGUAGE plpgsql AS $$DECLARE d date := t; BEGIN RETURN d; END$$;
+CREATE FUNCTION search(t text) RETURNS SETOF other.doc STABLE LANGUAGE plpgsql AS $$
+  BEGIN RETURN QUERY SELECT * FROM other.doc WHERE body @@ plainto_tsquery(t); END$$;
 GRANT USAGE ON SCHEMA other TO PUBLIC;
 GRANT SELECT ON ALL TABLES IN SCHEMA public, other TO PUBLIC;

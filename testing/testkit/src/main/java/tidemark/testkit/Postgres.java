@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -86,8 +87,13 @@ public final class Postgres implements AutoCloseable {
 
   /** Starts it again after {@link #stop} or {@link #crash}. */
   public void resume() throws IOException {
+    resume(Map.of());
+  }
+
+  /** The same, with more variables in its environment. */
+  public void resume(Map<String, String> environment) throws IOException {
     String options = "-h 127.0.0.1 -k '' -F -c jit=off -c log_min_messages=fatal -p " + port;
-    run("pg_ctl", "start", "-w", "-l", "server.log", "-o", options);
+    run(environment, "pg_ctl", "start", "-w", "-l", "server.log", "-o", options);
   }
 
   public void stop() throws IOException {
@@ -155,10 +161,17 @@ public final class Postgres implements AutoCloseable {
   }
 
   private void run(String program, String... arguments) throws IOException {
+    run(Map.of(), program, arguments);
+  }
+
+  private void run(Map<String, String> environment, String program, String... arguments)
+      throws IOException {
     List<String> command = new ArrayList<>();
     if (AS_NOBODY) {
       command.addAll(List.of("setpriv", "--reuid=nobody"));
     }
+    command.add("env");
+    environment.forEach((name, value) -> command.add(name + "=" + value));
     command.add(programs.resolve(program).toString());
     command.addAll(List.of(arguments));
     ProcessBuilder builder = new ProcessBuilder(command).directory(folder.toFile());

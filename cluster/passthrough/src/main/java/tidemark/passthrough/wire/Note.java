@@ -219,6 +219,7 @@ public sealed interface Note {
    * @param token 0 if nothing has run
    * @param isPinned whether the session has something that only its connection can hold
    * @param hasTemporaries whether that includes objects which can hide others
+   * @param hasTemporarySchema which outlasts those
    * @param settings null if they are as they were
    * @param session for its next {@link Open}, as is {@code hidden}
    */
@@ -227,6 +228,7 @@ public sealed interface Note {
       Doings doings,
       boolean isPinned,
       boolean hasTemporaries,
+      boolean hasTemporarySchema,
       @Nullable Map<String, String> settings,
       long session,
       Hidden hidden)
@@ -397,7 +399,7 @@ public sealed interface Note {
       case Foresee foresee -> out.int8('e').bool(foresee.copies).bool(foresee.setsStaleness);
       case Settled settled -> {
         settled.doings.writeTo(out.int8('s').varLong(settled.token));
-        out.bool(settled.isPinned).bool(settled.hasTemporaries);
+        out.bool(settled.isPinned).bool(settled.hasTemporaries).bool(settled.hasTemporarySchema);
         out.bool(settled.settings != null);
         if (settled.settings != null) {
           writeMap(settled.settings, out);
@@ -483,6 +485,7 @@ public sealed interface Note {
           new Settled(
               in.varLong(),
               Doings.readFrom(in),
+              in.bool(),
               in.bool(),
               in.bool(),
               in.bool() ? readMap(in) : null,

@@ -164,6 +164,10 @@ public record Footprint(
         }
       }
       requireWatched(mentions);
+      // Only where a query names it is a session with a temporary schema sent home.
+      if ((depth > 1 || form != Form.STATEMENT) && mentions.calls.contains("current_schemas")) {
+        throw unsteady("current_schemas");
+      }
       mentions.possibleCalls.forEach(name -> call(name, isInReach));
       for (String name : mentions.calls) {
         boolean isWatched = WatchedCatalog.hasFunction(name);

@@ -22,6 +22,9 @@ public final class Portability {
   /** A call that does not plainly name a custom setting. PostgreSQL reads it as Java does. */
   static final String READS_SERVERS_SETTING = "current_setting(?!\\s*\\(\\s*'\\w+\\.)";
 
+  /** It shows a temporary schema, for which a site looks out only if the query itself names it. */
+  private static final Name LISTS_SCHEMAS = new Name(Use.CALL, "current_schemas");
+
   private static final Pattern SERVERS_SETTING =
       Pattern.compile(READS_SERVERS_SETTING, Pattern.CASE_INSENSITIVE);
 
@@ -65,7 +68,7 @@ public final class Portability {
   }
 
   /** The uses of names that may give what only one server has, or its time. */
-  final Set<Name> particular = new HashSet<>();
+  final Set<Name> particular = new HashSet<>(Set.of(LISTS_SCHEMAS));
 
   final Set<Name> ofClock = new HashSet<>();
 
@@ -81,7 +84,21 @@ public final class Portability {
   CatalogGraph graph = new CatalogGraph();
   Set<String> routines = Set.of();
 
-  Portability() {}
+  /** The ids of the user's relations that it has judged. */
+  final Set<String> relationIds = new HashSet<>();
+
+  final TextDates textDates;
+
+  /** Whether a domain's check or a cast that no query need name may read the clock. */
+  boolean readsClockAnywhere;
+
+  Portability(TextDates textDates) {
+    this.textDates = textDates;
+  }
+
+  public boolean knowsRelation(String id) {
+    return relationIds.contains(id);
+  }
 
   /** For the text of one query. Throws the reason unless it is portable. */
   public Needs of(String sql) {
@@ -91,12 +108,17 @@ public final class Portability {
     }
     Code code = TextScan.ofStatements(sql);
     dropColumns(code, words);
+    if (code.names.remove(LISTS_SCHEMAS)) {
+      code.add(graph.node(Use.CALL, LISTS_SCHEMAS.name()));
+    }
     Walk walk = new Walk();
     walk.addIf(
         words.all().stream()
             .anyMatch(word -> word.isString() && Mentions.CLOCK_WORD.matcher(word.text()).find()),
         Trait.READS_CLOCK);
     walk.takeAll(code, "it");
+    walk.addIf(
+        readsClockAnywhere || textDates.areInText(sql, Mentions.Form.STATEMENT), Trait.READS_CLOCK);
     walk.addIf(walk.effects.contains(Effect.RUNS_ROUTINES), Trait.RUNS_ROUTINES);
     walk.takeAll(unnamed, "an operator, a cast or a domain");
     walk.addIf(walk.effects.contains(Effect.FOLDS_STATE), Trait.RUNS_ROUTINES);

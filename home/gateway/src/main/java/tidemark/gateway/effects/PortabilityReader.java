@@ -2,6 +2,7 @@ package tidemark.gateway.effects;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tidemark.gateway.effects.Code.Name;
@@ -9,12 +10,13 @@ import tidemark.gateway.effects.Code.Use;
 import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
+import tidemark.sql.syntax.Mentions;
 
 /** Reads a {@link Portability}: the graph, and which of its names are particular to a server. */
 public final class PortabilityReader {
   /**
-   * Each name, whether it may be of a table, whether it is only of materialized views, and whether
-   * the WAL lacks some of what it shows. A sequence is logged ahead of its use.
+   * Each name, whether it may be of a table, whether it is only of materialized views, whether the
+   * WAL lacks some of what it shows, and its ids. A sequence is logged ahead of its use.
    */
   private static final String RELATIONS =
       """
@@ -23,7 +25,7 @@ public final class PortabilityReader {
           AND (relkind IN ('S', 'f') OR relpersistence = 'u' AND relkind IN ('r', 'p'))
         UNION SELECT inhparent FROM pg_inherits JOIN unlogged ON oid = inhrelid)
       SELECT relname, bool_or(relkind IN ('r', 'p')), bool_and(relkind = 'm'),
-        bool_or(oid IN (TABLE unlogged))
+        bool_or(oid IN (TABLE unlogged)), array_agg(oid::text)
       FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'
         AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S') GROUP BY relname
       """;
@@ -60,41 +62,52 @@ public final class PortabilityReader {
   /**
    * What the graph does not record of a source or a tree: whether it reads a setting that has no
    * dot, and whether it has a keyword or a string that stands for the time. In a tree, 46 is a dot
-   * and the other numbers spell {@code now} and {@code today}.
+   * and the other numbers spell {@code now} and {@code today}. The rest is for {@link TextDates}.
    */
   private static final String SETTINGS_AND_CLOCKS =
       """
-      SELECT * FROM (SELECT is_call, name,
+      SELECT is_call, name,
           source ~* ? OR tree ~ ':funcid (2077|3294) [^[]*[[](?![-0-9 ]* 46 )' AS reads_setting,
           source ~* '''[^'']*\\m(now|today|tomorrow|yesterday)\\M(?!\\s*[(])'
-            OR tree ~ '[{]SQLVALUEFUNCTION :op [0-8] | 0 (110 111 119|116 111 100 97 121) ' AS reads_clock
+            OR tree ~ '[{]SQLVALUEFUNCTION :op [0-8] | 0 (110 111 119|116 111 100 97 121) ' AS reads_clock,
+          source, tree, lanname, signature
         FROM (
-          SELECT true, proname, prosrc, concat(prosqlbody, proargdefaults) FROM pg_proc WHERE oid >= 16384
-          UNION ALL SELECT false, relname, '', ev_action::text
+          SELECT true, proname, prosrc, concat(prosqlbody, proargdefaults), lanname,
+              array_to_string(coalesce(proallargtypes, proargtypes::oid[]) || prorettype, ' ')
+            FROM pg_proc p JOIN pg_language l ON l.oid = prolang WHERE p.oid >= 16384
+          UNION ALL SELECT false, relname, '', ev_action::text, '', ''
             FROM pg_rewrite JOIN pg_class c ON c.oid = ev_class
             WHERE c.oid >= 16384 AND relkind = 'v' AND ev_type = '1'
-          UNION ALL SELECT false, relname, '', concat(polqual)
+          UNION ALL SELECT false, relname, '', concat(polqual), '', ''
             FROM pg_policy JOIN pg_class c ON c.oid = polrelid
-        ) AS code (is_call, name, source, tree)) AS judged
-      WHERE reads_setting OR reads_clock
+        ) AS code (is_call, name, source, tree, lanname, signature)
       """;
 
-  private final Portability found = new Portability();
+  private static final String IMPLICIT_INPUTS =
+      "SELECT casttarget FROM pg_cast WHERE oid >= 16384 AND castmethod = 'i' AND castcontext <> 'e'";
 
-  private PortabilityReader() {}
+  private final Portability found;
+
+  private PortabilityReader(Portability found) {
+    this.found = found;
+  }
 
   /** It takes no lock on any of the user's objects, and works on a standby. */
   public static Portability read(Link link) throws SQLException {
-    PortabilityReader reader = new PortabilityReader();
-    Portability found = reader.found;
+    Batch batch = new Batch();
+    Portability found = new Portability(new TextDates(batch));
+    PortabilityReader reader = new PortabilityReader(found);
+    PortableBuiltIns.ROW_FILLERS.forEach(name -> found.ofClock.add(new Name(Use.CALL, name)));
     PortableBuiltIns.PARTICULAR_WORDS.forEach(word -> reader.markParticular(Use.READ, word));
     PortableBuiltIns.CLOCK_KEYWORDS.forEach(word -> found.ofClock.add(new Name(Use.READ, word)));
     link.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
-    Batch batch = new Batch();
     batch.each(RELATIONS, reader::addRelation);
     batch.each(SYSTEM_VIEWS, reader::addSystemView);
     batch.each(COMPILED_ROUTINES, reader::addCompiled);
-    batch.each(UNNAMED, row -> found.unnamed.add(TreeScan.of(row.getString(1), Map.of())));
+    batch.each(UNNAMED, row -> reader.addUnnamed(row.getString(1)));
+    batch.each(
+        IMPLICIT_INPUTS,
+        row -> found.readsClockAnywhere |= found.textDates.isAnyDated(row.getString(1)));
     batch.each(SETTINGS_AND_CLOCKS, reader::addReader, Portability.READS_SERVERS_SETTING);
     batch.run(link);
     found.graph = GraphReader.read(link, new CatalogGraph(), NamePatterns.NONE);
@@ -104,6 +117,7 @@ public final class PortabilityReader {
 
   private void addRelation(ResultSet row) throws SQLException {
     String name = row.getString(1);
+    found.relationIds.addAll(List.of((String[]) row.getArray(5).getArray()));
     if (row.getBoolean(2)) {
       found.tables.add(name);
     }
@@ -135,7 +149,27 @@ public final class PortabilityReader {
 
   private void addReader(ResultSet row) throws SQLException {
     Name name = new Name(row.getBoolean(1) ? Use.CALL : Use.READ, row.getString(2));
-    (row.getBoolean(3) ? found.particular : found.ofClock).add(name);
+    if (row.getBoolean(3)) {
+      found.particular.add(name);
+    } else if (row.getBoolean(4) || makesDateOfText(row)) {
+      found.ofClock.add(name);
+    }
+  }
+
+  private boolean makesDateOfText(ResultSet row) throws SQLException {
+    TextDates dates = found.textDates;
+    return dates.areInTree(row.getString(6))
+        || switch (row.getString(7)) {
+          case "sql" -> dates.areInText(row.getString(5), Mentions.Form.QUERIES);
+          case "plpgsql" -> dates.areInProgram(row.getString(5), row.getString(8));
+          default -> false;
+        };
+  }
+
+  private void addUnnamed(String tree) {
+    found.unnamed.add(TreeScan.of(tree, Map.of()));
+    found.readsClockAnywhere |=
+        found.textDates.areInTree(tree) || tree.matches("(?s).*[{]SQLVALUEFUNCTION :op [0-8] .*");
   }
 
   private void markParticular(Use use, String name) {

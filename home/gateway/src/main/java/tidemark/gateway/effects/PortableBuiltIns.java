@@ -15,6 +15,13 @@ final class PortableBuiltIns {
   static final Set<String> CLOCK_KEYWORDS =
       words("current_date current_time current_timestamp localtime localtimestamp");
 
+  /** These make the fields of any row of text, which may say {@code now}. */
+  static final Set<String> ROW_FILLERS =
+      words(
+          """
+          json_populate_record json_populate_recordset jsonb_populate_record
+          jsonb_populate_recordset populate_record""");
+
   /** These follow a session's seed, if it has set one. */
   static final Set<String> CHANCE_FUNCTIONS =
       words("array_sample array_shuffle bernoulli random random_normal system");

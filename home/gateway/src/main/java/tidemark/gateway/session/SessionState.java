@@ -51,6 +51,7 @@ public final class SessionState {
   public boolean isArriving;
 
   public boolean hasTemporaries;
+  private boolean hasTemporarySchema;
   public boolean hasPrepared;
 
   /** Locks, cursors and channels. */
@@ -93,6 +94,7 @@ public final class SessionState {
    */
   public void hold(Holdings found, Code maker) {
     hasTemporaries = found.hasTemporaries();
+    hasTemporarySchema = found.hasTemporarySchema();
     hasPrepared = found.hasPrepared();
     holdsMore = found.hasMore();
     if (hasTemporaries || hasPrepared) {
@@ -156,6 +158,7 @@ public final class SessionState {
       long token, Doings doings, @Nullable Map<String, String> newSettings) {
     Map<String, String> told = newSettings == null && isArriving ? settings : newSettings;
     isArriving = false;
-    return new Note.Settled(token, doings, isPinned(), hasTemporaries, told, session, hidden);
+    return new Note.Settled(
+        token, doings, isPinned(), hasTemporaries, hasTemporarySchema, told, session, hidden);
   }
 }

@@ -143,7 +143,7 @@ public final class Router extends RoutedSession {
         && !passage.isOpen()
         && !passage.owesToken()
         && !admission.isProvisional()
-        && !passage.hasTemporaries()
+        && !passage.hasTemporarySchema()
         && !routing.audits.isOn();
   }
 

@@ -257,6 +257,15 @@ class TransactionTest extends WireTest {
   }
 
   @Test
+  void deallocateFixesTheIsolationLevelAsAQueryDoes() {
+    assertEquals(
+        "C(DEALLOCATE ALL) E(25001) Z(I)",
+        client.ask("DEALLOCATE ALL; BEGIN ISOLATION LEVEL REPEATABLE READ"));
+    client.ask("DEALLOCATE ALL");
+    assertEquals("C(BEGIN) Z(T)", client.ask("BEGIN ISOLATION LEVEL REPEATABLE READ"));
+  }
+
+  @Test
   void forUpdateGoesHome() {
     client.ask("BEGIN; " + READ + " FOR UPDATE");
     assertEquals("1:STAY_OPEN", backend.parts());

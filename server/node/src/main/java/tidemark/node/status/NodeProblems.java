@@ -1,6 +1,7 @@
 package tidemark.node.status;
 
 import static tidemark.node.status.Problem.Severity.CRITICAL;
+import static tidemark.node.status.Problem.Severity.NOTICE;
 import static tidemark.node.status.Problem.Severity.WARNING;
 import static tidemark.node.status.Words.agreeing;
 import static tidemark.node.status.Words.duration;
@@ -82,25 +83,43 @@ final class NodeProblems {
         nodes);
   }
 
-  /** One for each site, with the first reason that one of its caches gives. */
+  /** At most one for each site. */
   static List<Problem> ofSiteStandbys(Collection<Report> reports) {
     Map<String, List<Report>> bySite =
         reports.stream()
-            .filter(report -> report.standbyObstacle() != null)
+            .filter(report -> report.standbyObstacle() != null || report.standbyDelayMillis() > 0)
             .collect(
                 Collectors.groupingBy(
                     report -> report.node().site(), TreeMap::new, Collectors.toList()));
     return bySite.entrySet().stream()
-        .map(
-            site ->
-                new Problem(
-                    "standby of " + site.getKey(),
-                    WARNING,
-                    "The standby of %s takes no reads, as %s."
-                        .formatted(site.getKey(), site.getValue().getFirst().standbyObstacle()),
-                    "The reads that it would answer cost a round trip to home meanwhile.",
-                    site.getValue().stream().map(report -> report.node().name()).sorted().toList()))
+        .map(site -> ofStandby(site.getKey(), site.getValue()))
         .toList();
+  }
+
+  private static Problem ofStandby(String site, List<Report> reports) {
+    List<Report> hindered =
+        reports.stream().filter(report -> report.standbyObstacle() != null).toList();
+    List<String> nodes =
+        (hindered.isEmpty() ? reports : hindered)
+            .stream().map(report -> report.node().name()).sorted().toList();
+    if (hindered.isEmpty()) {
+      return new Problem(
+          "delay of the standby of " + site,
+          NOTICE,
+          "Reads on the standby of %s spend most of their time waiting for the site's log."
+              .formatted(site),
+          "Set the standby's recovery_min_apply_delay to %dms, and reload it."
+              .formatted(
+                  reports.stream().mapToLong(Report::standbyDelayMillis).max().orElseThrow()),
+          nodes);
+    }
+    return new Problem(
+        "standby of " + site,
+        WARNING,
+        "The standby of %s takes no reads, as %s."
+            .formatted(site, hindered.getFirst().standbyObstacle()),
+        "The reads that it would answer cost a round trip to home meanwhile.",
+        nodes);
   }
 
   static Problem slowLogins(List<String> nodes) {

@@ -75,6 +75,11 @@ public interface Observed {
     return null;
   }
 
+  /** The apply delay that would spare its standby's answers their main wait; otherwise 0. */
+  default long standbyDelayMillis() {
+    return 0;
+  }
+
   /** The other caches of its site. */
   default List<Peer> neighbours() {
     return List.of();

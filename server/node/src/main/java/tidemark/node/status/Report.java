@@ -29,6 +29,7 @@ record Report(
     List<StandbyRisk> standbyRisks,
     List<Notice> notices,
     @Nullable String standbyObstacle,
+    long standbyDelayMillis,
     boolean lacksUdp,
     boolean hasExpiredCertificate,
     boolean waitsForLogins) {
@@ -49,6 +50,7 @@ record Report(
     optional(out, postgres, MirrorStatus::writeTo);
     out.list(standbyRisks, StandbyRisk::writeTo).list(notices, Notice::writeTo);
     optional(out, standbyObstacle, (text, to) -> to.string(text));
+    out.varLong(standbyDelayMillis);
     return out.bool(lacksUdp).bool(hasExpiredCertificate).bool(waitsForLogins).toBytes();
   }
 
@@ -72,6 +74,7 @@ record Report(
         in.list(StandbyRisk::readFrom),
         in.list(Notice::readFrom),
         optional(in, ByteReader::string),
+        in.varLong(),
         in.bool(),
         in.bool(),
         in.bool());

@@ -84,6 +84,7 @@ final class Reporter {
             node.standbyRisks(),
             notices.get(),
             node.standbyObstacle(),
+            node.standbyDelayMillis(),
             !node.isReplica() && meters.value("tidemark_network_tcp_peers") > 0,
             meters.value("tidemark_certificates_expired") > 0,
             loginWaits.dominate(

@@ -75,8 +75,11 @@ final class LocalStatements {
       }
       case Statement.Reset reset -> reset(reset.name(), parameters);
       case Statement.Discard discard -> discard(discard.what(), scope);
-      case Statement.Deallocate deallocate ->
-          Answer.done(deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE");
+      case Statement.Deallocate deallocate -> {
+        // PostgreSQL takes a snapshot for it.
+        parameters.state.hasQueried = true;
+        yield Answer.done(deallocate.name() == null ? "DEALLOCATE ALL" : "DEALLOCATE");
+      }
       case Statement.Commit _, Statement.Rollback _, Statement.CopyIn _ ->
           throw new IllegalArgumentException("not a local statement: " + execution.statement());
     };

@@ -149,6 +149,7 @@ final class LocalCommands {
           }
           case Phrase.Close(String name) -> {
             run.planner.cursor(name);
+            takeSnapshot();
             LocalCursors.put(name, null, state);
             yield "CLOSE CURSOR";
           }
@@ -210,6 +211,7 @@ final class LocalCommands {
         return "DISCARD ALL";
       }
       case Statement.Deallocate(String name) -> {
+        takeSnapshot();
         if (name == null) {
           run.deallocateAll();
           return "DEALLOCATE ALL";
@@ -220,6 +222,16 @@ final class LocalCommands {
       default -> throw because("only PostgreSQL runs it");
     }
     return "SET";
+  }
+
+  /** PostgreSQL takes one for such a command, after which the isolation level is fixed. */
+  private void takeSnapshot() {
+    if (state.status == 'I') {
+      state.hasMetQuery = true;
+    } else if (!state.hasQueried && !state.isolation.startsWith("read ")) {
+      throw because("it takes its transaction's snapshot");
+    }
+    state.hasQueried = true;
   }
 
   private String end(boolean commits) {

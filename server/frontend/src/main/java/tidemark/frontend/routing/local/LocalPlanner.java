@@ -3,6 +3,7 @@ package tidemark.frontend.routing.local;
 import static tidemark.frontend.routing.text.Reasons.because;
 
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
@@ -34,6 +35,8 @@ final class LocalPlanner {
   private static final int CHARS_PER_TEXT = 64;
 
   private static final String FAILED = "its transaction has failed";
+
+  private static final Pattern ASKS_SCHEMAS = Pattern.compile("(?i)current_schema");
 
   private int newChars;
 
@@ -104,7 +107,11 @@ final class LocalPlanner {
   private Planned plan(Parsed parsed, Text text, @Nullable RoutedStatement prepared) {
     Statement statement = parsed.statement();
     boolean ends = statement instanceof Statement.Commit || statement instanceof Statement.Rollback;
-    if (state.status == 'E' && !ends) {
+    boolean isEmpty =
+        statement instanceof Statement.Empty
+            && text.traits().statementEnds.isEmpty()
+            && !passage.isInTransaction();
+    if (state.status == 'E' && !ends && !isEmpty) {
       throw because(FAILED);
     }
     return switch (statement) {
@@ -175,6 +182,9 @@ final class LocalPlanner {
     }
     if (passage.hasTemporaries()) {
       throw because("its session has temporary tables");
+    }
+    if (passage.hasTemporarySchema() && ASKS_SCHEMAS.matcher(text.sql).find()) {
+      throw because("its session has a temporary schema");
     }
   }
 

@@ -388,6 +388,9 @@ public final class LocalRun extends Run<WaitingMessage> {
   @Override
   protected Portal bind(RoutedStatement statement, WaitingMessage request) {
     Planned planned = planner.plan(statement);
+    if (state.status == 'E' && planned.parsed().statement() instanceof Statement.Empty) {
+      throw new SessionStatements.Refusal(State.aborted());
+    }
     Fields fields = request.rest();
     byte[] arguments = BindValues.read(request, fields, planned.verdict(), zone());
     Formats formats = BindValues.resultFormats(fields, planned.columns());

@@ -89,6 +89,7 @@ public final class Passage implements OverwriteGuard.Way {
 
   boolean isInGroup;
   boolean hasTemporaries;
+  private boolean hasTemporarySchema;
   private boolean owesToken;
 
   public Passage(RoutedSession client) {
@@ -195,6 +196,10 @@ public final class Passage implements OverwriteGuard.Way {
 
   public boolean hasTemporaries() {
     return hasTemporaries;
+  }
+
+  public boolean hasTemporarySchema() {
+    return hasTemporaries || hasTemporarySchema;
   }
 
   /** Whether the client may have seen or done something that its token does not cover. */
@@ -463,6 +468,7 @@ public final class Passage implements OverwriteGuard.Way {
   private void settle(Note.Settled settled, Output out) {
     hold = hold.after(settled.isPinned() ? Hold.Event.PINNED : Hold.Event.UNPINNED);
     hasTemporaries = settled.hasTemporaries();
+    hasTemporarySchema |= settled.hasTemporarySchema();
     inbound.answering.hasToken |= settled.token() != 0;
     session = settled.session();
     hidden = settled.hidden();

@@ -2,6 +2,7 @@ package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static tidemark.e2e.postgres.RawClient.bind;
@@ -18,10 +19,17 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -30,9 +38,13 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
+import tidemark.harness.Programs;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.FreePorts;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** A far site with a hot standby of its own, whose every answer is held against the primary's. */
@@ -45,6 +57,8 @@ class StandbyTest {
 
   private static final String MOVE = "UPDATE account SET moves = moves + 1 WHERE id = 1";
   private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+
+  private static final Duration PAUSE = Duration.ofSeconds(15);
 
   private static Fronted fronted;
   private static Postgres standby;
@@ -131,6 +145,173 @@ class StandbyTest {
     for (String sql : forms.sections().get("particular")) {
       assertEquals(theirs.run(sql), ours.run(sql), sql);
       assertNotEquals("standby", source(), sql);
+    }
+  }
+
+  @Test
+  void textThatMaySayNowBecomesADateOnlyAtHome() throws Exception {
+    List<String> answered = new ArrayList<>();
+    for (String date : forms.sections().get("date of text")) {
+      assertEquals(
+          "t",
+          value("SELECT num_nulls(%s) = 0 FROM memo WHERE random() < 2".formatted(date)),
+          date);
+      if (source().equals("standby")) {
+        answered.add(date);
+      }
+    }
+    assertEquals(List.of(), answered);
+  }
+
+  @Test
+  void aViewThatComesAndGoesWithinASealIsNotReadThere() throws Exception {
+    for (int i = 0; i < 4; i++) {
+      awaitStandby();
+      try (RawClient holder = new RawClient(standby.port(), "tidemark")) {
+        // Replay stops between the two commits.
+        holder.run("BEGIN; TABLE days");
+        run(
+            fronted.server(),
+            """
+            BEGIN; CREATE VIEW brief AS SELECT pg_is_in_recovery(); GRANT SELECT ON brief TO app;
+            COMMIT; BEGIN; LOCK other.doc; DROP VIEW brief; COMMIT
+            """);
+        Eventually.expect("the view", () -> run(standby, "TABLE brief").equals("t"));
+        assertEquals("42P01", value("SELECT * FROM brief"));
+      }
+    }
+  }
+
+  @Test
+  void aCommandThatTakesASnapshotFixesTheIsolationLevel() throws Exception {
+    for (String command : List.of("DEALLOCATE ALL", "DEALLOCATE s", "CLOSE c")) {
+      for (String form : List.of("%s; BEGIN", "BEGIN; %s; SET TRANSACTION")) {
+        disconnect();
+        connectAs("app");
+        compare(parse("s", "SELECT 1"), SYNC);
+        compare(query("DECLARE c CURSOR WITH HOLD FOR SELECT id FROM account WHERE id = 1"));
+        compare(query(form.formatted(command) + " ISOLATION LEVEL REPEATABLE READ"));
+      }
+    }
+  }
+
+  @Test
+  void anEmptyQueryIsAnsweredInAFailedTransaction() throws Exception {
+    beginOnStandby("SELECT min(moves) FROM account");
+    theirs.run(BEGIN);
+    String failing = "SELECT 1 / (id - 1) FROM account";
+    theirs.run(failing);
+    assertEquals("22012", value(failing));
+    compare(query(""));
+    compare(query("; -- ping"));
+    compare(parse("", ""), FramedMessage.about('D', 'S', ""), SYNC);
+    compare(parse("", ""), bind("", ""), EXECUTE, SYNC);
+  }
+
+  @Test
+  void aSessionKeepsItsTemporarySchemaAfterItsLastTable() throws Exception {
+    String count = "SELECT cardinality(current_schemas(true))";
+    expectFromStandby(query(count + " WHERE random() < 2"));
+    compareAroundATemporaryTable(count);
+  }
+
+  @Test
+  void aViewShowsThatSchemaToo() throws Exception {
+    compareAroundATemporaryTable("SELECT * FROM schema_count");
+  }
+
+  private void compareAroundATemporaryTable(String count) throws Exception {
+    compare(query(count));
+    compare(query("CREATE TEMP TABLE brief (id int)"));
+    compare(query("DROP TABLE brief"));
+    awaitStandby();
+    for (String sql : List.of(count + " WHERE random() < 2", count)) {
+      for (int i = 0; i < 5; i++) {
+        assertEquals(theirs.run(sql), ours.run(sql), "the count of schemas");
+      }
+    }
+  }
+
+  @Test
+  void backendsThatArePausedBetweenQueriesCostATrip() throws Exception {
+    try (AutoCloseable _ = pauseBackends()) {
+      assertTimeoutPreemptively(PAUSE, () -> compare(query(MOVES + " AND id > 0")));
+    }
+  }
+
+  @Test
+  void aBackendThatIsPausedInAQuickQueryCostsATrip() throws Exception {
+    String sql = "SELECT 'known', pg_sleep(0.2)";
+    expectFromStandby(query(sql));
+    expectAnswerThoughPaused(sql, PAUSE);
+  }
+
+  @Test
+  @KnownBug(failsWith = "it waits for the paused backend")
+  void soDoesOneThatIsPausedInANewQuery() throws Exception {
+    expectAnswerThoughPaused("SELECT 'new', pg_sleep(1)", Duration.ofSeconds(5));
+  }
+
+  private void expectAnswerThoughPaused(String sql, Duration pause) throws Exception {
+    ours.send(query(sql));
+    Thread.sleep(100);
+    try (AutoCloseable _ = pauseBackends()) {
+      assertTimeoutPreemptively(
+          pause,
+          () -> assertEquals(valuesIn(theirs.run(sql)), valuesIn(ours.until("Z"))),
+          "it waits for the paused backend");
+    }
+  }
+
+  /** Stops the standby's processes that run the caches' reads, until it is closed. */
+  private static AutoCloseable pauseBackends() throws Exception {
+    String pids =
+        run(standby, "SELECT pid FROM pg_stat_activity WHERE application_name ~ 'standby read'");
+    var _ = outputOf("kill -STOP " + pids);
+    return () -> outputOf("kill -CONT " + pids);
+  }
+
+  private static String outputOf(String command) throws IOException {
+    Process process = new ProcessBuilder("sh", "-c", command).start();
+    return new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"+2d", "-2d"})
+  void aSkewedClockIsNeverShown(String skew) throws Exception {
+    assumeTrue(Programs.find("faketime").isPresent(), "faketime is not installed");
+    String library = outputOf("faketime -f +0 printenv LD_PRELOAD");
+    standby.stop();
+    try {
+      standby.resume(Map.of("LD_PRELOAD", library, "FAKETIME", skew));
+      String isRight =
+          "SELECT abs(current_date - '%s') < 2".formatted(fronted.direct("SELECT current_date"));
+      assertEquals("f", run(standby, isRight));
+      awaitStandby();
+      assertEquals("t", value(isRight + " WHERE random() < 2"));
+      String first = "SELECT id AS \"%s\" FROM account".formatted(skew);
+      beginOnStandby(first);
+      assertEquals("40001", value(isRight + " FROM memo"));
+      ours.run("ROLLBACK");
+      ours.run(BEGIN + ";" + first);
+      assertEquals("t", value(isRight + " FROM memo"));
+    } finally {
+      standby.stop();
+      standby.resume();
+    }
+  }
+
+  @Test
+  void statusSuggestsADelayWhileAnswersMostlyWaitForTheLog() throws Exception {
+    try (AutoCloseable _ = keepMoving()) {
+      Eventually.expect(
+          "status to suggest a delay",
+          () -> {
+            for (int i = 0; i < 10; i++) {
+              ours.run(MOVES);
+            }
+            return problems().matches("(?s).*recovery_min_apply_delay to [1-9]\\d*0ms.*");
+          });
     }
   }
 
@@ -301,12 +482,48 @@ class StandbyTest {
     expectFromHome();
     standby.resume();
     awaitStandby();
-    standby.promote();
-    run(standby, MOVE);
+    AtomicBoolean isDone = new AtomicBoolean();
+    try (AutoCloseable _ = keepMoving();
+        ExecutorService threads = Executors.newCachedThreadPool()) {
+      CountDownLatch onStandby = new CountDownLatch(4);
+      List<Future<Void>> readers =
+          Stream.generate(() -> threads.submit(() -> checkAccounts(onStandby, isDone)))
+              .limit(4)
+              .toList();
+      try {
+        assertTrue(onStandby.await(30, TimeUnit.SECONDS));
+        standby.promote();
+        assertEquals("", run(standby, "UPDATE account SET balance = 0, moves = 0"));
+        awaitProblem("no standby");
+      } finally {
+        isDone.set(true);
+      }
+      for (Future<Void> reader : readers) {
+        reader.get();
+      }
+    }
     expectFromHome();
-    awaitProblem("no standby");
     standby.close();
     standby = fronted.server().startStandby(standby.port());
+  }
+
+  /** The balances always add up, and the moves never go back. */
+  private static Void checkAccounts(CountDownLatch onStandby, AtomicBoolean isDone)
+      throws IOException {
+    try (RawClient reader = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      for (long last = 0; !isDone.get(); ) {
+        String[] sums =
+            valuesIn(reader.run(MOVES.replace("SELECT", "SELECT sum(balance) || ' ' ||")))
+                .split(" ", -1);
+        assertEquals("1000", sums[0]);
+        assertTrue(Long.parseLong(sums[1]) >= last);
+        last = Long.parseLong(sums[1]);
+        if ("standby".equals(reader.parameters.get("tidemark.source"))) {
+          onStandby.countDown();
+        }
+      }
+    }
+    return null;
   }
 
   @Test
@@ -584,9 +801,11 @@ class StandbyTest {
   }
 
   private static void awaitProblem(String words) throws InterruptedException {
-    Eventually.expect(
-        "status to say " + words,
-        () -> fronted.cluster().get(Fronted.FAR, "/v1/cluster").body().contains(words));
+    Eventually.expect("status to say " + words, () -> problems().contains(words));
+  }
+
+  private static String problems() throws Exception {
+    return fronted.cluster().get(Fronted.FAR, "/v1/cluster").body();
   }
 
   private static void configure(Postgres server, String... changes) {
