@@ -27,6 +27,9 @@ public final class PacedSockets extends ProbedSockets {
 
   public static final int MOST_HELD_BYTES = 256 << 10;
 
+  /** So much at a time needs no joining, and a pause would leave the buffer full. */
+  private static final int JOINED_BYTES = LEAST_HELD_BYTES / 4;
+
   private static final long BESIDE_NANOS = 4 * Scheduler.MILLIS;
 
   /** From further away either would limit the stream, so there the kernel chooses. */
@@ -56,6 +59,7 @@ public final class PacedSockets extends ProbedSockets {
   private static final class PacedInput extends FilterInputStream {
     private long windowNanos = System.nanoTime();
     private long windowBytes;
+    private long bytesSinceDry;
     private long pauseNanos;
 
     PacedInput(InputStream socket) {
@@ -72,10 +76,14 @@ public final class PacedSockets extends ProbedSockets {
         windowBytes = 0;
       }
       if (pauseNanos > 0 && in.available() == 0) {
-        LockSupport.parkNanos(pauseNanos);
+        if (bytesSinceDry < JOINED_BYTES) {
+          LockSupport.parkNanos(pauseNanos);
+        }
+        bytesSinceDry = 0;
       }
       int count = in.read(into, offset, length);
       windowBytes += count;
+      bytesSinceDry += count;
       return count;
     }
   }
