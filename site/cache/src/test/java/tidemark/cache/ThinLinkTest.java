@@ -24,6 +24,7 @@ import tidemark.origin.ReadResult;
 import tidemark.origin.RowStream;
 import tidemark.protocol.HomeClient;
 import tidemark.results.Source;
+import tidemark.testkit.KnownBug;
 
 /** A site behind a link that carries 200 KB a second. All times are simulated. */
 class ThinLinkTest {
@@ -134,6 +135,21 @@ class ThinLinkTest {
     scene.world.links().setCarried(CAPACITY);
     run(5, heavyWrite);
     assertEquals(1, scene.summarizedTables());
+  }
+
+  /** See journal/full-size-in-front.md. */
+  @Test
+  @KnownBug(failsWith = "its rows were given up")
+  void aLinkThatChokesForAMomentCostsNoTable() {
+    load("doc", 100, 2_000);
+    IntConsumer write =
+        i ->
+            scene.writeLater(
+                "UPDATE doc SET body = '%s' WHERE id = %d".formatted(text(8_000), i % 100));
+    run(10, write);
+    cap();
+    run(3, write);
+    assertEquals(0, scene.summarizedTables(), "its rows were given up");
   }
 
   @Test

@@ -18,7 +18,7 @@ public final class FreePorts {
   /** Below the range from which Linux picks the ports of outgoing connections. */
   private static final int FIRST = 8_000;
 
-  private static final int END = 20_000;
+  private static final int END = 32_700;
 
   /** Each holds a block's first port until this JVM ends, which tells others that it is taken. */
   private static final List<ServerSocket> CLAIMS = new ArrayList<>();

@@ -37,12 +37,13 @@ public class AlertsTest {
     }
     String published =
         cluster.get("db-1", "/metrics").body() + cluster.get("eu-1", "/metrics").body();
-    // SecureClusterTest and MirrorStatusTest look for those that only their clusters have.
+    // Other tests look for those that only their clusters have.
     assertEquals(
         List.of(),
         missingFrom(published).stream()
             .filter(name -> !name.startsWith(ABOUT_CERTIFICATES))
             .filter(name -> !isAboutPostgres(name))
+            .filter(name -> !name.matches("tidemark_(standby|forward|transit)_.*"))
             .toList());
   }
 
@@ -63,5 +64,10 @@ public class AlertsTest {
         .map(MatchResult::group)
         .filter(name -> !published.contains("# TYPE " + name + " "))
         .toList();
+  }
+
+  /** The same, of those that start so. */
+  public static List<String> missingFrom(String published, String prefix) throws IOException {
+    return missingFrom(published).stream().filter(name -> name.startsWith(prefix)).toList();
   }
 }

@@ -153,6 +153,9 @@ class GreedyClientsTest {
                 "SELECT count(*) FROM doc WHERE id IN (SELECT max(id) FROM doc GROUP BY body || id || ?)",
                 UUID.randomUUID().toString());
           } catch (SQLException e) {
+            if (!e.getSQLState().equals("53000")) {
+              throw e;
+            }
             return e.getSQLState();
           }
         };

@@ -34,6 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.e2e.AlertsTest;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
@@ -283,5 +284,13 @@ class ForwardingTest {
     }
     assertFalse(rules.contains("10.1.") || rules.contains("port 7480\n"), rules);
     return rules;
+  }
+
+  @Test
+  void theManualNamesOnlyMetricsThatArePublished() throws Exception {
+    assertEquals(
+        List.of(),
+        AlertsTest.missingFrom(
+            fronted.cluster().get(Fronted.FAR, "/metrics").body(), "tidemark_forward_"));
   }
 }

@@ -3,8 +3,10 @@ package tidemark.e2e.postgres;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.e2e.AlertsTest;
 import tidemark.harness.Session;
 import tidemark.testkit.Postgres;
 
@@ -31,6 +33,8 @@ class LostLinkTest {
       }
       machines.await(1, "/v1/cluster", "The transit at " + nowhere + " does not answer eu-1");
       machines.await(1, "/v1/cluster", "Site ap carries the traffic between home and eu-1");
+      assertEquals(
+          List.of(), AlertsTest.missingFrom(machines.get(2, "/metrics"), "tidemark_transit_"));
     }
   }
 }
