@@ -20,6 +20,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [The mirror's write path](write-path.md)
 - [A mirror without a quorum](a-mirror-without-a-quorum.md)
 - [Finding the home nodes, and replacing one](finding-home-nodes.md)
+- [Full size in front of PostgreSQL](full-size-in-front.md)
 - [Backlogs under heavy writing](backlogs.md)
 - [Sorting the first copy](first-copy.md)
 - [References in secondary indexes](references.md)
