@@ -20,6 +20,7 @@ final class Peers {
   static final int TICKS_A_SECOND = 20;
 
   private static final int SILENT_TICKS = 12;
+  private static final int GONE_TICKS = 6 * TICKS_A_SECOND;
   private static final long NEVER = Long.MIN_VALUE / 2;
 
   /** The last word from one of them. */
@@ -98,9 +99,10 @@ final class Peers {
     contacts.remove(name);
   }
 
-  /** Whether its process seems to have ended, rather than fallen silent. */
+  /** Whether its process seems to have ended, or has been silent for long. */
   boolean isGone(String name) {
-    return !contacts.containsKey(name);
+    Contact contact = contacts.get(name);
+    return contact == null || tick - contact.heardTick > GONE_TICKS;
   }
 
   List<String> heardNames() {

@@ -100,6 +100,23 @@ class HomeFaultsTest {
             });
   }
 
+  @Test
+  void theLeaderGoesOnIfBothFollowersFallSilentWhilePostgresIsDown() {
+    var _ =
+        RoutedRun.run(
+            1,
+            _ -> THREE,
+            run -> {
+              begin(run);
+              run.postgres.stop(Postgres.Fate.STOPPED);
+              run.world.runFor(SECONDS);
+              followers(run).forEach(peer -> run.deployment.node(peer).pause());
+              run.world.runFor(SECONDS);
+              run.postgres.start(false, 0, true);
+              run.awaitService();
+            });
+  }
+
   private static void play(RoutedRun run, Victim victim, Fault fault, long mostMillis) {
     begin(run);
     long rejoins = rejoins(run);
