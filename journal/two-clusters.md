@@ -62,14 +62,21 @@ A restart of PostgreSQL can part the two again, since the old release follows it
 
 `OffsetsTest` fails in its first histories if a cluster ignores the other. `simulate --two-clusters` runs both for real, with readers who take the newest token from either. It needed 282 seeds to find the same planted bug, since the two choose differently only if one has been away.
 
-Of its first 1,000 seeds on fe84cf20, none gave a wrong or stale answer, and **eight failed otherwise.** These are open.
+Of its first 1,000 seeds on fe84cf20, none gave a wrong or stale answer, and **eight failed otherwise.**
 
 | seeds | what happened |
 |---|---|
 | 223, 407, 415, 636 | No answer in 5 s, with PostgreSQL stopping two or three times within seconds. With the same readers, one cluster was late in 1 of 700 seeds. These four waited in a queue that moved, which the simulator excused only for the first cluster. They pass now that both count. |
-| 509, 720 | One Query with a `SET` and a read got `08007`, since home holds back the commit only of a Query that is all reads. One cluster does so too, in 3 of 700. The readers of this mode are the first to send that. |
-| 456 | After two losses of commits, one cluster made tokens a little beyond the log, and the other refused one with `22023`. The first pads the log, which the model does not, so on a real server that should last a moment. |
+| 509, 720 | One Query with a `SET` and a read got `08007`, since home holds back the commit only of a Query that is all reads. One cluster does so too, in 3 of 700. The readers of this mode are the first to send that. Home now [holds that back too](bug-query-that-began-to-write.md). |
+| 456 | After two losses of commits, one cluster made tokens a little beyond the log, and the other refused one with `22023`. The first pads the log, which the model does not, so on a real server that should last a moment. For 10 s after home has lost PostgreSQL, such a token now gets an error that does not tell the client to drop it. Accepting it would have let a snapshot seem to cover later writes. |
 | 573 | The last home node of three waited its 10 s before it led, and the site was a round short of serving every table at 15 s. |
+
+Seed 573 has since passed with no change meant for it. With those two fixes, 3 of 4,000 seeds failed, none with a wrong answer.
+
+| seeds | what happened |
+|---|---|
+| 1379 | Both followers fell silent while PostgreSQL was down. Their leader waited for them to owe a receipt, which takes an entry, and so the slot that it would not claim without them. Real processes recovered in 6 s, because the transport ends a silent connection. The election now has that limit itself. We first had the leader step down, but it would then have waited 5 s more to lead again. |
+| 2140, 2816 | **Open.** In a full pool, through two or more failovers, a read had no answer within 5 s. We have not found which waits add up. Sixty runs of ten plain failovers each did not show it, so its test names these seeds. |
 
 On real processes, two clusters of three home nodes went through a restart, a failover without their slots, and a stop of 11 s. All 369 reads with the other's token showed the write.
 
