@@ -81,7 +81,6 @@ public final class Link implements AutoCloseable {
   private final PostgresUrl url;
   private final List<Link> siblings = new CopyOnWriteArrayList<>();
   private volatile boolean isWaiting;
-  private final Thread opener = Thread.currentThread();
   private String primary = "";
   private boolean isOnStandby;
 
@@ -371,7 +370,7 @@ public final class Link implements AutoCloseable {
     }
     try {
       // A home that waits for a promotion tries many times a second, perhaps for years.
-      if (isOnStandby && opener.equals(Thread.currentThread())) {
+      if (isOnStandby) {
         hangUp();
       } else {
         connection.abort(Runnable::run);
