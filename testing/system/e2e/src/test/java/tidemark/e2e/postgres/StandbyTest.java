@@ -40,6 +40,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.e2e.AlertsTest;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.passthrough.wire.FramedMessage;
@@ -826,5 +827,13 @@ class StandbyTest {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Test
+  void theManualNamesOnlyMetricsThatArePublished() throws Exception {
+    assertEquals(
+        List.of(),
+        AlertsTest.missingFrom(
+            fronted.cluster().get(Fronted.FAR, "/metrics").body(), "tidemark_standby_"));
   }
 }
