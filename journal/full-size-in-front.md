@@ -94,6 +94,20 @@ On the best machines 0.45% of reads were slow. Those wait for the site's own wri
 
 We did not seek the highest rate of commits, since PostgreSQL had no more to give.
 
+## The main job on one machine
+
+These are three alternating runs against each release, on 32 cores that ran nothing else: the travel workload, one cache of four cores, 80 ms, 1% loss, 400 writes a second through it, and no tokens. No answer was wrong.
+
+| | 2c130c7e | 00d04479 | 03ac5db9 | c7923c7b |
+|---|---|---|---|---|
+| p99 at 40,000 reads a second, ms | 3.0, 2.9, 3.0 | 9.2, 9.6, 10.1 | 18.3, 2.9, 3.2 | 5.2, 3.1, 2.8 |
+| Over 5 ms, % | 0.22, 0.19, 0.24 | 4.4, 5.2, 5.7 | 3.8, 0.19, 0.18 | 1.0, 0.39, 0.37 |
+| Highest rate, thousands | | | 128, 118, 142 | 124, 141, 134 |
+| p99 at half of that, ms | | | 1.1, 0.8, 3.0 | 1.0, 0.6, 1.2 |
+| Seconds that the machine waited for its host | under 1 | under 2 | 20, 4, 0.3 | 7, 8, 25 |
+
+The rates now overlap, so the gap of 12% that we [saw before](sharing-the-gateways-work.md#the-main-job) may have been noise. A failing write takes 4 ms longer than in either release, which is its wait for the log.
+
 ## What is still wrong
 
 1. **A choked leader passes for five thin links.** After the leader's death, the new one had nine sites' backlogs, their reads and 750 caches' reports on one tunnel. It lost packets, so `SitePath` cut three sites' pace to 0.3 MB/s. Within a second `LogShaper` then sent only the ranges of the busy table, the sites dropped it, and their fetches kept the tunnel full.
