@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says who found the bug, how it showed, what caused it, how it was fixed and at what cost, and which test shows it. Those that are still open are
-among [the known issues](../README.md#known-issues).
+among [the known issues](../docs/known-issues.md).
 
 - [/v1/query changed values on their way in and out](bug-http-changed-values.md)
 - [`/v1/query` cut values to the types that their columns had just left](bug-http-old-parameter-types.md)

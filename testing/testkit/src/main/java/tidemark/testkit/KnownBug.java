@@ -9,7 +9,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 /**
  * Marks the test of a bug that is still open. The test runs, and asserts what ought to hold. It
  * counts as skipped while it fails for the bug's reason, and fails the build if it does anything
- * else, so that the mark and the README's line go when the bug does.
+ * else, so that the mark and its line in docs/known-issues.md go when the bug does.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
