@@ -8,10 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -23,6 +27,7 @@ import tidemark.origin.History;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.HostWatch;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.Machine;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.sql.catalog.Origin;
 import tidemark.testkit.Postgres;
@@ -53,7 +58,10 @@ class ServerFaultsTest extends MirrorTest {
   @Test
   void aRestoredDiskIsCaughtAndTimestampsStillRise(@TempDir Path empty) throws Exception {
     discardServerAfterwards();
-    serveSmallTable();
+    makeSmallTable();
+    Instant start = Instant.parse("2027-01-01T00:00:00Z");
+    startHome(1, withWallClockAt(start));
+    assertMirrored(ALL);
     server.stop();
     server.saveDisk();
     server.resume();
@@ -74,9 +82,9 @@ class ServerFaultsTest extends MirrorTest {
 
     long lastTs = home.prove();
     home.close();
-    // What the restore has added to the timestamps is worth this long by the clock.
-    Thread.sleep(Duration.ofSeconds(4));
-    home = closing(new Home(empty, 1, new MirrorSettings(url(), TableFilter.ALL, LIMITS)));
+    // Each of the two restarts has added a leap, which is worth this long by the clock.
+    Duration leap = Duration.ofMillis(4_096);
+    home = closing(new Home(empty, 1, withWallClockAt(start.plus(leap.multipliedBy(2)))));
     assertMirrored(ALL);
     assertTrue(home.prove() > lastTs);
   }
@@ -367,6 +375,33 @@ class ServerFaultsTest extends MirrorTest {
         "it to say why", () -> second.status().trouble().contains("only one Tidemark cluster"));
     app.run("UPDATE t SET n = 0");
     assertStillMirrored(index, ALL);
+  }
+
+  /** The wall clock stands still, so that it does not matter when and how fast the test runs. */
+  private MirrorSettings withWallClockAt(Instant now) {
+    PostgresUrl real = url();
+    InvocationHandler handler =
+        (_, method, arguments) -> {
+          try {
+            return method.getName().equals("now") ? now : method.invoke(real.machine(), arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        };
+    Machine machine =
+        (Machine)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Machine.class}, handler);
+    PostgresUrl url =
+        new PostgresUrl(
+            real.hosts(),
+            database,
+            "app",
+            PASSWORD,
+            real.parameters(),
+            real.primaryChoice(),
+            machine);
+    return new MirrorSettings(url, TableFilter.ALL, LIMITS);
   }
 
   private void assertNoProof() {
