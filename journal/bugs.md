@@ -314,3 +314,4 @@ among [the known issues](../docs/known-issues.md).
 - [A half-fetched portal could hang its session, or fail a transaction that only read](bug-portals-that-were-handed-over.md)
 - [A provisional session was ended after its write had run](bug-two-judges-of-a-login.md)
 - [Two rows that swapped a value passed for unchanged](bug-swapped-values.md)
+- [A read queued as the write that had its name before](bug-read-queued-as-a-write.md)

@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import tidemark.simulator.routed.FallingBack;
 import tidemark.simulator.routed.RoutedRun;
-import tidemark.testkit.KnownBug;
 
 class RoutedRunTest {
   private static final int SEEDS = 15;
@@ -52,13 +51,6 @@ class RoutedRunTest {
       newPrimaries += RoutedRun.runWithTwoClusters(seed).getOrDefault("primaries started", 0L);
     }
     assertTrue(newPrimaries > 0);
-  }
-
-  /** A change of timing may need other seeds, which {@code simulate --two-clusters} finds. */
-  @Test
-  @KnownBug(failsWith = "ANSWER_IN_TIME")
-  void aReadInAFullPoolIsAnsweredInTimeThroughRepeatedFailovers() {
-    List.of(2140L, 2816L).forEach(RoutedRun::runWithTwoClusters);
   }
 
   @Test

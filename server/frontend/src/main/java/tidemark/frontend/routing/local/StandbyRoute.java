@@ -126,20 +126,7 @@ public final class StandbyRoute {
   }
 
   private List<Text> textsOf(List<WaitingMessage> group) {
-    List<Text> texts = new ArrayList<>();
-    List<String> parsed = new ArrayList<>();
-    for (WaitingMessage request : group) {
-      if (request.type != 'B' || !parsed.contains(request.statement)) {
-        Text text = passage.textOf(request);
-        if (text != null) {
-          texts.add(text);
-        }
-      }
-      if (request.type == 'P' && !parsed.contains(request.statement)) {
-        parsed.add(request.statement);
-      }
-    }
-    return texts;
+    return WaitingMessage.textsOf(group, passage::textOf);
   }
 
   /** None if the group runs nothing. */

@@ -1,7 +1,6 @@
 package tidemark.frontend.routing.passage;
 
 import java.util.List;
-import java.util.Objects;
 import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.RoutedSession;
@@ -111,11 +110,7 @@ final class Dispatch {
   }
 
   List<Traits> traitsOf(List<WaitingMessage> requests) {
-    return requests.stream()
-        .map(outbound::textOf)
-        .filter(Objects::nonNull)
-        .map(Text::traits)
-        .toList();
+    return WaitingMessage.textsOf(requests, outbound::textOf).stream().map(Text::traits).toList();
   }
 
   /** A transaction that has fallen back has done nothing but read so far. */

@@ -1,9 +1,11 @@
 package tidemark.frontend.routing.requests;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -46,6 +48,25 @@ public class WaitingMessage extends Request {
       text = texts == null ? new Text(sql, types) : texts.of(sql, types);
       fields.end();
     }
+  }
+
+  /** Of a group that is yet to be run. It leaves out the statements that the group replaces. */
+  public static List<Text> textsOf(
+      List<WaitingMessage> group, Function<WaitingMessage, @Nullable Text> textOf) {
+    List<Text> texts = new ArrayList<>();
+    List<String> parsed = new ArrayList<>();
+    for (WaitingMessage request : group) {
+      if (request.type != 'B' || !parsed.contains(request.statement)) {
+        Text text = textOf.apply(request);
+        if (text != null) {
+          texts.add(text);
+        }
+      }
+      if (request.type == 'P' && !parsed.contains(request.statement)) {
+        parsed.add(request.statement);
+      }
+    }
+    return texts;
   }
 
   public Text text() {
