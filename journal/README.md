@@ -6,6 +6,9 @@ and names may be out of date. [The manual](../README.md#documentation) describes
 main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held rows](held-rows.md) and
 [the mirror](mirror-and-seals.md).
 
+Language models wrote Tidemark and this journal. Where an entry speaks of a tester or a reviewer, that was another such
+model, which had not written the code in question.
+
 ## The job and its measure
 
 - [The job, and the number to chase](job-and-target.md)
@@ -41,6 +44,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 - [A standby in the site](standby-in-the-site.md)
 - [Collations](collations.md)
 - [Whose rules of time zones](time-zones.md)
+- [Times that a zone skips](skipped-times.md)
 - [Resuming the mirror before the sites' proofs run out](resuming-the-mirror.md)
 - [Passing statements through to PostgreSQL](pass-through.md)
 - [The gateway's layout](gateway-layout.md)
@@ -184,6 +188,7 @@ main line, read [the job](job-and-target.md), [the baseline](baseline.md), [held
 These describe mechanisms, constants and formats as they stood shortly before 0.2.0, in more detail than the manual does.
 
 - [Why the guarantees hold](workings/correctness.md)
+- [Home in front of PostgreSQL](workings/in-front.md), as it stood before 0.3.0
 - [The log](workings/log.md), and [the links between nodes](workings/links.md)
 - [The cache](workings/cache.md)
 - [The store and the built-in database](workings/database.md), with the files in a home node's folder
@@ -192,6 +197,7 @@ These describe mechanisms, constants and formats as they stood shortly before 0.
 
 ## Earlier figures
 
+- [Further figures from before 0.3.0](figures-before-0.3.0.md)
 - [The figures of the snapshot 0f23840](figures-0f23840.md)
 - [The figures of release 0.1.0](figures-0.1.0.md)
 - [Failures at scale, as measured on 0.1.0](failures-0.1.0.md)

@@ -13,7 +13,7 @@ machine with 32 cores of an AMD EPYC and PostgreSQL 18. Every run is below, in i
 | Two reads in a read-only `REPEATABLE READ` transaction, ms | 0.29; 0.29; 0.28 | 256.9; 258.0; 255.1 |
 
 The first row is `SCALE=0.05 HOLD_SECONDS=6 ROUNDS=1 WORKLOADS=fernway SYSTEMS=tidemark bench/scripts/compare rate`, and every answer was found right. The rest are `pgbench`'s means, by
-[the manual's method](../docs/performance.md#what-leaves-the-site).
+[the usual method](figures-before-0.3.0.md#round-trips).
 
 - The rate rose from run to run for both commits, by far more than they differ. So the fixes cost nothing there that this can show, and we claim no gain. The manual's figure stands.
 - A write takes up to 3.5 ms more. It now waits for its neighbour to hear of it, but we did not measure the causes apart.

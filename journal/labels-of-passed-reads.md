@@ -1,6 +1,6 @@
 # A read that is passed through has no label
 
-The brief wants every result labelled with the timestamp of its snapshot. We looked for a true label for a read that PostgreSQL answers, and there is none in general.
+We wanted every result labelled with the timestamp of its snapshot. We looked for a true label for a read that PostgreSQL answers, and there is none in general.
 
 A timestamp is a position in the WAL, and stands for all the commits before it. But PostgreSQL shows commits in another order than it logs them. On PostgreSQL 18, with
 `synchronous_standby_names` naming an absent standby:

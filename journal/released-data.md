@@ -50,3 +50,15 @@ The first format is a subset of the second, so nothing is converted. A replica r
 the folder, before it writes anything else, and so does `rebuild`. Raising it only at the first new record
 would keep the way back open for longer, but every writer would have to know which records are new. A second
 archive of fixtures holds what the last build with the old mark stored.
+
+## What is left of 0.1.0's SQL
+
+We looked for code that only keeps 0.1.0's readings of SQL, in order to delete it. There are three places, and stored data needs each, because defaults and checks are stored as text. No client's own statement gets these readings.
+
+| place | without it |
+|---|---|
+| `Spelling` refuses only clients | A table with `DEFAULT current_date()` would take no insert, and a statement in the log would not replay. |
+| `NodeBuilder` does not fold a sign into a stored number in parentheses | `DEFAULT -(2147483648) - 1` would overflow. |
+| `TimeZones.parseStored` takes the JDK's `SystemV/` zones | A table whose default or check was made in such a zone would refuse writes. |
+
+They are about ten lines together. A migration that rewrote the stored text would need the same readings, and more code.

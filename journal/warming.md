@@ -93,5 +93,5 @@ When over 2% of misses are of results that writes have ended, rows are fetched a
 
 ## Where it stands
 
-[The manual](../docs/performance.md#a-cold-site) has the figures. A site whose cores are taken by other work still fails reads: with half of its three cores, the tracker's pace stayed near 10 MB/s, and 166,000 reads found no connection.
+[Another entry](figures-before-0.3.0.md#a-cold-site) has the figures. A site whose cores are taken by other work still fails reads: with half of its three cores, the tracker's pace stayed near 10 MB/s, and 166,000 reads found no connection.
 The likely causes are that a late sender may catch up by only 2 ms, and that a late receiver looks like a queue. Neither has been changed.

@@ -9,7 +9,7 @@ one of Tidemark's home nodes.
 A read **falls back** to PostgreSQL when its site would answer it if the log were keeping up, or if its table had been
 copied. Those reads must not slow the mirror, or still more would fall back. So PostgreSQL's time goes to these, in this order:
 
-1. Writes, which may hold all but a sixteenth of [the pool](../../docs/local-reads.md#the-pool).
+1. Writes, which may hold all but a sixteenth of [the pool](../../docs/pool.md#waiting-for-a-connection).
 2. The mirror's stream.
 3. Reads that only PostgreSQL can answer. They may hold three quarters of the pool, and one site's five eighths.
 4. Reads that fall back.
