@@ -14,6 +14,7 @@ import tidemark.postgres.admin.Slot;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.stream.Assembler;
 import tidemark.postgres.stream.ChangeStream;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions;
@@ -73,7 +74,11 @@ final class ServerFeed implements Feed {
     List<Long> grounds = slot.grounds();
     ChangeStream stream =
         ChangeStream.open(
-            settings.url(), streamName, slot.name(), position, settings.limits(), keeper::rest);
+            settings.url(),
+            streamName,
+            slot.name(),
+            position,
+            new Assembler(settings.limits(), keeper.largeTables()::rows, keeper::rest));
     try {
       return new ServerSource(link, slot, grounds, stream, reader, keeper, looks);
     } catch (SQLException | RuntimeException e) {

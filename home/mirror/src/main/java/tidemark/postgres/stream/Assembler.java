@@ -14,6 +14,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidemark.postgres.catalog.Snapshot;
 
@@ -31,20 +32,29 @@ public final class Assembler {
 
   private static final double PATIENCE_WHILE_YOUNG = 1.6;
 
+  /** A repair compares every row, so a change of less than this share is sooner followed. */
+  private static final double SHARE_WORTH_FOLLOWING = 0.02;
+
+  /** The server sends these in under two seconds, for which all other tables may have to wait. */
+  private static final long MOST_ROWS_WORTH_FOLLOWING = 400_000;
+
   private final StreamLimits limits;
+  private final LongUnaryOperator tableRows;
   private final Consumer<Set<Long>> onShedding;
   private final Map<Long, ColumnLayout> layouts = new HashMap<>();
   private final Map<Integer, UnfinishedChanges> open = new HashMap<>();
   private final Queue<Preview> previews = new ConcurrentLinkedQueue<>();
   private final Backlog backlog = new Backlog();
-  private final Floods floods = new Floods();
+  private final Floods floods = new Floods(this::rowsWorthFollowing);
   private final Surges surges = new Surges();
   private @Nullable UnfinishedChanges current;
   private boolean isInBlock;
   private long otherBytes;
 
   /** The listener is told, at each change, which tables the server had better not send. */
-  public Assembler(StreamLimits limits, Consumer<Set<Long>> onShedding) {
+  public Assembler(
+      StreamLimits limits, LongUnaryOperator tableRows, Consumer<Set<Long>> onShedding) {
+    this.tableRows = tableRows;
     this.limits = limits;
     this.onShedding = onShedding;
   }
@@ -122,11 +132,18 @@ public final class Assembler {
               (table, busyWindows) -> {
                 double patience = busyWindows < YOUNG_WINDOWS ? PATIENCE_WHILE_YOUNG : 1;
                 if (backlog.nanos() > patience * limits.backlogNanos()
-                    && backlog.isRunning(transaction.xid)) {
+                    && backlog.isRunning(transaction.xid)
+                    && transaction.rows(table) > rowsWorthFollowing(table)) {
                   shed(transaction, table);
                 }
               });
     }
+  }
+
+  private long rowsWorthFollowing(long table) {
+    return Math.min(
+        MOST_ROWS_WORTH_FOLLOWING,
+        (long) (SHARE_WORTH_FOLLOWING * (double) tableRows.applyAsLong(table)));
   }
 
   private void enter(int xid, boolean isBlock) {
@@ -177,11 +194,18 @@ public final class Assembler {
     UnfinishedChanges transaction = finish(xid);
     layouts.putAll(transaction.layouts);
     in.get();
-    transaction.forEachTable(floods::onRows);
-    transaction.forEachTable(surges::onRows);
+    transaction.forEachTable(this::onCommitted);
     StreamedCommit commit = transaction.commit(in.getLong(), in.getLong(), in.getLong());
     backlog.onCommit(commit.anchor().micros());
     return commit;
+  }
+
+  private void onCommitted(long table, int rows) {
+    if (rows >= Floods.BATCH_ROWS) {
+      floods.onBatch(table, rows);
+    } else {
+      surges.onRows(table, rows);
+    }
   }
 
   private void abort(int xid, int subxid) {

@@ -6,14 +6,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyDual;
@@ -78,24 +76,13 @@ public final class ChangeStream implements AutoCloseable {
                         slot, Origin.formatPosition(position), link.cluster().publication()));
   }
 
-  /**
-   * Starts with the commit at a position, or wherever the slot stands if that is later.
-   *
-   * @param onShedding is told on the stream's thread which tables are not being followed, because
-   *     they are being changed in bulk
-   */
+  /** Starts with the commit at a position, or wherever the slot stands if that is later. */
   public static ChangeStream open(
-      PostgresUrl url,
-      String name,
-      String slot,
-      long position,
-      StreamLimits limits,
-      Consumer<Set<Long>> onShedding)
+      PostgresUrl url, String name, String slot, long position, Assembler assembler)
       throws SQLException {
     Link link = Link.openReplication(url, name, SETTINGS);
     try {
-      ChangeStream stream =
-          new ChangeStream(link, slot, position, new Assembler(limits, onShedding));
+      ChangeStream stream = new ChangeStream(link, slot, position, assembler);
       stream.thread.start();
       return stream;
     } catch (SQLException e) {

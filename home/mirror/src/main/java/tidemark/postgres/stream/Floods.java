@@ -3,6 +3,7 @@ package tidemark.postgres.stream;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import tidemark.core.Scheduler;
 
 /**
@@ -12,8 +13,9 @@ import tidemark.core.Scheduler;
  */
 final class Floods {
   /** Smaller commits are the application's usual work, and are left to {@link Surges}. */
-  private static final int BATCH_ROWS = 100;
+  static final int BATCH_ROWS = 100;
 
+  private static final long RUN_GAP_NANOS = 5 * Scheduler.SECONDS;
   private static final long MAX_REST_NANOS = 30 * Scheduler.SECONDS;
   private static final long CALM_NANOS = Scheduler.SECONDS;
   private static final double CALM_SHARE = 1 / 3.0;
@@ -35,25 +37,51 @@ final class Floods {
     }
   }
 
-  private final Map<Long, Integer> rowsInWindow = new HashMap<>();
-  private final Map<Long, Rest> rests = new HashMap<>();
+  /**
+   * The batches that have followed a first. One that comes alone is over by the time it is seen.
+   */
+  private static final class Run {
+    long rows;
+    long rowsInWindow;
+    long lastNanos;
+  }
 
-  /** They have been committed. */
-  void onRows(long table, int rows) {
-    if (rows >= BATCH_ROWS) {
-      rowsInWindow.merge(table, rows, Integer::sum);
+  private final LongUnaryOperator rowsWorthFollowing;
+  private final Map<Long, Run> runs = new HashMap<>();
+  private final Map<Long, Rest> rests = new HashMap<>();
+  private long windowNanos;
+
+  Floods(LongUnaryOperator rowsWorthFollowing) {
+    this.rowsWorthFollowing = rowsWorthFollowing;
+  }
+
+  /** It has been committed. */
+  void onBatch(long table, int rows) {
+    Run run = runs.get(table);
+    if (run == null) {
+      run = new Run();
+      runs.put(table, run);
+    } else {
+      run.rows += rows;
+      run.rowsInWindow += rows;
     }
+    run.lastNanos = windowNanos;
   }
 
   /** Whether the resting tables have changed. */
   boolean endWindow(boolean isLosing, double serverBytesPerNano, long nowNanos) {
     boolean hasChanged = rests.values().removeIf(rest -> rest.endsAt(serverBytesPerNano, nowNanos));
-    for (Map.Entry<Long, Integer> rows : rowsInWindow.entrySet()) {
-      if (isLosing && rows.getValue() >= Backlog.BUSY_ROWS) {
-        hasChanged |= rest(rows.getKey(), serverBytesPerNano, nowNanos);
+    for (Map.Entry<Long, Run> each : runs.entrySet()) {
+      Run run = each.getValue();
+      if (isLosing
+          && run.rowsInWindow >= Backlog.BUSY_ROWS
+          && run.rows > rowsWorthFollowing.applyAsLong(each.getKey())) {
+        hasChanged |= rest(each.getKey(), serverBytesPerNano, nowNanos);
       }
+      run.rowsInWindow = 0;
     }
-    rowsInWindow.clear();
+    runs.values().removeIf(run -> windowNanos - run.lastNanos > RUN_GAP_NANOS);
+    windowNanos = nowNanos;
     return hasChanged;
   }
 

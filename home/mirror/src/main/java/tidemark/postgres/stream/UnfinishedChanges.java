@@ -126,6 +126,11 @@ final class UnfinishedChanges {
     shares.forEach((table, share) -> withRows.accept(table, share.rows));
   }
 
+  int rows(long table) {
+    Share share = shares.get(table);
+    return share == null ? 0 : share.rows;
+  }
+
   long largestTable() {
     return Collections.max(shares.entrySet(), Comparator.comparingLong(e -> e.getValue().bytes))
         .getKey();

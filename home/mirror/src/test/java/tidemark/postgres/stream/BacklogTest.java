@@ -17,9 +17,11 @@ class BacklogTest {
   private static final long TICK_NANOS = 10 * Scheduler.MILLIS;
 
   private Set<Long> resting = Set.of();
+  private long tableRows;
   private final Assembler assembler =
       new Assembler(
           new StreamLimits(Integer.MAX_VALUE, Long.MAX_VALUE, 900 * Scheduler.MILLIS),
+          _ -> tableRows,
           tables -> resting = tables);
   private long nanos;
   private long read;
@@ -46,6 +48,24 @@ class BacklogTest {
   }
 
   @Test
+  void aLargeTableIsNotRestedUntilATransactionHasChangedManyRows() {
+    tableRows = 70_000_000;
+    stream(2, 3_900, true);
+    assertEquals(Set.of(), resting);
+    stream(2, 400, true);
+    assertEquals(Set.of(TABLE), resting);
+  }
+
+  @Test
+  void norUntilBatchesHaveChangedAFiftiethOfIt() {
+    tableRows = 10_000_000;
+    batches(3, 1_900);
+    assertEquals(Set.of(), resting);
+    batches(3, 400);
+    assertEquals(Set.of(TABLE), resting);
+  }
+
+  @Test
   void oneSlowMomentRestsNothing() {
     written = 30_000;
     stream(1, 1_000, true);
@@ -68,6 +88,15 @@ class BacklogTest {
     read = written;
     nanos += 31 * Scheduler.SECONDS;
     batches(1, 200);
+    assertEquals(Set.of(), resting);
+  }
+
+  @Test
+  void oneLargeCommitIsNoRunOfBatchesAndNoSurge() {
+    keepUp(100, 3_000);
+    stream(2, 1_000, true);
+    send(message('c').putInt(XID));
+    smallCommits(2, 100, 200);
     assertEquals(Set.of(), resting);
   }
 

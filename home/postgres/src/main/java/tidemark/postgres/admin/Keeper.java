@@ -30,6 +30,7 @@ import tidemark.postgres.connect.PostgresUrl;
 public final class Keeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Keeper.class);
   private static final long PERIOD_NANOS = Scheduler.SECONDS;
+  private static final int WATCHES_PER_SIZING = 30;
 
   private final PostgresUrl url;
   private final Supplier<TableFilter> filter;
@@ -37,6 +38,7 @@ public final class Keeper implements AutoCloseable {
       Thread.ofPlatform().name("postgres-keeper").daemon().unstarted(this::run);
   private final Judgements judgements = new Judgements();
   private final RestartPoints restartPoints = new RestartPoints();
+  private final LargeTables largeTables = new LargeTables();
   private final Restores restores;
   private final PlannedStop plannedStop;
   private final Semaphore nudges = new Semaphore(0);
@@ -48,6 +50,7 @@ public final class Keeper implements AutoCloseable {
   private @Nullable Long refusingNanos;
 
   private boolean isSlotStuck;
+  private long watches;
   private volatile @Nullable Denial denial;
   private volatile Set<Long> resting = Set.of();
   private volatile Slot.Usage usage = Slot.Usage.NONE;
@@ -71,6 +74,10 @@ public final class Keeper implements AutoCloseable {
   /** As it was when PostgreSQL last answered, which is about once a second. */
   public Slot.Usage usage() {
     return usage;
+  }
+
+  public LargeTables largeTables() {
+    return largeTables;
   }
 
   /** What it lacks the right to do, and PostgreSQL's reason; or null. */
@@ -148,6 +155,9 @@ public final class Keeper implements AutoCloseable {
     Slot.Usage found = slot.usage();
     usage = found;
     restartPoints.maybeLog(link, found);
+    if (watches++ % WATCHES_PER_SIZING == 0) {
+      largeTables.read(link);
+    }
     try {
       if (slot.dropIfOver(found)) {
         LOG.warn("Dropped the slot, which held {} MB of WAL", found.retainedBytes() >> 20);

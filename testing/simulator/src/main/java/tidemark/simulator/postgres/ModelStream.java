@@ -66,7 +66,7 @@ final class ModelStream implements Feed.Stream, Server.Worker {
     connection = link.jdbc().unwrap(OwnConnection.class);
     server = connection.server;
     postgres = server.postgres;
-    assembler = new Assembler(limits, _ -> {});
+    assembler = new Assembler(limits, _ -> 0, _ -> {});
     nextToSend = (int) server.wal.stream().filter(commit -> commit.start < position).count();
     slot.holder = this;
     server.processes.add(this);
