@@ -417,10 +417,14 @@ public final class HomeClient {
       downloads.onMessage(CursorId.readFrom(id, from.name(), in), status, in);
       return;
     }
-    Request<?> request = pending.get(id);
     if (status == HomeProtocol.RUNNING) {
-      interests.tell(from, id, request != null && !request.isCancelled);
+      onRunning(from, id);
+      while (in.remaining() > 0) {
+        onRunning(from, in.int64());
+      }
+      return;
     }
+    Request<?> request = pending.get(id);
     if (request == null) {
       return;
     }
@@ -440,19 +444,25 @@ public final class HomeClient {
         }
         onRedirect(request, from, leader);
       }
-      case HomeProtocol.RUNNING -> {
-        request.resendNanos = scheduler.nowNanos() + resendDelay(request);
-        // One that has outrun its five seconds anyway is not given up for a busy home's pause.
-        boolean isLong =
-            scheduler.nowNanos() - request.startedNanos > PATIENCE_NANOS + Scheduler.SECONDS;
-        request.extendTo(scheduler.nowNanos() + (isLong ? LINK_DOWN_NANOS : Scheduler.SECONDS));
-      }
       case HomeProtocol.SHED -> {
         takeGrant(in);
         pending.fail(request, overBudget());
       }
       default -> throw ByteReader.malformed();
     }
+  }
+
+  private void onRunning(Peer from, long id) {
+    Request<?> request = pending.get(id);
+    interests.tell(from, id, request != null && !request.isCancelled);
+    if (request == null) {
+      return;
+    }
+    request.resendNanos = scheduler.nowNanos() + resendDelay(request);
+    // One that has outrun its five seconds anyway is not given up for a busy home's pause.
+    boolean isLong =
+        scheduler.nowNanos() - request.startedNanos > PATIENCE_NANOS + Scheduler.SECONDS;
+    request.extendTo(scheduler.nowNanos() + (isLong ? LINK_DOWN_NANOS : Scheduler.SECONDS));
   }
 
   /**

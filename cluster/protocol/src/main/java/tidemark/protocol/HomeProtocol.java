@@ -47,7 +47,7 @@ public final class HomeProtocol {
    */
   public static final int ELSEWHERE = 2;
 
-  /** Sent now and then while a slow request runs. */
+  /** Sent now and then while a slow request runs. The body has the ids of any others that do. */
   public static final int RUNNING = 3;
 
   /** The site is over its budget. The body is the grant. */

@@ -121,6 +121,7 @@ public final class HomeServer {
   private final Map<String, SiteBudget> budgets = new HashMap<>();
   private final ThreadDelay threadDelay;
   private final Map<RequestId, Exchange> running = new LinkedHashMap<>();
+  private final RunningNotices notices;
   private final LeavingReplies leaving;
   private long reassuredAtTs;
   private long closedNanos;
@@ -144,7 +145,8 @@ public final class HomeServer {
     this.fills = new SharedFills(scheduler, database, limits.cacheBytes());
     this.slices = new SharedSlices(scheduler, database, 2 * limits.cacheBytes(), metrics);
     this.layouts = new SharedLayouts(scheduler, database::layout, /* reuse= */ 50);
-    this.leaving = new LeavingReplies(scheduler, network);
+    this.notices = new RunningNotices(scheduler, this.network);
+    this.leaving = new LeavingReplies(scheduler, network, notices);
     metrics.gauge(
         "tidemark_home_site_read_limit",
         "Reads a second that each site may now forward",
@@ -436,7 +438,7 @@ public final class HomeServer {
       } else if (!isClosing && !exchange.isQuerying) {
         continue;
       }
-      exchange.send(exchange.header(HomeProtocol.RUNNING));
+      notices.tell(exchange.peer, exchange.id.id());
       if (++exchange.unanswered > MAX_UNANSWERED) {
         exchange.isWanted = false;
       }

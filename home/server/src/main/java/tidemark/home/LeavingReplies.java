@@ -1,11 +1,8 @@
 package tidemark.home;
 
-import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
 import tidemark.net.Departures;
 import tidemark.net.Network;
-import tidemark.net.Network.Lane;
-import tidemark.net.Network.Service;
 import tidemark.net.Peer;
 import tidemark.protocol.HomeProtocol;
 
@@ -16,13 +13,15 @@ import tidemark.protocol.HomeProtocol;
 final class LeavingReplies {
   private record Asked(Peer peer, long id) {}
 
-  private final Network network;
   private final Departures<Asked> replies;
 
-  LeavingReplies(Scheduler scheduler, Network network) {
-    this.network = network;
+  LeavingReplies(Scheduler scheduler, Network network, RunningNotices notices) {
     replies =
-        new Departures<>(scheduler, network, HomeProtocol.RUNNING_PERIOD_NANOS, this::reassure);
+        new Departures<>(
+            scheduler,
+            network,
+            HomeProtocol.RUNNING_PERIOD_NANOS,
+            asked -> notices.tell(asked.peer, asked.id));
   }
 
   void add(Peer to, long requestId, byte[] message) {
@@ -31,10 +30,5 @@ final class LeavingReplies {
 
   boolean has(Peer from, long requestId) {
     return replies.has(new Asked(from, requestId));
-  }
-
-  private void reassure(Asked asked) {
-    byte[] notice = new ByteWriter(16).int64(asked.id).int8(HomeProtocol.RUNNING).toBytes();
-    network.send(asked.peer, Service.HOME_REPLY, Lane.REQUEST, notice);
   }
 }
