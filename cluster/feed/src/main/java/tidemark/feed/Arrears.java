@@ -23,6 +23,7 @@ final class Arrears {
   private String relay = "";
   private long distanceNanos = MAX_DISTANCE_NANOS;
   private long heardNanos;
+  private long lastLagNanos;
   private long graceUntilNanos;
   private long watchedSinceNanos;
 
@@ -42,10 +43,11 @@ final class Arrears {
       return false;
     }
     heardNanos = nowNanos;
+    lastLagNanos = lagNanos;
     if (lagNanos > 0) {
       distanceNanos = Math.min(distanceNanos, lagNanos);
     }
-    if (lagNanos < distanceNanos + USUAL_NANOS || nowNanos < graceUntilNanos) {
+    if (!isBehind() || nowNanos < graceUntilNanos) {
       watchedLagNanos = 0;
       return false;
     }
@@ -59,5 +61,10 @@ final class Arrears {
     watchedSinceNanos = nowNanos;
     watchedLagNanos = lagNanos;
     return stuck;
+  }
+
+  /** As of the last probe. */
+  boolean isBehind() {
+    return lastLagNanos >= distanceNanos + USUAL_NANOS;
   }
 }

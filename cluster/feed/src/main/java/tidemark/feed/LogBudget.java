@@ -32,6 +32,11 @@ final class LogBudget {
     return Double.isFinite(bytesPerSecond);
   }
 
+  /** Whether it has a limit, or had one so lately that the link is likely to need it again. */
+  boolean wasLimited(long nowNanos) {
+    return holdNanos > 0 && nowNanos - heldUntilNanos < holdNanos;
+  }
+
   /** The tables that do not get their rows. */
   Map<Integer, Detail> reduced() {
     return reduced;
@@ -44,8 +49,8 @@ final class LogBudget {
       return;
     }
     if (!isLimited()) {
-      boolean again = nowNanos - heldUntilNanos < holdNanos;
-      holdNanos = again ? Math.min(2 * holdNanos, LONGEST_HOLD_NANOS) : FIRST_HOLD_NANOS;
+      holdNanos =
+          wasLimited(nowNanos) ? Math.min(2 * holdNanos, LONGEST_HOLD_NANOS) : FIRST_HOLD_NANOS;
     }
     bytesPerSecond = Math.min(bytesPerSecond, sent / 2);
     heldUntilNanos = nowNanos + holdNanos;

@@ -37,8 +37,14 @@ final class LogShaper {
   /** With its spare packets, a log takes up to this many times its size. */
   private static final int FAR_MORE = 3;
 
+  /** Long enough to even out the stall and the rush of a change of leader. */
+  private static final long RECENT_NANOS = 4 * Scheduler.SECONDS;
+
+  private static final long USUAL_NANOS = 30 * Scheduler.SECONDS;
+
   private final class Site {
     final Arrears arrears = new Arrears();
+    final Choke choke = new Choke();
     final LogBudget budget = new LogBudget(limits.leastBytesPerSecond());
     long reviewedNanos;
     long halvedNanos;
@@ -53,6 +59,8 @@ final class LogShaper {
   private final LongAdder patches;
   private final LongAdder reductions;
   private final TableWeights weights = new TableWeights();
+  private final LogRate recentRate;
+  private final LogRate usualRate;
   private final Map<String, Site> sites = new HashMap<>();
 
   /** When some recent timestamps closed. Timestamps themselves need not be times. */
@@ -69,6 +77,8 @@ final class LogShaper {
     this.network = network;
     this.database = database;
     this.metrics = metrics;
+    recentRate = new LogRate(RECENT_NANOS, scheduler.nowNanos());
+    usualRate = new LogRate(USUAL_NANOS, scheduler.nowNanos());
     patches =
         metrics.counter(
             "tidemark_log_patches_total", "Updates logged without their unchanged long values.");
@@ -93,6 +103,8 @@ final class LogShaper {
     List<LogRecord> records = frame.records();
     Frame trimmed = trim(frame, records);
     weights.add(records, nowNanos);
+    recentRate.add(trimmed.encoded().length, nowNanos);
+    usualRate.add(trimmed.encoded().length, nowNanos);
     return trimmed;
   }
 
@@ -127,8 +139,15 @@ final class LogShaper {
   boolean onProgress(Peer relay, long positionTs) {
     long nowNanos = scheduler.nowNanos();
     Site site = sites.computeIfAbsent(relay.site(), this::newSite);
+    boolean isStuck = site.arrears.isStuck(relay.name(), lagNanos(positionTs, nowNanos), nowNanos);
+    boolean isChoked = isChoked(site, nowNanos);
+    if (isChoked && network.isFull(relay.site())) {
+      // What the link carried while it choked must not be taken for its capacity.
+      network.hurryBulk(relay.site());
+    }
     boolean tooHeavy =
-        site.arrears.isStuck(relay.name(), lagNanos(positionTs, nowNanos), nowNanos)
+        isStuck
+            && !isChoked
             && network.isFull(relay.site())
             && !hasCarriedFarMore(relay.site(), nowNanos)
             && (positionTs >= site.halvedAtTs || nowNanos - site.halvedNanos > SETTLING_NANOS);
@@ -156,6 +175,15 @@ final class LogShaper {
                     now.getValue().compareTo(before.getOrDefault(now.getKey(), Detail.ROWS)) > 0);
     reductions.add(lighter ? 1 : 0);
     return lighter;
+  }
+
+  private boolean isChoked(Site site, long nowNanos) {
+    if (!site.arrears.isBehind()) {
+      site.choke.end();
+      return false;
+    }
+    return site.choke.mayPass(recentRate.value(), usualRate.value(), nowNanos)
+        && !site.budget.wasLimited(nowNanos);
   }
 
   /**

@@ -24,7 +24,6 @@ import tidemark.origin.ReadResult;
 import tidemark.origin.RowStream;
 import tidemark.protocol.HomeClient;
 import tidemark.results.Source;
-import tidemark.testkit.KnownBug;
 
 /** A site behind a link that carries 200 KB a second. All times are simulated. */
 class ThinLinkTest {
@@ -137,10 +136,8 @@ class ThinLinkTest {
     assertEquals(1, scene.summarizedTables());
   }
 
-  /** See journal/full-size-in-front.md. */
   @Test
-  @KnownBug(failsWith = "its rows were given up")
-  void aLinkThatChokesForAMomentCostsNoTable() {
+  void aLinkThatChokesCostsNoTableUnlessItStaysThin() {
     load("doc", 100, 2_000);
     IntConsumer write =
         i ->
@@ -150,6 +147,9 @@ class ThinLinkTest {
     cap();
     run(3, write);
     assertEquals(0, scene.summarizedTables(), "its rows were given up");
+
+    run(20, write);
+    assertEquals(1, scene.summarizedTables());
   }
 
   @Test

@@ -1,0 +1,31 @@
+package tidemark.feed;
+
+import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+
+/**
+ * Tells a link that has choked from one that the log has outgrown. If a site falls behind a log
+ * that is no heavier than usual, the link or a machine is in trouble, as a new leader is while all
+ * sites catch up at once. That mostly passes, and sooner than the site could fetch a table again.
+ */
+final class Choke {
+  private static final long PATIENCE_NANOS = 20 * Scheduler.SECONDS;
+  private static final double GROWTH = 1.5;
+
+  private record Onset(long nanos, double borneRate) {}
+
+  private @Nullable Onset onset;
+
+  /** Takes note that the site is behind, and says whether that should pass by itself. */
+  boolean mayPass(double recentRate, double usualRate, long nowNanos) {
+    if (onset == null) {
+      onset = new Onset(nowNanos, Math.max(recentRate, usualRate));
+    }
+    return nowNanos - onset.nanos < PATIENCE_NANOS && recentRate < GROWTH * onset.borneRate;
+  }
+
+  /** The site has caught up. */
+  void end() {
+    onset = null;
+  }
+}

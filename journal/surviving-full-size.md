@@ -1,0 +1,52 @@
+# Surviving failures at full size
+
+[At full size](full-size-in-front.md#what-is-still-wrong), a killed leader and repeated bulk updates each took all sites down for good. Both times a defence did the harm: it gave up the one table that everybody read, to save a second of lag.
+
+## The question for more machines
+
+One machine cannot run 750 caches, and its loopback never chokes. So we ask: with the changes below, do the sites come back when the leader is killed among 750 caches, and do they keep their table through a bulk update every 10 s? If not, what fills the leader's network?
+
+That needs the 30,000 commits and the 750 caches, but only 40M rows and three busy machines. The 28 machines of the idle caches are added last.
+
+## Bulk updates
+
+We had blamed the limit on a running transaction's backlog. Reading the code again showed a plain bug beside it. `Floods` looks for a backfill in batches, and took any commit of 100 rows or more for a batch. One update of 300,000 rows therefore counted as a backfill at the moment of its commit, just as the writers that it had blocked rushed in.
+The table was unpublished to spare rows that had all been sent already. `Surges` counted those rows too, as a rise of a million a second. We do not know which of the three rules fired in that run. A unit test of one large commit failed before the fix.
+
+| option | |
+|---|---|
+| Raise the limits for all | An update of 3M rows would again stall the quiet tables, which [those limits prevent](large-transactions.md#the-row-limit-came-too-late). |
+| Wait until the stall has cost as many reads as a repair would | For 73M rows that is half a minute of all tables, and the stream does not know the sites' reads. |
+| **The first batch of a run does not count, and large commits are no surge** | Built. |
+| **Follow a change of under 2% of a table, up to 400,000 rows** | Built. A repair compares every row, so below that share it is much the slower way. On a fast server the old rule gave up at about 430,000 rows anyway, so this matters where the sender is slow or busy. |
+
+The cost is that an update of the whole of such a table, on a slow server, stalls the others until its first 400,000 rows have come.
+
+## A choked link
+
+`LogShaper` sent a site less detail whenever the site fell behind and its link was full. That is right when the log has grown, since waiting will not help. If the log is as it was, the link has carried it until now, so the trouble is likely to pass.
+
+| option | |
+|---|---|
+| Remember what each site's link has carried | It exists, but fades in seconds, and a new leader knows nothing. |
+| Read loss toward all sites as this machine's | It says nothing with one site, and the paths share no state. |
+| **Compare the log with its own past** | Built, as `Choke`. Followers see the log too, so a new leader knows its usual rate. |
+
+A site that falls behind a log of under 1.5 times its earlier rate keeps its tables for 20 s. Meanwhile its path is hurried, as a cold site's is, so a cut in pace lapses in half a second and not in a minute.
+The cost falls on a link that really shrinks for good: its site is behind for 20 s, once, where it used to lose one table after a second.
+
+Notices that a slow reply is coming now go as one message for each cache.
+
+## The answer
+
+There were 752 caches, 40M rows, 31,500 commits a second, and 45,000 reads a second at 250 ms. Answers were not checked, and each figure is one run.
+
+| | before, at full size | now |
+|---|---|---|
+| Bulk updates, with 8 caches | The table was given up at the third, and 6M reads failed | Four cost no table and no read. The worst second's p99 was 264 ms. |
+| The leader is killed | No site recovered, and 24M reads failed | Reads waited up to 1.9 s, all was calm after 4 s, and none failed. 94 writes had been on that node. |
+
+These runs do not show what each change gains. The load of reads was a fifth of the earlier one, and the updates took 1.9 s and not 3. The leader's pace to a site was never cut below 8 MB/s, so `Choke` may not have been needed this time.
+We also found a fault of the earlier rig: it had no cache at home, so the hot query's share there ran on the leader itself, uncached, 3,300 times a second.
+
+One thing got through. Three sites of 186 caches each had a second relay for a moment, and one later fetched 40 MB of log again. Each extra relay costs the leader a whole stream, so that remains a way for a choke to feed itself.
