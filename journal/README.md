@@ -24,6 +24,7 @@ model, which had not written the code in question.
 - [A mirror without a quorum](a-mirror-without-a-quorum.md)
 - [Finding the home nodes, and replacing one](finding-home-nodes.md)
 - [Full size in front of PostgreSQL](full-size-in-front.md)
+- [Surviving failures at full size](surviving-full-size.md)
 - [Backlogs under heavy writing](backlogs.md)
 - [Sorting the first copy](first-copy.md)
 - [References in secondary indexes](references.md)

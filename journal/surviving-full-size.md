@@ -44,7 +44,7 @@ There were 752 caches, 40M rows, 31,500 commits a second, and 45,000 reads a sec
 | | before, at full size | now |
 |---|---|---|
 | Bulk updates, with 8 caches | The table was given up at the third, and 6M reads failed | Four cost no table and no read. The worst second's p99 was 264 ms. |
-| The leader is killed | No site recovered, and 24M reads failed | Reads waited up to 1.9 s, all was calm after 4 s, and none failed. 94 writes had been on that node. |
+| The leader is killed | No site recovered, and 24M reads failed | The worst second's p99 was 1.9 s, all was calm after 4 s, and none failed. 94 writes had been on that node. |
 
 These runs do not show what each change gains. The load of reads was a fifth of the earlier one, and the updates took 1.9 s and not 3. The leader's pace to a site was never cut below 8 MB/s, so `Choke` may not have been needed this time.
 We also found a fault of the earlier rig: it had no cache at home, so the hot query's share there ran on the leader itself, uncached, 3,300 times a second.
