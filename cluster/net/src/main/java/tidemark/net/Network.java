@@ -54,7 +54,11 @@ public interface Network {
     /** Which nodes are home's, and where they are. */
     MEMBERS,
     /** Which primary each of two homes has, and which of them the caches use. */
-    HOMES
+    HOMES,
+    /** What administrators have taken out of the sites, between each node and the home nodes. */
+    TAKEN_OUT,
+    /** An administrator's requests about a site's sessions. */
+    SESSIONS
   }
 
   /** How a message crosses between sites. Inside a site all lanes are alike. */

@@ -1,12 +1,17 @@
 package tidemark.gateway;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.gateway.connection.GatewayLoop;
 import tidemark.gateway.lending.PoolSettings;
+import tidemark.gateway.protocol.Lease;
 import tidemark.gateway.tokens.Timeline;
 import tidemark.net.Network;
 import tidemark.postgres.accord.Accord;
@@ -60,6 +65,19 @@ public final class GatewayServer implements AutoCloseable {
   /** See {@link DirectWrites#cover}. Any thread may call it. */
   public void coverDirectWrites(String site, LongConsumer then) {
     service.directWrites.cover(site, then);
+  }
+
+  /** Gives the server process that each of a site's streams holds, or 0. Any thread may call it. */
+  public void findProcesses(String site, Consumer<Map<UUID, Integer>> then) {
+    own.execute(
+        () -> {
+          Map<UUID, Integer> pids = new HashMap<>();
+          service
+              .tunnel
+              .listenersOf(site)
+              .forEach((name, lease) -> pids.put(name, ((Lease) lease).pid()));
+          then.accept(pids);
+        });
   }
 
   /** Sends the sites elsewhere, and lets their transactions finish. Not on the node's thread. */

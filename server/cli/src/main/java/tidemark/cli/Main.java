@@ -65,6 +65,8 @@ public final class Main {
     COMMANDS.put("dev", DevCommand::new);
     COMMANDS.put("fault", FaultCommand::new);
     COMMANDS.put("status", StatusCommand::new);
+    COMMANDS.put("sessions", SessionsCommand::new);
+    COMMANDS.put("take-out", TakeOutCommand::new);
     COMMANDS.put("db", DbCommand::new);
     COMMANDS.put("cache", CacheCommand::new);
     COMMANDS.put("postgres", PostgresCommand::new);

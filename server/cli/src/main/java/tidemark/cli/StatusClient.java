@@ -2,6 +2,7 @@ package tidemark.cli;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
@@ -17,18 +18,26 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
+import tidemark.cli.dev.ClusterFile;
+import tidemark.node.admin.Orders;
+import tidemark.node.admin.SessionList;
 import tidemark.node.status.Overview;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * What {@code status} asks of one node's HTTP port.
+ * What {@code status} and the administrators' commands ask of one node's HTTP port.
  *
  * @param user for https, whose password is in {@code PGPASSWORD}
  * @param authority the cluster's certificate, or null to trust the system's
  */
 record StatusClient(URI node, String user, @Nullable Path authority) {
   private static final int TIMEOUT_MILLIS = 4_000;
+  private static final int ACTION_TIMEOUT_MILLIS = 30_000;
+
+  static StatusClient ofDev(ClusterFile.Entry node) {
+    return new StatusClient(URI.create("http://127.0.0.1:" + node.httpPort()), "", null);
+  }
 
   Overview cluster() throws IOException {
     return fetch(node.resolve("/v1/cluster"));
@@ -40,10 +49,34 @@ record StatusClient(URI node, String user, @Nullable Path authority) {
 
   /** Gives the node's answer. */
   String forget(String name) throws IOException {
-    URI uri = node.resolve("/v1/forget?node=" + URLEncoder.encode(name, StandardCharsets.UTF_8));
-    HttpURLConnection http = open(uri);
-    http.setRequestMethod("POST");
+    return post("/v1/forget?node=" + URLEncoder.encode(name, StandardCharsets.UTF_8), "");
+  }
+
+  Orders takenOut() throws IOException {
+    return Orders.fromJson(ask("/v1/taken-out", null).getBytes(StandardCharsets.UTF_8));
+  }
+
+  SessionList sessions() throws IOException {
+    return SessionList.fromJson(post("/v1/sessions/list", "").getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Gives the node's answer, or throws its refusal. */
+  String post(String path, String body) throws IOException {
+    return ask(path, body);
+  }
+
+  private String ask(String path, @Nullable String body) throws IOException {
+    HttpURLConnection http = open(node.resolve(path));
+    http.setReadTimeout(ACTION_TIMEOUT_MILLIS);
     try {
+      if (body != null) {
+        http.setRequestMethod("POST");
+        http.setRequestProperty("Content-Type", "text/plain; charset=utf-8");
+        http.setDoOutput(true);
+        try (OutputStream out = http.getOutputStream()) {
+          out.write(body.getBytes(StandardCharsets.UTF_8));
+        }
+      }
       return switch (http.getResponseCode()) {
         case HttpURLConnection.HTTP_OK -> text(http.getInputStream());
         case HttpURLConnection.HTTP_UNAUTHORIZED ->

@@ -1,14 +1,12 @@
 package tidemark.cli;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import tidemark.cli.dev.DevCommand;
 import tidemark.node.status.NodeState.State;
 import tidemark.node.status.Overview;
 
@@ -19,29 +17,7 @@ import tidemark.node.status.Overview;
       "Exits with 0 when it could show them, whatever their state."
     })
 final class StatusCommand implements Callable<Integer> {
-  @Option(
-      names = "--dir",
-      paramLabel = "DIR",
-      description = "A dev cluster's folder. Default: " + DevCommand.DEFAULT_DIR + ".")
-  private Path dir = Path.of(DevCommand.DEFAULT_DIR);
-
-  @Option(
-      names = "--url",
-      paramLabel = "URL",
-      description = "Instead, any node of any cluster, as in https://10.0.0.1:7480.")
-  private @Nullable URI url;
-
-  @Option(
-      names = "--ca",
-      paramLabel = "FILE",
-      description = "The cluster's ca.crt, for an https URL.")
-  private @Nullable Path authority;
-
-  @Option(
-      names = "--user",
-      paramLabel = "NAME",
-      description = "For an https URL, with the password in PGPASSWORD. Default: tidemark.")
-  private String user = "tidemark";
+  @Mixin private AskedCluster cluster = new AskedCluster();
 
   @Option(
       names = "--forget",
@@ -54,9 +30,9 @@ final class StatusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     if (forgotten.isEmpty()) {
-      StatusLines.print(url == null ? devOverview() : client(url).cluster());
+      StatusLines.print(cluster.isDev() ? devOverview(cluster.dir()) : cluster.client().cluster());
     } else {
-      StatusClient client = url == null ? new DevStatus(dir).client() : client(url);
+      StatusClient client = cluster.client();
       for (String node : forgotten) {
         System.out.println(client.forget(node));
       }
@@ -64,20 +40,12 @@ final class StatusCommand implements Callable<Integer> {
     return 0;
   }
 
-  private Overview devOverview() throws IOException {
+  private static Overview devOverview(Path dir) throws IOException {
     Overview overview = new DevStatus(dir).overview();
     if (overview.nodes().stream().allMatch(node -> node.state() == State.DEAD)) {
       System.out.printf(
           "No node of the cluster in %s is running. For another, pass --dir.%n%n", dir);
     }
     return overview;
-  }
-
-  private StatusClient client(URI node) {
-    if (!List.of("http", "https").contains(String.valueOf(node.getScheme()))
-        || node.getHost() == null) {
-      throw new UserError("--url takes a node's HTTP port, as in http://127.0.0.1:7480");
-    }
-    return new StatusClient(node, user, authority);
   }
 }

@@ -43,6 +43,7 @@ import tidemark.frontend.clients.Sockets;
 import tidemark.frontend.http.HttpPort;
 import tidemark.frontend.http.HttpRoute;
 import tidemark.frontend.http.Probes;
+import tidemark.frontend.postgres.OpenSessions;
 import tidemark.frontend.postgres.SqlPort;
 import tidemark.frontend.queries.QueryStatistics;
 import tidemark.frontend.queries.Tallies;
@@ -105,6 +106,7 @@ public final class Frontend {
   private final Parsers parsers =
       new ParserThreads(Math.max(2, Runtime.getRuntime().availableProcessors() / 4));
   private final Probes probes = new Probes();
+  private final OpenSessions openSessions = new OpenSessions();
   private final Bypass bypass = new Bypass();
   private final ScheduledExecutorService door =
       Executors.newSingleThreadScheduledExecutor(
@@ -154,6 +156,7 @@ public final class Frontend {
     directReads = own == null ? (_, _) -> {} : own.directReads;
     sqlPorts.values().forEach(port -> port.parseOn(parsers));
     sqlPorts.values().forEach(port -> port.giveWayDuring(bypass));
+    sqlPorts.values().forEach(port -> port.listSessionsIn(openSessions));
     sqlPorts.values().forEach(port -> port.readDirectlyThrough(directReads));
   }
 
@@ -164,6 +167,10 @@ public final class Frontend {
     long millis = Tallies.HAND_OVER_MILLIS;
     var _ = on.scheduleWithFixedDelay(own::handOver, millis, millis, TimeUnit.MILLISECONDS);
     return uncounted;
+  }
+
+  public OpenSessions openSessions() {
+    return openSessions;
   }
 
   /** The figures of the statements that have entered here. */

@@ -15,6 +15,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,7 @@ import tidemark.cache.fetch.CacheSettings;
 import tidemark.core.Scheduler;
 import tidemark.disk.Disk;
 import tidemark.frontend.Frontend;
+import tidemark.frontend.http.HttpRoute;
 import tidemark.frontend.queries.QueryStatistics;
 import tidemark.frontend.routing.kept.KeptAnswers;
 import tidemark.frontend.routing.session.Audits;
@@ -58,6 +60,7 @@ public final class Node {
   private final Uplink wayHome;
   private final @Nullable Forwarding forwarding;
   private final StatusExchange status;
+  private final List<HttpRoute> adminRoutes;
   private final CompletableFuture<?> warmedUp;
 
   /** Makes a role. Called off the scheduler thread, so that it may wait for a disk. */
@@ -151,6 +154,13 @@ public final class Node {
         () ->
             new PauseRelay(
                 scheduler, network, role::replicas, role::plannedStop, frontend::setPaused));
+    adminRoutes =
+        AdminWiring.routes(
+            wiring,
+            role,
+            frontend.openSessions(),
+            neighbours,
+            sampled(() -> List.copyOf(role.replicas())));
     QueryStatistics queries = frontend.queries();
     queries.gatherWith(scheduler.call(() -> new SiteQueries(scheduler, network, role, queries)));
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics, queries));
@@ -216,10 +226,11 @@ public final class Node {
     if (!role.isReplica()) {
       frontend.giveWayWithoutHome(wayHome, address(settings.sqlPort()));
     }
+    List<HttpRoute> pages = new Pages(wiring.scheduler(), wiring.metrics(), status).routes();
     frontend.listenHttp(
         address(settings.httpPort()),
         settings.httpNames(),
-        new Pages(wiring.scheduler(), wiring.metrics(), status).routes());
+        Stream.concat(pages.stream(), adminRoutes.stream()).toList());
     LOG.info(
         "{} of site {} listens on {}: SQL port {}, HTTP port {}, node port {}; {}",
         settings.self().name(),

@@ -6,9 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +30,8 @@ import tidemark.home.HomeServer;
 import tidemark.net.HomeNodes;
 import tidemark.net.Members;
 import tidemark.net.Peer;
+import tidemark.node.admin.OrderExchange;
+import tidemark.node.admin.OrdersFile;
 import tidemark.node.status.Roster;
 import tidemark.node.status.RosterFile;
 import tidemark.origin.Backend;
@@ -78,6 +83,7 @@ public final class ReplicaRole {
   private @Nullable Mirror mirror;
   private @Nullable HostWatch hostWatch;
   private @Nullable Accord accord;
+  private OrderExchange.Store orderStore = OrderExchange.Store.NONE;
   private boolean isFolderNew;
 
   /** Given PostgreSQL's settings, its store is a mirror of that. */
@@ -126,6 +132,9 @@ public final class ReplicaRole {
     new DataDirectory(dataDir).claimForCluster(settings.url().cluster().text());
     TimelineFile timelines = new TimelineFile(dataDir, settings.url());
     hostWatch = new HostWatch(settings.url(), () -> new StandbySlot(System::nanoTime));
+    orderStore =
+        new OrdersFile(
+            dataDir, wiring.scheduler().newWorkers("orders", 1), settings.takenOut()::set);
     OffsetFile offsetFile = new OffsetFile(dataDir);
     String self = wiring.settings().self().name();
     Supplier<List<Peer>> others =
@@ -363,6 +372,20 @@ public final class ReplicaRole {
     @Override
     public void forgetHomeNode(String name) {
       homeNodes.forget(name);
+    }
+
+    @Override
+    public OrderExchange.Store orderStore() {
+      return orderStore;
+    }
+
+    @Override
+    public void findProcesses(String site, Consumer<Map<UUID, Integer>> then) {
+      if (pool == null) {
+        then.accept(Map.of());
+      } else {
+        pool.findProcesses(site, then);
+      }
     }
 
     @Override

@@ -1,8 +1,13 @@
 package tidemark.node;
 
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.cache.read.Practice;
 import tidemark.frontend.uplink.Uplink;
+import tidemark.node.admin.OrderExchange;
+import tidemark.node.admin.SessionExchange;
 import tidemark.node.status.Observed;
 import tidemark.origin.Backend;
 import tidemark.postgres.admin.PlannedStop;
@@ -43,6 +48,15 @@ interface Role extends Observed {
   /** What an operator has told this node of a stop of PostgreSQL; null if it cannot be told. */
   default @Nullable PlannedStop plannedStop() {
     return null;
+  }
+
+  default OrderExchange.Store orderStore() {
+    return OrderExchange.Store.NONE;
+  }
+
+  /** See {@link SessionExchange.Processes}. On any thread. */
+  default void findProcesses(String site, Consumer<Map<UUID, Integer>> then) {
+    then.accept(Map.of());
   }
 
   /** Other nodes can now reach it. */

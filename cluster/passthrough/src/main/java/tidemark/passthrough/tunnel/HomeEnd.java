@@ -8,10 +8,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import tidemark.core.ByteReader;
 import tidemark.core.Scheduler;
 import tidemark.net.Network;
@@ -72,6 +74,14 @@ public final class HomeEnd implements Network.Receiver {
 
   public void speakFor(Gateway served) {
     gateway = served;
+  }
+
+  /** Those of the streams that a site has open. */
+  public Map<UUID, Stream.Listener> listenersOf(String site) {
+    return byCaller.values().stream()
+        .filter(link -> link.peer.site().equals(site))
+        .flatMap(link -> link.streams.values().stream())
+        .collect(Collectors.toMap(Stream::name, stream -> stream.listener));
   }
 
   /** Has the sites open no more streams here, from their next ping on. */

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import tidemark.core.ByteWriter;
@@ -90,7 +91,7 @@ public final class Stream {
   private final long epoch;
   private final Carrier carrier;
   private final LongTransfers transfers;
-  private final Listener listener;
+  final Listener listener;
   private final ArrayDeque<byte[]> unsent = new ArrayDeque<>(2);
   private final ArrayDeque<Sent> unacknowledged = new ArrayDeque<>(2);
   private final Map<Long, byte[]> early = new HashMap<>();
@@ -133,6 +134,11 @@ public final class Stream {
     this.carrier = carrier;
     this.transfers = transfers;
     this.listener = listener.apply(this);
+  }
+
+  /** The same at both of a stream's ends, and at no other stream's. Any thread may ask. */
+  public UUID name() {
+    return new UUID(epoch, id);
   }
 
   /** Queues without limit: the writer bounds that, by {@link Listener#onConsumed}. */

@@ -32,7 +32,8 @@ public record Definitions(
     Map<Long, String> plainTypes,
     DifferingZones zones,
     String serverStart,
-    Map<String, List<Reaction>> reactions) {
+    Map<String, List<Reaction>> reactions,
+    TakenOut takenOut) {
   public static final Definitions NONE = noneOn("");
   public static final long DEFAULT_COLLATION = 100;
 
@@ -44,6 +45,32 @@ public record Definitions(
    * name can be empty.
    */
   public static final String ALTERED_BUILT_INS = "";
+
+  /** With nothing taken out. */
+  public Definitions(
+      int serverVersion,
+      Map<String, Role> roles,
+      Map<String, Schema> schemas,
+      Map<Long, Collation> collations,
+      boolean hasOwnCasts,
+      Map<String, Routine> routines,
+      Map<Long, String> plainTypes,
+      DifferingZones zones,
+      String serverStart,
+      Map<String, List<Reaction>> reactions) {
+    this(
+        serverVersion,
+        roles,
+        schemas,
+        collations,
+        hasOwnCasts,
+        routines,
+        plainTypes,
+        zones,
+        serverStart,
+        reactions,
+        TakenOut.NOTHING);
+  }
 
   /** They name nothing but their server. */
   public static Definitions noneOn(String serverStart) {
@@ -95,6 +122,14 @@ public record Definitions(
       Map<String, Role> otherRoles,
       Map<String, Schema> otherSchemas,
       Map<String, List<Reaction>> otherReactions) {
+    return with(otherRoles, otherSchemas, otherReactions, takenOut);
+  }
+
+  public Definitions with(
+      Map<String, Role> otherRoles,
+      Map<String, Schema> otherSchemas,
+      Map<String, List<Reaction>> otherReactions,
+      TakenOut otherTakenOut) {
     return new Definitions(
         serverVersion,
         otherRoles,
@@ -105,7 +140,8 @@ public record Definitions(
         plainTypes,
         zones,
         serverStart,
-        otherReactions);
+        otherReactions,
+        otherTakenOut);
   }
 
   /**
@@ -139,7 +175,7 @@ public record Definitions(
       Set<String> routines,
       Set<String> types,
       Map<String, ServerType> enums) {
-    Schema with(Map<String, Entry> otherRelations) {
+    public Schema with(Map<String, Entry> otherRelations) {
       return new Schema(users, otherRelations, routines, types, enums);
     }
   }

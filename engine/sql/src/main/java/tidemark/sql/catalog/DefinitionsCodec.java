@@ -52,9 +52,14 @@ final class DefinitionsCodec {
     definitions.zones().writeTo(out);
     out.string(definitions.serverStart());
     writeNamed(definitions.reactions(), (each, to) -> to.list(each, Reaction::writeTo), out);
+    TakenOut takenOut = definitions.takenOut();
+    if (!takenOut.equals(TakenOut.NOTHING)) {
+      writeNames(new TreeSet<>(takenOut.tables()), out);
+      writeNames(new TreeSet<>(takenOut.statements()), out);
+    }
   }
 
-  static Definitions read(ByteReader in, boolean hasReactions) {
+  static Definitions read(ByteReader in, boolean hasReactions, boolean hasTakenOut) {
     return new Definitions(
         in.varInt(),
         readMap(
@@ -76,7 +81,11 @@ final class DefinitionsCodec {
         in.remaining() == 0 ? "" : in.string(),
         hasReactions
             ? readMap(in, ByteReader::string, from -> from.list(Reaction::readFrom))
-            : Map.of());
+            : Map.of(),
+        !hasTakenOut
+            ? TakenOut.NOTHING
+            : new TakenOut(
+                Set.copyOf(in.list(ByteReader::string)), Set.copyOf(in.list(ByteReader::string))));
   }
 
   private static void writeRoutine(Routine routine, ByteWriter out) {

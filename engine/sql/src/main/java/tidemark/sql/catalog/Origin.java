@@ -15,6 +15,9 @@ public record Origin(String database, long walOffset, Definitions definitions) {
   /** To be raised when a release writes definitions differently. The first had none. */
   private static final long FORM = 4;
 
+  /** The same, followed by what is taken out. */
+  private static final long FORM_WITH_TAKEN_OUT = 5;
+
   /** That of release 0.2.0. */
   private static final long FORM_WITHOUT_REACTIONS = 3;
 
@@ -46,7 +49,8 @@ public record Origin(String database, long walOffset, Definitions definitions) {
   }
 
   public void writeTo(ByteWriter out) {
-    DefinitionsCodec.write(definitions, out.string(database).varLong(walOffset).varLong(FORM));
+    long form = definitions.takenOut().equals(TakenOut.NOTHING) ? FORM : FORM_WITH_TAKEN_OUT;
+    DefinitionsCodec.write(definitions, out.string(database).varLong(walOffset).varLong(form));
   }
 
   /** Definitions in any other form are skipped, and the mirror reads them again. */
@@ -54,11 +58,16 @@ public record Origin(String database, long walOffset, Definitions definitions) {
     String database = in.string();
     long walOffset = in.varLong();
     long form = in.varLong();
-    if (form != FORM && form != FORM_WITHOUT_REACTIONS) {
+    if (form != FORM && form != FORM_WITH_TAKEN_OUT && form != FORM_WITHOUT_REACTIONS) {
       in.skip(in.remaining());
       return new Origin(database, walOffset, Definitions.NONE);
     }
     return new Origin(
-        database, walOffset, DefinitionsCodec.read(in, /* hasReactions= */ form == FORM));
+        database,
+        walOffset,
+        DefinitionsCodec.read(
+            in,
+            /* hasReactions= */ form != FORM_WITHOUT_REACTIONS,
+            /* hasTakenOut= */ form == FORM_WITH_TAKEN_OUT));
   }
 }

@@ -6,7 +6,7 @@ import tidemark.core.SqlException;
 
 /** Makes SQL text fit to show to people who may not see the data. */
 public final class Redaction {
-  private static final int MAX_SHAPE_CHARS = 2_000;
+  public static final int MAX_SHAPE_CHARS = 2_000;
 
   /** Statements that agree for this long have one shape. */
   private static final int MAX_SCANNED_CHARS = 64 << 10;

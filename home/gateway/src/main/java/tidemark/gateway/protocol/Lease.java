@@ -289,6 +289,11 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     return Objects.requireNonNull(state);
   }
 
+  /** That of the server process which it holds; 0 if there is none. */
+  public int pid() {
+    return connection == null ? 0 : connection.pid();
+  }
+
   @Override
   public String site() {
     return site;

@@ -296,6 +296,7 @@ final class Following implements Upstream.Follower {
               stream::horizon,
               beforeSlot != null ? beforeSlot : feed.readCatalog(link),
               settings.limits().heldBytes(),
+              settings.takenOut()::get,
               counters);
       tables = current;
       setEmpty(false);

@@ -18,6 +18,7 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,11 +29,13 @@ import tidemark.core.SqlState;
 import tidemark.log.Touch;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.Judgements;
+import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.catalog.RowBasis;
 import tidemark.postgres.catalog.RowFate;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Survey;
 import tidemark.postgres.catalog.TableVerdict;
+import tidemark.postgres.catalog.TakingOut;
 import tidemark.postgres.catalog.Translation;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.mirror.MirrorStatus.State;
@@ -43,6 +46,7 @@ import tidemark.postgres.stream.Change;
 import tidemark.postgres.stream.StreamedCommit;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Index;
+import tidemark.sql.catalog.TakenOut;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.Seal;
@@ -108,6 +112,7 @@ final class Tables {
 
   private final Survey survey;
   private final long maxBytes;
+  private final Supplier<TakenOut> newestTakenOut;
   private final List<MirroredTable> all = new CopyOnWriteArrayList<>();
   private final Map<Long, MirroredTable> byLeaf = new HashMap<>();
   private final Set<MirroredTable> changed = new LinkedHashSet<>();
@@ -128,6 +133,7 @@ final class Tables {
   private final Redefinitions redefinitions = new Redefinitions();
   private ServerCatalog server;
   private volatile List<TableVerdict> verdicts;
+  private volatile TakenOut takenOut;
   private boolean isRearranged = true;
   private Standing standing = Standing.AHEAD;
 
@@ -153,6 +159,7 @@ final class Tables {
       LongSupplier horizonXid,
       ServerCatalog server,
       long maxBytes,
+      Supplier<TakenOut> newestTakenOut,
       Mirror.Counters counters)
       throws SQLException {
     scansReadNanos = copier.nowNanos();
@@ -170,6 +177,8 @@ final class Tables {
     survey = new Survey(copier.url);
     this.server = server;
     this.maxBytes = maxBytes;
+    this.newestTakenOut = newestTakenOut;
+    takenOut = newestTakenOut.get();
     verdicts = judgements.on(server);
     Map<Long, Followable> sources = followable();
     UnreadIndexes unread = new UnreadIndexes(link, sources.values());
@@ -356,6 +365,9 @@ final class Tables {
 
   Batch gather(long walOffset, int heartbeatXid) {
     isRearranged |= survey.poll(server);
+    TakenOut newest = newestTakenOut.get();
+    isRearranged |= !newest.equals(takenOut);
+    takenOut = newest;
     settleChanges(heartbeatXid);
     settleCopies();
     return assemble(walOffset, List.of());
@@ -561,7 +573,7 @@ final class Tables {
             .flatMap(table -> table.table().indexes().stream())
             .map(Index::id)
             .reduce(current.nextId(), (next, id) -> Math.max(next, id + 1));
-    Catalog catalog =
+    Catalog whole =
         survey.informed(
             Translation.catalog(
                 server,
@@ -574,6 +586,7 @@ final class Tables {
                 walOffset,
                 nextId),
             current);
+    Catalog catalog = TakingOut.apply(takenOut, whole);
     byte[] kept =
         Kept.encode(server.database().oid(), copied.stream().map(MirroredTable::kept).toList());
     return Arrays.equals(kept, intake.sources()) && catalog.hasSameContents(current)
@@ -664,16 +677,21 @@ final class Tables {
   List<TableStatus> status() {
     Map<Long, MirroredTable> tables = new HashMap<>();
     all.forEach(table -> tables.put(table.oid(), table));
+    NamePatterns out = new NamePatterns(List.copyOf(takenOut.tables()));
     return verdicts.stream()
-        .map(verdict -> status(verdict, tables))
+        .map(verdict -> status(verdict, tables, out))
         .sorted(Comparator.comparing(TableStatus::name))
         .toList();
   }
 
-  private TableStatus status(TableVerdict verdict, Map<Long, MirroredTable> tables) {
+  private TableStatus status(
+      TableVerdict verdict, Map<Long, MirroredTable> tables, NamePatterns out) {
     String name = verdict.table().name().toString();
     if (verdict instanceof TableVerdict.PassedThrough passed) {
       return new TableStatus(name, State.PASSED_THROUGH, passed.reason());
+    }
+    if (out.match(verdict.table().name().schema(), verdict.table().name().name())) {
+      return new TableStatus(name, State.PASSED_THROUGH, TakenOut.REASON);
     }
     MirroredTable table = tables.get(verdict.table().oid());
     if (((Followable) verdict).shape() == null && (table == null || !table.isServed())) {

@@ -34,6 +34,16 @@ public record ClusterFile(List<Entry> nodes) {
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer forwardPort,
       String dataDir) {
 
+    @JsonIgnore
+    public boolean isReplica() {
+      return role.equals("db");
+    }
+
+    @JsonIgnore
+    public boolean isRunning() {
+      return !isPaused() && ProcessHandle.of(pid).isPresent();
+    }
+
     /** Asks the kernel, since anyone may have sent the signal. */
     @JsonIgnore
     public boolean isPaused() {

@@ -307,6 +307,10 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   private void handOver(Connection connection, ClientSession<?> session, int processId) {
     deadline.cancel(false);
     Objects.requireNonNull(account).handOver(connection);
+    String user = Objects.requireNonNull(startup).user;
+    port.openSessions.add(
+        processId,
+        new OpenSessions.Open(channel, account, session, user, database(), System.nanoTime()));
     connection.greet(
         session, processId, port.cancelKeys.register(processId, channel, session::cancel));
     channel.pipeline().addLast(connection).remove(this);

@@ -29,6 +29,7 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   final DirectIo io = new DirectIo();
 
   final CancelKeys cancelKeys;
+  OpenSessions openSessions = new OpenSessions();
   @Nullable Routing routing;
   final LongTurns longTurns = new LongTurns();
   BiConsumer<Channel, BooleanSupplier> directReads = (_, _) -> {};
@@ -77,6 +78,11 @@ public final class SqlPort extends ChannelInitializer<Channel> {
   /** Call it before the first connection. */
   public void giveWayDuring(Bypass given) {
     bypass = given;
+  }
+
+  /** Call it before the first connection. */
+  public void listSessionsIn(OpenSessions given) {
+    openSessions = given;
   }
 
   @Override

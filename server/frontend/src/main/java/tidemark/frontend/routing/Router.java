@@ -1,6 +1,7 @@
 package tidemark.frontend.routing;
 
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
@@ -126,6 +127,12 @@ public final class Router extends RoutedSession {
     }
     repeats.beginRest(followedProfile);
     return repeats;
+  }
+
+  /** Null unless it has a stream to home. */
+  public @Nullable UUID streamName() {
+    Pipe pipe = passage.pipe();
+    return pipe == null ? null : pipe.streamName();
   }
 
   /** For a client that sent its first statement together with its login. */

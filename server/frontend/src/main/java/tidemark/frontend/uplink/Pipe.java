@@ -3,6 +3,7 @@ package tidemark.frontend.uplink;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
@@ -51,6 +52,7 @@ public final class Pipe {
   private final List<byte[]> early = new ArrayList<>();
   private final Trickle trickle;
   private @Nullable Stream stream;
+  private volatile @Nullable UUID streamName;
   private long deadlineNanos;
 
   Pipe(Uplink uplink, Executor loop, @Nullable LoginShare session, Listener listener) {
@@ -64,6 +66,11 @@ public final class Pipe {
   /** What has been written and may still be held on this node. */
   public long backlogBytes() {
     return writtenBytes - consumedBytes;
+  }
+
+  /** Null until it has opened. */
+  public @Nullable UUID streamName() {
+    return streamName;
   }
 
   public boolean isFull() {
@@ -166,6 +173,7 @@ public final class Pipe {
     if (opened != null) {
       uplink.unopened.remove(this);
       stream = opened;
+      streamName = opened.name();
 
       early.forEach(opened::write);
       early.clear();

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
@@ -182,6 +184,20 @@ class SecureClusterTest {
         () -> status(password, "--forget=eu-9").output().contains("never heard of a node"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "sessions",
+        "sessions --end=eu-1/1",
+        "take-out --table=t",
+        "take-out --put-back --statement=t"
+      })
+  void aReadOnlyUserIsNoAdministrator(String command) throws Exception {
+    Programs.Outcome reader = ask(List.of(command.split(" ")), readerPassword, "--user=reports");
+    assertEquals(1, reader.exitCode());
+    assertTrue(reader.output().contains("the user is read-only"), reader.output());
+  }
+
   @Test
   void aRemovedUserLosesAnOpenConnection() throws Exception {
     String secret = password("user", "add", "leaver", "--dir=" + secrets);
@@ -307,13 +323,16 @@ class SecureClusterTest {
   }
 
   private static Programs.Outcome status(String secret, String... flags) throws Exception {
-    ProcessBuilder status =
-        Programs.tidemark(
-            "status",
-            "--url=https://127.0.0.1:" + (basePort + 11),
-            "--ca=" + secrets.resolve("ca.crt"));
-    status.command().addAll(List.of(flags));
-    status.environment().put("PGPASSWORD", secret);
-    return Programs.run(status);
+    return ask(List.of("status"), secret, flags);
+  }
+
+  private static Programs.Outcome ask(List<String> command, String secret, String... flags)
+      throws Exception {
+    ProcessBuilder program = Programs.tidemark(command);
+    program.command().add("--url=https://127.0.0.1:" + (basePort + 11));
+    program.command().add("--ca=" + secrets.resolve("ca.crt"));
+    program.command().addAll(List.of(flags));
+    program.environment().put("PGPASSWORD", secret);
+    return Programs.run(program);
   }
 }

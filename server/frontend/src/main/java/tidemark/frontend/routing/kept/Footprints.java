@@ -15,6 +15,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.footprint.Footprint;
+import tidemark.sql.planner.StatementKeys;
 import tidemark.sql.syntax.Mentions;
 
 /** Remembers, for one loop, of which queries PostgreSQL's answers may be kept. */
@@ -103,6 +104,7 @@ public final class Footprints {
     try {
       question.view.role.requireSameIn(catalog);
       String sql = FramedMessage.toText(question.sql);
+      StatementKeys.requireInSites(sql, catalog);
       // Texts that are not UTF-8 would be decoded alike.
       return FramedMessage.fromText(sql).equals(question.sql)
           ? new Finding(Footprint.of(sql, question.view.viewer, catalog), "")

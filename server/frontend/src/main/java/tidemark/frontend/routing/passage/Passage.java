@@ -19,6 +19,7 @@ import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.state.SuspendedPortal;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.uplink.Pipe;
 import tidemark.frontend.wire.Output;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
@@ -141,6 +142,11 @@ public final class Passage implements OverwriteGuard.Way {
 
   public boolean isOpen() {
     return conduit != null;
+  }
+
+  /** Null unless it {@link #isOpen}. */
+  public @Nullable Pipe pipe() {
+    return conduit == null ? null : conduit.pipe;
   }
 
   /** Whether PostgreSQL has yet to answer, or to be sent the end of a group. */

@@ -16,6 +16,7 @@ import tidemark.sql.footprint.Footprint;
 import tidemark.sql.plan.Served;
 import tidemark.sql.plan.Viewer;
 import tidemark.sql.planner.Plans;
+import tidemark.sql.planner.StatementKeys;
 
 /**
  * Which queries the site may answer for whom, under one catalog. All of a node's loops share it, so
@@ -98,6 +99,7 @@ public final class Proofs {
 
   private static Answer judge(Question question, Plans plans, RowFormat.Recent formats) {
     try {
+      StatementKeys.requireInSites(question.shape.sql(), plans.catalog());
       Served served = plans.serve(question.shape, question.view.viewer);
       if (question.view.zone == null) {
         throw Reasons.because("only PostgreSQL knows the session's time zone");
