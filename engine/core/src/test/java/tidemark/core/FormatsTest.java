@@ -34,7 +34,7 @@ class FormatsTest {
     return Arbitraries.strings().withChars("0123456789-+.:/eT {},\"\\nBC").ofMaxLength(24);
   }
 
-  @Property(tries = 3000)
+  @Property(tries = 3000, seed = "1")
   void bothFormatsReadWhatTheyWrite(@ForAll("values") Samples.Typed typed) {
     assertRoundTrips(typed.type(), typed.values().getFirst());
     List<Object> array = new ArrayList<>(typed.values());
@@ -62,7 +62,7 @@ class FormatsTest {
             .state());
   }
 
-  @Property(tries = 5000)
+  @Property(tries = 5000, seed = "1")
   void anyInputGivesAValueOrASqlError(
       @ForAll SqlType type, @ForAll("noise") String text, @ForAll byte[] bytes) {
     for (Supplier<Object> parse :

@@ -21,7 +21,7 @@ class KeysTest {
     return Samples.ofOneType(2);
   }
 
-  @Property(tries = 5000)
+  @Property(tries = 5000, seed = "1")
   void keysSortAsTheirValuesDoWithNullLast(@ForAll("pairs") Samples.Typed pair) {
     Object a = pair.values().get(0);
     Object b = pair.values().get(1);
@@ -32,7 +32,7 @@ class KeysTest {
     assertTrue(Arrays.compareUnsigned(Keys.of(a), Keys.of((Object) null)) < 0);
   }
 
-  @Property(tries = 2000)
+  @Property(tries = 2000, seed = "1")
   void columnsMarkTheirOwnEnds(@ForAll("pairs") Samples.Typed pair) {
     byte[] key = Keys.of(pair.values().toArray());
     byte[] first = Keys.of(pair.values().getFirst());

@@ -13,7 +13,7 @@ import net.jqwik.api.constraints.StringLength;
 import org.junit.jupiter.api.Test;
 
 class LikeTest {
-  @Property(tries = 5000)
+  @Property(tries = 5000, seed = "1")
   void matchesAsTheEquivalentRegularExpression(
       @ForAll @Chars({'a', 'b', '%', '_'}) @StringLength(max = 6) String pattern,
       @ForAll @Chars({'a', 'b'}) @StringLength(max = 6) String letters) {

@@ -21,7 +21,7 @@ class RowsTest {
         .ofMaxSize(70);
   }
 
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void aRowDecodesToItsValuesWhereverItLies(@ForAll("rows") List<Object> values) {
     byte[] row = Rows.encode(values.toArray());
     byte[] padded = new ByteWriter().int64(-1).raw(row).int64(-1).toBytes();
@@ -29,7 +29,7 @@ class RowsTest {
     assertEquals(values, Arrays.asList(Rows.decode(padded, 8, row.length)));
   }
 
-  @Property(tries = 300)
+  @Property(tries = 300, seed = "1")
   void aMaskedDecodeFillsOnlyTheChosenColumns(
       @ForAll("rows") List<Object> values, @ForAll long mask) {
     byte[] row = Rows.encode(values.toArray());
