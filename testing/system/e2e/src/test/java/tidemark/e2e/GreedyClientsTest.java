@@ -45,7 +45,7 @@ class GreedyClientsTest {
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
     cluster =
-        DevCluster.start(
+        DevCluster.startWithShippedCollector(
             dir,
             "--empty",
             "--sites=eu=20",

@@ -38,11 +38,24 @@ public final class DevCluster implements AutoCloseable {
   /** Starts {@code tidemark dev} with these flags, and returns once it is ready. */
   public static DevCluster start(Path dir, String... flags)
       throws IOException, InterruptedException {
+    return start(dir, Map.of(), flags);
+  }
+
+  /** For a test that fills the heaps. The tests' usual collector would keep stopping a node. */
+  public static DevCluster startWithShippedCollector(Path dir, String... flags)
+      throws IOException, InterruptedException {
+    return start(dir, Map.of("TIDEMARK_JAVA_OPTS", "-XX:TieredStopAtLevel=1"), flags);
+  }
+
+  private static DevCluster start(Path dir, Map<String, String> environment, String... flags)
+      throws IOException, InterruptedException {
     List<String> arguments =
         new ArrayList<>(List.of("dev", "--dir=" + dir, "--base-port=" + FreePorts.block()));
     arguments.addAll(List.of(flags));
     Path output = Files.createDirectories(dir).resolve("dev.out");
-    DevCluster cluster = new DevCluster(dir, Programs.start(Programs.tidemark(arguments), output));
+    ProcessBuilder dev = Programs.tidemark(arguments);
+    dev.environment().putAll(environment);
+    DevCluster cluster = new DevCluster(dir, Programs.start(dev, output));
     try {
       Eventually.within(
           READY_TIMEOUT,
