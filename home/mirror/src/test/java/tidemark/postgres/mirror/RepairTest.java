@@ -222,9 +222,12 @@ class RepairTest extends MirrorTest {
     assertEquals(0, home.count("postgres_wrong_rows"));
   }
 
-  private static boolean churn(Client client, Random random, AtomicBoolean isOver)
-      throws SQLException {
-    while (!isOver.get()) {
+  private boolean churn(Client client, Random random, AtomicBoolean isOver) throws SQLException {
+    for (int writes = 1; !isOver.get(); writes++) {
+      if (writes % 2_000 == 0) {
+        // They can outrun a mirror that is short of cores, which would then never seal again.
+        home.prove();
+      }
       int id = 2 * random.nextInt(3_000);
       String change = random.nextBoolean() ? "n = n + 1" : "id = id # 1";
       try {
