@@ -330,7 +330,7 @@ class FormerPrimaryTest extends MirrorTest {
     Postgres standby = closing(server.startStandby());
     standby.promote();
     // Any one move may be seen at once by chance.
-    for (int i = 0; i < 5; i++) {
+    for (int i = 0; i < 15; i++) {
       MovingAddress address = closing(new MovingAddress(server.port()));
       PostgresUrl url = url().at(List.of(new PostgresUrl.Host("127.0.0.1", address.port())));
       closing(new HostWatch(url));

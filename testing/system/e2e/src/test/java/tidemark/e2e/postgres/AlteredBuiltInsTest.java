@@ -147,6 +147,9 @@ class AlteredBuiltInsTest {
     String sql = "SELECT sum(id) FROM word";
     String edit =
         "UPDATE pg_aggregate SET agginitval = %s WHERE aggfnoid = 'sum(int)'::regprocedure";
+    // Home would see the edit if it had yet to read the routines for an earlier change.
+    fronted.direct("CREATE TABLE newest (id int PRIMARY KEY); ALTER TABLE newest OWNER TO app");
+    fronted.awaitLocal("SELECT count(*) FROM newest, word");
     fronted.direct(edit.formatted("'41'"));
     try (Session far = fronted.far()) {
       Eventually.expect(

@@ -222,7 +222,13 @@ class FetchedInPartsTest {
   @KnownBug(failsWith = "34000")
   void sqlCanCloseAPortalWhoseRowsAllCameAtOnce() throws Exception {
     try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
-      open(far, "SELECT 1 WHERE false");
+      Eventually.expect(
+          "a portal in the site",
+          () -> {
+            far.run("ROLLBACK");
+            open(far, "SELECT 1 WHERE false");
+            return "node".equals(far.parameters.get("tidemark.source"));
+          });
       assertEquals(List.of("C CLOSE CURSOR|", "Z T"), far.run("CLOSE a"));
     }
   }
