@@ -25,8 +25,19 @@ They do not. A cluster whose members all answer agrees at once, without the boar
 
 The publication is the sign, and not a connection or a slot, since it alone is there on a new primary before the other cluster has reached it. It follows that a cluster which is stopped but not removed keeps costing that wait.
 
-One gap is left. A cluster that has been unable to log in since before it heard of the other goes on agreeing with itself. Treating "never looked" as "not alone" would close half of it, and make every reply of every lone cluster wait 2.1 s after a start with a wrong password.
-Both clusters have one role, so the manual assumes instead that both can log in.
+### A cluster that cannot log in
+
+One that had been unable to log in since before it heard of the other went on agreeing with itself, and the manual at first assumed that both can log in.
+
+| option | |
+|---|---|
+| Take "never looked" for "not alone" | It closes half of the gap, and every reply of a lone cluster would wait 2.1 s after a start with a wrong password. |
+| The newcomer refuses while the other shows no claim | A cluster that is stopped but not removed would block it for ever. |
+| **Being alone is a lease too, which a session's connection can renew** | Built. Any role may read `pg_publication`. It costs a query a second, and only while home's own role is refused. |
+
+Two more rules follow, both in `Offsets.maySeal`. A newcomer seals only 2.1 s after it has seen its own publication, since the other's lease may last that long. And a node stops sealing 2 s after it has lost the board.
+Our first version let it go on for as long as it seemed alone. The model then had a newcomer, with no publication yet, choose a lower offset than those seals had.
+While home's role is refused, a session of another database renews nothing, so its replies can wait 2.1 s.
 
 ## What else had to change
 
@@ -76,7 +87,7 @@ Seed 573 has since passed with no change meant for it. With those two fixes, 3 o
 | seeds | what happened |
 |---|---|
 | 1379 | Both followers fell silent while PostgreSQL was down. Their leader waited for them to owe a receipt, which takes an entry, and so the slot that it would not claim without them. Real processes recovered in 6 s, because the transport ends a silent connection. The election now has that limit itself. We first had the leader step down, but it would then have waited 5 s more to lead again. |
-| 2140, 2816 | **Open.** In a full pool, through two or more failovers, a read had no answer within 5 s. We have not found which waits add up. Sixty runs of ten plain failovers each did not show it, so its test names these seeds. |
+| 2140, 2816 | In a full pool, a read had no answer within 5 s. It [had queued as a write](bug-read-queued-as-a-write.md). |
 
 On real processes, two clusters of three home nodes went through a restart, a failover without their slots, and a stop of 11 s. All 369 reads with the other's token showed the write.
 

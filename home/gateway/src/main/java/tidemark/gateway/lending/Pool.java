@@ -27,6 +27,7 @@ import tidemark.gateway.passwords.Tickets;
 import tidemark.gateway.session.Residue;
 import tidemark.gateway.session.SessionState;
 import tidemark.gateway.tokens.SealRequests;
+import tidemark.gateway.tokens.Sightings;
 import tidemark.gateway.tokens.Timeline;
 import tidemark.gateway.tokens.Tokens;
 import tidemark.passthrough.wire.FramedMessage;
@@ -73,6 +74,7 @@ public final class Pool {
   public final Timeline timeline;
   public final Positions positions;
   public final Tokens tokens;
+  public final Sightings sightings;
   public final CatalogWatches watches;
   public final ExternalLogins external = new ExternalLogins();
   public final Tickets tickets;
@@ -122,6 +124,7 @@ public final class Pool {
     this.timeline = timeline;
     positions = new Positions(url);
     tokens = new Tokens(scheduler, timeline, offsets, positions::padTo);
+    sightings = new Sightings(offsets, url);
     this.readLimit = readLimit;
     database = url.database();
     random = url.machine().random();

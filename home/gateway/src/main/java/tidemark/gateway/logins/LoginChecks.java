@@ -287,7 +287,8 @@ public final class LoginChecks {
           then,
           rows -> {
             connection.loginPosition = SessionSql.position(rows.getFirst().getFirst());
-            then.succeed(profile);
+            pool.sightings.maybeTake(
+                connection, connection.residue().server, () -> then.succeed(profile));
           });
     }
 

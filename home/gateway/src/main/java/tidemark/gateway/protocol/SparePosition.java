@@ -24,15 +24,20 @@ final class SparePosition implements ServerConnection.Listener {
         () ->
             pool.dialler.dial(
                 session.login,
-                Reply.of(spare -> new SparePosition(spare, reply).ask(session), reply::fail)));
+                Reply.of(
+                    spare -> new SparePosition(spare, reply).begin(pool, session), reply::fail)));
   }
 
-  private void ask(ServerConnection session) {
+  private void begin(Pool pool, ServerConnection session) {
     spare.handOver(this);
     if (!spare.channel.remoteAddress().equals(session.channel.remoteAddress())) {
       fail(new SqlException("08006", "another server has taken over"));
       return;
     }
+    pool.sightings.maybeTake(spare, session.residue().server, this::ask);
+  }
+
+  private void ask() {
     spare.ask(
         SessionSql.POSITION,
         Reply.of(_ -> {}, this::fail),

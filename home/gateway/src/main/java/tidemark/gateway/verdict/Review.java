@@ -107,7 +107,7 @@ public final class Review {
     }
     suspectUnreadCode();
     judge(null);
-    askForPosition();
+    pool.sightings.maybeTake(connection, residue.server, this::askForPosition);
   }
 
   /**

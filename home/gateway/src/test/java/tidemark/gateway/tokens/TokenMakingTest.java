@@ -27,6 +27,7 @@ class TokenMakingTest {
   private final World world = new World(1);
   private Instant wallClock = Instant.EPOCH;
   private final List<String> silentMembers = new ArrayList<>();
+  private final List<Offsets> nodes = new ArrayList<>();
   private final Tokens tokens = startNode("db-1");
   private final List<Long> given = new ArrayList<>();
 
@@ -36,12 +37,12 @@ class TokenMakingTest {
   @Test
   void aReplyWaitsOnlyUntilTheOffsetIsAgreed() {
     silentMembers.add("db-2");
-    tokens.await("new", 16, given::add);
+    tokens.await(sighted("new"), 16, given::add);
     world.runFor(Scheduler.SECONDS);
     assertEquals(List.of(), given);
     silentMembers.clear();
     world.runFor(20 * Scheduler.MILLIS);
-    tokens.await("new", 64, given::add);
+    tokens.await(sighted("new"), 64, given::add);
     world.runFor(20 * Scheduler.MILLIS);
     assertEquals(List.of(NEXT_OFFSET + 17, NEXT_OFFSET + 65), given.stream().sorted().toList());
   }
@@ -49,7 +50,7 @@ class TokenMakingTest {
   @Test
   void withNoAgreementItWaitsOutTheBoundOnStaleness() {
     silentMembers.add("db-2");
-    tokens.await("new", 16, given::add);
+    tokens.await(sighted("new"), 16, given::add);
     world.runFor(2 * Scheduler.SECONDS);
     assertEquals(List.of(), given);
     world.runFor(Scheduler.SECONDS);
@@ -58,29 +59,29 @@ class TokenMakingTest {
 
   @Test
   void aTokenStaysGoodIfItsServerLosesTheEndOfItsLog() {
-    long issued = tokens.of(SEALED, 800);
-    assertTrue(tokens.of(SEALED, 400) >= issued);
+    long issued = tokens.of(sighted(SEALED), 800);
+    assertTrue(tokens.of(sighted(SEALED), 400) >= issued);
     assertFalse(tokens.isAhead(issued, SEALED, 400));
     assertTrue(tokens.isAhead(issued + 1, SEALED, 400));
     assertEquals(0, paddedTo);
     world.runFor(2 * Scheduler.SECONDS);
-    tokens.of(SEALED, 480);
+    tokens.of(sighted(SEALED), 480);
     assertEquals(800, paddedTo);
   }
 
   @Test
   void tokensRiseWhileTheLogIsShortOfThem() {
-    tokens.of(SEALED, 800);
+    tokens.of(sighted(SEALED), 800);
     world.runFor(2 * Scheduler.SECONDS);
-    long first = tokens.of(SEALED, 400);
-    assertEquals(first, tokens.of(SEALED, 400));
-    assertTrue(tokens.of(SEALED, 480) > first);
+    long first = tokens.of(sighted(SEALED), 400);
+    assertEquals(first, tokens.of(sighted(SEALED), 400));
+    assertTrue(tokens.of(sighted(SEALED), 480) > first);
   }
 
   @Test
   void aTokenStaysGoodIfItsServerIsReplacedBeforeAnySeal() {
-    tokens.await("new", 800, given::add);
-    tokens.await(NEXT_SEALED, 400, given::add);
+    tokens.await(sighted("new"), 800, given::add);
+    tokens.await(sighted(NEXT_SEALED), 400, given::add);
 
     assertFalse(tokens.isAhead(given.getFirst(), NEXT_SEALED, 400));
     assertTrue(tokens.isAhead(given.getLast() + 8, NEXT_SEALED, 400));
@@ -92,19 +93,19 @@ class TokenMakingTest {
     long foreseen = NEXT_OFFSET + 800;
     tokens.onIssued(foreseen);
     tokens.onIssued(0);
-    tokens.await(NEXT_SEALED, 400, given::add);
+    tokens.await(sighted(NEXT_SEALED), 400, given::add);
     assertFalse(tokens.isAhead(foreseen, NEXT_SEALED, 400));
     assertTrue(tokens.isAhead(foreseen + 8, NEXT_SEALED, 400));
     assertEquals(foreseen, NEXT_OFFSET + paddedTo + 1);
-    assertTrue(tokens.of(NEXT_SEALED, 480) > foreseen);
+    assertTrue(tokens.of(sighted(NEXT_SEALED), 480) > foreseen);
   }
 
   @Test
   void aTokenOutlastsItsServerAndItsHomeNode() {
-    tokens.await("new", 800, given::add);
+    tokens.await(sighted("new"), 800, given::add);
     wallClock = Instant.parse("2027-01-01T00:00:00Z");
     Tokens others = startNode("db-2");
-    others.await(NEXT_SEALED, 400, given::add);
+    others.await(sighted(NEXT_SEALED), 400, given::add);
 
     assertFalse(others.isAhead(given.getFirst(), NEXT_SEALED, 400), "another node refuses it");
     assertTrue(given.getLast() > given.getFirst());
@@ -114,7 +115,7 @@ class TokenMakingTest {
   @Test
   void noneIsGivenWhileTheMirrorSealsOnAnotherServer() {
     silentMembers.add("db-2");
-    tokens.await("new", 16, given::add);
+    tokens.await(sighted("new"), 16, given::add);
     for (int i = 0; i < 15; i++) {
       closedTs++;
       world.runFor(Scheduler.SECONDS);
@@ -127,7 +128,8 @@ class TokenMakingTest {
     Offsets offsets = newOffsets();
     Tokens beside = startNode("db-2", offsets);
     offsets.onBoardLost();
-    offsets.onReading(new Offsets.Reading(SEALED, world.nowNanos(), 400, 0, List.of(), 0, 0, true));
+    offsets.onReading(
+        new Offsets.Reading(SEALED, world.nowNanos(), 400, 0, List.of(), 0, 0, true, true));
     long others = OFFSET + 801;
     assertFalse(beside.isAhead(others, SEALED, 400));
     assertTrue(beside.isUnforeseen(others, SEALED, 400));
@@ -136,9 +138,15 @@ class TokenMakingTest {
     for (int i = 0; i < 11; i++) {
       world.runFor(Scheduler.SECONDS);
       offsets.onReading(
-          new Offsets.Reading(SEALED, world.nowNanos(), 400, 0, List.of(), 0, 0, true));
+          new Offsets.Reading(SEALED, world.nowNanos(), 400, 0, List.of(), 0, 0, true, true));
     }
     assertTrue(beside.isAhead(others, SEALED, 400));
+  }
+
+  /** A session's connection shows that the server has no other cluster. */
+  private String sighted(String server) {
+    nodes.forEach(node -> node.onSighting(server, world.nowNanos(), false));
+    return server;
   }
 
   /** It cannot read the board, and has agreed on the first server with itself. */
@@ -157,7 +165,8 @@ class TokenMakingTest {
     Offsets offsets =
         new Offsets(clock, () -> silentMembers, new Claim(SEALED, OFFSET), Duration.ZERO);
     world.runFor(3 * Scheduler.SECONDS);
-    offsets.propose(SEALED, 0);
+    nodes.add(offsets);
+    offsets.propose(sighted(SEALED), 0);
     return offsets;
   }
 

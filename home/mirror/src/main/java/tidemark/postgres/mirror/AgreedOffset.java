@@ -21,7 +21,7 @@ record AgreedOffset(Offsets offsets, Claim claim) implements Sealer.Offset {
     for (long tries = PATIENCE.dividedBy(PAUSE); tries > 0; tries--) {
       offsets.propose(server, position);
       long offset = offsets.agreed(server);
-      if (offset != 0) {
+      if (offset != 0 && offsets.maySeal()) {
         return new AgreedOffset(offsets, new Claim(server, offset));
       }
       machine.sleep(PAUSE);
@@ -34,6 +34,9 @@ record AgreedOffset(Offsets offsets, Claim claim) implements Sealer.Offset {
     offsets.outdo(claim.server(), position, closedTs);
     if (!offsets.latest().equals(claim)) {
       throw new SQLException("the home nodes have moved on to later timestamps");
+    }
+    if (!offsets.maySeal()) {
+      throw new SQLException("this home node cannot show its timestamps to other clusters");
     }
     return claim.offset();
   }

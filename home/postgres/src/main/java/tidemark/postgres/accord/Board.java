@@ -35,12 +35,14 @@ final class Board implements AutoCloseable {
         SELECT application_name FROM pg_stat_activity
         WHERE datname = current_database() AND application_name LIKE 'tidemark home %%'
           AND (usename = session_user OR (is_shared
-            AND usesysid IN (SELECT oid FROM pg_roles WHERE rolreplication OR rolsuper)))), is_shared
-      FROM (SELECT EXISTS (SELECT FROM pg_publication WHERE pubname <> ? AND %s)) clusters (is_shared)
+            AND usesysid IN (SELECT oid FROM pg_roles WHERE rolreplication OR rolsuper)))),
+        is_shared, is_set_up
+      FROM (SELECT bool_or(pubname <> own) IS TRUE, bool_or(pubname = own) IS TRUE
+        FROM pg_publication, CAST(? AS name) own WHERE %s) clusters (is_shared, is_set_up)
       """
           .formatted(ClusterName.IS_PUBLICATION);
 
-  private record Found(long position, List<String> names, boolean isShared) {}
+  private record Found(long position, List<String> names, boolean isShared, boolean isSetUp) {}
 
   private static final Pattern ENTRY =
       Pattern.compile("tidemark home (\\w+) ([0-9a-z]{1,12}) (\\S+)");
@@ -59,6 +61,10 @@ final class Board implements AutoCloseable {
   private final Budget budget;
   private final ScheduledExecutorService thread;
   private volatile CompletableFuture<Boolean> news = new CompletableFuture<>();
+
+  /** A new server cannot be agreed on before it has been read, so it cuts a pause short. */
+  private volatile CompletableFuture<Boolean> newClaim = new CompletableFuture<>();
+
   private volatile @Nullable Link current;
 
   Board(PostgresUrl url, String process, Offsets offsets, Budget budget) {
@@ -68,6 +74,7 @@ final class Board implements AutoCloseable {
     this.budget = budget;
     machine = url.machine();
     offsets.onNews(() -> news.complete(true));
+    offsets.onNews(() -> newClaim.complete(true));
     budget.onNews(() -> news.complete(true));
     thread = machine.newThreads("postgres-board", 1);
     thread.execute(this::run);
@@ -77,6 +84,7 @@ final class Board implements AutoCloseable {
     try {
       while (true) {
         Duration pause = AFTER_REFUSAL;
+        newClaim = new CompletableFuture<>();
         try (Link link = Link.open(url)) {
           current = link;
           if (!link.isOnStandby()) {
@@ -88,7 +96,7 @@ final class Board implements AutoCloseable {
         }
         offsets.onBoardLost();
         budget.onBoardLost();
-        machine.sleep(pause);
+        machine.await(newClaim, pause);
       }
     } catch (InterruptedException _) {
       // The board is closed.
@@ -111,7 +119,8 @@ final class Board implements AutoCloseable {
                   new Found(
                       row.getLong(1),
                       List.of((String[]) row.getArray(2).getArray()),
-                      row.getBoolean(3)),
+                      row.getBoolean(3),
+                      row.getBoolean(4)),
               url.cluster().publication());
       List<Long> claims = new ArrayList<>();
       Map<String, Holding> holdings = new HashMap<>();
@@ -131,7 +140,8 @@ final class Board implements AutoCloseable {
               claims,
               offset,
               postedNanos,
-              found.isShared));
+              found.isShared,
+              found.isSetUp));
       budget.onReading(holdings, holding);
       long claimed = offsets.latest().offsetOn(server);
       if (claimed == offset && budget.own().equals(holding)) {

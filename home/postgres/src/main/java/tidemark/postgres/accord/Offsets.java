@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,7 +23,7 @@ import tidemark.sql.catalog.Origin;
  * states:
  *
  * <pre>
- * PROPOSED -> AGREED     every member has answered with it, and there is no other cluster,
+ * PROPOSED -> AGREED     every member has answered with it, and no other cluster was just seen,
  *                        or it has stood on the board for longer than any lease or proof lasts,
  *                        or another node has it agreed
  * AGREED   -> PROPOSED   a higher one turns up, or its lease ends
@@ -70,6 +71,7 @@ public final class Offsets {
    * @param claims the other nodes' offsets
    * @param posted what this node had there meanwhile, and since when
    * @param isShared whether another cluster is set up in front of the database
+   * @param isSetUp whether the other clusters can tell as much of this one
    */
   public record Reading(
       String server,
@@ -79,7 +81,11 @@ public final class Offsets {
       List<Long> claims,
       long posted,
       long postedNanos,
-      boolean isShared) {}
+      boolean isShared,
+      boolean isSetUp) {}
+
+  /** A look for other clusters. */
+  private record Sighting(String server, long beganNanos) {}
 
   private record Answer(Word word, long askedNanos) {}
 
@@ -102,8 +108,15 @@ public final class Offsets {
   /** Whether servers can well have come and gone since its last lease, without its notice. */
   private boolean wasAway = true;
 
-  /** As of the last reading. Another cluster's nodes can be heard only on the board. */
+  private Sighting sighting = new Sighting("", 0);
+
+  /** As of that. Another cluster's nodes can be heard only on the board. */
   private boolean isShared;
+
+  /** Since when the readings have shown this cluster to be set up; empty while they do not. */
+  private OptionalLong setUpNanos = OptionalLong.empty();
+
+  private boolean isOnBoard;
 
   /** The highest that has made a timestamp, here or in this node's earlier processes. */
   private Claim used;
@@ -161,6 +174,30 @@ public final class Offsets {
    */
   public synchronized boolean mayAwaitOthersPadding() {
     return isShared && machine.nowNanos() - settledNanos < 0;
+  }
+
+  /**
+   * Whether no other cluster can be making tokens with a lower offset than this node has agreed on.
+   * Such a one must have had time to notice this cluster, and must be able to see its claim.
+   */
+  public synchronized boolean maySeal() {
+    long nowNanos = machine.nowNanos();
+    return (isOnBoard || !isGap(nowNanos - readBoardNanos))
+        && (!isShared || nowNanos - setUpNanos.orElse(nowNanos) >= NOTICE_NANOS);
+  }
+
+  /** Whether the board has not lately shown if a server has another cluster. */
+  public synchronized boolean lacksSighting(String server) {
+    return !sighting.server.equals(server)
+        || machine.nowNanos() - sighting.beganNanos > STUCK_NANOS;
+  }
+
+  /** Takes what any role can find out, without the board. */
+  public synchronized void onSighting(String server, long beganNanos, boolean isShared) {
+    if (!sighting.server.equals(server) || beganNanos - sighting.beganNanos >= 0) {
+      sighting = new Sighting(server, beganNanos);
+      this.isShared = isShared;
+    }
   }
 
   public synchronized Claim used() {
@@ -242,7 +279,12 @@ public final class Offsets {
 
   public synchronized void onReading(Reading reading) {
     noteTry();
-    isShared = reading.isShared;
+    onSighting(reading.server, reading.beganNanos, reading.isShared);
+    isOnBoard = true;
+    setUpNanos =
+        reading.isSetUp
+            ? OptionalLong.of(setUpNanos.orElse(machine.nowNanos()))
+            : OptionalLong.empty();
     attendedSinceNanos =
         isGap(machine.nowNanos() - readBoardNanos) ? machine.nowNanos() : attendedSinceNanos;
     readBoardNanos = reading.beganNanos;
@@ -269,6 +311,7 @@ public final class Offsets {
   }
 
   public synchronized void onBoardLost() {
+    isOnBoard = false;
     settledNanos = machine.nowNanos() + BRIEF_OUTAGE_NANOS;
     noteTry();
     boardDueNanos = machine.nowNanos();
@@ -326,8 +369,9 @@ public final class Offsets {
   }
 
   private void heedAnswers() {
-    long askedNanos = machine.nowNanos();
-    if (!speaksForAll(askedNanos)
+    long askedNanos = sighting.beganNanos;
+    if (!speaksForAll(machine.nowNanos())
+        || !sighting.server.equals(claim.server())
         || boardClaims.stream().anyMatch(offset -> offset != claim.offset())) {
       return;
     }

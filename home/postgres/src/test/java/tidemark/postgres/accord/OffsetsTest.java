@@ -1,6 +1,7 @@
 package tidemark.postgres.accord;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.core.Scheduler.MILLIS;
@@ -17,7 +18,6 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import tidemark.postgres.connect.Machine;
-import tidemark.testkit.KnownBug;
 
 /**
  * Three nodes with wrong clocks are paused, cut off from each other and from the board, and started
@@ -40,6 +40,8 @@ class OffsetsTest {
 
   /** The nodes of a second cluster, which meet the others only on the board. */
   private List<String> apart = List.of();
+
+  private boolean isSecondSetUp = true;
 
   @Test
   void norIsOneMadeBelowASealOfAnotherCluster() {
@@ -76,13 +78,52 @@ class OffsetsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "two clusters use different offsets")
   void aClusterThatHasNeverLoggedInStillAgreesWithTheOther() {
     apart = List.of("c");
     NAMES.forEach(name -> nodes.put(name, new Node(name, Claim.NONE)));
     nodes.values().forEach(node -> node.isLockedOut = !apart.contains(node.name));
     while (nowNanos < 5 * SECONDS) {
       step("two clusters use different offsets");
+    }
+  }
+
+  @Test
+  void soDoesOneThatIsLockedOutBeforeTheOtherIsSetUp() {
+    for (int seed = 0; seed < 100; seed++) {
+      random = new Random(seed);
+      sealedNanos.clear();
+      board.clear();
+      nodes.clear();
+      apart = List.of("c");
+      isSecondSetUp = false;
+      List.of("a", "b").forEach(name -> nodes.put(name, new Node(name, Claim.NONE)));
+      stepFor(3 * SECONDS, "alone");
+      nodes.values().forEach(node -> node.isLockedOut = true);
+      stepFor(3 * SECONDS, "locked out");
+      assertNotEquals(0, nodes.get("a").offsets.agreed(server()));
+      nodes.put("c", new Node("c", Claim.NONE));
+      stepFor(random.nextLong(5 * SECONDS), "started");
+      isSecondSetUp = true;
+      stepFor(5 * SECONDS, "seed " + seed);
+      assertTrue(nodes.get("c").offsets.maySeal());
+    }
+  }
+
+  @Test
+  void aNodeThatTheOtherClusterCannotSeeStopsSealing() {
+    apart = List.of("c");
+    Node node = new Node("c", Claim.NONE);
+    nodes.put("c", node);
+    stepFor(3 * SECONDS, "seen");
+    assertTrue(node.offsets.maySeal());
+    node.isLockedOut = true;
+    stepFor(2 * SECONDS, "unseen");
+    assertFalse(node.offsets.maySeal());
+  }
+
+  private void stepFor(long nanos, String seed) {
+    for (long endNanos = nowNanos + nanos; nowNanos < endNanos; ) {
+      step(seed);
     }
   }
 
@@ -148,7 +189,9 @@ class OffsetsTest {
               .tailMap(offset, false)
               .values()
               .forEach(nanos -> assertTrue(nowNanos - nanos > 2 * SECONDS, seed));
-          sealedNanos.put(offset, nowNanos);
+          if (node.offsets.maySeal() || apart.isEmpty()) {
+            sealedNanos.put(offset, nowNanos);
+          }
         }
       }
     }
@@ -179,6 +222,10 @@ class OffsetsTest {
       return !other.equals(name) && apart.contains(other) == apart.contains(name);
     }
 
+    boolean isShared() {
+      return apart.contains(name) || (!apart.isEmpty() && isSecondSetUp);
+    }
+
     void heal() {
       isPaused = false;
       isCutOff = false;
@@ -190,6 +237,9 @@ class OffsetsTest {
         board.remove(this);
         offsets.onBoardLost();
         offsets.propose(server(), 0);
+        if (offsets.lacksSighting(server())) {
+          offsets.onSighting(server(), nowNanos, isShared());
+        }
         return;
       }
       long posted = board.getOrDefault(this, 0L);
@@ -203,7 +253,8 @@ class OffsetsTest {
               List.copyOf(board.values()),
               posted,
               postedNanos,
-              !apart.isEmpty()));
+              isShared(),
+              isSecondSetUp || !apart.contains(name)));
       board.put(this, offsets.latest().offset());
       postedNanos = posted == offsets.latest().offset() ? postedNanos : nowNanos;
     }

@@ -64,7 +64,8 @@ final class OwnStatements {
       return one(
           server.position(),
           server.processes.stream().map(Server.Worker::name).toArray(String[]::new),
-          !arguments.containsAll(server.postgres.publications));
+          !arguments.containsAll(server.postgres.publications),
+          true);
     } else if (sql.startsWith("SET ") || sql.startsWith("RESET ")) {
       return NONE;
     } else if (sql.contains("'tidemark padding'")) {

@@ -238,6 +238,10 @@ final class Session {
       rows.add(Answer.row(hex("tidemark.server"), hex(server.run()), null, null));
     } else if (sql.contains("pg_current_wal_insert_lsn()")) {
       rows.add(Answer.row(server.printedPosition()));
+    } else if (sql.contains("pg_publication")) {
+      server.postgres.publications.stream()
+          .filter(name -> !sql.contains("'" + name + "'"))
+          .forEach(name -> rows.add(Answer.row(name)));
     } else if (sql.contains("pg_my_temp_schema()")) {
       rows.add(Answer.row("f", "f", "f", listens || advisoryLock != 0 ? "t" : "f"));
     } else if (sql.contains("has_parameter_privilege")) {
