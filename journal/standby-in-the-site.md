@@ -84,14 +84,19 @@ The watch has its own backend, so reads waited out a pause of theirs. Now a `Syn
 backend that has not answered it in 0.5 s is given up, with all idle ones. In the middle of a query nothing shows an
 ordinary role whether a backend still runs. Sending every slow query home too would put all reports back on the primary.
 So `Paces` gives up only a text that it has seen end, after a second and four times its longest run.
+We also thought of cancelling a new text after 3 s, to see whether its backend answers, and of running it on a second backend too.
+Each would have every new report pay for a fault that needs a `SIGSTOP`, and a paused backend of the primary is waited for as well.
 
 ## Settings
 
 Comparing all settings would refuse any standby that is tuned for its machine. So the two dozen that bear on answers are
 *set* on each connection, to the session's value or the built-in one. What cannot be set, or is in no session's profile,
 is compared with the primary after each change: collations, zones, extensions' versions, and the settings of
-libraries that are not loaded yet. Dictionary files are not compared: an ordinary role cannot read them, and no sample
-of words would find one synonym. They are among the assumptions.
+libraries that are not loaded yet. An ordinary role cannot read a dictionary's file, so `Dictionaries` tries each on a
+sample: every word of up to three letters, English's longer stop words, and every letter for `unaccent`. That finds another
+edition of the rules, an emptied list of stop words and most abbreviations. It misses one synonym of a longer word, which stays
+among the assumptions. Sending all searches home beside a dictionary of the user's would still miss an edit of a stock file.
+Words from the tables' statistics would differ around each `ANALYZE`.
 
 ## Connections
 

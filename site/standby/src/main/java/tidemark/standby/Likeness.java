@@ -2,6 +2,7 @@ package tidemark.standby;
 
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -55,6 +56,7 @@ final class Likeness {
 
   private final LongSupplier clock;
   private Map<String, String> libraries = Map.of();
+  private List<Dictionaries.Dictionary> dictionaries = List.of();
   private long librariesNanos;
 
   Likeness(LongSupplier clock) {
@@ -64,12 +66,16 @@ final class Likeness {
   /** By what an operator would call each, and with the server's {@link #START}. */
   Map<String, String> read(Link link) throws SQLException {
     String start = link.serverStart();
+    List<Dictionaries.Dictionary> listed = Dictionaries.list(link);
     if (!start.equals(libraries.get(START))
+        || !listed.equals(dictionaries)
         || clock.getAsLong() - librariesNanos > LIBRARY_MEMORY_NANOS) {
       Map<String, String> fresh =
           pairs(link, COLLATIONS, (Object) Sample.TEXTS.toArray(String[]::new));
       fresh.put("checksum of the time zones' rules", ZoneReader.glance(link));
+      fresh.putAll(Dictionaries.checksums(link, listed));
       fresh.put(START, start);
+      dictionaries = listed;
       libraries = fresh;
       librariesNanos = clock.getAsLong();
     }

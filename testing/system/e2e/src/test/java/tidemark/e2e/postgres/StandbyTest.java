@@ -244,24 +244,38 @@ class StandbyTest {
   void aBackendThatIsPausedInAQuickQueryCostsATrip() throws Exception {
     String sql = "SELECT 'known', pg_sleep(0.2)";
     expectFromStandby(query(sql));
-    expectAnswerThoughPaused(sql, PAUSE);
+    ours.send(query(sql));
+    Thread.sleep(100);
+    try (AutoCloseable _ = pauseBackends()) {
+      expectAnswerWithin(PAUSE, sql);
+    }
   }
 
   @Test
   @KnownBug(failsWith = "it waits for the paused backend")
   void soDoesOneThatIsPausedInANewQuery() throws Exception {
-    expectAnswerThoughPaused("SELECT 'new', pg_sleep(1)", Duration.ofSeconds(5));
+    String sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    // On a busy machine, any one try may go home, or be paused before or after its sleep.
+    for (int i = 0; i < 20; i++) {
+      awaitStandby();
+      String sql = "SELECT 'new %d,', pg_sleep(1)".formatted(i);
+      ours.send(query(sql));
+      Thread.sleep(300);
+      try (AutoCloseable _ = pauseBackends()) {
+        if (run(standby, sleepers + " AND query ~ 'new " + i + ",'").equals("1")) {
+          expectAnswerWithin(Duration.ofSeconds(5), sql);
+          continue;
+        }
+      }
+      ours.until("Z");
+    }
   }
 
-  private void expectAnswerThoughPaused(String sql, Duration pause) throws Exception {
-    ours.send(query(sql));
-    Thread.sleep(100);
-    try (AutoCloseable _ = pauseBackends()) {
-      assertTimeoutPreemptively(
-          pause,
-          () -> assertEquals(valuesIn(theirs.run(sql)), valuesIn(ours.until("Z"))),
-          "it waits for the paused backend");
-    }
+  private void expectAnswerWithin(Duration pause, String sql) {
+    assertTimeoutPreemptively(
+        pause,
+        () -> assertEquals(valuesIn(theirs.run(sql)), valuesIn(ours.until("Z"))),
+        "it waits for the paused backend");
   }
 
   /** Stops the standby's processes that run the caches' reads, until it is closed. */
