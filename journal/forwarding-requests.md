@@ -44,6 +44,8 @@ On real processes, one read of 2,856 still missed its write after a pause. A sit
 A cache now also tells those that were members within 3 s, and none of the 16 was.
 
 That leaves a cache which its neighbours cannot reach while its clients can. Under `fault cut NODE`, 24 of 1,807 reads missed their write. The shared token has the same gap, and closing it takes one of the first two options.
+Such a cache cannot tell that cut from its neighbours' death, and they cannot tell it from its own. Waiting only until its last proof has run out would cost one stall for each death, but misses the cache that still reaches home.
+So it is a known issue, with a test in `HoldTest`.
 
 ## Memory
 

@@ -9,6 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.net.Peer;
+import tidemark.testkit.KnownBug;
 
 /** When a response leaves, and what the site's reads must then reflect. */
 class HoldTest {
@@ -75,6 +77,18 @@ class HoldTest {
     neighbour.node.resume();
     site.run(10 * MILLIS);
     assertThat(floors).containsExactly(2L, 2L, 2L);
+  }
+
+  @Test
+  @KnownBug(failsWith = "a read there may miss the write")
+  void aCacheThatIsCutOffFromItsNeighboursShowsTheWriteOrNothing() {
+    Peer cut = neighbour.node.self();
+    var _ = site.world.links().cut((from, to) -> from.equals(cut) || to.equals(cut));
+
+    heldNanos(OK, "ok");
+
+    readEverywhere();
+    assertThat(floors).as("a read there may miss the write").containsOnly(2L);
   }
 
   @Test
