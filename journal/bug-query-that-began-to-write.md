@@ -21,6 +21,7 @@ A tester's script, which we ran again, found a hang in this fix. While home's ro
 (`PassedTokensTest.rowsHaveTheirTokenWhileHomesRoleCannotConnect`).
 
 A tester of this fix found that a client which read a long result slowly was ended by `idle_in_transaction_session_timeout`, in home's block. A `Flush` behind the `Query` stops that clock and has no answer. The test is `OutcomesTest.aLoneQueryIsNeverIdleInATransaction`.
+A timeout of 1 ms could still run out before the backend had read the `Flush`. `SET LOCAL` would show to the query, and the query may set it again. So under a second, or if the text names that setting, home uses no block, and objects instead, which costs a trip.
 
 **Cost.** A query that is passed through waits for one more look, and a lone `Query` for two more round trips, all inside the home site. Convoys
 pay nothing. While home's role cannot connect, a query also takes a second trip from the site. More texts get `08007` when they are lost.

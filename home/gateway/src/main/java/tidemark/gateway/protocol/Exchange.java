@@ -324,13 +324,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     return true;
   }
 
-  /**
-   * A message that has no answer stops PostgreSQL's clock for a client that is idle in a
-   * transaction.
-   */
+  /** The query itself may set the timeout. */
   private void keepFromIdling(FramedMessage query) {
     if (group.isInOurBlock() && query.isLast()) {
-      connection.send(FramedMessage.FLUSH);
+      IdleClock.stop(connection);
     }
   }
 

@@ -157,6 +157,10 @@ final class Proving {
       object(new Note.Objection(sql, false));
       return true;
     }
+    if (IdleClock.mayBeShort(connection, sql)) {
+      object(new Note.Objection(sql, false));
+      return true;
+    }
     if (transcript().wouldTimeItself(sql)) {
       // In a block of ours, now() would be earlier than its statement_timestamp().
       object(new Note.Objection(sql, true));
@@ -170,6 +174,7 @@ final class Proving {
             owner.lose();
           }
         });
+    IdleClock.stopIfSet(connection);
     return true;
   }
 
@@ -272,6 +277,7 @@ final class Proving {
   }
 
   private void prove(Note.Prove ask) {
+    IdleClock.stopIfSet(connection);
     look(
         look -> {
           boolean isEarly = ask.commitsAtOnce() && owesTriggers();

@@ -550,6 +550,22 @@ class OutcomesTest {
     assertEquals(List.of("1"), answers(client));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theShortestIdleTimeoutEndsNoLoneQuery(boolean isSetInQuery) throws Exception {
+    String set = "SET idle_in_transaction_session_timeout = 1";
+    String query = "SELECT 1 WHERE random() < 2";
+    last(client, isSetInQuery ? query : set);
+    for (int i = 0; i < 10; i++) {
+      assertEquals("1", last(client, isSetInQuery ? set + ";" + query : query));
+    }
+    // Only in a transaction block would the backend's clock for that timeout run.
+    String isInBlock =
+        "SELECT xact_start < query_start FROM pg_stat_activity WHERE pid = pg_backend_pid()";
+    last(client, isSetInQuery ? "RESET ALL" : set);
+    assertEquals("f", last(client, isSetInQuery ? set + ";" + isInBlock : isInBlock));
+  }
+
   @Test
   void aLoneQueryIsNeverIdleInATransaction() throws Exception {
     last(client, "CREATE VIEW slow AS SELECT 1 AS n");
