@@ -81,6 +81,10 @@ public final class PostgresCommand {
         ServerCatalog server = CatalogReader.read(link, tables.filter());
         List<TableVerdict> verdicts = TableVerdict.afterSetUp(server);
         verdicts.stream().map(PostgresCommand::describe).sorted().forEach(System.out::println);
+        server
+            .unstreamed()
+            .forEach(
+                each -> System.out.println(each.name() + ": passed through, as " + each.reason()));
         Requirements.restrictions(link, server, verdicts)
             .forEach(restriction -> System.out.println("note: " + restriction));
       }

@@ -131,7 +131,7 @@ final class Tables {
   private final SelfCheck selfCheck;
   private final Judgements judgements = new Judgements();
   private final Redefinitions redefinitions = new Redefinitions();
-  private ServerCatalog server;
+  private volatile ServerCatalog server;
   private volatile List<TableVerdict> verdicts;
   private volatile TakenOut takenOut;
   private boolean isRearranged = true;
@@ -678,8 +678,13 @@ final class Tables {
     Map<Long, MirroredTable> tables = new HashMap<>();
     all.forEach(table -> tables.put(table.oid(), table));
     NamePatterns out = new NamePatterns(List.copyOf(takenOut.tables()));
-    return verdicts.stream()
-        .map(verdict -> status(verdict, tables, out))
+    return Stream.concat(
+            verdicts.stream().map(verdict -> status(verdict, tables, out)),
+            server.unstreamed().stream()
+                .map(
+                    each ->
+                        new TableStatus(
+                            each.name().toString(), State.PASSED_THROUGH, each.reason())))
         .sorted(Comparator.comparing(TableStatus::name))
         .toList();
   }

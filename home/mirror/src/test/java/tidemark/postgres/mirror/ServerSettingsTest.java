@@ -148,6 +148,7 @@ class ServerSettingsTest extends MirrorTest {
         real.relations(),
         real.indexes(),
         real.tables(),
+        real.unstreamed(),
         real.views(),
         real.types(),
         real.typeNames(),

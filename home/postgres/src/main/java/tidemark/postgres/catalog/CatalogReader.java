@@ -31,6 +31,7 @@ import tidemark.postgres.catalog.ServerCatalog.Published;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
 import tidemark.postgres.catalog.ServerCatalog.Role;
 import tidemark.postgres.catalog.ServerCatalog.Schema;
+import tidemark.postgres.catalog.ServerCatalog.Unstreamed;
 import tidemark.postgres.catalog.ServerCatalog.View;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
@@ -230,6 +231,12 @@ public final class CatalogReader {
     return readChanged(versions, described, tracesBefore);
   }
 
+  private Unstreamed filtered(Unstreamed relation) {
+    return filter.admits(relation.name())
+        ? relation
+        : new Unstreamed(relation.name(), TableFilter.EXCLUDED);
+  }
+
   /** The filter goes by the root of a partition. */
   private boolean isDescribed(long oid, Map<Long, Listed> listed) {
     Listed relation = listed.get(oid);
@@ -285,6 +292,16 @@ public final class CatalogReader {
     Supplier<List<Name>> relations =
         names.list(batch, ordered.formatted("NOT IN"), row -> name(row, 1));
     Supplier<List<Name>> indexes = names.list(batch, ordered.formatted("IN"), row -> name(row, 1));
+    Supplier<List<Unstreamed>> unstreamed =
+        names.list(
+            batch,
+            "SELECT nspname, relname, relkind = 'm' "
+                + USER_RELATIONS
+                + "AND relkind IN ('m', 'f') AND NOT relispartition ORDER BY 1, 2",
+            row ->
+                new Unstreamed(
+                    name(row, 1),
+                    row.getBoolean(3) ? "it is a materialized view" : "it is a foreign table"));
     RoutineReader routines = new RoutineReader(batch, code);
     ReactionReader reactions = new ReactionReader(batch, code, lastReactions, isOutdated);
     List<String> typeNames =
@@ -308,6 +325,7 @@ public final class CatalogReader {
         relations.get(),
         indexes.get(),
         tables,
+        unstreamed.get().stream().map(this::filtered).toList(),
         views,
         types,
         routines.typeNames(),

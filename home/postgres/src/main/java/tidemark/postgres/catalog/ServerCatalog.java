@@ -17,6 +17,7 @@ import tidemark.sql.catalog.Reaction;
  * @param relations every relation that users have made and that is not temporary, other than
  *     indexes
  * @param tables the ordinary and partitioned ones among them
+ * @param unstreamed the materialized views and foreign tables among them
  * @param types those of the views' and included tables' columns, and those that they are made of
  * @param typeNames of every type but arrays and the rows of relations
  * @param collations the deterministic ones in use, and the default, whose id is 100
@@ -36,6 +37,7 @@ public record ServerCatalog(
     List<Name> relations,
     List<Name> indexes,
     Map<Long, Relation> tables,
+    List<Unstreamed> unstreamed,
     List<View> views,
     Map<Long, DataType> types,
     List<Name> typeNames,
@@ -87,6 +89,9 @@ public record ServerCatalog(
       return schema + "." + name;
     }
   }
+
+  /** A relation whose rows are in no stream, and why it is passed through. */
+  public record Unstreamed(Name name, String reason) {}
 
   /** Its users are the grantees of {@code USAGE}. */
   public record Schema(long oid, String name, Set<Long> users) {}
@@ -250,6 +255,7 @@ public record ServerCatalog(
         relations,
         indexes,
         tables,
+        unstreamed,
         views,
         types,
         typeNames,

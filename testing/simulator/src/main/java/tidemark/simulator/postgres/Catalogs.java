@@ -66,6 +66,7 @@ final class Catalogs {
         List.of(),
         tables,
         List.of(),
+        List.of(),
         TYPES,
         Stream.of("int4", "int8", "text").map(type -> new Name("pg_catalog", type)).toList(),
         Map.of(),
