@@ -158,6 +158,7 @@ model, which had not written the code in question.
 - [Sending clients elsewhere when no home node answers](without-home.md)
 - [Settings that change while a node runs](reloading-settings.md)
 - [A status page that tells the truth](status-page.md)
+- [Showing where clients wait](where-clients-wait.md)
 - [Counting statements on the hit path](statement-figures.md)
 - [Who a node is, and how long a login lasts](trust.md)
 - [Caches that a scheduler starts](interchangeable-caches.md)

@@ -57,7 +57,8 @@ final class DevStatus {
     Overview home =
         seen != null
             ? seen
-            : new Overview("", false, List.of(), List.of(), List.of(), List.of(), null);
+            : new Overview(
+                "", false, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(), null);
     Map<String, NodeState> heard = new HashMap<>();
     home.nodes().forEach(node -> heard.put(node.name(), node));
     List<NodeState> states;
@@ -78,6 +79,8 @@ final class DevStatus {
         home.sites(),
         states,
         home.queries(),
+        home.waits(),
+        home.events(),
         home.postgres());
   }
 

@@ -3,23 +3,32 @@ package tidemark.cli;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tidemark.node.status.Event;
 import tidemark.node.status.NodeState;
 import tidemark.node.status.Overview;
 import tidemark.node.status.Problem;
+import tidemark.node.status.SiteWaits;
 import tidemark.node.status.Traffic;
 import tidemark.node.status.Words;
 import tidemark.postgres.admin.Slot;
 import tidemark.postgres.mirror.MirrorStatus;
 import tidemark.postgres.mirror.MirrorStatus.State;
+import tidemark.sql.syntax.Redaction;
 
 /** What {@code status} prints. */
 final class StatusLines {
   private static final String NODE = "%-14s %-10s %-9s %-10s %8s %9s %9s %9s %9s %7s %8s";
 
+  private static final String WAIT = "%9s %6s %8s  %s";
+  private static final int MAX_SQL_CHARS = 100;
+
   private StatusLines() {}
 
   static void print(Overview overview) {
     printProblems(overview.problems());
+    for (Event event : overview.events()) {
+      line("%s ago: %s".formatted(Words.duration(event.millisAgo()), event.text()));
+    }
     line("");
     line(
         NODE.formatted(
@@ -39,6 +48,38 @@ final class StatusLines {
       line("");
       printMirror(overview.postgres());
     }
+    overview.waits().forEach(StatusLines::printWaits);
+  }
+
+  private static void printWaits(SiteWaits site) {
+    line("");
+    line(
+        "Clients at %s waited %s in about the last 2 minutes."
+            .formatted(site.site(), Words.duration(Math.round(site.waitedMs()))));
+    line(WAIT.formatted("WAITED", "SHARE", "TRIPS", "CAUSE"));
+    for (SiteWaits.ByCause cause : site.causes()) {
+      printWait("", cause.waitedMs(), cause.share(), cause.roundTrips(), cause.cause());
+      if (!cause.remedy().isEmpty()) {
+        line(WAIT.formatted("", "", "", "  " + cause.remedy()));
+      }
+    }
+    line(WAIT.formatted("WAITED", "SHARE", "TRIPS", "STATEMENT"));
+    for (SiteWaits.ByStatement each : site.statements()) {
+      String text =
+          "%s  (%s)".formatted(Redaction.shorten(each.sql(), MAX_SQL_CHARS), each.cause());
+      printWait(
+          each.isPartial() ? ">=" : "", each.waitedMs(), each.share(), each.roundTrips(), text);
+    }
+  }
+
+  private static void printWait(
+      String bound, double millis, double share, double trips, String what) {
+    line(
+        WAIT.formatted(
+            bound + Words.duration(Math.round(millis)),
+            Math.round(100 * share) + "%",
+            Math.round(trips),
+            what));
   }
 
   private static void printProblems(List<Problem> problems) {

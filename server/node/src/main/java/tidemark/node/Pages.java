@@ -11,6 +11,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.frontend.http.HttpRoute;
@@ -50,14 +51,17 @@ final class Pages {
         get("/metrics", onNode((_, respond) -> metrics(respond))),
         get(
             "/v1/cluster",
-            onNode((_, respond) -> status.gather(heard -> overview(heard, respond)))),
-        get("/v1/node", onNode((_, respond) -> overview(status.own(), respond))),
+            onNode(
+                (_, respond) ->
+                    status.gather(heard -> overview(() -> Overview.of(heard), respond)))),
+        get("/v1/node", onNode((_, respond) -> ownOverview(status.own(), respond))),
         new HttpRoute("POST", "/v1/forget", false, onNode(this::forget)),
         file("/", "text/html; charset=utf-8", "page/index.html"),
         file("/status.js", SCRIPT, "page/status.js"),
         file("/cells.js", SCRIPT, "page/cells.js"),
         file("/plots.js", SCRIPT, "page/plots.js"),
         file("/redraw.js", SCRIPT, "page/redraw.js"),
+        file("/waits.js", SCRIPT, "page/waits.js"),
         file("/status.css", STYLE, "page/status.css"),
         file("/uplot.js", SCRIPT, PLOTS + "uPlot.iife.min.js"),
         file("/uplot.css", STYLE, PLOTS + "uPlot.min.css"));
@@ -83,8 +87,12 @@ final class Pages {
     render(respond, PrometheusMetrics.CONTENT_TYPE, () -> PrometheusMetrics.render(samples));
   }
 
-  private void overview(Gathered gathered, Consumer<Response> respond) {
-    render(respond, "application/json", () -> Overview.of(gathered).toJson());
+  private void ownOverview(Gathered own, Consumer<Response> respond) {
+    overview(() -> Overview.ofOneNode(own), respond);
+  }
+
+  private void overview(Supplier<Overview> overview, Consumer<Response> respond) {
+    render(respond, "application/json", () -> overview.get().toJson());
   }
 
   private HttpRoute file(String path, String contentType, String resource) {

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Reign;
 import tidemark.core.Reply;
 import tidemark.core.Rows;
 import tidemark.core.Scheduler;
@@ -45,6 +46,7 @@ import tidemark.postgres.admin.StandbyRisk;
 import tidemark.postgres.admin.StandbySlot;
 import tidemark.postgres.catalog.Survey;
 import tidemark.postgres.connect.HostWatch;
+import tidemark.postgres.connect.PrimaryChoice;
 import tidemark.postgres.connect.TimelineFile;
 import tidemark.postgres.mirror.Mirror;
 import tidemark.postgres.mirror.MirrorSettings;
@@ -401,6 +403,30 @@ public final class ReplicaRole {
       // The mirror notices sooner, but another node may lead by now.
       postgres.plannedStop().onServer(postgres.url().primaryChoice().reachedServer());
       return postgres.plannedStop();
+    }
+
+    @Override
+    public @Nullable Primary primary() {
+      if (postgres == null) {
+        return null;
+      }
+      PrimaryChoice choice = postgres.url().primaryChoice();
+      Reign reign = choice.reachedReign();
+      return reign == null
+          ? null
+          : choice
+              .hostOf(choice.reachedServer())
+              .map(host -> new Primary(host.toString(), reign))
+              .orElse(null);
+    }
+
+    @Override
+    public List<String> unusedPrimaries() {
+      return postgres == null
+          ? List.of()
+          : postgres.url().primaryChoice().unusedPrimaries().stream()
+              .map(Object::toString)
+              .toList();
     }
 
     @Override

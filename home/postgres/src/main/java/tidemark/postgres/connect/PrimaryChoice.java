@@ -325,6 +325,11 @@ public final class PrimaryChoice {
     return List.copyOf(byServer.values());
   }
 
+  /** Those that run as primaries beside the one in use, or in its place, and are other servers. */
+  public synchronized List<Host> unusedPrimaries() {
+    return withRole(Role.PRIMARY).stream().filter(host -> !isLatest(host)).toList();
+  }
+
   private List<Host> withRole(Role role) {
     return roles.keySet().stream().filter(host -> roles.get(host) == role).toList();
   }
@@ -412,7 +417,7 @@ public final class PrimaryChoice {
   }
 
   /** The host at which a new connection last reached a run of a primary. */
-  synchronized Optional<Host> hostOf(String server) {
+  public synchronized Optional<Host> hostOf(String server) {
     return servers.entrySet().stream()
         .filter(each -> each.getValue().server.equals(server))
         .max(Comparator.comparingLong(each -> each.getValue().nanos))

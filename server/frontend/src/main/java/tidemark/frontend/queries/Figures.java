@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
@@ -16,8 +17,14 @@ import tidemark.sql.syntax.Redaction;
  * weighs less as it ages, so that a change shows at once.
  */
 public final class Figures {
-  static final Comparator<Figures> BUSIEST_FIRST =
-      Comparator.comparingDouble(Figures::callsPerSecond).reversed().thenComparing(Figures::query);
+  private static final Comparator<Figures> BUSIEST_FIRST =
+      Comparator.comparing((Figures one) -> one.kind == Kind.LOGIN)
+          .thenComparingDouble(one -> -one.callsPerSecond)
+          .thenComparing(Figures::query);
+
+  private static final Comparator<Figures> LONGEST_WAITED_FIRST =
+      Comparator.comparingDouble((Figures one) -> -one.waits.millis())
+          .thenComparing(Figures::query);
 
   /** The ages at which a call has lost all but 1/e of its weight. */
   private static final double RATE_SECONDS = 3;
@@ -34,6 +41,7 @@ public final class Figures {
   private final long[] calls = new long[Place.ALL.length];
   private final double[] recentCalls = new double[Place.ALL.length];
   private final double[] latencies = new double[Buckets.COUNT];
+  private final Waits waits = new Waits();
   private double callsPerSecond;
   private String whyNotLocal = "";
   private long agedNanos;
@@ -44,13 +52,30 @@ public final class Figures {
     agedNanos = nowNanos;
   }
 
-  /** Adds up each shape's figures, and gives the busiest first. */
+  /** Adds up each shape's figures, and gives the {@link #foremost}. */
   public static List<Figures> merge(Collection<Figures> all, int limit) {
     Map<String, Figures> merged = new HashMap<>();
     all.forEach(
         one ->
             merged.computeIfAbsent(one.query, _ -> new Figures(one.query, one.kind, 0)).add(one));
-    return merged.values().stream().sorted(BUSIEST_FIRST).limit(limit).toList();
+    return foremost(merged.values(), limit);
+  }
+
+  /**
+   * So many of the busiest, and a tenth as many of the longest waited for. The busiest is first.
+   */
+  static List<Figures> foremost(Collection<Figures> shapes, int limit) {
+    return Stream.concat(
+            shapes.stream().sorted(BUSIEST_FIRST).limit(limit),
+            longestWaited(shapes, limit / 10).stream())
+        .distinct()
+        .sorted(BUSIEST_FIRST)
+        .toList();
+  }
+
+  /** Those for which clients have lately waited longest in all, in that order. */
+  public static List<Figures> longestWaited(Collection<Figures> shapes, int limit) {
+    return shapes.stream().sorted(LONGEST_WAITED_FIRST).limit(limit).toList();
   }
 
   /** Its text, without values. */
@@ -74,21 +99,22 @@ public final class Figures {
     return callsPerSecond;
   }
 
+  public Waits waits() {
+    return waits;
+  }
+
+  /** 0 for a shape that has only been prepared, or never been answered. */
   public double localShare() {
-    return 1 - recentlyFar() / recent();
+    return recent() == 0 ? 0 : 1 - recentlyFar() / recent();
   }
 
   /** The part of its recent calls that were answered there. */
   public double share(Place place) {
-    return recentCalls[place.index()] / recent();
+    return recent() == 0 ? 0 : recentCalls[place.index()] / recent();
   }
 
   private double recent() {
-    double sum = 0;
-    for (double weight : recentCalls) {
-      sum += weight;
-    }
-    return sum;
+    return Weights.sum(recentCalls);
   }
 
   private double recentlyFar() {
@@ -114,8 +140,9 @@ public final class Figures {
     callsPerSecond *= Math.exp(-seconds / RATE_SECONDS);
     double kept =
         Math.min(1, Math.max(Math.exp(-seconds / RECENT_SECONDS), LEAST_WEIGHT / recent()));
-    Arrays.setAll(recentCalls, place -> recentCalls[place] * kept);
-    Arrays.setAll(latencies, bucket -> latencies[bucket] * kept);
+    Weights.fade(recentCalls, kept);
+    Weights.fade(latencies, kept);
+    waits.age(seconds);
   }
 
   void add(Tally tally) {
@@ -127,6 +154,7 @@ public final class Figures {
         recentCalls[place.index()] += counts[bucket];
       }
     }
+    waits.add(tally);
     callsPerSecond += tally.calls / RATE_SECONDS;
     whyNotLocal = tally.whyNotLocal.isEmpty() ? whyNotLocal : tally.whyNotLocal;
   }
@@ -136,9 +164,10 @@ public final class Figures {
       whyNotLocal = other.whyNotLocal;
     }
     Arrays.setAll(calls, place -> calls[place] + other.calls[place]);
-    Arrays.setAll(latencies, bucket -> latencies[bucket] + other.latencies[bucket]);
+    Weights.add(latencies, other.latencies);
     callsPerSecond += other.callsPerSecond;
-    Arrays.setAll(recentCalls, place -> recentCalls[place] + other.recentCalls[place]);
+    Weights.add(recentCalls, other.recentCalls);
+    waits.add(other.waits);
     return this;
   }
 
@@ -156,8 +185,9 @@ public final class Figures {
     out.string(query).int8(kind.ordinal()).string(whyNotLocal);
     Arrays.stream(calls).forEach(out::varLong);
     out.int64(Double.doubleToLongBits(callsPerSecond));
-    Arrays.stream(recentCalls).forEach(weight -> out.int64(Double.doubleToLongBits(weight)));
-    Arrays.stream(latencies).forEach(weight -> out.varLong(Float.floatToIntBits((float) weight)));
+    Weights.write(recentCalls, out);
+    Weights.write(latencies, out);
+    waits.writeTo(out);
   }
 
   public static Figures readFrom(ByteReader in) {
@@ -165,8 +195,9 @@ public final class Figures {
     figures.whyNotLocal = in.string();
     Arrays.setAll(figures.calls, _ -> in.varLong());
     figures.callsPerSecond = Double.longBitsToDouble(in.int64());
-    Arrays.setAll(figures.recentCalls, _ -> Double.longBitsToDouble(in.int64()));
-    Arrays.setAll(figures.latencies, _ -> Float.intBitsToFloat(in.varInt()));
+    Weights.read(in, figures.recentCalls);
+    Weights.read(in, figures.latencies);
+    figures.waits.add(Waits.readFrom(in));
     return figures;
   }
 }

@@ -8,7 +8,10 @@ public enum Kind {
   /** It changes the database or locks rows. */
   WRITE,
   /** It is about a session or a transaction. */
-  OTHER;
+  OTHER,
+
+  /** It is no statement, but stands for the start of a session. */
+  LOGIN;
 
   String label() {
     return name().toLowerCase(Locale.ROOT);

@@ -32,7 +32,7 @@ public enum Place {
     };
   }
 
-  boolean isLocal() {
+  public boolean isLocal() {
     return this == NODE || this == SITE || this == STANDBY;
   }
 

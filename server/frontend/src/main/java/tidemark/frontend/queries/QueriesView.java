@@ -3,7 +3,9 @@ package tidemark.frontend.queries;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -44,7 +46,8 @@ public record QueriesView(Shape shape, Query plan) {
         calls_per_second numeric, local_share numeric, p50_ms numeric, p99_ms numeric,
         why_not_local text,
         from_node bigint, from_site bigint, from_home bigint, from_postgres bigint,
-        from_standby bigint)
+        from_standby bigint, wait_rank integer, waited_ms numeric, wait_share numeric,
+        round_trips numeric, wait_cause text, remedy text)
       """;
 
   /** Null if the query does not name the view. Throws if it cannot be planned. */
@@ -97,9 +100,14 @@ public record QueriesView(Shape shape, Query plan) {
   public ResultRows run(List<Figures> busiestFirst, byte[] arguments, String timeZone) {
     MemoryTables tables = emptyTable();
     Table table = Objects.requireNonNull(tables.catalog().tables().iterator().next());
+    Waits all = Waits.sumOf(busiestFirst.stream().map(Figures::waits).toList());
+    Map<String, Long> waitRanks = new HashMap<>();
+    for (Figures figures : Figures.longestWaited(busiestFirst, busiestFirst.size())) {
+      waitRanks.put(figures.query(), waitRanks.size() + 1L);
+    }
     long rank = 0;
     for (Figures figures : busiestFirst) {
-      tables.change(table, null, Rows.encode(row(++rank, figures)));
+      tables.change(table, null, Rows.encode(row(++rank, figures, waitRanks, all)));
     }
     return plan.execute(
         new Call(shape, arguments, timeZone, 0), new Bounded(tables), new ArrayList<>());
@@ -144,7 +152,10 @@ public record QueriesView(Shape shape, Query plan) {
     }
   }
 
-  private static @Nullable Object[] row(long rank, Figures figures) {
+  private static @Nullable Object[] row(
+      long rank, Figures figures, Map<String, Long> waitRanks, Waits all) {
+    Waits waits = figures.waits();
+    Cause cause = waits.mainCause();
     return new @Nullable Object[] {
       rank,
       figures.query(),
@@ -159,7 +170,13 @@ public record QueriesView(Shape shape, Query plan) {
       figures.calls(Place.SITE),
       figures.calls(Place.HOME),
       figures.calls(Place.POSTGRES),
-      figures.calls(Place.STANDBY)
+      figures.calls(Place.STANDBY),
+      waitRanks.get(figures.query()),
+      rounded(waits.millis(), 3),
+      rounded(all.shareOf(waits.millis()), 3),
+      rounded(waits.trips(), 1),
+      waits.millis() == 0 ? null : cause.words(),
+      cause.remedy().isEmpty() ? null : cause.remedy()
     };
   }
 

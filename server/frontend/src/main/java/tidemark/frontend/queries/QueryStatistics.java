@@ -4,12 +4,17 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import tidemark.core.Metrics;
 
-/** A node's figures for the shapes that have been busiest lately. Thread-safe. */
+/**
+ * A node's figures for the shapes that have lately been busiest, or longest waited for.
+ * Thread-safe.
+ */
 public final class QueryStatistics {
   /** How many shapes are kept at least, and half of how many at most. */
   public static final int SHAPES = 1_000;
@@ -30,11 +35,15 @@ public final class QueryStatistics {
   private final LongSupplier nanoTime;
   private final Map<String, Figures> shapes = new HashMap<>();
   private final Map<Series, Histogram> histograms = new HashMap<>();
+  private final Waits waits = new Waits();
+  private long waitsAgedNanos;
+  final LongAdder postgresReads = new LongAdder();
   private volatile Gatherer gatherer = then -> then.accept(busiest(SHAPES, _ -> true));
 
   public QueryStatistics(Metrics metrics, LongSupplier nanoTime) {
     this.metrics = metrics;
     this.nanoTime = nanoTime;
+    waitsAgedNanos = nanoTime.getAsLong();
     for (Place place : Place.ALL) {
       histograms.computeIfAbsent(new Series(Kind.READ, place), this::publish);
     }
@@ -49,30 +58,48 @@ public final class QueryStatistics {
     gatherer.gather(then);
   }
 
-  /** Copies, the busiest first. */
+  /** Copies of the {@link Figures#foremost}. */
   public synchronized List<Figures> busiest(int limit, Predicate<Figures> isWanted) {
-    return ranked().stream().filter(isWanted).limit(limit).map(Figures::copy).toList();
+    return foremost(limit, isWanted).stream().map(Figures::copy).toList();
   }
 
-  private List<Figures> ranked() {
+  /** A copy of the waits for all shapes, those that have been dropped included. */
+  public synchronized Waits waits() {
+    ageWaitsTo(nanoTime.getAsLong());
+    return Waits.sumOf(List.of(waits));
+  }
+
+  /** How many reads PostgreSQL has answered so far. */
+  public long postgresReads() {
+    return postgresReads.sum();
+  }
+
+  private void ageWaitsTo(long nowNanos) {
+    waits.age((nowNanos - waitsAgedNanos) / 1e9);
+    waitsAgedNanos = nowNanos;
+  }
+
+  private List<Figures> foremost(int limit, Predicate<Figures> isWanted) {
     long nowNanos = nanoTime.getAsLong();
     shapes.values().forEach(figures -> figures.ageTo(nowNanos));
-    return shapes.values().stream().sorted(Figures.BUSIEST_FIRST).toList();
+    return Figures.foremost(shapes.values().stream().filter(isWanted).toList(), limit);
   }
 
   synchronized void add(Collection<Tally> tallies) {
     long nowNanos = nanoTime.getAsLong();
+    ageWaitsTo(nowNanos);
     for (Tally tally : tallies) {
       if (shapes.size() >= 2 * SHAPES) {
-        ranked().stream().skip(SHAPES).forEach(idle -> shapes.remove(idle.query()));
+        shapes.values().retainAll(Set.copyOf(foremost(SHAPES, _ -> true)));
       }
       Figures figures =
           shapes.computeIfAbsent(tally.query, query -> new Figures(query, tally.kind, nowNanos));
       figures.ageTo(nowNanos);
       figures.add(tally);
+      waits.add(tally);
       for (Place place : Place.ALL) {
         int[] counts = tally.counts[place.index()];
-        if (counts.length > 0) {
+        if (counts.length > 0 && tally.kind != Kind.LOGIN) {
           Histogram sum = histograms.computeIfAbsent(new Series(tally.kind, place), this::publish);
           sum.seconds += tally.nanos[place.index()] / 1e9;
           for (int bucket = 0; bucket < counts.length; bucket++) {
@@ -97,7 +124,6 @@ public final class QueryStatistics {
   }
 
   private synchronized Metrics.Distribution read(Histogram histogram) {
-    return new Metrics.Distribution(
-        Buckets.boundsSeconds(), histogram.counts.clone(), histogram.seconds);
+    return Buckets.metered(histogram.counts, histogram.seconds);
   }
 }

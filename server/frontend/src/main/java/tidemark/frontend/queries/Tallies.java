@@ -18,6 +18,10 @@ public final class Tallies {
   private static final long MAX_CHARS = 1 << 20;
   private static final int ENTRY_CHARS = 256;
 
+  private static final String LOGINS = "(logins)";
+  private static final String WHY_LOGINS_LEAVE =
+      "a session starts with its role's rights and defaults of that moment";
+
   private final QueryStatistics node;
   private final Executor loop;
   private final Map<String, Tally> tallies = new HashMap<>();
@@ -54,6 +58,18 @@ public final class Tallies {
     return tally != null ? tally : open(query, query, kind);
   }
 
+  public void onReadFromPostgres() {
+    node.postgresReads.increment();
+  }
+
+  /** Counts the start of a session. */
+  public void onLogin(Cause cause, long elapsedNanos) {
+    boolean isLocal = cause == Cause.SITE;
+    Tally tally = ofShown(LOGINS, Kind.LOGIN);
+    tally.add(isLocal ? Place.NODE : Place.POSTGRES, elapsedNanos, WHY_LOGINS_LEAVE);
+    tally.addWait(cause, elapsedNanos, isLocal ? 0 : 1);
+  }
+
   /** That of a text whose literals have been lifted out, and whose trips are timed from now on. */
   public Pace paceOf(String sql) {
     return paces.get(Redaction.shapeOf(sql), _ -> new Pace());
@@ -86,7 +102,7 @@ public final class Tallies {
 
   /** Adds the counts to the node's, and forgets the shapes that have had no call. */
   public void handOver() {
-    tallies.values().removeIf(tally -> tally.calls == 0);
+    tallies.values().removeIf(Tally::isEmpty);
     if (!tallies.isEmpty()) {
       node.add(tallies.values());
     }

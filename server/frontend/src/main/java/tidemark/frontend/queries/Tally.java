@@ -23,6 +23,11 @@ public final class Tally {
   final int[][] counts = new int[Place.ALL.length][0];
 
   final long[] nanos = new long[Place.ALL.length];
+
+  // By cause.
+  final long[] waitedNanos = new long[Cause.ALL.length];
+  final int[] trips = new int[Cause.ALL.length];
+
   int calls;
   String whyNotLocal = "";
 
@@ -44,6 +49,7 @@ public final class Tally {
   public void addHit() {
     hits++;
     count(Place.NODE, hitBucket, hitNanos);
+    waitedNanos[Cause.SITE.index()] += hitNanos;
   }
 
   /** Counts a call that did not wait. */
@@ -66,6 +72,16 @@ public final class Tally {
     }
   }
 
+  /** Counts a time for which a client has waited. Only a hit counts its own. */
+  public void addWait(Cause cause, long elapsedNanos, int roundTrips) {
+    waitedNanos[cause.index()] += Math.max(0, elapsedNanos);
+    trips[cause.index()] += roundTrips;
+  }
+
+  boolean isEmpty() {
+    return calls == 0 && Arrays.stream(waitedNanos).allMatch(waited -> waited == 0);
+  }
+
   private void count(Place place, int bucket, long elapsedNanos) {
     int index = place.index();
     if (counts[index].length == 0) {
@@ -81,6 +97,8 @@ public final class Tally {
       Arrays.fill(place, 0);
     }
     Arrays.fill(nanos, 0);
+    Arrays.fill(waitedNanos, 0);
+    Arrays.fill(trips, 0);
     calls = 0;
     hits = 0;
     whyNotLocal = "";

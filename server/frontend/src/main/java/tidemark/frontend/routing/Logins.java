@@ -9,6 +9,7 @@ import tidemark.core.Comparisons;
 import tidemark.core.Reply;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
+import tidemark.frontend.queries.Cause;
 import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.OwnChange;
@@ -211,9 +212,12 @@ public final class Logins {
   }
 
   private void startSession(LoginShare admission, LoginShare.Start start, Map<String, String> own) {
-    if (admission.mayBeProvisional() && routing.nowNanos() - demand.cameNanos > SLOW_NANOS) {
+    long waitedNanos = routing.nowNanos() - demand.cameNanos;
+    if (admission.mayBeProvisional() && waitedNanos > SLOW_NANOS) {
       routing.slowLogins.increment();
     }
+    Cause cause = admission.mayBeProvisional() ? Cause.LOGIN : Cause.STRICT_LOGIN;
+    routing.tallies.onLogin(admission.isProvisional() ? Cause.SITE : cause, waitedNanos);
     LoginSettings settings = settingsOf(admission, start, own);
     if (settings != null) {
       Consumer<Router> share =

@@ -66,6 +66,27 @@ class QueryStatisticsTest {
   }
 
   @Test
+  void aStatementOfMinutesIsNotShownAsOneOfTenSeconds() {
+    call("SELECT slow", 1, Place.POSTGRES, 230_000);
+
+    assertEquals("[[225000.000]]", select("SELECT p50_ms FROM tidemark.queries"));
+  }
+
+  @Test
+  void aRareWriteThatCostsMostOutlastsAFloodOfBusierShapes() {
+    tallies.of("UPDATE t SET n = $1", Kind.WRITE).addWait(Cause.WRITE, 3 * Scheduler.SECONDS, 2);
+    tallies.onLogin(Cause.STRICT_LOGIN, Scheduler.SECONDS);
+    for (int i = 0; i < 10_000; i++) {
+      call("SELECT c" + i, 2, Place.NODE, 1);
+    }
+
+    assertEquals(
+        "[[UPDATE t SET n = ?, 3000.000, 0.750, 2.0, writes outside a transaction, false], [(logins), 1000.000, 0.250, 1.0, logins that only PostgreSQL can judge, true]]",
+        select(
+            "SELECT query, waited_ms, wait_share, round_trips, wait_cause, remedy = 'Keep connections open.' FROM tidemark.queries ORDER BY wait_rank LIMIT 2"));
+  }
+
+  @Test
   void aFloodOfShapesIsBoundedAndSparesTheBusyOne() {
     for (int i = 0; i < 10_000; i++) {
       call("SELECT busy", 1, Place.NODE, 1);

@@ -18,6 +18,9 @@ final class Attendance {
   private static final Logger LOG = LoggerFactory.getLogger(Attendance.class);
   private static final long SILENT_NANOS = 3 * Scheduler.SECONDS;
 
+  /** How long the others may take to find a new leader, and to report to it. */
+  private static final long SETTLING_NANOS = 6 * Scheduler.SECONDS;
+
   /** Any other change is passed on at once. This makes up for lost messages, and updates times. */
   private static final long SHARE_NANOS = 5 * Scheduler.SECONDS;
 
@@ -26,6 +29,7 @@ final class Attendance {
   private record Received(byte[] report, long atNanos) {}
 
   private final Scheduler scheduler;
+
   private final Observed self;
   private final List<Peer> replicas;
   private final Roster.Store store;
@@ -40,6 +44,11 @@ final class Attendance {
   private final Set<String> meteredSites = new HashSet<>();
   private Map<String, Long> missingBySite = Map.of();
   private boolean hasChanged;
+  private long tickedNanos;
+  private long leaderHeardNanos;
+
+  /** The last time at which reports had no reason to come here, or were not being taken. */
+  private long inattentiveNanos;
 
   Attendance(
       Scheduler scheduler,
@@ -47,7 +56,11 @@ final class Attendance {
       Metrics metrics,
       BiConsumer<Peer, List<Roster.Entry>> sendRoster) {
     this.scheduler = scheduler;
+
     this.self = self;
+    tickedNanos = scheduler.nowNanos();
+    inattentiveNanos = tickedNanos;
+    leaderHeardNanos = tickedNanos;
     this.replicas = self.replicas();
     this.store = self.rosterStore();
     this.metrics = metrics;
@@ -77,6 +90,13 @@ final class Attendance {
     }
   }
 
+  /** A home node that the list leaves out must not get onto the roster. */
+  void onFollowerReport(Peer from, byte[] report) {
+    if (isReplica(from.name())) {
+      onReport(from, report);
+    }
+  }
+
   /** Forgets a cache at its own word. */
   Forgetting onLeaving(String name) {
     if (self.hasDuty() && !isReplica(name) && roster.find(name) != null) {
@@ -90,12 +110,19 @@ final class Attendance {
     if (isReplica(from.name())) {
       hasChanged |= roster.merge(entries);
     }
+    if (from.name().equals(self.leader().name())) {
+      leaderHeardNanos = scheduler.nowNanos();
+    }
   }
 
   /** Called once a second. */
   void tick() {
     expectHomeNodes();
     long nowNanos = scheduler.nowNanos();
+    if (!self.hasDuty() || nowNanos - tickedNanos >= SILENT_NANOS) {
+      inattentiveNanos = nowNanos;
+    }
+    tickedNanos = nowNanos;
     leftNanos.values().removeIf(atNanos -> nowNanos - atNanos >= SILENT_NANOS);
     // Saving when a node falls silent keeps the time at which it did.
     hasChanged |= received.values().removeIf(last -> nowNanos - last.atNanos >= SILENT_NANOS);
@@ -131,6 +158,10 @@ final class Attendance {
 
   List<Gathered.Absent> absent() {
     long nowMillis = nowMillis();
+    boolean hearsAll = self.hasDuty() && scheduler.nowNanos() - inattentiveNanos >= SETTLING_NANOS;
+    // Followers report to each other, and get only the roster from their leader.
+    boolean hearsReplicas =
+        !self.hasDuty() && scheduler.nowNanos() - leaderHeardNanos >= SHARE_NANOS + SILENT_NANOS;
     return roster.entries().stream()
         .filter(node -> !node.forgotten() && !received.containsKey(node.name()))
         .map(
@@ -139,7 +170,8 @@ final class Attendance {
                     node.name(),
                     node.site(),
                     node.replica(),
-                    node.epoch() == 0 ? Gathered.Absent.UNKNOWN : nowMillis - node.epoch()))
+                    node.epoch() == 0 ? Gathered.Absent.UNKNOWN : nowMillis - node.epoch(),
+                    hearsAll || (hearsReplicas && node.replica())))
         .toList();
   }
 

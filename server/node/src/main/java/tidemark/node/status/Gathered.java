@@ -19,8 +19,9 @@ public record Gathered(
    * A node that is known to exist, and from which there is no recent report.
    *
    * @param silentMillis negative if it is not known
+   * @param isMissing whether it ought to have been heard by now
    */
-  record Absent(String name, String site, boolean isReplica, long silentMillis) {
+  record Absent(String name, String site, boolean isReplica, long silentMillis, boolean isMissing) {
     static final long UNKNOWN = -1;
   }
 
@@ -30,7 +31,11 @@ public record Gathered(
     out.list(
         absent,
         (one, to) ->
-            to.string(one.name).string(one.site).bool(one.isReplica).int64(one.silentMillis));
+            to.string(one.name)
+                .string(one.site)
+                .bool(one.isReplica)
+                .int64(one.silentMillis)
+                .bool(one.isMissing));
   }
 
   static Gathered readFrom(String servedBy, ByteReader in) {
@@ -38,6 +43,7 @@ public record Gathered(
         servedBy,
         in.bool(),
         in.list(one -> new Heard(one.bytes(), one.varLong())),
-        in.list(one -> new Absent(one.string(), one.string(), one.bool(), one.int64())));
+        in.list(
+            one -> new Absent(one.string(), one.string(), one.bool(), one.int64(), one.bool())));
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -56,13 +57,45 @@ final class NodeProblems {
         .toList();
   }
 
-  static Problem noLeader(String node) {
+  /** What keeps a node that no leader has answered from knowing the cluster. */
+  static Problem noLeader(String node, List<NodeState> nodes) {
+    List<String> missing = namesIn(nodes, each -> each.state() == State.MISSING);
+    if (!missing.isEmpty()) {
+      return new Problem(
+          "no leader",
+          CRITICAL,
+          "No home node leads, and %s %s missing."
+              .formatted(Words.list(missing), agreeing(missing, "is", "are")),
+          "The rest of home answers "
+              + node
+              + ". Start what is missing, or mend the network within home.",
+          List.of());
+    }
+    List<String> home = namesIn(nodes, each -> !each.servesASite());
     return new Problem(
         "no leader",
         CRITICAL,
         node + " reaches no leading home node.",
-        "It is cut off or home is down, so it cannot tell how the other nodes are.",
+        "It is cut off or home is down, so it cannot tell how the other nodes are."
+            + (home.isEmpty() ? "" : " Look at " + Words.list(home) + "."),
         List.of());
+  }
+
+  static Optional<Problem> newLeader(List<NodeState> nodes) {
+    List<String> unheard = namesIn(nodes, each -> each.state() == State.UNKNOWN);
+    return unheard.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Problem(
+                "new leader",
+                WARNING,
+                "The leader is new, and has yet to hear from %s.".formatted(Words.list(unheard)),
+                "That takes a few seconds.",
+                unheard));
+  }
+
+  private static List<String> namesIn(List<NodeState> nodes, Predicate<NodeState> isMeant) {
+    return nodes.stream().filter(isMeant).map(NodeState::name).toList();
   }
 
   static Problem turnsAway(String node, String why) {

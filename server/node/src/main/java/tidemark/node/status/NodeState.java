@@ -37,7 +37,7 @@ public record NodeState(
     NOT_READY,
     /** The leader has had no report from it lately. */
     MISSING,
-    /** There is no leader to ask. */
+    /** There is no leader to ask, or it is too new to know. */
     UNKNOWN,
     /** Only {@code status --dir} can tell these two, from a dev cluster's processes. */
     DEAD,

@@ -9,7 +9,7 @@ import java.util.TreeSet;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 
-/** Something that a node has found about its ways to the others. */
+/** Something that a node has found about its ways to the others, or to PostgreSQL. */
 public record Notice(Kind kind, String detail) {
   /** Each text takes the detail, and then the nodes that have found it. */
   public enum Kind {
@@ -28,6 +28,9 @@ public record Notice(Kind kind, String detail) {
     HOME_PASSED_OVER(
         "The home of %s has a primary that is not used by %s.",
         "Stop that primary, or make it a standby. To use it and lose the other's later writes, run `tidemark postgres adopt` there."),
+    SECOND_PRIMARY(
+        "%s runs as a primary, but is not used by %s.",
+        "No client of Tidemark sees what is written there. Unless it is the right one, stop it or make it a standby."),
     HOME_UNUSED(
         "Caches use another home, whose primary is on timeline %s, and not that of %s.",
         "They move here once the standby here is promoted and adopted.");

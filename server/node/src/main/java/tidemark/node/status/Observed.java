@@ -2,6 +2,7 @@ package tidemark.node.status;
 
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Reign;
 import tidemark.net.Peer;
 import tidemark.postgres.admin.StandbyRisk;
 import tidemark.postgres.mirror.MirrorStatus;
@@ -52,7 +53,7 @@ public interface Observed {
     return Roster.Store.NONE;
   }
 
-  /** The replica that gathers the cluster's reports. */
+  /** The replica that gathers the cluster's reports. One that knows of none gives itself. */
   Peer leader();
 
   /** How far each partition trails the time at home. Empty while it follows no log. */
@@ -63,6 +64,18 @@ public interface Observed {
   /** Null unless it leads, in front of PostgreSQL. */
   default @Nullable MirrorStatus mirrorStatus() {
     return null;
+  }
+
+  record Primary(String host, Reign reign) {}
+
+  /** The one that a home node uses; null while it reaches none. */
+  default @Nullable Primary primary() {
+    return null;
+  }
+
+  /** The listed hosts that a home node does not use, though they run as primaries. */
+  default List<String> unusedPrimaries() {
+    return List.of();
   }
 
   /** What a home node has found at PostgreSQL's standbys. */

@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +29,8 @@ public record Overview(
     List<Site> sites,
     List<NodeState> nodes,
     List<QueryLoad> queries,
+    List<SiteWaits> waits,
+    List<Event> events,
     @Nullable MirrorStatus postgres) {
 
   private static final int BUSIEST_QUERIES = 16;
@@ -45,14 +49,29 @@ public record Overview(
       @Nullable Traffic perSecond) {}
 
   public static Overview of(Gathered gathered) {
+    return of(
+        gathered,
+        nodes ->
+            gathered.isWholeCluster()
+                ? NodeProblems.newLeader(nodes)
+                : Optional.of(NodeProblems.noLeader(gathered.servedBy(), nodes)));
+  }
+
+  /** For a node that has asked no other. */
+  public static Overview ofOneNode(Gathered own) {
+    return of(own, _ -> Optional.empty());
+  }
+
+  private static Overview of(
+      Gathered gathered, Function<List<NodeState>, Optional<Problem>> whyIncomplete) {
     List<Report> reports = new ArrayList<>();
     List<NodeState> nodes = new ArrayList<>();
     for (Gathered.Heard heard : gathered.reports()) {
       reports.add(Report.decode(heard.report()));
       nodes.add(NodeState.of(reports.getLast(), heard.ageMillis()));
     }
-    State silence = gathered.isWholeCluster() ? State.MISSING : State.UNKNOWN;
     for (Gathered.Absent node : gathered.absent()) {
+      State silence = node.isMissing() ? State.MISSING : State.UNKNOWN;
       Long silentMillis = node.silentMillis() < 0 ? null : node.silentMillis();
       nodes.add(
           NodeState.absent(node.name(), node.site(), node.isReplica(), silence, silentMillis));
@@ -99,9 +118,9 @@ public record Overview(
     if (!loggingIn.isEmpty()) {
       problems.add(NodeProblems.slowLogins(loggingIn));
     }
-    if (!gathered.isWholeCluster()) {
-      problems.add(NodeProblems.noLeader(gathered.servedBy()));
-    }
+    // Missing home nodes are the cause of all the rest.
+    boolean isCause = nodes.stream().anyMatch(node -> node.state() == State.MISSING);
+    whyIncomplete.apply(nodes).ifPresent(why -> problems.add(isCause ? 0 : problems.size(), why));
     problems.sort(Comparator.comparing(Problem::severity));
     return new Overview(
         gathered.servedBy(),
@@ -115,6 +134,8 @@ public record Overview(
             .toList(),
         nodes,
         QueryLoad.of(reports, BUSIEST_QUERIES),
+        SiteWaits.of(reports),
+        Event.of(reports),
         postgres);
   }
 

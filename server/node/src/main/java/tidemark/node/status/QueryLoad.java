@@ -1,7 +1,6 @@
 package tidemark.node.status;
 
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +32,15 @@ public record QueryLoad(
     long invalidations,
     String invalidatedBy) {
 
+  /** One call takes 17 s to fade to so few a second. */
+  private static final double LEAST_RATE = 0.001;
+
   /** The parts of its recent calls that were answered in each place, from 0 to 1. */
   public record Shares(double node, double site, double home, double postgres) {}
+
+  static boolean isBusy(Figures shape) {
+    return shape.callsPerSecond() >= LEAST_RATE;
+  }
 
   /** The busiest first. */
   static List<QueryLoad> of(Collection<Report> nodes, int count) {
@@ -42,15 +48,17 @@ public record QueryLoad(
     Map<String, List<QueryReport>> byShape =
         reports.stream().collect(Collectors.groupingBy(report -> report.figures().query()));
     List<Figures> merged =
-        Figures.merge(reports.stream().map(QueryReport::figures).toList(), reports.size());
+        Report.mergedFigures(nodes).stream()
+            .filter(shape -> shape.kind() != Kind.LOGIN && isBusy(shape))
+            .toList();
     return worthShowing(merged, count).stream()
         .map(figures -> of(figures, byShape.getOrDefault(figures.query(), List.of()), nodes))
         .toList();
   }
 
   /**
-   * So many of the busiest, which must come first, and then half as many that most often leave
-   * their site needlessly, since local shapes that are busier would hide them.
+   * So many of the first, and then half as many that most often leave their site needlessly, since
+   * local shapes that are busier would hide them.
    */
   static List<Figures> worthShowing(List<Figures> ranked, int count) {
     Stream<Figures> leaving =
@@ -68,8 +76,7 @@ public record QueryLoad(
         sum.query(),
         sum.callsPerSecond(),
         sum.calls(),
-        nodes.stream()
-            .anyMatch(node -> node.omitsQueries() && Collections.disjoint(node.queries(), reports)),
+        nodes.stream().anyMatch(node -> node.mayOmit(sum.query())),
         sum.quantileMillis(0.5),
         sum.quantileMillis(0.99),
         new Shares(

@@ -1,11 +1,17 @@
 package tidemark.node.status;
 
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
+import tidemark.core.Keys;
+import tidemark.frontend.queries.Figures;
+import tidemark.frontend.queries.Waits;
 import tidemark.net.Peer;
 import tidemark.postgres.admin.StandbyRisk;
 import tidemark.postgres.mirror.MirrorStatus;
@@ -25,14 +31,27 @@ record Report(
     @Nullable ForwardedRequests forwardedRequests,
     List<QueryReport> queries,
     boolean omitsQueries,
+    Waits waits,
     @Nullable MirrorStatus postgres,
     List<StandbyRisk> standbyRisks,
     List<Notice> notices,
+    List<Event> events,
     @Nullable String standbyObstacle,
     long standbyDelayMillis,
     boolean lacksUdp,
     boolean hasExpiredCertificate,
     boolean waitsForLogins) {
+
+  /** Each shape's figures on all of these nodes, the busiest first. */
+  static List<Figures> mergedFigures(Collection<Report> nodes) {
+    List<Figures> all =
+        nodes.stream().flatMap(node -> node.queries.stream()).map(QueryReport::figures).toList();
+    return Figures.merge(all, all.size());
+  }
+
+  boolean mayOmit(String shape) {
+    return omitsQueries && queries.stream().noneMatch(each -> each.figures().query().equals(shape));
+  }
 
   @SuppressWarnings("EnumOrdinal") // The protocol version covers the order.
   byte[] encode() {
@@ -41,14 +60,16 @@ record Report(
     out.bool(isReplica).bool(hasDuty).int8(state.ordinal());
     optional(out, obstacle, (text, to) -> to.string(text));
     optional(out, refusal, (text, to) -> to.string(text));
-    out.list(partitionLagMillis, (lag, to) -> to.varLong(lag));
+    writeLags(out);
     optional(out, warmPercent, (percent, to) -> to.varLong(percent));
     optional(out, disk, DiskState::writeTo);
     perSecond.writeTo(out);
     optional(out, forwardedRequests, ForwardedRequests::writeTo);
     out.list(queries, QueryReport::writeTo).bool(omitsQueries);
+    waits.writeTo(out);
     optional(out, postgres, MirrorStatus::writeTo);
     out.list(standbyRisks, StandbyRisk::writeTo).list(notices, Notice::writeTo);
+    out.list(events, Event::writeTo);
     optional(out, standbyObstacle, (text, to) -> to.string(text));
     out.varLong(standbyDelayMillis);
     return out.bool(lacksUdp).bool(hasExpiredCertificate).bool(waitsForLogins).toBytes();
@@ -63,21 +84,46 @@ record Report(
         in.oneOf(NodeState.State.values()),
         optional(in, ByteReader::string),
         optional(in, ByteReader::string),
-        in.list(ByteReader::varLong),
+        readLags(in),
         optional(in, ByteReader::varInt),
         optional(in, DiskState::readFrom),
         Traffic.readFrom(in),
         optional(in, ForwardedRequests::readFrom),
         in.list(QueryReport::readFrom),
         in.bool(),
+        Waits.readFrom(in),
         optional(in, MirrorStatus::readFrom),
         in.list(StandbyRisk::readFrom),
         in.list(Notice::readFrom),
+        in.list(Event::readFrom),
         optional(in, ByteReader::string),
         in.varLong(),
         in.bool(),
         in.bool(),
         in.bool());
+  }
+
+  /** Most partitions lag alike, so each run of equal figures is written once, with its length. */
+  private void writeLags(ByteWriter out) {
+    for (int start = 0, end = 0; start < partitionLagMillis.size(); start = end) {
+      long lag = partitionLagMillis.get(start);
+      while (end < partitionLagMillis.size() && partitionLagMillis.get(end) == lag) {
+        end++;
+      }
+      out.int8(end - start).varLong(lag);
+    }
+    out.int8(0);
+  }
+
+  private static List<Long> readLags(ByteReader in) {
+    List<Long> lags = new ArrayList<>();
+    for (int length; (length = in.int8()) > 0; ) {
+      lags.addAll(Collections.nCopies(length, in.varLong()));
+      if (lags.size() > Keys.PARTITIONS) {
+        throw ByteReader.malformed();
+      }
+    }
+    return lags;
   }
 
   static <T> void optional(ByteWriter out, @Nullable T value, BiConsumer<T, ByteWriter> write) {

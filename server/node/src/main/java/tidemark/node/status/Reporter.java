@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongBinaryOperator;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 import tidemark.frontend.queries.Figures;
@@ -21,10 +22,10 @@ final class Reporter {
   /** More than the page shows, since nodes rank their shapes differently. */
   private static final int BUSIEST_QUERIES = 24;
 
-  /** Shapes with fewer calls a second are not reported. One call takes 17 s to fade so far. */
-  private static final double LEAST_RATE = 0.001;
+  /** An idle shape is reported until its waits have faded to less. */
+  private static final double LEAST_WAITED_MILLIS = 10;
 
-  /** To spare a large site's link, its other nodes report only their busiest shape. */
+  /** To spare a large site's link, its other nodes report only the shape longest waited for. */
   private static final int NODES_THAT_REPORT_QUERIES = 8;
 
   /** Longer than a cache ever waits before it tries a failed disk again. */
@@ -35,6 +36,7 @@ final class Reporter {
   private final StatusExchange.Meters meters;
   private final QueryStatistics queries;
   private final LoginWaits loginWaits = new LoginWaits();
+  private final Chronicle chronicle;
   Supplier<List<Notice>> notices = List::of;
   private Traffic lastTraffic = Traffic.NONE;
   private ForwardedRequests lastRequests = ForwardedRequests.NONE;
@@ -53,6 +55,7 @@ final class Reporter {
     this.self = self;
     this.node = node;
     this.meters = meters;
+    chronicle = new Chronicle(self.name(), node);
     lastNanos = nowNanos;
   }
 
@@ -63,7 +66,9 @@ final class Reporter {
     boolean isReady = node.isReady();
     boolean plansRows = meters.value("tidemark_planned_indexes") > 0;
     List<Figures> busy =
-        queries.busiest(QueryStatistics.SHAPES, figures -> figures.callsPerSecond() >= LEAST_RATE);
+        queries.busiest(
+            QueryStatistics.SHAPES,
+            shape -> QueryLoad.isBusy(shape) || shape.waits().millis() >= LEAST_WAITED_MILLIS);
     List<QueryReport> reported = queries(busy, seconds);
     Report report =
         new Report(
@@ -80,9 +85,15 @@ final class Reporter {
             forwardedRequests(rate),
             reported,
             reported.size() < busy.size(),
+            queries.waits(),
             node.mirrorStatus(),
             node.standbyRisks(),
-            notices.get(),
+            Stream.concat(
+                    notices.get().stream(),
+                    node.unusedPrimaries().stream()
+                        .map(host -> new Notice(Notice.Kind.SECOND_PRIMARY, host)))
+                .toList(),
+            chronicle.update(nowNanos),
             node.standbyObstacle(),
             node.standbyDelayMillis(),
             !node.isReplica() && meters.value("tidemark_network_tcp_peers") > 0,
@@ -145,15 +156,17 @@ final class Reporter {
 
   /** A series that this kind of node lacks is NaN, which becomes 0. */
   private Traffic traffic() {
+    long postgresReads = queries.postgresReads();
     return new Traffic(
         reads("node")
             + reads("site")
             + (long) meters.value("tidemark_kept_answer_reads_total")
             + (long) meters.value("tidemark_standby_reads_total"),
-        reads("home") + (long) meters.value("tidemark_passed_through_total", "kind", "read"),
+        reads("home") + postgresReads,
         (long) meters.value("tidemark_reads_refused_total"),
         (long) meters.value("tidemark_db_commits_total"),
-        (long) meters.value("tidemark_db_reads_total"));
+        (long) meters.value("tidemark_db_reads_total"),
+        postgresReads);
   }
 
   private long reads(String source) {
@@ -170,10 +183,14 @@ final class Reporter {
     }
     String name = self.name();
     long rank = node.neighbours().stream().filter(peer -> peer.name().compareTo(name) < 0).count();
+    List<Figures> ranked =
+        Stream.concat(Figures.longestWaited(busy, SiteWaits.STATEMENTS).stream(), busy.stream())
+            .distinct()
+            .toList();
     List<QueryReport> reports = new ArrayList<>();
     lastCauses = new HashMap<>();
     for (Figures figures :
-        QueryLoad.worthShowing(busy, rank < NODES_THAT_REPORT_QUERIES ? BUSIEST_QUERIES : 1)) {
+        QueryLoad.worthShowing(ranked, rank < NODES_THAT_REPORT_QUERIES ? BUSIEST_QUERIES : 1)) {
       String cause = causes.getOrDefault(figures.query(), "");
       lastCauses.put(figures.query(), cause);
       long rate = Math.round(invalidations.getOrDefault(figures.query(), 0L) / seconds);

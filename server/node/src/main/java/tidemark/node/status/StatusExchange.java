@@ -34,6 +34,9 @@ public final class StatusExchange {
   private static final int ROSTER = 3;
   private static final int FORGET = 4;
   private static final int FORGOTTEN = 5;
+  private static final int WHO_LEADS = 6;
+  private static final int LEADING = 7;
+  private static final int FOLLOWER_REPORT = 8;
 
   /** The node's metrics, which can also be read. */
   public interface Meters extends Metrics {
@@ -55,6 +58,10 @@ public final class StatusExchange {
   private final Map<String, Gathered.Absent> listedByFollowers = new HashMap<>();
 
   private List<Consumer<Gathered>> waiting = new ArrayList<>();
+
+  /** The replica that last told this cache that it leads, in a time without proofs. */
+  private @Nullable Peer claimant;
+
   private byte[] ownReport;
   private long lastForgetId;
   private boolean hasLeft;
@@ -107,7 +114,7 @@ public final class StatusExchange {
     } else {
       long id = ++lastForgetId;
       forgetters.put(id, then);
-      send(node.leader(), new ByteWriter().int8(FORGET).int64(id).string(name).bool(hasLeft));
+      send(leader(), new ByteWriter().int8(FORGET).int64(id).string(name).bool(hasLeft));
       scheduler.schedule(FORGET_TIMEOUT_NANOS, () -> onForgotten(id, Forgetting.NO_LEADER));
     }
   }
@@ -132,17 +139,18 @@ public final class StatusExchange {
     }
     Map<String, Gathered.Absent> others = new HashMap<>(listedByFollowers);
     node.neighbours().forEach(peer -> others.put(peer.name(), unheard(peer, false)));
+    node.replicas().forEach(peer -> others.putIfAbsent(peer.name(), unheard(peer, true)));
     others.remove(name);
     return new Gathered(name, false, own().reports(), List.copyOf(others.values()));
   }
 
   private static Gathered.Absent unheard(Peer peer, boolean isReplica) {
-    return new Gathered.Absent(peer.name(), peer.site(), isReplica, Gathered.Absent.UNKNOWN);
+    return new Gathered.Absent(peer.name(), peer.site(), isReplica, Gathered.Absent.UNKNOWN, false);
   }
 
   private void ask() {
     List<Consumer<Gathered>> askers = waiting;
-    send(node.leader(), new ByteWriter().int8(ASK));
+    send(leader(), new ByteWriter().int8(ASK));
     listedByFollowers.clear();
     scheduler.schedule(
         ASK_TIMEOUT_NANOS / 2,
@@ -173,18 +181,52 @@ public final class StatusExchange {
       roll.onReport(network.self(), ownReport);
       roll.tick();
     }
-    if (!isGatherer() && !hasLeft) {
-      // Nobody waits for a report, so it takes the lane that sends no spare copies.
-      byte[] message = new ByteWriter().int8(REPORT).bytes(ownReport).toBytes();
-      network.send(node.leader(), Service.STATUS, Lane.BULK, message);
+    if (roll == null && !hasLeft) {
+      maybeSeekLeader();
+      sendUnhurried(leader(), new ByteWriter().int8(REPORT).bytes(ownReport));
+    } else if (roll != null && !node.hasDuty()) {
+      ByteWriter message = new ByteWriter().int8(FOLLOWER_REPORT).bytes(ownReport);
+      node.replicas().stream()
+          .filter(peer -> !isSelf(peer))
+          .forEach(peer -> sendUnhurried(peer, message));
     }
+  }
+
+  /** A cache learns who leads from its proofs, and gets none while PostgreSQL is down. */
+  private void maybeSeekLeader() {
+    if (node.isReady()) {
+      claimant = null;
+    } else {
+      node.replicas().forEach(replica -> sendUnhurried(replica, new ByteWriter().int8(WHO_LEADS)));
+    }
+  }
+
+  private Peer leader() {
+    return claimant != null ? claimant : node.leader();
+  }
+
+  /** Nobody waits for it, so it takes the lane that sends no spare copies. */
+  private void sendUnhurried(Peer to, ByteWriter message) {
+    network.send(to, Service.STATUS, Lane.BULK, message.toBytes());
   }
 
   private void onMessage(Peer from, byte[] message) {
     ByteReader in = new ByteReader(message);
     switch (in.int8()) {
       case REPORT -> requireRoll().onReport(from, in.bytes());
+      case FOLLOWER_REPORT -> requireRoll().onFollowerReport(from, in.bytes());
       case ROSTER -> requireRoll().onRoster(from, in.list(Roster.Entry::readFrom));
+      case WHO_LEADS -> {
+        if (roll != null && node.hasDuty()) {
+          sendUnhurried(from, new ByteWriter().int8(LEADING));
+        }
+      }
+      case LEADING ->
+          claimant =
+              node.replicas().stream()
+                  .filter(peer -> peer.name().equals(from.name()))
+                  .findFirst()
+                  .orElse(claimant);
       case ASK -> {
         ByteWriter answer = new ByteWriter().int8(ANSWER);
         known().writeTo(answer);
@@ -195,7 +237,7 @@ public final class StatusExchange {
         if (answer.isWholeCluster()) {
           answerWaiting(answer);
         } else {
-          answer.absent().forEach(other -> listedByFollowers.put(other.name(), other));
+          answer.absent().forEach(other -> listedByFollowers.putIfAbsent(other.name(), other));
           listedByFollowers.put(from.name(), unheard(from, true));
         }
       }
@@ -227,13 +269,17 @@ public final class StatusExchange {
   }
 
   private void sendRoster(Peer to, List<Roster.Entry> entries) {
-    if (!to.name().equals(network.self().name())) {
+    if (!isSelf(to)) {
       send(to, new ByteWriter().int8(ROSTER).list(entries, Roster.Entry::writeTo));
     }
   }
 
   private boolean isGatherer() {
-    return node.leader().name().equals(network.self().name());
+    return isSelf(node.leader());
+  }
+
+  private boolean isSelf(Peer peer) {
+    return peer.name().equals(network.self().name());
   }
 
   private void send(Peer to, ByteWriter message) {

@@ -3,7 +3,7 @@
 
 /**
  * @typedef {{local: number, forwarded: number, refused: number, commits: number,
- *   database_reads: number}} Traffic
+ *   database_reads: number, postgres_reads: number}} Traffic
  * @typedef {{millis: number, partitions: number[]}} Lag
  * @typedef {{name: string, nodes: number, ready_nodes: ?number, partition_lag_millis: number[],
  *   lag: ?Lag, per_second: ?Traffic}} Site
@@ -16,12 +16,18 @@
  *   p50_ms: number, p99_ms: number,
  *   shares: Record<string, number>, why_not_local: string, invalidations: number,
  *   invalidated_by: string}} QueryLoad
+ * @typedef {{cause: string, waited_ms: number, share: number, round_trips: number, remedy: string,
+ *   is_partial?: boolean}} Wait
+ * @typedef {Wait & {sql: string, why_not_local: string}} StatementWait
+ * @typedef {{site: string, waited_ms: number, round_trips: number, causes: Wait[],
+ *   statements: StatementWait[]}} SiteWaits
  * @typedef {{name: string, state: string, detail: string}} Table
  * @typedef {{trouble: ?string, lag_millis: number, tables: Table[],
  *   slot: {lag_bytes: number, retained_bytes: number, limit_bytes: number}}} Mirror
  * @typedef {{id: string, severity: string, text: string, advice: string, nodes: string[]}} Problem
  * @typedef {{served_by: string, whole_cluster: boolean, problems: Problem[], sites: Site[],
- *   nodes: NodeState[], queries: QueryLoad[], postgres: ?Mirror}} Overview
+ *   nodes: NodeState[], queries: QueryLoad[], waits: SiteWaits[],
+ *   events: {text: string, millis_ago: number}[], postgres: ?Mirror}} Overview
  * @typedef {import("./redraw.js").View} View
  */
 
@@ -67,6 +73,11 @@ export function size(bytes) {
     return number(Math.floor(bytes / 2 ** 10), " kB");
   }
   return bytes < 2 ** 30 ? number(Math.floor(bytes / 2 ** 20), " MB") : number(bytes / 2 ** 30, " GB");
+}
+
+/** @param {string} text with commands in backquotes */
+export function withCode(text) {
+  return text.split("`").map((content, i) => ({ tag: i % 2 ? "code" : "span", content }));
 }
 
 /** @param {?Traffic} traffic */

@@ -1,8 +1,9 @@
 // @ts-check
 // Shows /v1/cluster once a second.
-import { DASH, duration, localPercent, number, reads, size, table } from "./cells.js";
+import { DASH, duration, localPercent, number, reads, size, table, withCode } from "./cells.js";
 import { plotMoment } from "./plots.js";
 import { element, redraw } from "./redraw.js";
+import { waitsOf } from "./waits.js";
 
 /**
  * @import {Column, Disk, Lag, Mirror, NodeState, Overview, Problem, QueryLoad, Site, Table,
@@ -236,21 +237,20 @@ function tableCount({ tables, trouble }, state) {
 }
 
 /** @param {Overview} overview */
-function summary({ served_by: servedBy, nodes }) {
+function summary({ served_by: servedBy, nodes, postgres }) {
   const leader = nodes.find((node) => node.role === "leader");
   const parts = [`Seen from ${servedBy}`];
   if (leader) {
-    const all = nodes.reduce((sum, node) => sum + (node.per_second?.database_reads ?? 0), 0);
+    /** @param {keyof Traffic} figure */
+    const all = (figure) => nodes.reduce((sum, node) => sum + (node.per_second?.[figure] ?? 0), 0);
     parts.push(`${leader.name} leads`);
     parts.push(number(leader.per_second?.commits, " commits/s"));
-    parts.push(number(all, " database reads/s"));
+    if (postgres) {
+      parts.push(number(all("postgres_reads"), " reads/s in PostgreSQL"));
+    }
+    parts.push(number(all("database_reads"), postgres ? " in the mirror" : " database reads/s"));
   }
   return parts.join(" · ");
-}
-
-/** @param {string} text with commands in backquotes */
-function withCode(text) {
-  return text.split("`").map((content, i) => ({ tag: i % 2 ? "code" : "span", content }));
 }
 
 /** @param {Omit<Problem, "nodes">[]} problems */
@@ -292,9 +292,19 @@ function show(overview) {
   const unserved = postgres?.tables.filter((table) => table.state !== "SERVED") ?? [];
   showProblems(problems);
   redraw(element("summary"), summary(overview));
+  redraw(
+    element("events"),
+    overview.events.map(({ text, millis_ago: age }) => ({
+      tag: "li",
+      key: text,
+      content: `${duration(age)} ago: ${text}`,
+    })),
+  );
   redraw(element("sites"), table(SITE_COLUMNS, sites, byName));
   redraw(element("nodes"), table(NODE_COLUMNS, troubleFirst(overview), byName));
   redraw(element("queries"), table(QUERY_COLUMNS, queries, (query) => query.sql));
+  redraw(element("waits"), overview.waits.map(waitsOf));
+  element("no-waits").hidden = overview.waits.length > 0;
   const forwarding = troubleFirst(overview).filter((node) => node.forwarded_requests);
   element("forwarding").hidden = forwarding.length === 0;
   redraw(element("requests"), table(REQUEST_COLUMNS, forwarding, byName));

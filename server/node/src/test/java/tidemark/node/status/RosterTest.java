@@ -3,6 +3,7 @@ package tidemark.node.status;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,6 +16,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.Scheduler;
 import tidemark.net.Peer;
 import tidemark.node.status.NodeState.State;
@@ -129,6 +132,53 @@ class RosterTest {
   }
 
   @Test
+  void aNewLeaderCallsNoNodeMissingThatHasHadNoTimeToReport() {
+    leader = TestNode.peer("db-2");
+    assertEquals(List.of(), missingAt("db-2"));
+    assertTrue(node("db-2").problems().getFirst().startsWith("The leader is new"));
+    for (int tenth = 0; tenth < 100; tenth++) {
+      world.runFor(SECOND / 10);
+      assertTrue(List.of("ap-1").containsAll(missingAt("db-2")));
+    }
+    assertEquals(List.of("ap-1"), missingAt("db-2"));
+    assertEquals(1, node("db-2").problems().size());
+    assertEquals(
+        List.of("db-2 took the lead at home."),
+        node("eu-1").overview().events().stream().map(Event::text).toList());
+  }
+
+  /** Caches learn who leads from proofs, of which there are none while PostgreSQL is down. */
+  @Test
+  void aCacheThatGetsNoProofsFindsTheNewLeader() {
+    node("eu-1").isReady = false;
+    node("eu-1").supposedLeader = leader;
+    node("db-1").sim.kill();
+    lead("db-2");
+    assertEquals(List.of("db-1", "ap-1"), missing());
+
+    node("db-2").sim.kill();
+    lead("db-3");
+    assertEquals(List.of("db-1", "db-2", "ap-1"), missing());
+    assertEquals(Forgetting.DONE, node("eu-1").forget("ap-1"));
+  }
+
+  /** The one that is left may go on taking a dead one for its leader. */
+  @ParameterizedTest
+  @ValueSource(strings = {"db-1", "db-3"})
+  void theHomeNodesAreNamedForWantOfWhichNoneLeads(String supposedLeader) {
+    node("db-1").sim.kill();
+    node("db-2").sim.kill();
+    node("db-3").supposedLeader = TestNode.peer(supposedLeader);
+    world.runFor(10 * SECOND);
+
+    for (String viewer : List.of("eu-1", "db-3")) {
+      assertEquals(List.of("db-1", "db-2"), missingAt(viewer));
+      assertEquals(
+          "No home node leads, and db-1 and db-2 are missing.", node(viewer).problems().getFirst());
+    }
+  }
+
+  @Test
   void aFullRosterDropsOnlyWhatIsForgotten() {
     Roster roster = new Roster();
     for (int i = 0; i < Roster.MAX_NODES; i++) {
@@ -158,7 +208,11 @@ class RosterTest {
   }
 
   private List<String> missing() {
-    return node("eu-1").overview().nodes().stream()
+    return missingAt("eu-1");
+  }
+
+  private List<String> missingAt(String viewer) {
+    return node(viewer).overview().nodes().stream()
         .filter(node -> node.state() == State.MISSING)
         .map(NodeState::name)
         .toList();

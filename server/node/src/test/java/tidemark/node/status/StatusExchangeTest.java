@@ -5,11 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.DoubleSupplier;
 import org.junit.jupiter.api.Test;
+import tidemark.core.Reign;
 import tidemark.core.Scheduler;
+import tidemark.frontend.queries.Cause;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.queries.Place;
 import tidemark.net.Peer;
@@ -42,14 +45,19 @@ class StatusExchangeTest {
     assertEquals(
         List.of(
             new Overview.Site(
-                "ap", 1, 1, List.of(5L, 95L), new Lag(95, List.of()), new Traffic(10, 5, 0, 5, 5)),
+                "ap",
+                1,
+                1,
+                List.of(5L, 95L),
+                new Lag(95, List.of()),
+                new Traffic(10, 5, 0, 5, 5, 0)),
             new Overview.Site(
                 "eu",
                 2,
                 2,
                 List.of(30L, 90L),
                 new Lag(90, List.of()),
-                new Traffic(80, 40, 0, 40, 40))),
+                new Traffic(80, 40, 0, 40, 40, 0))),
         overview.sites());
     assertEquals(1, overview.queries().size());
     QueryLoad load = overview.queries().getFirst();
@@ -60,6 +68,96 @@ class StatusExchangeTest {
     assertEquals(new QueryLoad.Shares(0, 0, 0, 1), load.shares());
     assertEquals("it is far", load.whyNotLocal());
     assertEquals(300, load.p99Ms(), 1);
+  }
+
+  @Test
+  void aHealthyNodeAloneHasNoProblem() {
+    TestNode eu = start("eu-1");
+    world.runFor(2 * SECOND);
+
+    assertEquals(List.of(), Overview.ofOneNode(eu.own()).problems());
+  }
+
+  @Test
+  void aReadThatIsSentToPostgresIsEitherAnsweredOrRefused() {
+    TestNode eu = start("eu-1");
+    eu.gauge("tidemark_passed_through_total", "", rising(eu, 6), "kind", "read");
+    eu.gauge("tidemark_reads_refused_total", "", rising(eu, 5));
+    eu.sim.repeat(SECOND, eu.tallies::onReadFromPostgres);
+    world.runFor(20 * SECOND);
+
+    assertEquals(new Traffic(0, 1, 5, 0, 0, 1), home.overview().sites().getFirst().perSecond());
+  }
+
+  @Test
+  void aRareWriteThatCostsMostLeadsItsSitesWaitsAndStaysForMinutes() {
+    TestNode eu = start("eu-1");
+    TestNode ap = start("ap-1");
+    for (int shape = 0; shape < 100; shape++) {
+      String sql = "SELECT busy" + shape;
+      eu.sim.repeat(SECOND / 10, () -> eu.tallies.of(sql, Kind.READ).addHit(1_000));
+    }
+    waitForWrite(eu, "UPDATE stock SET n = $1", 6);
+    eu.tallies.onLogin(Cause.LOGIN, 4 * SECOND);
+    waitForWrite(ap, "DELETE FROM cart", 1);
+    world.runFor(120 * SECOND);
+
+    List<SiteWaits> sites = home.overview().waits();
+
+    assertEquals(List.of("eu", "ap"), sites.stream().map(SiteWaits::site).toList());
+    assertEquals(List.of("DELETE FROM cart"), statementsOf(sites.getLast()));
+    assertEquals(List.of("UPDATE stock SET n = ?", "(logins)"), statementsOf(sites.getFirst()));
+    SiteWaits.ByStatement update = sites.getFirst().statements().getFirst();
+    assertEquals(6_000 / Math.E, update.waitedMs(), 50);
+    assertEquals(0.59, update.share(), 0.01);
+    assertEquals(1 / Math.E, update.roundTrips(), 0.01);
+    assertTrue(update.remedy().startsWith("Forward the request"));
+    List<SiteWaits.ByCause> causes = sites.getFirst().causes();
+    assertEquals(
+        List.of("writes in a transaction", "logins", "answers in the site"),
+        causes.stream().map(SiteWaits.ByCause::cause).toList());
+    assertTrue(causes.get(1).remedy().contains("login_staleness"));
+  }
+
+  @Test
+  void aLargeSitesLastCacheReportsAllItsCausesAndItsCostliestStatement() {
+    TestNode first = start("eu-1");
+    TestNode last = start("eu-z");
+    last.neighbours = Collections.nCopies(149, first.sim.self());
+    run(last, "SELECT busy", 100, Place.NODE);
+    waitForWrite(first, "DELETE FROM minor", 1);
+    waitForWrite(last, "DELETE FROM minor", 2);
+    waitForWrite(last, "DELETE FROM major", 7);
+    world.runFor(2 * SECOND);
+
+    SiteWaits site = home.overview().waits().getFirst();
+
+    assertEquals(10_000, site.waitedMs(), 200);
+    assertEquals(List.of("DELETE FROM major", "DELETE FROM minor"), statementsOf(site));
+    assertEquals(1_000, site.statements().getLast().waitedMs(), 20);
+    assertTrue(site.statements().getLast().isPartial());
+  }
+
+  @Test
+  void aFailoverIsRememberedForADayAndASecondPrimaryWhileItRuns() {
+    home.primary = new Observed.Primary("a:5432", new Reign(7, 1));
+    world.runFor(2 * SECOND);
+    home.primary = null;
+    world.runFor(2 * SECOND);
+    assertEquals(List.of(), home.overview().events());
+
+    home.primary = new Observed.Primary("b:5432", new Reign(7, 2));
+    home.unusedPrimaries = List.of("a:5432");
+    world.runFor(3_600 * SECOND);
+    Event event = home.overview().events().getFirst();
+    assertEquals("PostgreSQL failed over to b:5432, on timeline 2.", event.text());
+    assertEquals(3_600_000.0, (double) event.millisAgo(), 2_000);
+    assertEquals(List.of("a:5432 runs as a primary, but is not used by db-1."), home.problems());
+
+    home.unusedPrimaries = List.of();
+    world.runFor(86_400 * SECOND);
+    assertEquals(List.of(), home.overview().events());
+    assertEquals(List.of(), home.problems());
   }
 
   @Test
@@ -78,7 +176,7 @@ class StatusExchangeTest {
     }
     world.runFor(20 * SECOND);
 
-    assertEquals(new Traffic(0, 0, 40, 0, 0), home.overview().sites().getFirst().perSecond());
+    assertEquals(new Traffic(0, 0, 40, 0, 0, 0), home.overview().sites().getFirst().perSecond());
   }
 
   @Test
@@ -98,7 +196,9 @@ class StatusExchangeTest {
 
     Overview fromEu = eu.overview();
     assertFalse(fromEu.wholeCluster());
-    assertEquals(List.of("eu-1"), fromEu.nodes().stream().map(NodeState::name).toList());
+    assertEquals(
+        List.of("db-1 unknown", "eu-1 not ready"),
+        fromEu.nodes().stream().map(node -> node.name() + " " + node.state()).toList());
     assertEquals(
         List.of("eu-1 refuses reads.", "eu-1 reaches no leading home node."), eu.problems());
   }
@@ -220,6 +320,14 @@ class StatusExchangeTest {
     node.gauge("tidemark_db_reads_total", "", rising(node, rate));
     run(node, "SELECT $1", rate, Place.POSTGRES);
     return node;
+  }
+
+  private static void waitForWrite(TestNode node, String sql, long seconds) {
+    node.tallies.of(sql, Kind.WRITE).addWait(Cause.WRITE_IN_TRANSACTION, seconds * SECOND, 1);
+  }
+
+  private static List<String> statementsOf(SiteWaits site) {
+    return site.statements().stream().map(SiteWaits.ByStatement::sql).toList();
   }
 
   private static DoubleSupplier rising(TestNode node, long rate) {

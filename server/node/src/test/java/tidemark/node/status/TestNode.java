@@ -41,9 +41,15 @@ final class TestNode implements Observed, StatusExchange.Meters {
   final Tallies tallies;
   final Disk disk;
   List<Long> lags = List.of();
+  List<Peer> neighbours = List.of();
   List<Invalidations> invalidations = List.of();
   @Nullable MirrorStatus mirror;
+  @Nullable Primary primary;
+  List<String> unusedPrimaries = List.of();
   boolean isReady = true;
+
+  /** Whom it takes for the leader, if that is wrong. A replica that knows of none names itself. */
+  @Nullable Peer supposedLeader;
 
   private final World world;
   private final List<Peer> replicas;
@@ -73,6 +79,10 @@ final class TestNode implements Observed, StatusExchange.Meters {
     return Overview.fromJson(Overview.of(answerTo(exchange::gather)).toJson());
   }
 
+  Gathered own() {
+    return exchange.own();
+  }
+
   List<String> problems() {
     return overview().problems().stream().map(Problem::text).toList();
   }
@@ -100,7 +110,7 @@ final class TestNode implements Observed, StatusExchange.Meters {
 
   @Override
   public boolean hasDuty() {
-    return leader.get().equals(sim.self());
+    return supposedLeader == null && leader.get().equals(sim.self());
   }
 
   @Override
@@ -110,12 +120,27 @@ final class TestNode implements Observed, StatusExchange.Meters {
 
   @Override
   public Peer leader() {
-    return leader.get();
+    return supposedLeader != null ? supposedLeader : leader.get();
   }
 
   @Override
   public List<Peer> replicas() {
     return replicas;
+  }
+
+  @Override
+  public List<Peer> neighbours() {
+    return neighbours;
+  }
+
+  @Override
+  public @Nullable Primary primary() {
+    return primary;
+  }
+
+  @Override
+  public List<String> unusedPrimaries() {
+    return unusedPrimaries;
   }
 
   @Override

@@ -9,6 +9,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.core.SqlType;
 import tidemark.frontend.clients.Turn;
+import tidemark.frontend.queries.Cause;
 import tidemark.frontend.queries.Figures;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.queries.Place;
@@ -135,7 +136,7 @@ final class StatementRunner {
       return showQueries(command.view(), execution);
     }
     return switch (command.statement()) {
-      case Statement.Commit _ -> commit(execution);
+      case Statement.Commit _ -> commitAndCount(execution);
       case Statement.Rollback _ -> rollBack();
       default -> runLocally(execution, script);
     };
@@ -207,14 +208,32 @@ final class StatementRunner {
       return null;
     }
     long elapsedNanos = startNanos == 0 ? 0 : Math.max(0, clock.nowNanos() - startNanos);
-    if (answer.atHome()) {
+    if (answer.atHome() || !isRead) {
       tally.add(Place.HOME, elapsedNanos, isRead ? IN_A_WRITE : WRITES);
+      Cause ofWrite = scope.isExplicit() ? Cause.WRITE_IN_TRANSACTION : Cause.WRITE;
+      tally.addWait(isRead ? Cause.READ_IN_TRANSACTION : ofWrite, elapsedNanos, hasWaited ? 1 : 0);
     } else if (hasWaited || execution.place != Place.NODE) {
       tally.add(execution.place, elapsedNanos);
+      int trips = hasWaited && !execution.place.isLocal() ? 1 : 0;
+      tally.addWait(Cause.ofReadFrom(execution.place), elapsedNanos, trips);
     } else if (startNanos == 0) {
       tally.addHit();
     } else {
       tally.addHit(elapsedNanos);
+    }
+    return answer;
+  }
+
+  /** Only a commit that waits for home is counted. */
+  private @Nullable Answer commitAndCount(Execution execution) {
+    long startNanos = execution.startNanos;
+    Answer answer = commit(execution);
+    execution.startNanos = answer != null ? 0 : startNanos != 0 ? startNanos : clock.nowNanos() | 1;
+    if (answer != null && startNanos != 0) {
+      long elapsedNanos = Math.max(0, clock.nowNanos() - startNanos);
+      Tally tally = sessions.tallies.ofShown("COMMIT", Kind.OTHER);
+      tally.add(Place.HOME, elapsedNanos, WRITES);
+      tally.addWait(Cause.COMMIT, elapsedNanos, 1);
     }
     return answer;
   }

@@ -6,10 +6,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import tidemark.frontend.queries.Cause;
 import tidemark.frontend.queries.Figures;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.queries.Place;
 import tidemark.frontend.queries.QueriesView;
+import tidemark.frontend.queries.Tally;
 import tidemark.frontend.routing.passage.Passage;
 import tidemark.frontend.routing.proofs.Verdict;
 import tidemark.frontend.routing.requests.Portals;
@@ -240,11 +242,26 @@ final class LocalQueries {
     run.onCommit.add(() -> Audit.start(routing, question, rows, label));
   }
 
-  /** Adds its queries to {@code tidemark.queries}. */
+  /** Adds its queries to {@code tidemark.queries}. Those that went farthest share the wait. */
   void tally(long startNanos) {
     long elapsedNanos = answered.isEmpty() ? 0 : routing.nowNanos() - startNanos;
+    Place farthest = Place.NODE;
+    int sharers = 0;
+    for (int i = 0; i < answered.size(); i++) {
+      Place place = answered.get(i).place;
+      if (place.compareTo(farthest) >= 0) {
+        sharers = place == farthest ? sharers + 1 : 1;
+        farthest = place;
+      }
+    }
+    int trips = farthest.isLocal() ? 0 : 1;
     for (Answered read : answered) {
-      routing.tallies.of(read.sql, Kind.READ).add(read.place, elapsedNanos);
+      Tally tally = routing.tallies.of(read.sql, Kind.READ);
+      tally.add(read.place, elapsedNanos);
+      if (read.place == farthest) {
+        tally.addWait(Cause.ofReadFrom(farthest), elapsedNanos / sharers, trips);
+        trips = 0;
+      }
     }
   }
 }

@@ -6,6 +6,7 @@ import tidemark.core.SqlState;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.queries.Place;
 import tidemark.frontend.queries.Tallies;
+import tidemark.frontend.queries.Tally;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.sql.catalog.Definitions;
@@ -32,21 +33,37 @@ public record Departure(
 
   /** Counts one of the group's statements, whose answer has just come. */
   void count(Text text, Tallies tallies, long nowNanos) {
-    String shown = isReadable ? text.shown() : UNREADABLE;
-    tallies
-        .ofShown(shown, isReadable ? text.kind() : Kind.OTHER)
-        .add(Place.POSTGRES, nowNanos - startNanos, why(text, shown));
+    String shown = shown(text);
+    tallyOf(text, tallies).add(Place.POSTGRES, nowNanos - startNanos, why(text, shown));
+    if (isRead(text)) {
+      tallies.onReadFromPostgres();
+    }
     if (cause != null && cause.is(SqlState.TOO_SLOW)) {
       tallies.onTrip(shown, nowNanos - leftNanos);
     }
+  }
+
+  /** A token that is handed in beside a write reads nothing in PostgreSQL. */
+  static boolean isRead(Text text) {
+    return text.kind() == Kind.READ && text.traits().tokenCalls.isEmpty();
+  }
+
+  Tally tallyOf(Text text, Tallies tallies) {
+    return tallies.ofShown(shown(text), isReadable ? text.kind() : Kind.OTHER);
+  }
+
+  private String shown(Text text) {
+    return isReadable ? text.shown() : UNREADABLE;
+  }
+
+  boolean isAbout(Text text) {
+    return culprit == null || culprit.sql.equals(text.sql);
   }
 
   private String why(Text text, String shown) {
     if (isReadable && text.kind() == Kind.WRITE) {
       return Reasons.WRITES;
     }
-    return cause == null || (culprit != null && !culprit.sql.equals(text.sql))
-        ? Reasons.WITH_OTHERS
-        : Reasons.of(cause, shown);
+    return cause == null || !isAbout(text) ? Reasons.WITH_OTHERS : Reasons.of(cause, shown);
   }
 }

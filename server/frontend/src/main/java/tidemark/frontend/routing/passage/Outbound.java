@@ -10,7 +10,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
-import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.overwrite.OverwriteGuard;
 import tidemark.frontend.routing.requests.Portal;
 import tidemark.frontend.routing.requests.Portals;
@@ -564,9 +563,7 @@ final class Outbound {
 
   private Sent running(
       WaitingMessage request, Text text, List<RoutedNamespace.Change> changes, Departure why) {
-    // A token that is handed in beside a write reads nothing in PostgreSQL.
-    boolean isRead = text.kind() == Kind.READ && text.traits().tokenCalls.isEmpty();
-    (isRead ? routing.passedReads : routing.passedOthers).increment();
+    (Departure.isRead(text) ? routing.passedReads : routing.passedOthers).increment();
     Consumer<FramedMessage> guard = overwrites.onRun(request);
     String lastReplies = request.type == 'Q' ? "Z" : "CIsE";
     Consumer<FramedMessage> onReply =

@@ -8,6 +8,7 @@ import tidemark.core.ByteReader;
 import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.frontend.queries.Cause;
 import tidemark.frontend.queries.Kind;
 import tidemark.frontend.routing.overwrite.OverwriteGuard;
 import tidemark.frontend.routing.requests.Portals;
@@ -64,6 +65,7 @@ public final class Passage implements OverwriteGuard.Way {
   private final Outcomes outcomes;
   private final Dispatch dispatch;
   private final Inbound inbound;
+  private final Trips trips;
   public final Descriptions descriptions;
   public final OverwriteGuard overwrites;
   public final RemoteTransaction transaction;
@@ -111,6 +113,7 @@ public final class Passage implements OverwriteGuard.Way {
             overwrites);
     outcomes = new Outcomes(awaited, outbound, settlement);
     descriptions = new Descriptions(client.routing);
+    trips = new Trips(client.routing, outbound, awaited);
     dispatch = new Dispatch(this, client, awaited, outbound, recorder, settlement);
     inbound = new Inbound(this, client, awaited, outbound, recorder, settlement);
     session = client.routing.random.nextLong();
@@ -261,7 +264,13 @@ public final class Passage implements OverwriteGuard.Way {
    */
   public void send(
       List<WaitingMessage> requests, Departure why, boolean isFallback, long patienceNanos) {
+    Cause ofReads =
+        isInTransaction()
+            ? Cause.READ_IN_TRANSACTION
+            : isFallback || why.awaitsCopy() ? Cause.FALLBACK_READ : Cause.UNPROVED_READ;
+    long sinceNanos = Math.min(why.startNanos(), why.leftNanos() - overwrites.waitedNanos());
     send(requests, why, isFallback, patienceNanos, List.of());
+    trips.onSent(requests, why, ofReads, sinceNanos);
   }
 
   private void send(
@@ -392,6 +401,7 @@ public final class Passage implements OverwriteGuard.Way {
     } else {
       inbound.take(reply, out);
     }
+    trips.afterReply();
     return true;
   }
 
@@ -499,6 +509,7 @@ public final class Passage implements OverwriteGuard.Way {
     state.status = status;
     state.cursors = Map.of();
     outcomes.onGroupAnswered();
+    trips.onGroupAnswered();
     if (status == 'E') {
       outbound.snapshot.onFailed();
     }
@@ -548,7 +559,8 @@ public final class Passage implements OverwriteGuard.Way {
         List.of(new WaitingMessage(FramedMessage.SYNC, null)),
         new Departure(null, null, true, nowNanos, nowNanos),
         /* isFallback= */ false,
-        patienceNanos);
+        patienceNanos,
+        List.of());
   }
 
   /** Gets the ReadyForQuery of a Query that PostgreSQL has skipped. */
@@ -604,6 +616,7 @@ public final class Passage implements OverwriteGuard.Way {
     forgetConnection();
     client.onGivingUp();
     recorder.drop();
+    trips.onFailed();
     if (outbound.beforeHandOver != null) {
       state.takeBack(outbound.beforeHandOver);
       outbound.beforeHandOver = null;

@@ -58,6 +58,8 @@ class FailoverTest {
           assertEquals("3", second.read(READ));
           awaitLocal(port, "3");
           readWithTokensThatNameTheirServer(second, port);
+          awaitStatus(dir, "PostgreSQL failed over to 127.0.0.1:" + standby.port());
+          awaitStatus(dir, "127.0.0.1:" + old.port() + " runs as a primary, but is not used");
           List<String> remove = List.of("postgres", "remove", url.replace("--postgres=", ""));
           String refusal = Programs.run(Programs.tidemark(remove)).output();
           assertTrue(refusal.contains("still following"), refusal);
@@ -144,10 +146,14 @@ class FailoverTest {
   }
 
   private static void awaitAdviceToAdopt(Path dir) throws InterruptedException {
+    awaitStatus(dir, "postgres adopt");
+  }
+
+  private static void awaitStatus(Path dir, String words) throws InterruptedException {
     List<String> status = List.of("status", "--dir", dir.toString());
     Eventually.expect(
-        "status to name the command",
-        () -> Programs.run(Programs.tidemark(status)).output().contains("postgres adopt"));
+        "status to say " + words,
+        () -> Programs.run(Programs.tidemark(status)).output().contains(words));
   }
 
   private static boolean isConfirmed(Session session, String write) {

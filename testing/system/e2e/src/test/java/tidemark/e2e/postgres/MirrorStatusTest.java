@@ -41,15 +41,31 @@ class MirrorStatusTest {
             () ->
                 far.read("SELECT id FROM draft") != null
                     && page.text("#queries").contains("draft")
+                    && page.text("#summary").matches(".* [1-9]\\d* reads/s in PostgreSQL.*")
                     && page.text("#sites tbody tr").matches("(?s)eu.*\t0%\t.*"));
       }
       page.await("#queries", "FROM draft\\s+Why 100% are not local: [^\t]*draft.*postgres 100%");
+      try (Session far = fronted.far()) {
+        // It has to stay among the longest waits, however long the reads above went on.
+        Eventually.expect(
+            "a write among the waits",
+            () -> {
+              far.write("UPDATE item AS \"" + MARKUP + "\" SET name = 'hush'");
+              return page.run("return document.getElementById('waits').textContent")
+                  .contains(MARKUP + "\" SET name = ?Main cause: writes outside a transaction");
+            });
+      }
       assertEquals(0, page.count("#injected"));
       page.assertNothingIsClipped();
 
       String printed = Programs.run(Programs.tidemark("status", "--dir=" + dir)).requireSuccess();
       assertTrue(printed.contains("2 tables are passed through"), printed);
       assertFalse(printed.contains(ESCAPE));
+      assertTrue(
+          printed.matches("(?s).*Clients at eu waited .*forward it.*% +\\d+  UPDATE item.*"),
+          printed);
+      String own = fronted.cluster().get(Fronted.FAR, "/v1/node").body();
+      assertFalse(own.contains("no leader"), own);
       assertEquals(
           List.of(),
           AlertsTest.missingFrom(fronted.cluster().get("db-1", "/metrics").body()).stream()
@@ -63,6 +79,9 @@ class MirrorStatusTest {
         page.await("#problems", "^1 table is being copied: public.late\\.");
       }
       page.await("#problems", "^2 tables are passed through(?!.*being copied)");
+
+      fronted.direct("CREATE MATERIALIZED VIEW best AS TABLE item");
+      page.await("#tables", "public.best\tpassed through\tit is a materialized view");
 
       try (Session open = fronted.admin()) {
         open.jdbc().setAutoCommit(false);

@@ -5,6 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.e2e.postgres.RawClient.bind;
+import static tidemark.e2e.postgres.RawClient.execute;
+import static tidemark.e2e.postgres.RawClient.parse;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -269,6 +272,64 @@ class SessionsTest {
       assertEquals("postgres", session.source());
       session.jdbc().rollback();
       assertEquals("one", fronted.direct(NAME));
+    }
+  }
+
+  @Test
+  void eachRoundTripCountsOnceForTheStatementThatNeededIt() throws Exception {
+    try (RawClient client = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      client.run("DELETE FROM event trip_a WHERE false");
+      client.exchange(
+          parse("", "BEGIN"),
+          bind("", ""),
+          execute("", 0),
+          parse("", "SELECT id FROM item trip_b"),
+          bind("", ""),
+          execute("", 0),
+          parse("", "DELETE FROM event trip_c WHERE false"),
+          bind("", ""),
+          execute("", 0),
+          FramedMessage.SYNC);
+      client.run("SELECT random() AS trip_d");
+      client.run("END WORK");
+      client.run("SELECT random() AS trip_e");
+      client.exchange(
+          parse("later", "DELETE FROM event trip_f WHERE random() < 0"),
+          FramedMessage.about('D', 'S', "later"),
+          FramedMessage.SYNC);
+
+      client.send(
+          parse("", "DELETE FROM event trip_g WHERE random() < 0"),
+          FramedMessage.FLUSH,
+          bind("", ""),
+          execute("", 0),
+          FramedMessage.FLUSH);
+      client.until("C");
+      client.exchange(FramedMessage.SYNC);
+
+      // Counts fade, so they are rounded up.
+      String sql =
+          """
+          SELECT ceil(round_trips) || ' ' || coalesce(wait_cause, 'no wait')
+          FROM tidemark.queries WHERE query LIKE
+          """;
+      List<String> found = new ArrayList<>();
+      for (String mark :
+          List.of(
+              "trip_a", "trip_b", "trip_c", "trip_d", "END WORK", "trip_e", "trip_f", "trip_g")) {
+        found.add(RawClient.valuesIn(client.run(sql + "'%" + mark + "%'")));
+      }
+      assertEquals(
+          List.of(
+              "1 writes outside a transaction",
+              "0 no wait",
+              "1 writes in a transaction",
+              "1 reads in a transaction that has left",
+              "1 commits and rollbacks",
+              "1 reads that a site cannot run",
+              "1 preparing statements",
+              "2 writes outside a transaction"),
+          found);
     }
   }
 

@@ -120,6 +120,10 @@ class StrictLoginsTest {
       assertEquals(0, page.count("#nodes"));
       page.visit(home.statusPage(home.password()));
       page.await("#nodes tbody tr", "^db-1\\thome");
+      // Its scripts and styles need the password too.
+      assertEquals(4, page.count(".plot canvas"));
+      assertEquals(
+          "grid", page.run("return getComputedStyle(document.querySelector('main')).display"));
     }
   }
 }
