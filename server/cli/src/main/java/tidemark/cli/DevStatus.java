@@ -1,7 +1,6 @@
 package tidemark.cli;
 
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -35,10 +34,10 @@ final class DevStatus {
     nodes = ClusterFile.read(dir).nodes();
     // The replicas come first, and if none of them reaches a leader then no cache does.
     for (ClusterFile.Entry node : nodes) {
-      if (isRunning(node) && (seen == null || (!seen.wholeCluster() && isReplica(node)))) {
+      if (node.isRunning() && (seen == null || (!seen.wholeCluster() && node.isReplica()))) {
         try {
-          seen = client(node).cluster();
-          seer = client(node);
+          seen = StatusClient.ofDev(node).cluster();
+          seer = StatusClient.ofDev(node);
         } catch (IOException _) {
           // It is asked again below, and shown as missing.
         }
@@ -102,32 +101,20 @@ final class DevStatus {
   }
 
   private static NodeState state(ClusterFile.Entry node, @Nullable NodeState heard) {
-    if (!isRunning(node)) {
+    if (!node.isRunning()) {
       return absent(node, node.isPaused() ? State.PAUSED : State.DEAD);
     }
     if (heard != null && heard.perSecond() != null) {
       return heard;
     }
     try {
-      return client(node).own().nodes().getFirst();
+      return StatusClient.ofDev(node).own().nodes().getFirst();
     } catch (IOException _) {
       return heard != null ? heard : absent(node, State.MISSING);
     }
   }
 
   private static NodeState absent(ClusterFile.Entry node, State state) {
-    return NodeState.absent(node.name(), node.site(), isReplica(node), state, null);
-  }
-
-  private static boolean isReplica(ClusterFile.Entry node) {
-    return node.role().equals("db");
-  }
-
-  private static boolean isRunning(ClusterFile.Entry node) {
-    return !node.isPaused() && ProcessHandle.of(node.pid()).isPresent();
-  }
-
-  private static StatusClient client(ClusterFile.Entry node) {
-    return new StatusClient(URI.create("http://127.0.0.1:" + node.httpPort()), "", null);
+    return NodeState.absent(node.name(), node.site(), node.isReplica(), state, null);
   }
 }

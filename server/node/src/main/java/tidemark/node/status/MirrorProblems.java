@@ -19,6 +19,7 @@ import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.mirror.MirrorStatus;
 import tidemark.postgres.mirror.MirrorStatus.State;
 import tidemark.postgres.mirror.MirrorStatus.TableStatus;
+import tidemark.sql.catalog.TakenOut;
 
 /** Says what is wrong on PostgreSQL's side. */
 final class MirrorProblems {
@@ -111,11 +112,16 @@ final class MirrorProblems {
 
   private void findTables(List<TableStatus> tables) {
     Predicate<TableStatus> isExcluded = table -> table.detail().equals(TableFilter.EXCLUDED);
+    Predicate<TableStatus> isTakenOut = table -> table.detail().equals(TakenOut.REASON);
     List<TableStatus> copying =
         tables.stream().filter(table -> table.state() == State.COPYING).toList();
     List<TableStatus> passed =
         tables.stream()
-            .filter(isExcluded.negate().and(table -> table.state() == State.PASSED_THROUGH))
+            .filter(
+                isExcluded
+                    .or(isTakenOut)
+                    .negate()
+                    .and(table -> table.state() == State.PASSED_THROUGH))
             .toList();
     String cause =
         passed.isEmpty()
@@ -129,6 +135,11 @@ final class MirrorProblems {
         "all go to PostgreSQL." + cause + " If that is meant, list it in `--exclude`.");
     findTables(
         tables.stream().filter(isExcluded).toList(), NOTICE, "excluded", "all go to PostgreSQL.");
+    findTables(
+        tables.stream().filter(isTakenOut).toList(),
+        NOTICE,
+        "taken out",
+        "all go to PostgreSQL, until `tidemark take-out --put-back`.");
   }
 
   private void findTables(

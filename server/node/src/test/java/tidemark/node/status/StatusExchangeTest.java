@@ -21,6 +21,7 @@ import tidemark.node.status.NodeState.State;
 import tidemark.postgres.admin.Slot;
 import tidemark.postgres.mirror.MirrorStatus;
 import tidemark.postgres.mirror.MirrorStatus.TableStatus;
+import tidemark.sql.catalog.TakenOut;
 import tidemark.testkit.World;
 
 class StatusExchangeTest {
@@ -289,6 +290,7 @@ class StatusExchangeTest {
             List.of(
                 new TableStatus("a", MirrorStatus.State.COPYING, ""),
                 new TableStatus("b", MirrorStatus.State.COPYING, ""),
+                new TableStatus("f", MirrorStatus.State.PASSED_THROUGH, TakenOut.REASON),
                 new TableStatus("c", MirrorStatus.State.SERVED, ""),
                 new TableStatus("d", MirrorStatus.State.PASSED_THROUGH, "")));
     world.runFor(2 * SECOND);
@@ -299,7 +301,8 @@ class StatusExchangeTest {
             "The replication slot is 3.0 GB of WAL behind.",
             "The replication slot retains 9.0 GB of WAL, of the 10.0 GB allowed.",
             "2 tables are being copied: a and b.",
-            "1 table is passed through: d."),
+            "1 table is passed through: d.",
+            "1 table is taken out: f."),
         home.problems());
   }
 
