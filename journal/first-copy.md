@@ -33,3 +33,20 @@ The table had 8M rows with random keys and five indexes, in 5.0 GB. One home nod
 
 Reading and sorting take 18 s, on four lanes that are full. Storing took 28 s with no thread full, which the last change was for. The machine was too busy to show whether it helps.
 The store was 0.65 to 0.72 times PostgreSQL's size just after each copy, and 0.66 before the change. These rows compress less than those of [references](references.md).
+
+## One index at a time
+
+[At full size](full-size-in-front.md#what-is-still-wrong) the copy ran at 42 MB/s, and a follower's disk took 200 to 280 MB/s for the 42 that it received. We blamed the indexes that are stored side by side, since a flush of two overlaps all the files between them.
+So the commit "Store one index at a time in a first copy" made them take turns, across tables too. Each of these is one run, with one home node on a busy machine.
+
+| | seconds | written, GB | processor, s |
+|---|---|---|---|
+| The travel data, 40M narrow rows in 5.4 GB | 82 | 13.9 | 434 |
+| The same in turns | 77 | 13.5 | 438 |
+| 3M wide rows with five indexes, 2.2 GB | 24 | 4.2 | 89 |
+| The same in turns | 22 | 4.2 | 77 |
+
+**It saved no writing, so it was taken out again.** It would also have made a small table wait for a large one. We did not try it at full size, where compaction weighs more.
+
+The profile shows the limit at this size. A narrow row takes 11 µs of processor in all, and 150 MB/s of them is 1.1M a second, or twelve cores. For most of the first minute the four lanes read and sorted, and only then did storing begin in earnest.
+Of the lanes' time, 56% went on making and sorting each index's keys, and 18% on reading and decoding the rows. The collector took a further 40% as much. So the target needs the two halves to overlap, and keys that are made without a `Delta`. More lanes alone would take more of PostgreSQL's connections.

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -58,9 +57,6 @@ final class Copier implements AutoCloseable {
 
   /** For the {@link SortedRound}s, which each take memory and disk. */
   final Semaphore sorters = new Semaphore(2);
-
-  /** The round whose turn it is to store. */
-  final AtomicReference<Merge.@Nullable Window> storing = new AtomicReference<>();
 
   private final Link followed;
   private final Intake intake;

@@ -11,7 +11,6 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import tidemark.core.Scheduler;
 import tidemark.postgres.connect.Link;
 import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
@@ -37,8 +36,6 @@ final class SortedRound {
 
   /** The store grows by about as much as the file has, before that goes. */
   private static final int PART_OF_FREE_DISK = 4;
-
-  private static final long TURN_PAUSE_NANOS = 100 * Scheduler.MILLIS;
 
   /** The copy of which it is a part. */
   interface Owner {
@@ -108,16 +105,7 @@ final class SortedRound {
         () -> copier.afterSeal(merge, /* isUrgent= */ true, this::storeIndexes));
   }
 
-  /**
-   * One index is stored at a time, of any table. A flush of two would overlap all the files between
-   * them, which compaction then rewrites.
-   */
   private void storeIndexes() {
-    if (!window.equals(
-        copier.storing.updateAndGet(other -> other != null && other.isOpen() ? other : window))) {
-      copier.schedule(merge, TURN_PAUSE_NANOS, _ -> storeIndexes());
-      return;
-    }
     int secondaries = reader.table().indexes().size() - 1;
     inLanes(Copier.LANES, _ -> _ -> storeRows(), () -> storeSecondaries(secondaries));
   }
@@ -126,7 +114,10 @@ final class SortedRound {
     if (last <= 0) {
       end();
     } else {
-      repeat(_ -> storeEntries(last), () -> storeSecondaries(last - 1));
+      inLanes(
+          Math.min(last, Copier.LANES),
+          lane -> _ -> storeEntries(last - lane),
+          () -> storeSecondaries(last - Copier.LANES));
     }
   }
 
