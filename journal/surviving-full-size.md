@@ -35,6 +35,9 @@ The cost is that an update of the whole of such a table, on a slow server, stall
 A site that falls behind a log of under 1.5 times its earlier rate keeps its tables for 20 s. Meanwhile its path is hurried, as a cold site's is, so a cut in pace lapses in half a second and not in a minute.
 The cost falls on a link that really shrinks for good: its site is behind for 20 s, once, where it used to lose one table after a second.
 
+The first version took the earlier rate from an average over half a minute. In 4 of 22 restarts of PostgreSQL under load, the site still left for 30 s, and the two with logs had lost a table in this way. A load that has just begun, and then stalls, has a low average, so its return looked like growth.
+We are not sure that those runs had `Choke` at all, but a test of that sequence failed with it. The earlier rate is now a peak that fades over a minute.
+
 Notices that a slow reply is coming now go as one message for each cache.
 
 ## The answer

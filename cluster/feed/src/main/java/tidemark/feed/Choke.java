@@ -5,8 +5,9 @@ import tidemark.core.Scheduler;
 
 /**
  * Tells a link that has choked from one that the log has outgrown. If a site falls behind a log
- * that is no heavier than usual, the link or a machine is in trouble, as a new leader is while all
- * sites catch up at once. That mostly passes, and sooner than the site could fetch a table again.
+ * that is no heavier than it has been, the link or a machine is in trouble, as a new leader is
+ * while all sites catch up at once. That mostly passes, and sooner than the site could fetch a
+ * table again.
  */
 final class Choke {
   private static final long PATIENCE_NANOS = 20 * Scheduler.SECONDS;
@@ -17,11 +18,11 @@ final class Choke {
   private @Nullable Onset onset;
 
   /** Takes note that the site is behind, and says whether that should pass by itself. */
-  boolean mayPass(double recentRate, double usualRate, long nowNanos) {
+  boolean mayPass(LogRate rate, long nowNanos) {
     if (onset == null) {
-      onset = new Onset(nowNanos, Math.max(recentRate, usualRate));
+      onset = new Onset(nowNanos, rate.peak());
     }
-    return nowNanos - onset.nanos < PATIENCE_NANOS && recentRate < GROWTH * onset.borneRate;
+    return nowNanos - onset.nanos < PATIENCE_NANOS && rate.recent() < GROWTH * onset.borneRate;
   }
 
   /** The site has caught up. */

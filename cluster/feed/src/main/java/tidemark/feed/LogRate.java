@@ -1,25 +1,35 @@
 package tidemark.feed;
 
-/** The log's bytes a nanosecond, in which each moment counts for less as it ages. */
+import tidemark.core.Scheduler;
+
+/** How heavy the log is, as the bytes of its last few seconds. */
 final class LogRate {
-  private final long memoryNanos;
-  private double bytes;
-  private double nanos;
+  /** Long enough to even out the stall and the rush of a change of leader. */
+  private static final long RECENT_NANOS = 4 * Scheduler.SECONDS;
+
+  private static final long PEAK_NANOS = 60 * Scheduler.SECONDS;
+
+  private double recent;
+  private double peak;
   private long addedNanos;
 
-  LogRate(long memoryNanos, long nowNanos) {
-    this.memoryNanos = memoryNanos;
+  LogRate(long nowNanos) {
     addedNanos = nowNanos;
   }
 
   void add(int frameBytes, long nowNanos) {
-    double kept = Math.exp((double) (addedNanos - nowNanos) / memoryNanos);
-    bytes = kept * bytes + frameBytes;
-    nanos = kept * nanos + (1 - kept) * memoryNanos;
+    double nanos = (double) (nowNanos - addedNanos);
+    recent = recent * Math.exp(-nanos / RECENT_NANOS) + frameBytes;
+    peak = Math.max(recent, peak * Math.exp(-nanos / PEAK_NANOS));
     addedNanos = nowNanos;
   }
 
-  double value() {
-    return nanos == 0 ? 0 : bytes / nanos;
+  double recent() {
+    return recent;
+  }
+
+  /** The most that {@link #recent} has been. It fades too slowly for a stall to lower it much. */
+  double peak() {
+    return peak;
   }
 }

@@ -37,11 +37,6 @@ final class LogShaper {
   /** With its spare packets, a log takes up to this many times its size. */
   private static final int FAR_MORE = 3;
 
-  /** Long enough to even out the stall and the rush of a change of leader. */
-  private static final long RECENT_NANOS = 4 * Scheduler.SECONDS;
-
-  private static final long USUAL_NANOS = 30 * Scheduler.SECONDS;
-
   private final class Site {
     final Arrears arrears = new Arrears();
     final Choke choke = new Choke();
@@ -59,8 +54,7 @@ final class LogShaper {
   private final LongAdder patches;
   private final LongAdder reductions;
   private final TableWeights weights = new TableWeights();
-  private final LogRate recentRate;
-  private final LogRate usualRate;
+  private final LogRate rate;
   private final Map<String, Site> sites = new HashMap<>();
 
   /** When some recent timestamps closed. Timestamps themselves need not be times. */
@@ -77,8 +71,7 @@ final class LogShaper {
     this.network = network;
     this.database = database;
     this.metrics = metrics;
-    recentRate = new LogRate(RECENT_NANOS, scheduler.nowNanos());
-    usualRate = new LogRate(USUAL_NANOS, scheduler.nowNanos());
+    rate = new LogRate(scheduler.nowNanos());
     patches =
         metrics.counter(
             "tidemark_log_patches_total", "Updates logged without their unchanged long values.");
@@ -103,8 +96,7 @@ final class LogShaper {
     List<LogRecord> records = frame.records();
     Frame trimmed = trim(frame, records);
     weights.add(records, nowNanos);
-    recentRate.add(trimmed.encoded().length, nowNanos);
-    usualRate.add(trimmed.encoded().length, nowNanos);
+    rate.add(trimmed.encoded().length, nowNanos);
     return trimmed;
   }
 
@@ -182,8 +174,7 @@ final class LogShaper {
       site.choke.end();
       return false;
     }
-    return site.choke.mayPass(recentRate.value(), usualRate.value(), nowNanos)
-        && !site.budget.wasLimited(nowNanos);
+    return site.choke.mayPass(rate, nowNanos) && !site.budget.wasLimited(nowNanos);
   }
 
   /**

@@ -104,6 +104,10 @@ class ThinLinkTest {
     }
   }
 
+  private void writeHeavily(int step) {
+    scene.writeLater("UPDATE doc SET body = '%s' WHERE id = %d".formatted(text(8_000), step % 100));
+  }
+
   private static long local(List<Pending<ReadResult>> reads) {
     return reads.stream().filter(r -> r.value != null && r.value.source() != Source.HOME).count();
   }
@@ -123,33 +127,36 @@ class ThinLinkTest {
   void theLogIsNotLightenedForALinkThatHasJustCarriedFarMore() {
     load("doc", 100, 2_000);
     cap();
-    IntConsumer heavyWrite =
-        i ->
-            scene.writeLater(
-                "UPDATE doc SET body = '%s' WHERE id = %d".formatted(text(8_000), i % 100));
     scene.world.links().setCarried(100 * CAPACITY);
-    run(5, heavyWrite);
+    run(5, this::writeHeavily);
     assertEquals(0, scene.summarizedTables());
 
     scene.world.links().setCarried(CAPACITY);
-    run(5, heavyWrite);
+    run(5, this::writeHeavily);
     assertEquals(1, scene.summarizedTables());
   }
 
   @Test
   void aLinkThatChokesCostsNoTableUnlessItStaysThin() {
     load("doc", 100, 2_000);
-    IntConsumer write =
-        i ->
-            scene.writeLater(
-                "UPDATE doc SET body = '%s' WHERE id = %d".formatted(text(8_000), i % 100));
-    run(10, write);
+    run(10, this::writeHeavily);
     cap();
-    run(3, write);
+    run(3, this::writeHeavily);
     assertEquals(0, scene.summarizedTables(), "its rows were given up");
 
-    run(20, write);
+    run(20, this::writeHeavily);
     assertEquals(1, scene.summarizedTables());
+  }
+
+  @Test
+  void norDoesTheRushAfterAStall() {
+    load("doc", 100, 2_000);
+    scene.pass(60_000);
+    run(10, this::writeHeavily);
+    scene.pass(3_000);
+    cap();
+    run(5, this::writeHeavily);
+    assertEquals(0, scene.summarizedTables());
   }
 
   @Test
