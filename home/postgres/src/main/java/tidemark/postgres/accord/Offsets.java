@@ -329,7 +329,8 @@ public final class Offsets {
     for (Answer answer : answers.values()) {
       known = Math.max(known, answer.word.claim.offsetOn(server));
     }
-    if (known == 0 && wasAway) {
+    // After a pause, a session may come here before the board has noticed the gap.
+    if (known == 0 && (wasAway || isGap(machine.nowNanos() - triedBoardNanos))) {
       known = offsetByClock();
     }
     return used.server().equals(server) || claim.server().equals(server)

@@ -18,6 +18,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import tidemark.postgres.connect.Machine;
+import tidemark.sql.catalog.Origin;
 
 /**
  * Three nodes with wrong clocks are paused, cut off from each other and from the board, and started
@@ -151,6 +152,21 @@ class OffsetsTest {
     assertNotEquals(0, nodes.get("a").offsets.agreed(server()));
   }
 
+  @Test
+  void aNodeThatWakesGoesByItsClockThoughASessionIsQuickerThanItsBoard() {
+    Node sleeper = new Node("a", Claim.NONE);
+    nodes.put("a", sleeper);
+    while (nowNanos < 5 * SECONDS) {
+      step("before the pause");
+    }
+    long before = sleeper.offsets.agreed(server());
+    assertNotEquals(0, before);
+    run += 2;
+    nowNanos += 9 * SECONDS;
+    sleeper.wallClock = sleeper.wallClock.plusSeconds(9);
+    assertTrue(sleeper.offsets.propose(server(), 0) >= before + 2 * Origin.LEAP);
+  }
+
   private String server() {
     return "run " + run;
   }
@@ -200,6 +216,7 @@ class OffsetsTest {
   private final class Node {
     final String name;
     final Offsets offsets;
+    Instant wallClock;
     long postedNanos;
     boolean isPaused;
     boolean isCutOff;
@@ -207,7 +224,7 @@ class OffsetsTest {
 
     Node(String name, Claim used) {
       this.name = name;
-      Instant wallClock = Instant.parse("2027-01-01T00:00:00Z").plusSeconds(random.nextInt(9_999));
+      wallClock = Instant.parse("2027-01-01T00:00:00Z").plusSeconds(random.nextInt(9_999));
       Machine clocks =
           (Machine)
               Proxy.newProxyInstance(
