@@ -221,16 +221,33 @@ class StandbyTest {
     compareAroundATemporaryTable("SELECT * FROM schema_count");
   }
 
+  /** The schema goes with its connection, which the pool may renew soon after a migration. */
   private void compareAroundATemporaryTable(String count) throws Exception {
+    Eventually.expect(
+        "a session to keep its connection throughout",
+        () -> {
+          disconnect();
+          connect();
+          return agreesAroundATemporaryTable(count);
+        });
+  }
+
+  private boolean agreesAroundATemporaryTable(String count) throws Exception {
     compare(query(count));
     compare(query("CREATE TEMP TABLE brief (id int)"));
     compare(query("DROP TABLE brief"));
     awaitStandby();
     for (String sql : List.of(count + " WHERE random() < 2", count)) {
       for (int i = 0; i < 5; i++) {
-        assertEquals(theirs.run(sql), ours.run(sql), "the count of schemas");
+        boolean agrees = theirs.run(sql).equals(ours.run(sql));
+        assertEquals("postgres", source(), sql);
+        if (!agrees) {
+          assertEquals("0", value("SELECT pg_my_temp_schema()"), sql);
+          return false;
+        }
       }
     }
+    return true;
   }
 
   @Test
