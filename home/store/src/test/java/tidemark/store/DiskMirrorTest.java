@@ -22,11 +22,13 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.core.Metrics;
+import tidemark.core.Scheduler;
 import tidemark.net.Peer;
 import tidemark.origin.Database;
 import tidemark.store.election.Election;
@@ -230,8 +232,7 @@ class DiskMirrorTest {
             new Silent("shop", List.of("staging:5432"), "2"))) {
       stop("db-3");
       start("db-3", wrong);
-      awaitObstacle("db-3", "the same --postgres");
-      assertNull(database("db-3").leader());
+      assertKeptOut("db-3", "the same --postgres");
     }
     for (Silent right :
         List.of(
@@ -252,7 +253,7 @@ class DiskMirrorTest {
       Election.turnAway(network.on(thread));
       network.start(Addresses.lookUp(members.getFirst().address()), /* acceptFarSites= */ false);
       start("db-3", new Silent("shop", List.of("pg:5432"), "1"));
-      awaitObstacle(
+      assertKeptOut(
           "db-3",
           "given pg:5432/shop (the server that started at 1) to mirror, but db-1 is given no PostgreSQL");
     }
@@ -316,6 +317,13 @@ class DiskMirrorTest {
   private void awaitObstacle(String name, String words) {
     DiskCluster.eventually(
         () -> String.valueOf(database(name).obstacle()).contains(words) ? 1 : null);
+  }
+
+  private void assertKeptOut(String name, String reason) {
+    awaitObstacle(name, reason);
+    LockSupport.parkNanos(1_500 * Scheduler.MILLIS);
+    assertNull(database(name).history());
+    assertNull(database(name).leader());
   }
 
   private Intake leadersIntake() {

@@ -34,7 +34,7 @@ final class Ledger {
   private final TreeMap<Long, Long> commitTsByDurableNanos = new TreeMap<>();
   private final TreeMap<Long, Long> catalogVersions = new TreeMap<>(Map.of(0L, 0L));
   private final List<History.Span> lost = new ArrayList<>();
-  private final List<State> undone = new ArrayList<>();
+  private final List<TreeMap<Long, State>> undone = new ArrayList<>();
   private @Nullable Transaction openBare;
   private long transactions;
   private long closedTs;
@@ -114,14 +114,20 @@ final class Ledger {
   /** The database has gone back without knowing it, and will use the later timestamps again. */
   void undoAfter(long ts) {
     closedTs = ts;
-    undone.addAll(states.tailMap(ts, false).values());
+    undone.add(new TreeMap<>(states.tailMap(ts, false)));
     states.tailMap(ts, false).clear();
     catalogVersions.tailMap(ts, false).clear();
     commitTsByDurableNanos.values().removeIf(commitTs -> commitTs > ts);
   }
 
-  List<State> undone() {
-    return undone;
+  /** The states that were undone, but for those that had given way to another by a timestamp. */
+  List<State> undoneFrom(long ts) {
+    List<State> found = new ArrayList<>();
+    for (TreeMap<Long, State> line : undone) {
+      Long current = line.floorKey(ts);
+      found.addAll(line.tailMap(current == null ? ts : current).values());
+    }
+    return found;
   }
 
   boolean awaitsNewHistory() {

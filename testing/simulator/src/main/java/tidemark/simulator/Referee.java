@@ -99,7 +99,8 @@ final class Referee {
     Promise.SCHEMA_IS_FRESH.require(
         statement.kind() == Kind.CATALOG
             || Stream.concat(
-                    ledger.between(asked.token, Long.MAX_VALUE).stream(), ledger.undone().stream())
+                    ledger.between(asked.token, Long.MAX_VALUE).stream(),
+                    ledger.undoneFrom(asked.token).stream())
                 .anyMatch(
                     state ->
                         failure(() -> statement.columns().apply(state)) == null
