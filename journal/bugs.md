@@ -315,3 +315,4 @@ among [the known issues](../docs/known-issues.md).
 - [A provisional session was ended after its write had run](bug-two-judges-of-a-login.md)
 - [Two rows that swapped a value passed for unchanged](bug-swapped-values.md)
 - [A read queued as the write that had its name before](bug-read-queued-as-a-write.md)
+- [Tests that failed by chance](bug-tests-that-failed-by-chance.md)

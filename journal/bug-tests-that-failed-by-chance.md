@@ -1,0 +1,21 @@
+# Tests that failed by chance
+
+A build failed on a quiet machine, on a commit that had passed on a busy one. We then ran the whole suite again and again under load, and read the tests for what could differ between runs.
+
+| Test | Cause | Fix |
+|---|---|---|
+| `ServerFaultsTest`, a restored disk | The test. Each restart adds a leap to [the offset](agreeing-on-offsets.md), which the clock makes up in 4.096 s. It restarted twice and slept for 4 s, so a quick run failed if it began early in a leap. | Both homes are told the time. With 6 s between them it always fails, and with 8.192 s never. |
+| `FailoverTokensTest`, `22023` at the survivor | The product. Only the board's thread noticed that a node had been paused. If a session named the new server first, the node added one leap where the others had added two. | `Offsets` looks for the gap itself. |
+| `GreedyClientsTest`, `72000` | The harness, which gives nodes the serial collector to save time. | That test's nodes get ZGC, as shipped. |
+| `StandbyTest`, a lost temporary schema | An earlier test's migration changed a login's profile, and a second later the pool renewed its connections. `ALTER POLICY` alone shows that. | The test starts again if the schema is really gone, and demands that the primary answers. |
+| `RepairTest`, no seal in 90 s | Probably its two writers. At a load of 100 on 32 cores, the mirror's lag grew to 21 MB in 3 s. We did not see it fail again. | Each waits for a seal after 2,000 writes. |
+
+**Falling timestamps honour no token wrongly.** A home that remembers nothing, and hears from no cache, may choose a lower offset for the same run of a server. An earlier token then stands for a later position than its write's, so it is refused, or covers more than it had to.
+
+**A wrong turn.** We first ran the forty sorts 36 times, on as few as two cores, and none failed. In 24 of those, the option that turned on the collector's log had replaced the harness's options, and so the serial collector. With seven busy loops on those two cores,
+four runs of four failed with it, each after about 5 s, and none with ZGC, though they took 30 s each. The longest single pause in the log was 0.76 s, so we take it to be many pauses in a row.
+
+**Found by reading.** The property tests had no seed. A hundred times their tries found nothing, and they now have one. Three `@KnownBug` tests could pass by luck: one if its query left the site,
+one if home had yet to read the routines, and one if five moves of an address were all seen at once.
+
+**What is steady.** Each mode of the simulator gave the same totals on 32 and on 3 processors, and with other identity hashes. The whole suite, with other builds beside it, held 136 of the 247 blocks of ports at most.
