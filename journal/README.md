@@ -154,6 +154,9 @@ model, which had not written the code in question.
 
 - [Faults, status and deployment](operating-a-cluster.md)
 - [An image and a chart](kubernetes.md)
+- [Listing and ending sessions](listing-sessions.md)
+- [Taking a table or a statement out of the sites](taking-out.md)
+- [Predicting the fit](predicting-the-fit.md)
 - [Planned stops, Patroni and standbys](planned-stops.md)
 - [Sending clients elsewhere when no home node answers](without-home.md)
 - [Settings that change while a node runs](reloading-settings.md)

@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tidemark.cli.fit.Fit;
 import tidemark.postgres.admin.Holdups;
 import tidemark.postgres.admin.Installation;
 import tidemark.postgres.admin.Requirements;
@@ -87,6 +88,7 @@ public final class PostgresCommand {
                 each -> System.out.println(each.name() + ": passed through, as " + each.reason()));
         Requirements.restrictions(link, server, verdicts)
             .forEach(restriction -> System.out.println("note: " + restriction));
+        Fit.describe(link, server, verdicts).forEach(StatusLines::line);
       }
       if (lacks.isEmpty()) {
         routines.describePinning(url).forEach(line -> System.out.println("note: " + line));

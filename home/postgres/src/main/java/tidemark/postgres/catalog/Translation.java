@@ -45,6 +45,24 @@ public final class Translation {
         stored.stream().map(Stored::table).toList());
   }
 
+  /**
+   * The catalog that sites will have once every table is copied, but for its ids and statistics.
+   */
+  public static Catalog foreseen(ServerCatalog server, List<TableVerdict> verdicts) {
+    List<Stored> tables = new ArrayList<>();
+    int nextId = 1;
+    for (TableVerdict verdict : verdicts) {
+      if (verdict instanceof Followable source) {
+        List<Index> indexes = new ArrayList<>();
+        for (Followable.IndexKey key : source.keys()) {
+          indexes.add(index(nextId++, key, indexes.isEmpty()));
+        }
+        tables.add(new Stored(source, table(source, indexes, _ -> null, List.of())));
+      }
+    }
+    return catalog(server, verdicts, tables, tables, 0, nextId);
+  }
+
   /** The first indexes of the tables to which names lead. */
   public static Set<Integer> servedIn(Catalog catalog) {
     Set<Integer> ids = new HashSet<>();
