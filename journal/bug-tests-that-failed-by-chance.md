@@ -12,7 +12,7 @@ A build failed on a quiet machine, on a commit that had passed on a busy one. We
 
 **Falling timestamps honour no token wrongly.** A home that remembers nothing, and hears from no cache, may choose a lower offset for the same run of a server. An earlier token then stands for a later position than its write's, so it is refused, or covers more than it had to.
 
-**A wrong turn.** We first ran the forty sorts 36 times, on as few as two cores, and none failed. In 24 of those, the option that turned on the collector's log had replaced the harness's options, and so the serial collector. With seven busy loops on those two cores,
+**A wrong turn.** We first ran the forty sorts 42 times, on as few as two cores, and none failed. In 24 of those, the option that turned on the collector's log had replaced the harness's options, and so the serial collector. With seven busy loops on those two cores,
 four runs of four failed with it, each after about 5 s, and none with ZGC, though they took 30 s each. The longest single pause in the log was 0.76 s, so we take it to be many pauses in a row.
 
 **Found by reading.** The property tests had no seed. A hundred times their tries found nothing, and they now have one. Three `@KnownBug` tests could pass by luck: one if its query left the site,
