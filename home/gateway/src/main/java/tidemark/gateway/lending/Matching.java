@@ -68,7 +68,7 @@ public final class Matching {
   }
 
   boolean mayDial() {
-    return pool.rebuffs.isDialDue() && (pool.rebuffs.outage() == null || stock.dialling.isEmpty());
+    return pool.rebuffs.isDialDue(stock.dialling.size());
   }
 
   /** The session's last connection, or else the one that is least likely to be missed. */

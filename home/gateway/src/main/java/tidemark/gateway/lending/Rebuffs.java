@@ -24,6 +24,12 @@ final class Rebuffs {
   private static final long REMEMBERED_NANOS = 60 * Scheduler.SECONDS;
   private static final long REDIAL_NANOS = 100 * Scheduler.MILLIS;
 
+  /**
+   * A server that has just come back gets one call at a time for so long, with pauses. A hundred
+   * new processes would keep the mirror from its first seal until the sites' proofs had run out.
+   */
+  private static final long EASING_NANOS = 800 * Scheduler.MILLIS;
+
   private final LongSupplier clock;
 
   /** When each last refused a connection. */
@@ -31,6 +37,7 @@ final class Rebuffs {
 
   private @Nullable String outage;
   private long nextDialNanos;
+  private long easingUntilNanos;
   private long askingUntilNanos;
   private long owesRoomUntilNanos;
 
@@ -38,8 +45,10 @@ final class Rebuffs {
     this.clock = clock;
   }
 
-  boolean isDialDue() {
-    return clock.getAsLong() >= nextDialNanos;
+  boolean isDialDue(int callsUnderWay) {
+    long nowNanos = clock.getAsLong();
+    return nowNanos >= nextDialNanos
+        && (callsUnderWay == 0 || (outage == null && nowNanos >= easingUntilNanos));
   }
 
   /** Why the last call found no primary; null once one has answered. */
@@ -53,6 +62,13 @@ final class Rebuffs {
   }
 
   void onPrimaryAnswered() {
+    long nowNanos = clock.getAsLong();
+    if (outage != null) {
+      easingUntilNanos = nowNanos + EASING_NANOS;
+    }
+    if (nowNanos < easingUntilNanos) {
+      nextDialNanos = Math.max(nextDialNanos, nowNanos + REDIAL_NANOS);
+    }
     outage = null;
   }
 

@@ -1,0 +1,33 @@
+package tidemark.gateway.lending;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+import tidemark.core.Scheduler;
+
+class RebuffsTest {
+  private long nowNanos = Scheduler.SECONDS;
+  private final Rebuffs rebuffs = new Rebuffs(() -> nowNanos);
+
+  @Test
+  void aServerThatHasJustComeBackGetsOneCallAtATimeWithPauses() {
+    rebuffs.onNoPrimary("it is starting up");
+    for (int i = 0; i < 7; i++) {
+      rebuffs.onPrimaryAnswered();
+      assertFalse(rebuffs.isDialDue(0));
+      nowNanos += 100 * Scheduler.MILLIS;
+      assertTrue(rebuffs.isDialDue(0));
+      assertFalse(rebuffs.isDialDue(1));
+    }
+    nowNanos += Scheduler.SECONDS;
+    rebuffs.onPrimaryAnswered();
+    assertTrue(rebuffs.isDialDue(7));
+  }
+
+  @Test
+  void oneThatWasNeverAwayIsNotSpared() {
+    rebuffs.onPrimaryAnswered();
+    assertTrue(rebuffs.isDialDue(7));
+  }
+}
