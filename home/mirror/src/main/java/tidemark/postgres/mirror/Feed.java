@@ -19,6 +19,9 @@ import tidemark.postgres.stream.Preview;
 public interface Feed {
   /** One connection to the slot, with its heartbeats. */
   interface Stream extends SealSource, AutoCloseable {
+    /** Fails if a connection that it makes in the background was refused. */
+    default void awaitConnections() throws SQLException, InterruptedException {}
+
     ServerCatalog readChangedCatalog() throws SQLException;
 
     /** The time of a seal, since 1970. */

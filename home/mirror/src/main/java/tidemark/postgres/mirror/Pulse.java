@@ -5,9 +5,8 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
@@ -78,7 +77,9 @@ final class Pulse {
   }
 
   private final ChangeStream stream;
-  private final List<Lane> unstarted = new ArrayList<>();
+
+  /** The lanes wait for these, since no heartbeat is of use until the catalog has been read. */
+  private final CompletableFuture<Demands> start = new CompletableFuture<>();
 
   /** Guards the next two. It is fair, so that no lane's wires go unread for long. */
   private final Lock turn = new ReentrantLock(true);
@@ -91,22 +92,51 @@ final class Pulse {
   private @Nullable SQLException failure;
   private @Nullable Snapshot lastSnapshot;
   private boolean isServerQuiet;
+  private int connectedLanes;
 
-  /** It ends when the link is closed. */
-  Pulse(Link link, Tripwires tripwires, ChangeStream stream) throws SQLException {
+  /** Its lanes connect in the background. Once they have started, they end with the link. */
+  Pulse(Link link, Tripwires tripwires, ChangeStream stream) {
     this.stream = stream;
-    while (unstarted.size() < LANES) {
-      unstarted.add(new Lane(link.openSibling(), tripwires));
+    for (int i = 0; i < LANES; i++) {
+      Thread.ofPlatform().name("postgres-heartbeat").daemon().start(() -> runLane(link, tripwires));
+    }
+  }
+
+  synchronized void awaitLanes() throws SQLException, InterruptedException {
+    while (!await(() -> connectedLanes == LANES, IDLE_PERIOD_NANOS)) {
+      // Each connection has a time limit of its own.
+    }
+  }
+
+  private synchronized void onConnected() {
+    connectedLanes++;
+    notifyAll();
+  }
+
+  /** Lets the lanes' threads go, if it was never polled. */
+  void abandon() {
+    start.cancel(false);
+  }
+
+  private void runLane(Link link, Tripwires tripwires) {
+    try {
+      Lane lane = new Lane(link.openSibling(), tripwires);
+      onConnected();
+      Demands demands = start.join();
+      while (true) {
+        lane.beat(awaitTurn(lane.link, demands));
+      }
+    } catch (SQLException e) {
+      onFailure(e);
+    } catch (InterruptedException | RuntimeException | OutOfMemoryError e) {
+      onFailure(new SQLException("a heartbeat failed: " + e, e));
     }
   }
 
   /** In the order of sending; null if none comes in time. The first call starts them. */
   synchronized @Nullable Reply poll(Demands demands, long nanos)
       throws SQLException, InterruptedException {
-    for (Lane lane : unstarted) {
-      Thread.ofPlatform().name("postgres-heartbeat").daemon().start(() -> lane.run(demands));
-    }
-    unstarted.clear();
+    start.complete(demands);
     if (!await(() -> !untaken.isEmpty() && untaken.getFirst().reply != null, nanos)) {
       return null;
     }
@@ -196,18 +226,6 @@ final class Pulse {
       wires = tripwires.new Wires(link);
       statement = link.jdbc().prepareStatement(HEARTBEAT);
       statement.setQueryTimeout(HEARTBEAT_SECONDS);
-    }
-
-    void run(Demands demands) {
-      try {
-        while (true) {
-          beat(awaitTurn(link, demands));
-        }
-      } catch (SQLException e) {
-        onFailure(e);
-      } catch (InterruptedException | RuntimeException | OutOfMemoryError e) {
-        onFailure(new SQLException("a heartbeat failed: " + e, e));
-      }
     }
 
     /**

@@ -69,6 +69,11 @@ final class ServerSource implements Feed.Stream {
   }
 
   @Override
+  public void awaitConnections() throws SQLException, InterruptedException {
+    pulse.awaitLanes();
+  }
+
+  @Override
   public @Nullable Beat nextBeat(Demands demands) throws SQLException, InterruptedException {
     Pulse.Reply reply = pulse.poll(demands, POLL_NANOS);
     if (reply == null) {
@@ -191,6 +196,7 @@ final class ServerSource implements Feed.Stream {
   @Override
   public void close() {
     stream.close();
+    pulse.abandon();
     keeper.rest(Set.of());
   }
 }

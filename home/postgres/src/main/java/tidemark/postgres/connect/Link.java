@@ -81,6 +81,7 @@ public final class Link implements AutoCloseable {
   private final PostgresUrl url;
   private final List<Link> siblings = new CopyOnWriteArrayList<>();
   private volatile boolean isWaiting;
+  private volatile boolean isClosed;
   private String primary = "";
   private boolean isOnStandby;
 
@@ -101,6 +102,9 @@ public final class Link implements AutoCloseable {
   public Link openSibling() throws SQLException {
     Link sibling = openBeside();
     siblings.add(sibling);
+    if (isClosed) {
+      sibling.close();
+    }
     return sibling;
   }
 
@@ -361,6 +365,7 @@ public final class Link implements AutoCloseable {
   /** Does not wait for the thread that is using it, whose call then fails. */
   @Override
   public void close() {
+    isClosed = true;
     url.primaryChoice().leave(this);
     siblings.forEach(Link::close);
     if (isWaiting) {
