@@ -46,6 +46,7 @@ public final class DiskMirror implements HomeStore {
   /** How it reaches the other home nodes, on a thread that does nothing else. */
   public record Links(Scheduler thread, Network network, Members members) {}
 
+  private final String name;
   private final DataDirectory directory;
   private final RemoteUpstream upstream;
   private final LongSupplier usableBytes;
@@ -69,6 +70,7 @@ public final class DiskMirror implements HomeStore {
       LongSupplier usableBytes)
       throws IOException {
     this.usableBytes = usableBytes;
+    name = links.network.self().name();
     directory = new DataDirectory(settings.directory.toAbsolutePath());
     upstream = settings.upstream;
     space = new DiskSpace(directory.root(), usableBytes);
@@ -76,7 +78,7 @@ public final class DiskMirror implements HomeStore {
     claimFolder();
     replica =
         new Replica(
-            links.network.self().name(),
+            name,
             threads.environment(scheduler),
             StoreLimits.onDisk(usableBytes.getAsLong()),
             metrics,
@@ -149,6 +151,24 @@ public final class DiskMirror implements HomeStore {
     threads.repeat("space", WATCH_PERIOD, this::watchSpace);
     threads.repeat("failovers", WATCH_PERIOD, () -> election.confer(upstream));
     threads.repeat("health", WATCH_PERIOD, this::watchHealth);
+    Understudy understudy = new Understudy();
+    threads.repeat("understudy", Understudy.PERIOD, () -> maybeRehearse(understudy));
+  }
+
+  private void maybeRehearse(Understudy understudy) {
+    String leader = replica.leader();
+    boolean isInStep = leader != null && !leader.equals(name) && replica.obstacle() == null;
+    if (!understudy.takeTurn(upstream.server(), replica.appliedCommits(), isInStep)) {
+      return;
+    }
+    try {
+      upstream.rehearse();
+      replica.rehearseSeals();
+    } catch (SqlException closed) {
+      LOG.debug("The copy closed during a rehearsal", closed);
+    } catch (RuntimeException e) {
+      LOG.warn("Cannot rehearse, so this node would be slower to take over", e);
+    }
   }
 
   @Override

@@ -23,6 +23,11 @@ record LocatedMirror(Mirror mirror, PostgresUrl url, TimelineFile timelines)
   }
 
   @Override
+  public void rehearse() {
+    mirror.rehearse();
+  }
+
+  @Override
   public String database() {
     return url.database();
   }

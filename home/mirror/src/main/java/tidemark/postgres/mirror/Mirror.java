@@ -103,6 +103,11 @@ public final class Mirror implements Upstream {
     return started;
   }
 
+  /** See {@link OpeningRehearsal}. Any thread may call it. */
+  public void rehearse() {
+    OpeningRehearsal.run(settings);
+  }
+
   public SlotHold slot() {
     return slot;
   }

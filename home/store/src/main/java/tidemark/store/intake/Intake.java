@@ -596,7 +596,7 @@ public final class Intake {
     return done;
   }
 
-  private synchronized void close() {
+  synchronized void close() {
     isOver = true;
     view.release();
     notifyAll();

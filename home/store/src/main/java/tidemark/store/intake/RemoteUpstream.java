@@ -20,6 +20,9 @@ public interface RemoteUpstream extends Upstream {
   /** Finds who holds the slot, without blocking. It answers once, on any thread. */
   void lookAtSlot(Consumer<SlotSight> then);
 
+  /** Goes through what a new leader asks of it first, and changes nothing. It may block. */
+  default void rehearse() {}
+
   /** Whether it has no {@link #server} although it would use any that answered. */
   default boolean isCutOff() {
     return server().isEmpty();
