@@ -157,15 +157,16 @@ public final class DiskMirror implements HomeStore {
 
   private void maybeRehearse(Understudy understudy) {
     String leader = replica.leader();
-    boolean isInStep = leader != null && !leader.equals(name) && replica.obstacle() == null;
-    if (!understudy.takeTurn(upstream.server(), replica.appliedCommits(), isInStep)) {
+    boolean isInStep =
+        leader != null
+            && !leader.equals(name)
+            && replica.obstacle() == null
+            && !upstream.server().isEmpty();
+    if (!understudy.takeTurn(replica.appliedCommits(), isInStep)) {
       return;
     }
     try {
       upstream.rehearse();
-      replica.rehearseSeals();
-    } catch (SqlException closed) {
-      LOG.debug("The copy closed during a rehearsal", closed);
     } catch (RuntimeException e) {
       LOG.warn("Cannot rehearse, so this node would be slower to take over", e);
     }

@@ -36,7 +36,6 @@ import tidemark.store.intake.Intake;
 import tidemark.store.intake.Leadership;
 import tidemark.store.intake.RowKey;
 import tidemark.store.intake.Seal;
-import tidemark.store.intake.SealRehearsal;
 import tidemark.store.rows.Chunk;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Environment;
@@ -69,14 +68,15 @@ class IntakeTest {
   private final Intake intake;
   private final Leadership leadership;
   private SplittableRandom random = new SplittableRandom(1);
-  private final Environment environment =
-      new Environment(null, Runnable::run, null, null, null, null, null, () -> 1, () -> 1, random);
 
   /** With the index that is being built. */
   private Table table;
 
   IntakeTest() throws InterruptedException {
     applier.apply(0, new LogEntry.Opening(1, new UUID(1, 1), 0, true, false));
+    Environment environment =
+        new Environment(
+            null, Runnable::run, null, null, null, null, null, () -> 1, () -> 1, random);
     intake =
         new Intake(
             1,
@@ -134,17 +134,6 @@ class IntakeTest {
     applyAll();
     assertEquals(1, writesOf(1L, 1L, 1L, "once it is stored"));
     assertEquals(3, writesOf(1L, 2L, 1L, "of another kind"));
-    applyAll();
-  }
-
-  @Test
-  void aRehearsalOfSealsLeavesNoTrace() throws Exception {
-    seal(inserting(IDS, "narrow"));
-    applyAll();
-    new SealRehearsal(environment, StoreLimits.DEFAULT, (entry, _) -> unapplied.add(entry), storage)
-        .run(applier.view());
-    assertEquals(0, unapplied.size());
-    assertEquals(3, writesOf(1L, 1L, 1L, "still its first update"));
     applyAll();
   }
 

@@ -27,7 +27,6 @@ import tidemark.origin.WriteOutcome;
 import tidemark.results.Fill;
 import tidemark.sql.Call;
 import tidemark.sql.catalog.Catalog;
-import tidemark.store.intake.SealRehearsal;
 import tidemark.store.intake.Upstream;
 import tidemark.store.reads.Reads;
 import tidemark.store.rows.Environment;
@@ -86,7 +85,6 @@ public final class Replica implements Database {
   private volatile @Nullable String leader;
   private volatile @Nullable String obstacle;
   private volatile long restoredAboveTs;
-  private volatile @Nullable SealRehearsal rehearsal;
   private volatile Applier.Reached reached = Applier.Reached.NOTHING;
 
   /** Null until the replica has caught up. */
@@ -139,7 +137,6 @@ public final class Replica implements Database {
   public long load(Storage storage, ReplicatedLog log) {
     Applier loaded = new Applier(storage, environment.folder(), limits);
     applier = loaded;
-    rehearsal = new SealRehearsal(environment, limits, log, storage);
     restoredAboveTs = loaded.restoredAboveTs();
     reached = loaded.reached();
     View start = loaded.view();
@@ -167,19 +164,6 @@ public final class Replica implements Database {
   /** By this process. Any thread may ask. */
   public long appliedCommits() {
     return commits.sum();
-  }
-
-  /** Runs a {@link SealRehearsal} on the calling thread, which may be any. */
-  public void rehearseSeals() {
-    SealRehearsal current = rehearsal;
-    View newest = shared;
-    if (current != null && newest != null && newest.tryRetain()) {
-      try {
-        current.run(newest);
-      } finally {
-        newest.release();
-      }
-    }
   }
 
   /** Stops answering until the next {@link #load}. */

@@ -42,8 +42,7 @@ public final class DraftRehearsal {
     }
   }
 
-  /** The row with one number changed; null if it has none outside its key. */
-  static byte @Nullable [] raised(Table table, byte[] row) {
+  private static byte @Nullable [] raised(Table table, byte[] row) {
     @Nullable Object[] values = table.decode(row, 0, row.length);
     for (int i = values.length - 1; i >= 0; i--) {
       if (values[i] instanceof Long number && !table.primaryKey().columns().contains(i)) {

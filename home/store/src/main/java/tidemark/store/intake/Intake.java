@@ -596,7 +596,7 @@ public final class Intake {
     return done;
   }
 
-  synchronized void close() {
+  private synchronized void close() {
     isOver = true;
     view.release();
     notifyAll();
