@@ -64,11 +64,18 @@ public final class Matching {
   boolean canDialFor(PostgresLogin login) {
     return canDial()
         && pool.external.newestFor(login) != null
-        && pool.rebuffs.limitOn(login) == null;
+        && pool.rebuffs.limitOn(login) == null
+        && !makesDo(login);
+  }
+
+  /** Whether a login has to wait for the connections that it has, if it has any. */
+  private boolean makesDo(PostgresLogin login) {
+    return pool.rebuffs.isEasing(stock.dialling.size())
+        && stock.connectedLogins().anyMatch(each -> pool.external.areAlike(each, login));
   }
 
   boolean mayDial() {
-    return pool.rebuffs.isDialDue(stock.dialling.size());
+    return pool.rebuffs.isDialDue() && (pool.rebuffs.outage() == null || stock.dialling.isEmpty());
   }
 
   /** The session's last connection, or else the one that is least likely to be missed. */

@@ -28,7 +28,7 @@ final class Rebuffs {
    * A server that has just come back gets one call at a time for so long, with pauses. A hundred
    * new processes would keep the mirror from its first seal until the sites' proofs had run out.
    */
-  private static final long EASING_NANOS = 800 * Scheduler.MILLIS;
+  private static final long EASING_NANOS = 1_600 * Scheduler.MILLIS;
 
   private final LongSupplier clock;
 
@@ -37,6 +37,7 @@ final class Rebuffs {
 
   private @Nullable String outage;
   private long nextDialNanos;
+  private long answeredNanos;
   private long easingUntilNanos;
   private long askingUntilNanos;
   private long owesRoomUntilNanos;
@@ -45,10 +46,15 @@ final class Rebuffs {
     this.clock = clock;
   }
 
-  boolean isDialDue(int callsUnderWay) {
+  boolean isDialDue() {
+    return clock.getAsLong() >= nextDialNanos;
+  }
+
+  /** Whether a server that has just come back is to be spared a call that can wait. */
+  boolean isEasing(int callsUnderWay) {
     long nowNanos = clock.getAsLong();
-    return nowNanos >= nextDialNanos
-        && (callsUnderWay == 0 || (outage == null && nowNanos >= easingUntilNanos));
+    return nowNanos < easingUntilNanos
+        && (callsUnderWay > 0 || nowNanos < answeredNanos + REDIAL_NANOS);
   }
 
   /** Why the last call found no primary; null once one has answered. */
@@ -62,12 +68,9 @@ final class Rebuffs {
   }
 
   void onPrimaryAnswered() {
-    long nowNanos = clock.getAsLong();
+    answeredNanos = clock.getAsLong();
     if (outage != null) {
-      easingUntilNanos = nowNanos + EASING_NANOS;
-    }
-    if (nowNanos < easingUntilNanos) {
-      nextDialNanos = Math.max(nextDialNanos, nowNanos + REDIAL_NANOS);
+      easingUntilNanos = answeredNanos + EASING_NANOS;
     }
     outage = null;
   }

@@ -15,19 +15,19 @@ class RebuffsTest {
     rebuffs.onNoPrimary("it is starting up");
     for (int i = 0; i < 7; i++) {
       rebuffs.onPrimaryAnswered();
-      assertFalse(rebuffs.isDialDue(0));
+      assertTrue(rebuffs.isEasing(0));
       nowNanos += 100 * Scheduler.MILLIS;
-      assertTrue(rebuffs.isDialDue(0));
-      assertFalse(rebuffs.isDialDue(1));
+      assertFalse(rebuffs.isEasing(0));
+      assertTrue(rebuffs.isEasing(1));
     }
     nowNanos += Scheduler.SECONDS;
     rebuffs.onPrimaryAnswered();
-    assertTrue(rebuffs.isDialDue(7));
+    assertFalse(rebuffs.isEasing(7));
   }
 
   @Test
   void oneThatWasNeverAwayIsNotSpared() {
     rebuffs.onPrimaryAnswered();
-    assertTrue(rebuffs.isDialDue(7));
+    assertFalse(rebuffs.isEasing(7));
   }
 }
