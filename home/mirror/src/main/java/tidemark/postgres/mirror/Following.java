@@ -298,6 +298,8 @@ final class Following implements Upstream.Follower {
               settings.limits().heldBytes(),
               settings.takenOut()::get,
               counters);
+      // A server that is short of connections must not count as one that cannot send.
+      stream.awaitConnections();
       tables = current;
       setEmpty(false);
       Sealer sealer =
