@@ -10,8 +10,11 @@ import tidemark.core.Scheduler;
 public final class Respite {
   static final long LENGTH_NANOS = 4 * Scheduler.SECONDS;
 
-  /** The next one begins only after this long without need, or overload would never be shed. */
-  static final long CALM_NANOS = 5 * Scheduler.SECONDS;
+  /** Needs that come this close together are of one stall, or overload would never be shed. */
+  private static final long LULL_NANOS = Scheduler.SECONDS;
+
+  /** Time without need beyond a lull gives back as much as it lasts, and this much gives all. */
+  static final long CALM_NANOS = LULL_NANOS + LENGTH_NANOS;
 
   /** So many reads always go. Home sheds none of a few dozen, which all nodes have to share. */
   static final int LEAST_WINDOW = 4;
@@ -21,7 +24,7 @@ public final class Respite {
 
   private int away;
   private int window = LEAST_WINDOW;
-  private long beganNanos;
+  private long spentNanos;
   private long neededNanos;
 
   Respite(long nowNanos) {
@@ -30,12 +33,15 @@ public final class Respite {
 
   /** Whether one is on, for a read that would be refused otherwise. It may begin one. */
   public synchronized boolean covers(long nowNanos) {
-    if (nowNanos - neededNanos >= CALM_NANOS) {
-      beganNanos = nowNanos;
+    long gapNanos = nowNanos - neededNanos;
+    if (gapNanos <= LULL_NANOS) {
+      spentNanos += gapNanos;
+    } else {
+      spentNanos = Math.max(0, Math.min(spentNanos, LENGTH_NANOS) - (gapNanos - LULL_NANOS));
       window = LEAST_WINDOW;
     }
     neededNanos = nowNanos;
-    return nowNanos - beganNanos < LENGTH_NANOS;
+    return spentNanos < LENGTH_NANOS;
   }
 
   synchronized boolean holdsBack(long nowNanos) {

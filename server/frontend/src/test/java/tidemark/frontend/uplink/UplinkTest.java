@@ -335,6 +335,18 @@ class UplinkTest {
   }
 
   @Test
+  void briefNeedsBeforeAStallLeaveItAWholeRespite() {
+    for (int i = 0; i < 10; i++) {
+      assertTrue(uplink.respite.covers(uplink.nowNanos()));
+      world.runFor(3 * SECONDS);
+    }
+    for (long nanos = 0; nanos < 6 * SECONDS; nanos += 100 * MILLIS) {
+      assertEquals(nanos < Respite.LENGTH_NANOS, uplink.respite.covers(uplink.nowNanos()));
+      world.runFor(100 * MILLIS);
+    }
+  }
+
+  @Test
   void aRationBindsReadsAndNoWritesUntilItIsLifted() {
     grant = 100;
     open(sessions, Need.READ);
