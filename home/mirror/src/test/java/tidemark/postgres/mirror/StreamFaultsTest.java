@@ -53,4 +53,21 @@ class StreamFaultsTest extends MirrorTest {
     assertEquals(history, home.history());
     awaitPassedThrough("book", "isbns");
   }
+
+  @Test
+  void heartbeatsThatGetNoConnectionCostNoSlot() throws Exception {
+    serveSmallTable();
+    try {
+      administer(
+          "ALTER ROLE app CONNECTION LIMIT 4",
+          "SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots");
+      // Time for more tries than a stream that keeps failing is given.
+      Thread.sleep(3_000);
+    } finally {
+      administer("ALTER ROLE app CONNECTION LIMIT -1");
+    }
+    app.run("DELETE FROM t WHERE id = 2");
+    assertMirrored("SELECT * FROM t ORDER BY id");
+    assertEquals(0, home.count("postgres_restarts"));
+  }
 }
