@@ -20,3 +20,6 @@ JSON logs are Logback's own encoder.
 We had no container engine and no registry. The base was a tar of one machine's Bash and JDK. The image's layers were unpacked, and three home nodes and a cache ran in them, read-only and as the image's user.
 Their flags were those that Helm 4.2 renders, and their certificates OpenSSL's, with the chart's subjects. All became ready, a read stayed in the site, and every line of their logs was JSON.
 The chart passes `helm lint --strict`. No API server has seen it, nor has cert-manager.
+
+Once `sessions` and `take-out` had been added, we built the image again on an empty base, with the machine's `/usr` and `/etc` mounted in it. A home node and two caches ran there with TLS, read-only and as the image's user.
+Both commands worked for the user `tidemark`, and refused the application's role and password. The chart still passes for both roles.
