@@ -99,7 +99,7 @@ public final class Retirement {
       if (pool.external.areAlike(each.login, login)) {
         each.isIrreplaceable =
             each.fixedAtLogin != null && (newest == null || !newest.canReplace(each.fixedAtLogin));
-        if (!each.isIrreplaceable) {
+        if (!each.isIrreplaceable && !each.isPrivate()) {
           retire(each);
         }
       }

@@ -27,6 +27,7 @@ import tidemark.gateway.connection.Dialler;
 import tidemark.gateway.connection.GatewayThread;
 import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.passwords.Tickets;
+import tidemark.gateway.session.FixedAtLogin;
 import tidemark.gateway.session.Residue;
 import tidemark.gateway.session.SessionState;
 import tidemark.gateway.tokens.Timeline;
@@ -60,6 +61,21 @@ class PoolTest {
 
   /** How often the pool has asked anyone who they are. */
   private long questions;
+
+  @Test
+  void newDefaultsLeaveASessionItsPrivateConnection() {
+    ServerConnection shared = privateTo(1);
+    shared.residue().isPrivate = false;
+    pool.giveBack(shared, false);
+    pool.giveBack(privateTo(2), false);
+
+    pool.retirement.renew(LOGIN, new FixedAtLogin(null, Set.of(), false));
+    pool.borrow(new Writer(1));
+    pool.borrow(new Writer(2));
+    thread.finishTurn();
+
+    assertEquals(List.of(2L), served);
+  }
 
   @Test
   void aTurnsArrivalsShareOneSearchWhichFindsAPrivateConnectionsOwner() {
