@@ -182,7 +182,8 @@ final class Merge extends Reading {
    */
   private synchronized void store(
       Window window, Delta rows, Function<Delta, CopiedRows> toWrites, CopiedRows asRead) {
-    if (!window.isOpen()) {
+    // A reading by keys can outlast the copy, and then hears no more of the stream.
+    if (!window.isOpen() || isWhole()) {
       return;
     }
     int readRows = rows.size();
@@ -209,6 +210,11 @@ final class Merge extends Reading {
   /** Some of the keys whose rows still lack values. */
   synchronized List<RowKey> lacking(int most) {
     return partials.keySet().stream().limit(most).toList();
+  }
+
+  /** Whether so many rows lack values that they had better not wait for the last page. */
+  synchronized boolean hasBacklog() {
+    return partials.size() > maxPartials / 8;
   }
 
   /** Every page has been read and stored. */

@@ -24,7 +24,8 @@ import tidemark.store.intake.RowKey;
 
 /**
  * The steps of one table's copy. It waits for {@link EarlierWriters}, then reads every page, a
- * range at a time, and lastly the rows that the stream has left incomplete.
+ * range at a time, and lastly the rows that the stream has left incomplete. If those pile up, it
+ * reads them in between.
  */
 final class TableCopy {
   /** Few rows wait for their seal without a worker, or each small table would take a whole seal. */
@@ -34,6 +35,7 @@ final class TableCopy {
   private static final int MIN_SORTED_RUNS = 4;
 
   private static final long SORTER_POLL_NANOS = 100 * Scheduler.MILLIS;
+  private static final long BACKLOG_POLL_NANOS = 100 * Scheduler.MILLIS;
 
   private final Copier copier;
   private final MirroredTable table;
@@ -94,6 +96,7 @@ final class TableCopy {
       ranges = all.size();
     }
     onRead(0, 0);
+    watchBacklog();
     readRest();
   }
 
@@ -191,8 +194,8 @@ final class TableCopy {
     readRanges += rangeCount;
     rows += rowCount;
     showProgress(readRanges, rows);
-    if (readRanges == ranges) {
-      copier.schedule(merge, 0, this::complete);
+    if (hasReadAllPages()) {
+      copier.schedule(merge, 0, _ -> complete());
     }
   }
 
@@ -201,23 +204,37 @@ final class TableCopy {
     table.setProgress(String.format(Locale.ROOT, "%d%% copied, %,d rows", percent, doneRows));
   }
 
-  private void complete(Link link) throws SQLException, InterruptedException {
-    merge.onRead();
-    List<RowKey> keys = merge.lacking(Selection.MAX_KEYS);
-    if (!keys.isEmpty()) {
-      List<Selection> selections = Selection.keys(leaves, table.table(), keys);
-      AtomicInteger left = new AtomicInteger(selections.size());
-      for (Selection selection : selections) {
-        copy(
-            link,
-            selection,
-            _ -> {
-              if (left.decrementAndGet() == 0) {
-                copier.schedule(merge, 0, this::complete);
-              }
-            });
-      }
+  private synchronized boolean hasReadAllPages() {
+    return readRanges == ranges;
+  }
+
+  private void watchBacklog() {
+    if (hasReadAllPages() || merge.isAbandoned()) {
+      return;
     }
+    if (!merge.hasBacklog() || !tryToReadLacking(this::watchBacklog)) {
+      copier.later(BACKLOG_POLL_NANOS, this::watchBacklog);
+    }
+  }
+
+  private void complete() {
+    merge.onRead();
+    var _ = tryToReadLacking(this::complete);
+  }
+
+  /** Reads some of the incomplete rows by their keys. Gives false if there are none. */
+  private boolean tryToReadLacking(Runnable then) {
+    List<RowKey> keys = merge.lacking(Copier.LANES * Selection.MAX_KEYS);
+    List<Selection> selections = Selection.keys(leaves, table.table(), keys);
+    AtomicInteger left = new AtomicInteger(selections.size());
+    LongConsumer onStored =
+        _ -> {
+          if (left.decrementAndGet() == 0) {
+            copier.schedule(merge, 0, _ -> then.run());
+          }
+        };
+    selections.forEach(each -> copier.schedule(merge, 0, link -> copy(link, each, onStored)));
+    return !keys.isEmpty();
   }
 
   /** Gives the number of rows once they have been stored, which may be after it has returned. */

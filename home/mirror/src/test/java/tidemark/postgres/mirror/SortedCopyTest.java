@@ -95,6 +95,49 @@ class SortedCopyTest extends MirrorTest {
     assertEquals(List.of("public.t:0"), home.verify());
   }
 
+  /** Otherwise they would pile up through a long copy, until it was given up. */
+  @Test
+  void rowsThatLackTheirLongValuesAreReadAheadOfTheirPages() throws Exception {
+    int last = 2 * Copier.LANES;
+    app.run(
+        "CREATE TABLE t (part int, id int, a int, body text, PRIMARY KEY (part, id)) PARTITION BY LIST (part)",
+        "ALTER TABLE t ALTER body SET STORAGE EXTERNAL",
+        "CREATE INDEX ON t (a)");
+    for (int part = 0; part <= last; part++) {
+      app.run(
+          "CREATE TABLE t%1$d PARTITION OF t FOR VALUES IN (%1$d)".formatted(part),
+          "INSERT INTO t SELECT %d, g, 0, repeat(md5(g::text), 150) FROM generate_series(1, %d) g"
+              .formatted(part, part == last ? 2_000 : 1));
+    }
+    Client holder = connect("app");
+    Client earlierWriter = connect("app");
+    earlierWriter.run("BEGIN", "UPDATE t0 SET a = 1");
+    startWithLittleMemory();
+    AtomicBoolean isHeld = new AtomicBoolean();
+    // Each lane's first partition waits for a seal, and its second then for this lock.
+    home.beforeStreamCall =
+        _ -> {
+          if (!isHeld.get() && home.count("postgres_copied_rows") > 0) {
+            holder.run("BEGIN");
+            for (int part = Copier.LANES; part < last; part++) {
+              holder.run("LOCK t" + part);
+            }
+            isHeld.set(true);
+          }
+        };
+    earlierWriter.run("COMMIT");
+    Wait.until("the copy to be held up", isHeld::get);
+    String update = "UPDATE t%d SET a = a + id".formatted(last);
+
+    app.run(update);
+
+    Wait.until("the rows to be read", () -> home.count("postgres_copied_rows") > 2_000);
+    app.run(update + " WHERE id % 2 = 0");
+    holder.run("COMMIT");
+    assertMirrored("SELECT count(*), sum(a), sum(length(body)) FROM t WHERE a > 1000");
+    assertEquals(List.of("public.t:0"), home.verify());
+  }
+
   private void startWithLittleMemory() throws Exception {
     startHome(
         1,
