@@ -76,7 +76,7 @@ between the two commits by a lock, one gave `pg_is_in_recovery()` as true.
 | **Ask the backend which relations it has locked**, in the query's own transaction (`Witness`) | Chosen. It goes in the same write, and adds no round trip. Straight on PostgreSQL it took a read from 24 µs to between 76 and 91, in three runs of each on a busy machine. |
 
 So simple queries now go by the extended protocol too. An error releases the locks, so its connection is closed, in
-case unjudged code has left a setting there. The error itself has no witness, and a transaction's later query shows it.
+case unjudged code has left a setting there. A transaction's later query shows its error, so it has a witness after its `Bind` too. That still misses a view which only a routine's body reads.
 
 ### A backend that is paused
 

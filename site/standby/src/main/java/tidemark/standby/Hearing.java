@@ -24,10 +24,14 @@ final class Hearing implements ServerConnection.Listener {
   /** The end of a Bind with no values, for rows as text. */
   private static final ByteBuffer NO_VALUES = ByteBuffer.allocate(3 * Short.BYTES);
 
+  private static final String WITNESS_PORTAL = "witness";
+
   /** Whose replies come next. */
   private enum Stage {
     /** The backend has given no sign of life yet. */
     UNHEARD,
+    /** An error releases the locks, so a query whose error may be shown has one after its Bind. */
+    EARLY_WITNESS,
     QUERY,
     WITNESS
   }
@@ -46,6 +50,7 @@ final class Hearing implements ServerConnection.Listener {
   private int preludes;
 
   private Stage stage = Stage.UNHEARD;
+  private Stage firstStage = Stage.QUERY;
   private boolean awaitsParse;
   private @Nullable FramedMessage parameters;
   private @Nullable FramedMessage columns;
@@ -67,7 +72,10 @@ final class Hearing implements ServerConnection.Listener {
   }
 
   /** Sends texts of our own, of which any may be empty, and then the query. */
-  void put(List<String> before, Inquiry inquiry, boolean mayKeepPlan) {
+  void put(List<String> before, Inquiry inquiry, boolean mayKeepPlan, boolean mayShowError) {
+    if (mayShowError && !(inquiry.form() instanceof Inquiry.Described)) {
+      firstStage = Stage.EARLY_WITNESS;
+    }
     connection.handOver(this);
     String witness = share(Witness.QUERY, List.of());
     awaitsParse = false;
@@ -101,10 +109,15 @@ final class Hearing implements ServerConnection.Listener {
   }
 
   private void run(String statement, ByteBuffer values, int maxRows, String witness) {
-    connection.send(bind(statement, values));
+    connection.send(bind("", statement, values));
+    if (firstStage == Stage.EARLY_WITNESS) {
+      connection.send(bind(WITNESS_PORTAL, witness, NO_VALUES));
+      connection.send(execute(WITNESS_PORTAL, 0));
+      connection.send(FramedMessage.about('C', 'P', WITNESS_PORTAL));
+    }
     connection.send(FramedMessage.DESCRIBE);
-    connection.send(FramedMessage.of('E', out -> out.int8(0).bigEndian(maxRows, Integer.BYTES)));
-    connection.send(bind(witness, NO_VALUES));
+    connection.send(execute("", maxRows));
+    connection.send(bind("", witness, NO_VALUES));
     connection.send(FramedMessage.EXECUTE);
     connection.sendNow(FramedMessage.SYNC);
   }
@@ -129,18 +142,23 @@ final class Hearing implements ServerConnection.Listener {
     return prepare(name, sql, types);
   }
 
-  private static FramedMessage bind(String statement, ByteBuffer values) {
+  private static FramedMessage execute(String portal, int maxRows) {
+    return FramedMessage.of(
+        'E', out -> FramedMessage.put(out, portal).bigEndian(maxRows, Integer.BYTES));
+  }
+
+  private static FramedMessage bind(String portal, String statement, ByteBuffer values) {
     return FramedMessage.of(
         'B',
         out ->
-            FramedMessage.put(out.int8(0), statement)
+            FramedMessage.put(FramedMessage.put(out, portal), statement)
                 .raw(values.array(), values.arrayOffset() + values.position(), values.remaining()));
   }
 
   @Override
   public void onMessage(FramedMessage message) {
     if (preludes > 0) {
-      stage = Stage.QUERY;
+      stage = firstStage;
       preludes -= message.type() == 'Z' ? 1 : 0;
       if (message.type() == 'E') {
         reply.fail(Refusals.unfit("it refuses the session's settings, with " + message.field('C')));
@@ -149,6 +167,11 @@ final class Hearing implements ServerConnection.Listener {
     }
     if (stage == Stage.WITNESS && message.type() != 'Z') {
       takeOfWitness(message);
+      return;
+    }
+    if (stage == Stage.EARLY_WITNESS && "DC3".indexOf(message.type()) >= 0) {
+      takeOfWitness(message);
+      stage = message.type() == '3' ? Stage.QUERY : stage;
       return;
     }
     switch (message.type()) {

@@ -135,7 +135,7 @@ final class Visit {
     hearing =
         new Hearing(
             seat.connection, this::takeRoom, then(replies -> onHeard(replies, given, needs)));
-    hearing.put(before, inquiry, mayKeepPlan);
+    hearing.put(before, inquiry, mayKeepPlan, /* mayShowError= */ first != null);
   }
 
   private boolean takeRoom(int more) {

@@ -168,19 +168,38 @@ class StandbyTest {
   void aViewThatComesAndGoesWithinASealIsNotReadThere() throws Exception {
     for (int i = 0; i < 4; i++) {
       awaitStandby();
-      try (RawClient holder = new RawClient(standby.port(), "tidemark")) {
-        // Replay stops between the two commits.
-        holder.run("BEGIN; TABLE days");
-        run(
-            fronted.server(),
-            """
-            BEGIN; CREATE VIEW brief AS SELECT pg_is_in_recovery(); GRANT SELECT ON brief TO app;
-            COMMIT; BEGIN; LOCK other.doc; DROP VIEW brief; COMMIT
-            """);
-        Eventually.expect("the view", () -> run(standby, "TABLE brief").equals("t"));
+      try (AutoCloseable _ = showBriefView("pg_is_in_recovery()")) {
         assertEquals("42P01", value("SELECT * FROM brief"));
       }
     }
+  }
+
+  @Test
+  void norIsItsErrorShownInATransaction() throws Exception {
+    for (int i = 0; i < 4; i++) {
+      awaitStandby();
+      beginOnStandby("SELECT id AS before_brief_%d FROM account".formatted(i));
+      try (AutoCloseable _ = showBriefView("1 / (1 - pg_is_in_recovery()::int)")) {
+        assertNotEquals("22012", value("SELECT * FROM brief"));
+      }
+      ours.run("ROLLBACK");
+    }
+  }
+
+  /** The standby has the view, which the primary has dropped again, until this is closed. */
+  private static AutoCloseable showBriefView(String column) throws Exception {
+    RawClient holder = new RawClient(standby.port(), "tidemark");
+    // Replay stops between the two commits.
+    holder.run("BEGIN; TABLE days");
+    run(
+        fronted.server(),
+        """
+        BEGIN; CREATE VIEW brief AS SELECT %s; GRANT SELECT ON brief TO app;
+        COMMIT; BEGIN; LOCK other.doc; DROP VIEW brief; COMMIT
+        """
+            .formatted(column));
+    Eventually.expect("the view", () -> run(standby, "SELECT 'brief'::regclass").equals("brief"));
+    return holder;
   }
 
   @Test
@@ -702,6 +721,13 @@ class StandbyTest {
     ours.run(BEGIN);
     ours.run(read);
     assertEquals("f", value("SELECT pg_is_in_recovery()"));
+  }
+
+  @Test
+  @KnownBug(failsWith = "but was: <40001>")
+  void aTransactionThereCanOpenACursor() throws Exception {
+    beginOnStandby("SELECT id AS before_cursor FROM account");
+    assertEquals("", value("DECLARE c CURSOR FOR " + MOVES));
   }
 
   @Test
