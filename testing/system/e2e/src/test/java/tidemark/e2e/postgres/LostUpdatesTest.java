@@ -29,6 +29,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
 
 /**
  * A transaction reads in the site just after a commit at home, and goes on to write. Each story has
@@ -442,7 +443,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 50;
+  private static final int TABLES = STORIES.size() + 51;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -515,6 +516,25 @@ class LostUpdatesTest {
       wrong.append(check.get());
     }
     assertEquals("", wrong.toString());
+  }
+
+  @Test
+  @KnownBug(failsWith = "but was: <\\[.*40001")
+  void writesThatOnlySeemToUndoAChangeCommit() throws Exception {
+    String raise = "UPDATE @ SET total = total + 1 WHERE id = 1";
+    List<String> errors = new ArrayList<>();
+    try (Shop shop = new Shop()) {
+      for (Story story :
+          List.of(
+              story(TOTAL, ADD, raise, "SELECT @_log(8)"),
+              story(TOTAL, ADD, raise, "EXPLAIN " + SAVE),
+              story(TOTAL, ADD, raise, "SELECT v.@_log FROM (VALUES (random())) v (@_log)"),
+              story("SELECT count(*) FROM @_line", ADD_LINE, "DELETE FROM @_line WHERE id = 1"))) {
+        shop.readStale(story.read, story.change, Form.QUERIES);
+        errors.add(errorsIn(shop.finish(story.writes, Form.QUERIES)));
+      }
+    }
+    assertEquals(List.of("", "", "", ""), errors);
   }
 
   /** Gives what has gone wrong, if anything. */
