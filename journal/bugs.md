@@ -316,3 +316,4 @@ among [the known issues](../docs/known-issues.md).
 - [Two rows that swapped a value passed for unchanged](bug-swapped-values.md)
 - [A read queued as the write that had its name before](bug-read-queued-as-a-write.md)
 - [Tests that failed by chance](bug-tests-that-failed-by-chance.md)
+- [A long copy could be given up again and again under updates of rows with long values](bug-copy-under-updates-of-long-rows.md)

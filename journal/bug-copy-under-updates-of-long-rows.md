@@ -1,0 +1,17 @@
+# A long copy could be given up again and again under updates of rows with long values
+
+**Cause.** An update leaves out the long values that it does not change. If the copy has not stored that row yet, the update waits in memory for a snapshot with those values.
+Most waited until the last page had been read, and a copy that collects too many is given up. So the bound was on the updates of the whole copy, which grow with its length. Each retry met the same end.
+
+| Option | |
+|---|---|
+| Fill the table by a comparison, as [after broken copies](bug-first-copy-never-ended.md) | Not built. A comparison keeps such keys too, under a bound of its own. |
+| **Read those rows by their keys once they take an eighth of the bound** | Chosen. Most copies never come so far, and are as before. |
+
+**Result.** A table had 40,000 rows with 5 KB each behind 1.2M short ones, and up to 3,000 of the long ones were updated a second. The bound was cut to 8,000 rows.
+It was served after 10 s, against 39 s before. Each is one run on a busy machine, and the old code ran at a lower priority, so they show little.
+With up to 40,000 updates a second, that bound is a fifth of a second's worth, and the copy still does not end.
+
+**A trap.** A reading by keys can now outlast the copy, and its window then hears no more of the stream. Its rows would have overwritten newer ones, so a copy that is whole stores nothing more. We found that by reading, and it has no test.
+
+**Test.** `SortedCopyTest.rowsThatLackTheirLongValuesAreReadAheadOfTheirPages` holds the copy up with locks.
