@@ -406,6 +406,8 @@ public final class LocalReads {
   /** The verdict rests on the rights and names in its catalog. */
   private void requireVersion(long version) {
     if (version != Objects.requireNonNull(catalog).version()) {
+      // After a stall, home answers all waiting reads before its new catalog has come in the log.
+      hasFallenBack |= routing.backend.catalogAt(version) == null;
       throw Reasons.because("the schema has just changed");
     }
   }
