@@ -151,18 +151,18 @@ public final class DiskMirror implements HomeStore {
     threads.repeat("space", WATCH_PERIOD, this::watchSpace);
     threads.repeat("failovers", WATCH_PERIOD, () -> election.confer(upstream));
     threads.repeat("health", WATCH_PERIOD, this::watchHealth);
-    Understudy understudy = new Understudy();
-    threads.repeat("understudy", Understudy.PERIOD, () -> maybeRehearse(understudy));
+    RehearsalCue cue = new RehearsalCue();
+    threads.repeat("rehearsal", RehearsalCue.PERIOD, () -> maybeRehearse(cue));
   }
 
-  private void maybeRehearse(Understudy understudy) {
+  private void maybeRehearse(RehearsalCue cue) {
     String leader = replica.leader();
     boolean isInStep =
         leader != null
             && !leader.equals(name)
             && replica.obstacle() == null
             && !upstream.server().isEmpty();
-    if (!understudy.takeTurn(replica.appliedCommits(), isInStep)) {
+    if (!cue.takeTurn(replica.appliedCommits(), isInStep)) {
       return;
     }
     try {

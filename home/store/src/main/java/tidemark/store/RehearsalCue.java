@@ -7,7 +7,7 @@ import java.time.Duration;
  * quiet one leaves a new leader no backlog, and so time enough for cold code. See
  * journal/changing-the-leader.md.
  */
-final class Understudy {
+final class RehearsalCue {
   static final Duration PERIOD = Duration.ofSeconds(1);
   static final int BUSY_COMMITS = 50_000;
 

@@ -1,0 +1,30 @@
+package tidemark.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import org.junit.jupiter.api.Test;
+
+class RehearsalCueTest {
+  private final RehearsalCue cue = new RehearsalCue();
+
+  @Test
+  void aFollowerRehearsesOnceWhenItsServerHasBeenBusy() {
+    assertEquals(0, turnsIn(100, RehearsalCue.BUSY_COMMITS - 1, true));
+    assertEquals(1, turnsIn(100, RehearsalCue.BUSY_COMMITS, true));
+  }
+
+  @Test
+  void itWaitsUntilItHasBeenInStepForAWhile() {
+    assertEquals(0, turnsIn(100, RehearsalCue.BUSY_COMMITS, false));
+    assertEquals(0, turnsIn(RehearsalCue.SETTLED_PERIODS - 1, RehearsalCue.BUSY_COMMITS, true));
+    assertEquals(1, turnsIn(1, RehearsalCue.BUSY_COMMITS, true));
+  }
+
+  private int turnsIn(int periods, long appliedCommits, boolean isInStep) {
+    int turns = 0;
+    for (int i = 0; i < periods; i++) {
+      turns += cue.takeTurn(appliedCommits, isInStep) ? 1 : 0;
+    }
+    return turns;
+  }
+}
