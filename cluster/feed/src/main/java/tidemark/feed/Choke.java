@@ -1,7 +1,6 @@
 package tidemark.feed;
 
 import org.jspecify.annotations.Nullable;
-import tidemark.core.Scheduler;
 
 /**
  * Tells a link that has choked from one that the log has outgrown. If a site falls behind a log
@@ -10,19 +9,23 @@ import tidemark.core.Scheduler;
  * table again.
  */
 final class Choke {
-  private static final long PATIENCE_NANOS = 20 * Scheduler.SECONDS;
   private static final double GROWTH = 1.5;
 
   private record Onset(long nanos, double borneRate) {}
 
+  private final long patienceNanos;
   private @Nullable Onset onset;
+
+  Choke(long patienceNanos) {
+    this.patienceNanos = patienceNanos;
+  }
 
   /** Takes note that the site is behind, and says whether that should pass by itself. */
   boolean mayPass(LogRate rate, long nowNanos) {
     if (onset == null) {
       onset = new Onset(nowNanos, rate.peak());
     }
-    return nowNanos - onset.nanos < PATIENCE_NANOS && rate.recent() < GROWTH * onset.borneRate;
+    return nowNanos - onset.nanos < patienceNanos && rate.recent() < GROWTH * onset.borneRate;
   }
 
   /** The site has caught up. */

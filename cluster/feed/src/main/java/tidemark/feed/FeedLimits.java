@@ -1,5 +1,7 @@
 package tidemark.feed;
 
+import tidemark.core.Scheduler;
+
 /**
  * How much of the log is kept in memory and sent at a time.
  *
@@ -11,6 +13,7 @@ package tidemark.feed;
  *     saving is not worth what results lose in precision.
  * @param leastBytesPerSecond the smallest budget of log. A site that cannot keep up with this has
  *     some other trouble.
+ * @param chokeNanos how long a link may choke before its site is sent less
  */
 public record FeedLimits(
     long homeBacklogBytes,
@@ -18,11 +21,19 @@ public record FeedLimits(
     long earlyBytes,
     int pieceBytes,
     int omittedBytes,
-    int leastBytesPerSecond) {
+    int leastBytesPerSecond,
+    long chokeNanos) {
   public static final FeedLimits DEFAULT = new FeedLimits(64 << 20, 16 << 20, 48 << 20, 2 << 20);
 
   public FeedLimits(long homeBacklogBytes, long siteBacklogBytes, long earlyBytes, int pieceBytes) {
-    this(homeBacklogBytes, siteBacklogBytes, earlyBytes, pieceBytes, 1 << 10, 16 << 10);
+    this(
+        homeBacklogBytes,
+        siteBacklogBytes,
+        earlyBytes,
+        pieceBytes,
+        1 << 10,
+        16 << 10,
+        20 * Scheduler.SECONDS);
   }
 
   /**

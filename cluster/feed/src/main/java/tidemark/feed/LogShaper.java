@@ -39,7 +39,7 @@ final class LogShaper {
 
   private final class Site {
     final Arrears arrears = new Arrears();
-    final Choke choke = new Choke();
+    final Choke choke = new Choke(limits.chokeNanos());
     final LogBudget budget = new LogBudget(limits.leastBytesPerSecond());
     long reviewedNanos;
     long halvedNanos;

@@ -86,7 +86,9 @@ record Scenario(
             random.nextInt(8) == 0 ? Set.of("t2") : Set.of(),
             random.nextInt(5) != 0),
         oneOf(random, 0, 0, 24 << 10, 64 << 20, 64 << 20),
-        random.nextBoolean() ? FeedLimits.DEFAULT : new FeedLimits(8000, 4000, 200_000, 2000, 1, 1),
+        random.nextBoolean()
+            ? FeedLimits.DEFAULT
+            : new FeedLimits(8000, 4000, 200_000, 2000, 1, 1, 0),
         random.nextInt(4) != 0 ? HomeLimits.DEFAULT : new HomeLimits(readsPerSecond, 50_000, 4000),
         new StoreLimits(
             oneOf(random, 4, 30, 600),
