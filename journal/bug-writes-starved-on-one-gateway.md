@@ -30,6 +30,8 @@ That alone still gave a peak of 77 pool connections for a budget of 68, since in
 
 **Pinned sessions starved one gateway.** Idle gateways kept a tenth each, so the 25th listener in a pool of 30 was refused. The tenth is now of the connections that are not tied. That alone still stopped at 22 in one run:
 a topic leaves a ninth of the pool to others, and a lone waiter asked for too few to pass that. It now asks for that reserve too. A gateway that is all pinned also has the sites prefer the others.
+A write that is on its way at that moment is still refused, if the pins have all but the others' one connection each. `simulate --postgres` finds that in about one seed of 1,500, with a pool of four and two listeners.
+Lending those last ones could exceed `--pool-size`, and the site does not keep a group in order to send it elsewhere. So it is a known issue, with a test in `BudgetTest`.
 
 **`currval()` failed 38 times in 90,** five seconds after the inserts and in a pool that was not full, against 3 with one home node. A gateway's demand counted only busy connections, so its idle ones were surplus as soon as its peak had lapsed and another's had not.
 

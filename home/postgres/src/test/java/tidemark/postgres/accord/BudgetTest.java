@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import tidemark.testkit.KnownBug;
 
 class BudgetTest {
 
@@ -45,6 +46,15 @@ class BudgetTest {
     first.wanted = 500;
     run(all);
     assertTrue(first.open > first.tied, "idle gateways keep the rest");
+  }
+
+  @Test
+  @KnownBug(failsWith = "idle gateways keep one each")
+  void soDoesOneThatHasTiedUpAllButTwo() {
+    first.tied = TOTAL - 2;
+    first.wanted = 500;
+    run(all);
+    assertTrue(first.open > first.tied, "idle gateways keep one each");
   }
 
   @Test
