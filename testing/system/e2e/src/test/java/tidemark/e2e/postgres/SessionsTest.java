@@ -24,6 +24,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -292,7 +293,7 @@ class SessionsTest {
           FramedMessage.SYNC);
       client.run("SELECT random() AS trip_d");
       client.run("END WORK");
-      client.run("SELECT random() AS trip_e");
+
       client.exchange(
           parse("later", "DELETE FROM event trip_f WHERE random() < 0"),
           FramedMessage.about('D', 'S', "later"),
@@ -300,7 +301,6 @@ class SessionsTest {
 
       client.send(
           parse("", "DELETE FROM event trip_g WHERE random() < 0"),
-          FramedMessage.FLUSH,
           bind("", ""),
           execute("", 0),
           FramedMessage.FLUSH);
@@ -315,8 +315,7 @@ class SessionsTest {
           """;
       List<String> found = new ArrayList<>();
       for (String mark :
-          List.of(
-              "trip_a", "trip_b", "trip_c", "trip_d", "END WORK", "trip_e", "trip_f", "trip_g")) {
+          List.of("trip_a", "trip_b", "trip_c", "trip_d", "END WORK", "trip_f", "trip_g")) {
         found.add(RawClient.valuesIn(client.run(sql + "'%" + mark + "%'")));
       }
       assertEquals(
@@ -326,10 +325,20 @@ class SessionsTest {
               "1 writes in a transaction",
               "1 reads in a transaction that has left",
               "1 commits and rollbacks",
-              "1 reads that a site cannot run",
               "1 preparing statements",
               "2 writes outside a transaction"),
           found);
+
+      // While the log lags, any read has that for its cause.
+      AtomicInteger tries = new AtomicInteger();
+      Eventually.expect(
+          "a read that leaves for its own sake",
+          () -> {
+            String mark = "trip_" + tries.incrementAndGet();
+            client.run("SELECT random() AS " + mark);
+            return RawClient.valuesIn(client.run(sql + "'%" + mark + "'"))
+                .equals("1 reads that a site cannot run");
+          });
     }
   }
 
