@@ -47,6 +47,7 @@ model, which had not written the code in question.
 - [Whose rules of time zones](time-zones.md)
 - [Times that a zone skips](skipped-times.md)
 - [Resuming the mirror before the sites' proofs run out](resuming-the-mirror.md)
+- [Changing the leader before the sites' proofs run out](changing-the-leader.md)
 - [Passing statements through to PostgreSQL](pass-through.md)
 - [The gateway's layout](gateway-layout.md)
 - [Keeping transactions in the site](transactions-in-the-site.md)

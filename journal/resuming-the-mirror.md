@@ -64,3 +64,5 @@ In two more runs the machine was so busy that reads failed before the restart, a
 
 - The pool opens a hundred connections just as the mirror needs the processor.
 - A site was local again only about 2 s after its first proof, and by then the [respite](bug-short-stall-refused-reads.md) had run out. We did not find out why, nor try a longer respite.
+
+The steps were [timed again, and the pool held back](changing-the-leader.md).
