@@ -21,7 +21,10 @@ Instead the leader puts the list into the catalog. Every verdict, prepared state
 The command waits until a strong read of the catalog shows the change, and then 2 s more. By then a site has it, or refuses reads.
 
 A table's name stops leading to its rows, as for a table in doubt, which covers views, policies and functions that read it. Its rows stay and follow the log.
-A statement goes by its shape, with case, spaces, signs and the lengths of lists left out, and by only 600 characters at each end. That errs wide, which costs only round trips.
+A statement goes by its shape, less its case, spaces, commas, brackets and minus signs, and less its values with their casts. A shape that has lost its middle matches by its two ends. That errs wide, which costs only round trips.
+
+The first key took for a value only what a shape hides, which is strings and numbers. An independent test found that sites went on answering a statement with `false` for `true`, `NULL` for a string, or one more row or `'...'::uuid` in a list, as drivers send them that write values into the text.
+It also compared 600 characters at each end of two shortened shapes. Where spaces were two fifths of the text, those reached the hash in the gap, and any other length of a list escaped.
 
 A site's standby is PostgreSQL, and may still answer both.
 
@@ -34,6 +37,7 @@ Three home nodes, and two caches at each of 40 and 200 ms:
 | `take-out --table`, with the JVM's start | 3.2 s, and the next read at the farthest site came from PostgreSQL |
 | The leader killed, wiped and started again | All 120 reads of the table and all 120 of the statement came from PostgreSQL, and all 120 of a third table did not. The three files ended equal. |
 | An order at a site that was cut off | The command said that home had not confirmed it. It took effect after the heal. |
+| 200 s of load on nine nodes, with 15 kills, pauses and cuts, and a table taken out 13 times | All 21,292 of its reads between a confirmed order and the next came from PostgreSQL. No read was too stale. |
 | Every node restarted | Still out. After `--put-back`, the first read was the node's own. |
 
 A wrong guess: the list was first appended to the catalog's definitions, to be read if any bytes were left. But the numbers of dropped partitions follow them, so no mirror with a table could be opened. Catalogs with a list now have a form of their own, and the others keep their bytes.

@@ -8,6 +8,9 @@ import tidemark.core.SqlException;
 public final class Redaction {
   public static final int MAX_SHAPE_CHARS = 2_000;
 
+  /** What {@link #shorten} puts in place of the middle. */
+  public static final Pattern GAP = Pattern.compile(" …#\\p{XDigit}{8}… ");
+
   /** Statements that agree for this long have one shape. */
   private static final int MAX_SCANNED_CHARS = 64 << 10;
 
@@ -24,8 +27,7 @@ public final class Redaction {
    * ends in an ellipsis where the text cannot be read on.
    */
   public static String shapeOf(String sql) {
-    String text = withoutValues(sql.substring(0, Math.min(sql.length(), MAX_SCANNED_CHARS)));
-    String lists = LIST.matcher(text).replaceAll("?, ...");
+    String lists = LIST.matcher(withoutValues(sql)).replaceAll("?, ...");
     return shorten(ROWS.matcher(lists).replaceAll("$1, ..."), MAX_SHAPE_CHARS);
   }
 
@@ -41,7 +43,8 @@ public final class Redaction {
   }
 
   /** The statement on one line, with {@code ?} for each value, and no comments. */
-  private static String withoutValues(String sql) {
+  public static String withoutValues(String whole) {
+    String sql = whole.substring(0, Math.min(whole.length(), MAX_SCANNED_CHARS));
     StringBuilder shown = new StringBuilder();
     Lexer lexer = new Lexer(sql);
     int lastEnd = 0;

@@ -34,7 +34,6 @@ public final class TakeOutPages {
   private static final long SPREADING_NANOS = 2 * Scheduler.SECONDS;
 
   private static final Pattern QUERY = Pattern.compile("(?is)[( ]*(select|with|values|table)\\b.*");
-  private static final Pattern SHORTENED = Pattern.compile(" …#\\p{XDigit}{8}… ");
 
   private final Scheduler scheduler;
   private final OrderExchange exchange;
@@ -78,7 +77,8 @@ public final class TakeOutPages {
   private static Subject subjectOf(Kind kind, HttpRoute.Request request) {
     String text = new String(request.body(), StandardCharsets.UTF_8).strip();
     // A shape that has lost its middle may have lost a quote with it.
-    boolean isShape = text.length() <= Redaction.MAX_SHAPE_CHARS && SHORTENED.matcher(text).find();
+    boolean isShape =
+        text.length() <= Redaction.MAX_SHAPE_CHARS && Redaction.GAP.matcher(text).find();
     return new Subject(kind, kind == Kind.TABLE || isShape ? text : Redaction.shapeOf(text));
   }
 
