@@ -53,3 +53,7 @@ These runs do not show what each change gains. The load of reads was a fifth of 
 We also found a fault of the earlier rig: it had no cache at home, so the hot query's share there ran on the leader itself, uncached, 3,300 times a second.
 
 One thing got through. Three sites of 186 caches each had a second relay for a moment, and one later fetched 40 MB of log again. Each extra relay costs the leader a whole stream, so that remains a way for a choke to feed itself.
+
+## The question for full size
+
+That leaves the whole of it: do 240,000 reads a second on 133M rows survive ten minutes with all the failures together, with every answer checked? And how many commits a second hold? That takes eleven busy machines in place of three, 364 cores in all.
