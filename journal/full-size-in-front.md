@@ -110,6 +110,8 @@ The rates now overlap, so the gap of 12% that we [saw before](sharing-the-gatewa
 
 ## What is still wrong
 
+[A later entry](surviving-full-size.md) mends the first and third of these, and runs it all again.
+
 1. **A choked leader passes for five thin links.** After the leader's death, the new one had nine sites' backlogs, their reads and 750 caches' reports on one tunnel. It lost packets, so `SitePath` cut three sites' pace to 0.3 MB/s. Within a second `LogShaper` then sent only the ranges of the busy table, the sites dropped it, and their fetches kept the tunnel full.
    Lightening should wait much longer where the log has not grown, and loss toward all sites at once should be read as this machine's. `ThinLinkTest` has the first as a known bug.
 2. **A change of leader still takes over 2 s,** so proofs run out. Leading took 0.4 s and the first seal 2.3 s more, also with [little to decode again](resuming-the-mirror.md). Only a follower that already has the catalog, and warm code, can do much better.

@@ -57,3 +57,33 @@ One thing got through. Three sites of 186 caches each had a second relay for a m
 ## The question for full size
 
 That leaves the whole of it: do 240,000 reads a second on 133M rows survive ten minutes with all the failures together, with every answer checked? And how many commits a second hold? That takes eleven busy machines in place of three, 364 cores in all.
+
+## Full size again
+
+The build was 1f23c99f, with 760 caches, of which 744 held no rows. [The rig](full-size-in-front.md#the-rig) was otherwise as before, and no harder. There were two checked runs of 630 s. Each had two calm minutes, and then the hot query, a bulk update every 10 s, and a lagging partition for one minute.
+We missed the moment to kill the leader in the first, which is why there is a second. It was killed there before the bulk updates began, and started again 40 s later.
+
+| | the busy site: p99 of the median second, and share over 5 ms | light sites' median seconds | failed reads |
+|---|---|---|---|
+| Steady for 40 s, not checked | 5.6 ms, 2.2% | 1.6 to 12 ms | 0 |
+| Steady, first run | 9.6 ms, 3.1% | 2.9 to 3.5 ms | 0 |
+| Steady, second run | 9.0 ms, 3.6% | 1.3 to 2.7 ms | 0 |
+| The three failures for 454 s, first run | 39 ms, 9.3%. The worst second had 1.9 s. | 2.5 to 4.2 ms | 0 |
+| The same, second run | 102 ms, 20% | 2.1 to 4.3 ms | 211,000 |
+| The leader is killed | All sites stalled for 5 s. The queue had gone after 15. | | 1.2M |
+| 62,000 commits a second for 45 s, not checked | 227 ms, 29% | 1.8 to 4.6 ms | 0 |
+
+Of 318M answers that were judged, none was wrong. Another 1.3M were in doubt, and the checkers skipped 3.6M. No table was given up.
+
+**Both collapses are gone, and the target is still missed.**
+
+- **The leader's death.** The new leader followed PostgreSQL 1.5 s after it was chosen, which is half the earlier time. But the sites were served again only some 3 s after that. We believe that it was catching up on cold code, with a store too large for its cache, while the sites' reads fell on it. We took no profile.
+  From the seventh second, three idle sites had many rival relays, one of them for nine seconds. With a fifth of the reads and a third of the rows, no read had failed.
+- **The 211,000** came in the last half minute, at the busy site only. Its generators found no free connection for 5 s. We did not find out why, and a machine that lost its cores to its host would look like this.
+- **PostgreSQL did not keep up with the bulk updates.** Its writers queued for up to 5 s, and the generator dropped 2% and 3% of their writes. With no vacuum, the updated rows gained a dead version each time.
+- **Twice the commits are followed.** The sender took 0.53 of a core, no read failed, and the light sites hardly noticed. But the log came 186 ms after a write's reply, where 31,000 commits leave 28. The busy site made 630 writes a second, so its connections filled with reads that waited for them.
+
+So the p99 at this size has two causes. A read of a row that its site has just written waits for the log, which is about one read in a hundred of the written tables. And 1.7% of the reads of tables that nobody wrote were slow too, on machines whose generators were themselves 4 ms late at p99.
+The first could be mended by a reply that carries the rows that it changed. The second needs quieter machines before it can be judged.
+
+The first copy took 353 s, or 50 MB/s, and left 7.5 GB on a home node for PostgreSQL's 17.6. Empty caches under a rising load were 99% local after about 31 s at the busy site and 60 s at the others, and no read failed.

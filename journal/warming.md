@@ -95,3 +95,8 @@ When over 2% of misses are of results that writes have ended, rows are fetched a
 
 [Another entry](figures-before-0.3.0.md#a-cold-site) has the figures. A site whose cores are taken by other work still fails reads: with half of its three cores, the tracker's pace stayed near 10 MB/s, and 166,000 reads found no connection.
 The likely causes are that a late sender may catch up by only 2 ms, and that a late receiver looks like a queue. Neither has been changed.
+
+## On quiet cores
+
+Later, on 9048bcd4, two caches of a site 250 ms away were killed and started empty, beside 14,000 commits a second, with twelve cores for everything. The site was calm after 25 and 20 s, counting the caches' own start, and 16,000 and 13,000 reads failed.
+In a third run the host withheld some six cores, and the site never calmed. The small cache was 72% local in both quiet runs, where 80% is possible.
