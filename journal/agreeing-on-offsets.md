@@ -43,6 +43,9 @@ which would have let an ignorant node's belief in a copy spread to the others.
   within one run, seals that are still on their way would close that token. So padding stays for losses of up to 16 MB, and any leap within a run starts a new history. That takes a node with no memory which comes up first.
 - A lease that had lapsed was at first renewed by any reading that showed nothing higher. A higher claim can have come, been agreed and gone meanwhile, so it has to be agreed again.
 - The site now checks every token that PostgreSQL computes for it against home's. We wrote that as `... IS NULL OR true`, which PostgreSQL folds, side effects and all. Seven tests failed.
+- A node that had lost its file was to learn the last offset from its store. But the board is read first, and that claim stood. If quick failovers had taken the offset as far as the clock's, the new server got the same
+  offset as the old one. A token of a lost commit, which a site had made from a position and home had never seen, then got `22023` until the first seal. One seed of the simulator in 4,000 found it.
+  We suspected the new look for other clusters, which had no part in it. The store's offset now raises a claim that has been made already. A node that has lost its store too still has only its clock and the caches to go by.
 
 ## What it gained and cost
 

@@ -259,9 +259,9 @@ final class Following implements Upstream.Follower {
       startOver("the stream keeps failing at one place: " + trouble);
       return;
     }
-    offsets.onSealed(new Claim(sealedServer(), place.walOffset()));
-    AgreedOffset offset =
-        AgreedOffset.await(offsets, machine, link.serverStart(), serverPosition(link));
+    String server = link.serverStart();
+    offsets.onSealed(new Claim(sealedServer(), place.walOffset()), server);
+    AgreedOffset offset = AgreedOffset.await(offsets, machine, server, serverPosition(link));
     if (offset.claim().offsetOn(sealedServer()) > place.walOffset()) {
       // Sites turn this server's positions into tokens themselves, until they join a new history.
       LOG.warn("Comparing every table, since another home node has raised the timestamps");

@@ -232,10 +232,14 @@ public final class Offsets {
     return floor.get();
   }
 
-  /** Notes an offset with which a store has been sealed. */
-  public synchronized void onSealed(Claim sealed) {
+  /** Notes an offset with which a store has been sealed, before it follows a server. */
+  public synchronized void onSealed(Claim sealed, String server) {
     used = sealed.offset() > used.offset() && !sealed.server().isEmpty() ? sealed : used;
     raise(sealed);
+    if (!sealed.server().isEmpty() && !sealed.server().equals(server)) {
+      // A node without its file may have made its claim before it knew of the seal.
+      raise(new Claim(server, sealed.offset() + Origin.LEAP));
+    }
   }
 
   /** Raises a server's offset until one of its positions comes after a timestamp. */

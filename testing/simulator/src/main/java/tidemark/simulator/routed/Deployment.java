@@ -230,6 +230,10 @@ final class Deployment {
             });
   }
 
+  void loseOffsetFile(Peer stopped) {
+    accords.remove(stopped);
+  }
+
   /** Now and then a node has lost its file. */
   private Accord newAccord(Peer self, PostgresUrl url) {
     Accord last = accords.get(self);

@@ -7,6 +7,7 @@ import static tidemark.core.Scheduler.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import tidemark.net.Peer;
 import tidemark.postgres.stream.StreamLimits;
@@ -37,6 +38,12 @@ class TwoFailoversTest {
   @Test
   void aTokenOutlastsItsServerAndItsHomeNode() {
     var _ = RoutedRun.run(1, _ -> LONE_HOME, TwoFailoversTest::play);
+  }
+
+  /** Quick failovers take the offset beyond the clock's, so only the store tells of it. */
+  @Test
+  void soDoesOneThatHomeNeverSawThoughTheOffsetFileIsLost() {
+    var _ = RoutedRun.run(1, _ -> LONE_HOME, TwoFailoversTest::playWithoutFile);
   }
 
   @Test
@@ -71,25 +78,64 @@ class TwoFailoversTest {
     run.context.faults().mayHaveBlindedHome = true;
     run.postgres.stallStream(60 * SECONDS);
     failOver(run, 0);
-    for (int i = 0; i < 200; i++) {
-      new DirectUser(run.postgres).write();
-      run.world.runFor(10 * MILLIS);
-    }
+    var _ = writeDirectly(run);
     write(run, client);
     DirectUser.Token token = client.token;
 
+    run.deployment.start(loseHomeAndCommits(run));
+    run.world.runFor(3 * SECONDS);
+
+    handOver(run, client, token);
+    ask(run, client, Step.read(Query.PASSED_THROUGH, "t0", 0));
+  }
+
+  private static void playWithoutFile(RoutedRun run) {
+    run.context.faults().hasStruck = true;
+    run.context.faults().mayHaveBlindedHome = true;
+    run.awaitService();
+    for (int i = 0; i < 8; i++) {
+      failOver(run, 0);
+      run.world.runFor(SECONDS);
+      run.awaitService();
+    }
+    Client client = connect(run);
+    run.postgres.stallStream(60 * SECONDS);
+    DirectUser.Token token = writeDirectly(run);
+
+    Peer home = loseHomeAndCommits(run);
+    handOver(run, client, token);
+    // The first seal would raise the offset by itself.
+    run.postgres.stallStream(60 * SECONDS);
+    run.deployment.loseOffsetFile(home);
+    run.deployment.start(home);
+    run.world.runFor(3 * SECONDS);
+
+    ask(run, client, Step.read(Query.PASSED_THROUGH, "t0", 0));
+  }
+
+  private static DirectUser.Token writeDirectly(RoutedRun run) {
+    DirectUser user = new DirectUser(run.postgres);
+    for (int i = 0; i < 200; i++) {
+      user.write();
+      run.world.runFor(10 * MILLIS);
+    }
+    return Objects.requireNonNull(user.lastToken());
+  }
+
+  /** Gives the node, which has yet to be started again. */
+  private static Peer loseHomeAndCommits(RoutedRun run) {
     Peer home = run.deployment.leader();
     SimNode node = run.deployment.node(home);
     node.kill();
     run.postgres.onDeath(node, 0);
     failOver(run, LOST_COMMITS);
     run.postgres.stallStream(0);
-    run.deployment.start(home);
-    run.world.runFor(3 * SECONDS);
+    return home;
+  }
 
-    String handOver = "SET tidemark.token = '%s'".formatted(token.text());
-    ask(run, client, Step.of(new Step.HandToken(token.moment()), handOver));
-    ask(run, client, Step.read(Query.PASSED_THROUGH, "t0", 0));
+  private static void handOver(RoutedRun run, Client client, DirectUser.Token token) {
+    String set = "SET tidemark.token = '%s'".formatted(token.text());
+    ask(run, client, Step.of(new Step.HandToken(token.moment()), set));
   }
 
   private static void failOver(RoutedRun run, int lostCommits) {
