@@ -109,6 +109,11 @@ public final class SimNode implements Scheduler, Network {
     return world.links().isFull(self.site(), site);
   }
 
+  /** Loses every message that comes for one service, from now on. */
+  public void stopListening(Service service) {
+    receivers.remove(service);
+  }
+
   /** Like SIGSTOP: timers and messages pile up, and the clock runs on. */
   public void pause() {
     paused = true;

@@ -55,7 +55,7 @@ class FullPoolTest {
         });
   }
 
-  private static Client connect(RoutedRun run) {
+  static Client connect(RoutedRun run) {
     List<Client> admitted = new ArrayList<>();
     Deployment.Door door = run.deployment.door(run.deployment.caches.getFirst());
     Client client = new Client(run.context, door, "client", admitted::add);
