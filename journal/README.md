@@ -203,6 +203,7 @@ These describe mechanisms, constants and formats as they stood shortly before 0.
 
 ## Earlier figures
 
+- [Three workloads beside a standby, with writes from the site](figures-beside-a-standby.md)
 - [Further figures from before 0.3.0](figures-before-0.3.0.md)
 - [The figures of the snapshot 0f23840](figures-0f23840.md)
 - [The figures of release 0.1.0](figures-0.1.0.md)
