@@ -24,11 +24,15 @@ A busy host spoiled the standby's first round. No answer was wrong in a run that
 
 The failed run ended in an exception, of which we kept only the last lines. It took long enough for the search to have run out of rates, which is our guess.
 
+We then ran the brokerage's cache twice with exactly the standby's flags, so that home made 95% of the writes. That was 5ceaa131, on another such machine, which waited 0.3 and 0.2 s. It held **195,399 and 195,465** reads a second on 3.8 cores.
+At half, the p99 was 0.65 and 0.56 ms, with 0.014 and 0.007% over 5 ms. No answer was wrong, and 34 of 12M were in doubt.
+
 ## Where the time goes
 
 - **The tracker is 2.3 times the standby, and short of processor.** A read takes 29 µs of the cache and 67 to 69 µs of the standby. Four times would leave 17 µs, and in an earlier profile of the brokerage
   [the kernel took 12 and following the log 4](cost-of-a-routed-read.md). The earlier 3.3 times was against a standby at 42,100, which is near this one's spoiled round.
-- **The brokerage is slower than the standby, and its reads wait.** Three of the four cores were idle, and 0.88% of reads were slow even at 4,000 a second, so the search hovers around its limit of 1%. The likely cause is that reads of hot rows
+- **With writes at home, the brokerage is 3.7 times the standby, and short of processor too.** A read takes 19.5 µs against 65 to 73.
+- **With writes from the site, it is slower than the standby, and its reads wait.** Three of the four cores were idle, and 0.88% of reads were slow even at 4,000 a second, so the search hovers around its limit of 1%. The likely cause is that reads of hot rows
   that the site has just written [wait for the seal](cost-of-an-error.md#what-is-left), and here the site writes the prices that everyone reads. We did not prove that, nor run an older build like this.
 
 ## The main job against earlier builds
