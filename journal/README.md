@@ -183,6 +183,7 @@ model, which had not written the code in question.
 - [Simulating the sessions, the pool and the mirror](simulating-postgres.md)
 - [Judging a real cluster from the outside](fault-checks.md)
 - [Faults under TLS, HTTP, COPY, LISTEN and power cuts](faults-around-the-core.md)
+- [The promises, held against a recorded load](promises-under-faults.md)
 - [Comparing answers with PostgreSQL](comparing-with-postgresql.md)
 - [Generated sessions](generated-sessions.md)
 - [Values against PostgreSQL's regression SQL](values-against-postgresql.md)
