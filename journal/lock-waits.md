@@ -56,3 +56,11 @@ On the same machines, one pool of 100 connections then read `users` and `nights`
 | `VACUUM FULL`, for 13 s | 0 | 3.0 | 2.6 | |
 | An update of 3M rows, and its repair | 0 | 784 | 4.4 | For 5 s the mirror was about a second behind, until it gave the table up. We take it that reads waited for their own connection's last write. |
 | A rewrite by `ALTER ... TYPE`, for 23 s | 22,100 | 231 | 2.0 | No proof came for 12 s before its commit, so every table fell back. We did not find out why. |
+
+## Half a second was too short for a row
+
+The last checks showed that 200 clients of `pgbench`, 150 ms away, had 31 to 47 of them aborted in about half of all runs: 5 of 8, and 2 of 4 on an earlier build. The two runs that had passed before were luck.
+All were refused as waiting for a lock. We reasoned, without a trace, that it happens at the start. All clients begin at once, so the application counts as crowded, and no lock changes hands until the first transactions have made their round trips.
+
+A wait for a row is now brief for a whole second, and 8 of 8 runs passed. A table's lock keeps its half second. A crowded application therefore waits half a second longer before a row that is really stuck fails its writers.
+This moves the limit and does not remove it. Longer transactions, or a farther site, can still meet it. The cure is to count a holder's own statements as movement, and that is not built.

@@ -79,3 +79,5 @@ Each was a rule of the checker's that asked for more than is promised. The recor
 - **A rewritten table looks empty to an older snapshot.** A few `REPEATABLE READ` transactions that were passed through
   got no rows during `ALTER COLUMN TYPE`. A direct connection gets none either.
 - **`tidemark.use_token` may take a connection back in time,** since it replaces the token.
+
+In one earlier record the checker caught only 15 of the 16 planted faults, and missed that of a token. Two of them may have collided. They were moved apart, but that record was not checked again.

@@ -24,6 +24,9 @@ final class LockWaits {
   /** A migration's lock is shorter, and a slow moment is better than errors. */
   private static final long BRIEF_NANOS = Scheduler.SECONDS / 2;
 
+  /** A far transaction holds its rows for several round trips, with nothing wrong. */
+  private static final long BRIEF_FOR_ROW_NANOS = Scheduler.SECONDS;
+
   /**
    * A server process that has been waiting for a while.
    *
@@ -135,7 +138,7 @@ final class LockWaits {
   Verdict judge(int topic, boolean isCrowded) {
     Jam jam = count == 0 ? null : byTopic.get(topic);
     if (jam == null
-        || jam.longestNanos < BRIEF_NANOS
+        || jam.longestNanos < (jam.forTables == 0 ? BRIEF_FOR_ROW_NANOS : BRIEF_NANOS)
         || hasMovedWithin(topic, Math.min(jam.longestNanos, WaitQueue.MAX_WAIT_NANOS))) {
       return Verdict.WAIT;
     }

@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.gateway.lending.LockWaits.Verdict;
 import tidemark.gateway.lending.LockWaits.Wait;
+import tidemark.testkit.KnownBug;
 
 class LockWaitsTest {
   private static final int TOPIC = 1;
@@ -61,10 +62,20 @@ class LockWaitsTest {
     assertEquals(Verdict.REFUSE, watched.judge(TOPIC, /* isCrowded= */ true));
   }
 
+  /** Six round trips of 250 ms take this long. */
+  @Test
+  @KnownBug(failsWith = "HURRY")
+  void aRowThatAFarTransactionHoldsIsWaitedFor() {
+    found = Collections.nCopies(3, new Wait(1, /* isForTable= */ false, 1_500 * MILLIS, 7));
+    watched.update(POOL, _ -> TOPIC);
+    assertEquals(Verdict.WAIT, watched.judge(TOPIC, /* isCrowded= */ true));
+  }
+
   @ParameterizedTest
   @CsvSource({
     "50, 10, 9000, false, true, WAIT",
     "50, 45, 300, true, true, WAIT",
+    "50, 45, 900, false, true, WAIT",
     "50, 45, 1000, true, false, WAIT",
     "50, 45, 1000, true, true, REFUSE",
     "50, 45, 1000, false, true, HURRY",
