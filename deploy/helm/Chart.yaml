@@ -1,5 +1,5 @@
 apiVersion: v2
 name: tidemark
 description: Tidemark's home nodes, or the caches of one site
-version: 0.3.0
-appVersion: 0.3.0
+version: 0.3.1
+appVersion: 0.3.1

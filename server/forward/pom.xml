@@ -5,7 +5,7 @@
   <parent>
     <groupId>tidemark</groupId>
     <artifactId>tidemark-parent</artifactId>
-    <version>0.3.0</version>
+    <version>0.3.1</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tidemark-forward</artifactId>
