@@ -32,6 +32,9 @@ import tidemark.passthrough.standby.Inquiry.Floor;
  *       the query has run under the catalog and the settings that were surveyed.
  * </ol>
  *
+ * <p>A transaction has one era. Files, indexes and rights obey no snapshot, and a migration waits
+ * only for the readers on the primary.
+ *
  * @param <S> what a survey finds
  */
 final class Gate<S> {
@@ -53,6 +56,7 @@ final class Gate<S> {
 
   private final SqlException behind = because("it lacks what the read needs");
   private final SqlException ahead = because("it is ahead of the site's log");
+  private final SqlException stalled = because("the site's log has stalled");
   private final SqlException clockAhead = Refusals.unfit("its clock is ahead of the primary's");
 
   /** All that has to stay the same, from before a query until the log has reached its token. */
@@ -65,11 +69,18 @@ final class Gate<S> {
   /**
    * Lets a query begin.
    *
-   * @param sinceTs a seal that the standby has replayed
+   * @param sinceTs a seal that the standby had replayed before the query's snapshot
+   * @param beganTs one that it had replayed before the query itself
    * @param isClockBehind whether its time may be earlier than one that the log has had
    */
   record Pass<S>(
-      Era era, long lineage, S survey, long sinceTs, boolean isClockBehind, long patienceNanos) {}
+      Era era,
+      long lineage,
+      S survey,
+      long sinceTs,
+      long beganTs,
+      boolean isClockBehind,
+      long patienceNanos) {}
 
   /** Its attempt gives null while it has to wait, and throws the reason if it never will pass. */
   private record Waiter<T>(
@@ -126,9 +137,12 @@ final class Gate<S> {
     await(() -> tryAdmit(history, floor), PATIENCE_NANOS, behind, reply);
   }
 
-  /** The same for a later query of a transaction, which has its snapshot already. */
+  /**
+   * The same for a later query of a transaction, which has its snapshot already. The standby may
+   * lag, but the log must be fresh, since only that tells of a right that has been withdrawn.
+   */
   void readmit(Pass<S> first, Reply<Pass<S>> reply) {
-    await(() -> tryReadmit(first), LONG_PATIENCE_NANOS, because(Surveys.UNDER_WAY), reply);
+    await(() -> tryReadmit(first), LONG_PATIENCE_NANOS, stalled, reply);
   }
 
   /**
@@ -158,6 +172,11 @@ final class Gate<S> {
     return pass.era.equals(era);
   }
 
+  /** Whether a query that has been confirmed can have met no relation that came and went. */
+  boolean wasUnstirred(Pass<S> pass) {
+    return log != null && log.isUnstirredSince().test(pass.beganTs);
+  }
+
   /** For how long the log has had a seal that the standby lacked at the last look. */
   long lagNanos() {
     Map.Entry<Long, Long> lacked = era == null ? null : seals.higherEntry(replayedTs());
@@ -177,11 +196,11 @@ final class Gate<S> {
     }
     S survey = surveys.require(now);
     if (scheduler.nowNanos() - seals.lastEntry().getValue() > PATIENCE_NANOS) {
-      throw because("the site's log has stalled");
+      throw stalled;
     }
     if (isReached) {
       long sinceTs = Objects.requireNonNull(seals.floorKey(replayedTs()));
-      return new Pass<>(now, lineage, survey, sinceTs, isClockBehind(), PATIENCE_NANOS);
+      return new Pass<>(now, lineage, survey, sinceTs, sinceTs, isClockBehind(), PATIENCE_NANOS);
     }
     if (needed != null && scheduler.nowNanos() - lookNanos >= POLL_NANOS) {
       wantLook();
@@ -190,11 +209,19 @@ final class Gate<S> {
   }
 
   private @Nullable Pass<S> tryReadmit(Pass<S> first) {
-    Era now = requireServersOf(first);
-    S survey = surveys.find(now);
-    return survey == null
-        ? null
-        : new Pass<>(now, lineage, survey, first.sinceTs, first.isClockBehind, LONG_PATIENCE_NANOS);
+    requireEraOf(first);
+    if (!Objects.requireNonNull(log).isFresh()) {
+      return null;
+    }
+    long beganTs = Objects.requireNonNullElse(seals.floorKey(replayedTs()), first.sinceTs);
+    return new Pass<>(
+        first.era,
+        lineage,
+        first.survey,
+        first.sinceTs,
+        beganTs,
+        first.isClockBehind,
+        LONG_PATIENCE_NANOS);
   }
 
   private final class Confirmation {
@@ -212,9 +239,7 @@ final class Gate<S> {
     }
 
     @Nullable Long attempt() {
-      if (!requireServersOf(pass).equals(pass.era)) {
-        throw because("the schema or a setting has just changed");
-      }
+      requireEraOf(pass);
       if (after == null && looksEnded >= firstLook) {
         after = look;
         afterNanos = scheduler.nowNanos();
@@ -249,12 +274,14 @@ final class Gate<S> {
     return era;
   }
 
-  private Era requireServersOf(Pass<S> pass) {
+  private void requireEraOf(Pass<S> pass) {
     Era now = requireKin();
     if (!now.hasServersOf(pass.era)) {
       throw because("it or the primary has been restarted, reloaded or replaced");
     }
-    return now;
+    if (!now.equals(pass.era)) {
+      throw because("the schema, a right or a setting has changed");
+    }
   }
 
   private long replayedTs() {

@@ -24,14 +24,10 @@ final class Hearing implements ServerConnection.Listener {
   /** The end of a Bind with no values, for rows as text. */
   private static final ByteBuffer NO_VALUES = ByteBuffer.allocate(3 * Short.BYTES);
 
-  private static final String WITNESS_PORTAL = "witness";
-
   /** Whose replies come next. */
   private enum Stage {
     /** The backend has given no sign of life yet. */
     UNHEARD,
-    /** An error releases the locks, so a query whose error may be shown has one after its Bind. */
-    EARLY_WITNESS,
     QUERY,
     WITNESS
   }
@@ -50,7 +46,7 @@ final class Hearing implements ServerConnection.Listener {
   private int preludes;
 
   private Stage stage = Stage.UNHEARD;
-  private Stage firstStage = Stage.QUERY;
+  private boolean onlyDescribes;
   private boolean awaitsParse;
   private @Nullable FramedMessage parameters;
   private @Nullable FramedMessage columns;
@@ -72,10 +68,8 @@ final class Hearing implements ServerConnection.Listener {
   }
 
   /** Sends texts of our own, of which any may be empty, and then the query. */
-  void put(List<String> before, Inquiry inquiry, boolean mayKeepPlan, boolean mayShowError) {
-    if (mayShowError && !(inquiry.form() instanceof Inquiry.Described)) {
-      firstStage = Stage.EARLY_WITNESS;
-    }
+  void put(List<String> before, Inquiry inquiry, boolean mayKeepPlan) {
+    onlyDescribes = inquiry.form() instanceof Inquiry.Described;
     connection.handOver(this);
     String witness = share(Witness.QUERY, List.of());
     awaitsParse = false;
@@ -89,37 +83,31 @@ final class Hearing implements ServerConnection.Listener {
       }
     }
     switch (inquiry.form()) {
-      case Inquiry.Simple _ -> run(prepare("", inquiry.sql(), List.of()), NO_VALUES, 0, witness);
-      case Inquiry.Described(List<Integer> types) -> {
-        connection.send(FramedMessage.about('D', 'S', prepare("", inquiry.sql(), types)));
-        connection.sendNow(FramedMessage.SYNC);
-      }
+      case Inquiry.Simple _ -> run(prepare("", inquiry.sql(), List.of()), NO_VALUES, 0);
+      case Inquiry.Described(List<Integer> types) ->
+          connection.send(FramedMessage.about('D', 'S', prepare("", inquiry.sql(), types)));
       case Inquiry.Bound(List<Integer> types, ByteBuffer values, int maxRows, boolean isNamed) -> {
         String statement =
             isNamed && mayKeepPlan
                 ? share(inquiry.sql(), types)
                 : prepare("", inquiry.sql(), types);
-        run(statement, values, maxRows, witness);
+        run(statement, values, maxRows);
       }
     }
+    connection.send(bind(witness, NO_VALUES));
+    connection.send(FramedMessage.EXECUTE);
+    connection.sendNow(FramedMessage.SYNC);
   }
 
   boolean isUnheard() {
     return stage == Stage.UNHEARD;
   }
 
-  private void run(String statement, ByteBuffer values, int maxRows, String witness) {
-    connection.send(bind("", statement, values));
-    if (firstStage == Stage.EARLY_WITNESS) {
-      connection.send(bind(WITNESS_PORTAL, witness, NO_VALUES));
-      connection.send(execute(WITNESS_PORTAL, 0));
-      connection.send(FramedMessage.about('C', 'P', WITNESS_PORTAL));
-    }
+  private void run(String statement, ByteBuffer values, int maxRows) {
+    connection.send(bind(statement, values));
     connection.send(FramedMessage.DESCRIBE);
-    connection.send(execute("", maxRows));
-    connection.send(bind("", witness, NO_VALUES));
-    connection.send(FramedMessage.EXECUTE);
-    connection.sendNow(FramedMessage.SYNC);
+    connection.send(
+        FramedMessage.of('E', out -> FramedMessage.put(out, "").bigEndian(maxRows, Integer.BYTES)));
   }
 
   /** Gives the statement's name. */
@@ -142,23 +130,18 @@ final class Hearing implements ServerConnection.Listener {
     return prepare(name, sql, types);
   }
 
-  private static FramedMessage execute(String portal, int maxRows) {
-    return FramedMessage.of(
-        'E', out -> FramedMessage.put(out, portal).bigEndian(maxRows, Integer.BYTES));
-  }
-
-  private static FramedMessage bind(String portal, String statement, ByteBuffer values) {
+  private static FramedMessage bind(String statement, ByteBuffer values) {
     return FramedMessage.of(
         'B',
         out ->
-            FramedMessage.put(FramedMessage.put(out, portal), statement)
+            FramedMessage.put(FramedMessage.put(out, ""), statement)
                 .raw(values.array(), values.arrayOffset() + values.position(), values.remaining()));
   }
 
   @Override
   public void onMessage(FramedMessage message) {
     if (preludes > 0) {
-      stage = firstStage;
+      stage = Stage.QUERY;
       preludes -= message.type() == 'Z' ? 1 : 0;
       if (message.type() == 'E') {
         reply.fail(Refusals.unfit("it refuses the session's settings, with " + message.field('C')));
@@ -169,16 +152,14 @@ final class Hearing implements ServerConnection.Listener {
       takeOfWitness(message);
       return;
     }
-    if (stage == Stage.EARLY_WITNESS && "DC3".indexOf(message.type()) >= 0) {
-      takeOfWitness(message);
-      stage = message.type() == '3' ? Stage.QUERY : stage;
-      return;
-    }
     switch (message.type()) {
       case '1' -> awaitsParse = false;
       case '2' -> {}
       case 't' -> parameters = message;
-      case 'T' -> columns = message;
+      case 'T' -> {
+        columns = message;
+        stage = onlyDescribes ? Stage.WITNESS : stage;
+      }
       case 'E' -> {
         error = message;
         connection.statements.doubtShared();

@@ -67,6 +67,7 @@ public final class LikenessServer {
     try (Link link = Link.open(url)) {
       Map<String, String> found = likeness.read(link);
       found.put(Likeness.TIMELINE, link.startAndTimeline().getValue().toString());
+      found.put(Fitness.SYNCHRONOUS_SLOTS, Fitness.synchronousByChance(link));
       link.hangUp();
       return found;
     } catch (SQLException e) {

@@ -83,13 +83,14 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
         });
   }
 
+  private record Reading(Map<String, String> likeness, Fitness fitness, Portability portability) {}
+
   private final class Round {
     final long number = scheduler.nowNanos();
     private final Gate.Era era;
     private final Reply<Judge> reply;
     private @Nullable Map<String, String> primary;
-    private Map<String, String> standby = Map.of();
-    private @Nullable Portability portability;
+    private @Nullable Reading standby;
 
     Round(Gate.Era era, Reply<Judge> reply) {
       this.era = era;
@@ -101,17 +102,16 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
       try (Link link = Link.openUnguarded(url, url.hosts().getFirst())) {
         Map<String, String> own = likeness.read(link);
         own.put(Likeness.TIMELINE, Long.toString(era.server().timeline()));
-        Portability read = PortabilityReader.read(link);
+        Reading read = new Reading(own, Fitness.of(link), PortabilityReader.read(link));
         link.hangUp();
-        scheduler.execute(() -> onStandby(own, read));
+        scheduler.execute(() -> onStandby(read));
       } catch (SQLException e) {
         scheduler.execute(() -> fail(because("its catalog cannot be read: " + Link.describe(e))));
       }
     }
 
-    private void onStandby(Map<String, String> own, Portability read) {
-      standby = own;
-      portability = read;
+    private void onStandby(Reading read) {
+      standby = read;
       maybeEnd();
     }
 
@@ -129,18 +129,19 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
     }
 
     private void maybeEnd() {
-      if (primary == null || portability == null || !equals(current)) {
+      if (primary == null || standby == null || !equals(current)) {
         return;
       }
       try {
-        Seat.requireServer(era, standby.get(Likeness.START));
-        Likeness.requireEqual(standby, primary);
+        Seat.requireServer(era, standby.likeness.get(Likeness.START));
+        Likeness.requireEqual(standby.likeness, primary);
+        standby.fitness.require(primary);
       } catch (SqlException difference) {
         fail(difference);
         return;
       }
       current = null;
-      reply.succeed(new Judge(portability));
+      reply.succeed(new Judge(standby.portability));
     }
 
     private void fail(SqlException reason) {

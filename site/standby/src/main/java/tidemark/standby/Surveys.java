@@ -12,8 +12,6 @@ import tidemark.core.SqlException;
  * @param <S> what a survey finds
  */
 final class Surveys<S> {
-  static final String UNDER_WAY = "it is being compared with the primary, after a change";
-
   /** Nothing announces an update of a server's libraries. */
   private static final long REPEAT_NANOS = 60 * Scheduler.SECONDS;
 
@@ -39,17 +37,12 @@ final class Surveys<S> {
     this.surveyor = surveyor;
   }
 
-  @Nullable S find(Gate.Era era) {
-    return era.equals(surveyed) ? found : null;
-  }
-
   S require(Gate.Era era) {
     requireNoFailure();
-    S survey = find(era);
-    if (survey == null) {
-      throw Refusals.because(UNDER_WAY);
+    if (found == null || !era.equals(surveyed)) {
+      throw Refusals.because("it is being compared with the primary, after a change");
     }
-    return survey;
+    return found;
   }
 
   void requireNoFailure() {

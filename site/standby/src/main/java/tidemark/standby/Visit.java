@@ -135,7 +135,7 @@ final class Visit {
     hearing =
         new Hearing(
             seat.connection, this::takeRoom, then(replies -> onHeard(replies, given, needs)));
-    hearing.put(before, inquiry, mayKeepPlan, /* mayShowError= */ first != null);
+    hearing.put(before, inquiry, mayKeepPlan);
   }
 
   private boolean takeRoom(int more) {
@@ -146,7 +146,7 @@ final class Visit {
   private void onHeard(Finding.Replies replies, Gate.Pass<Judge> given, Needs needs) {
     Seat seat = Objects.requireNonNull(running);
     if (!given.survey().knowsAll(Objects.requireNonNull(hearing).relationIds)) {
-      throw because("the query has read a relation that is new, or already gone");
+      throw because("the query has read a relation that is new, altered or already gone");
     }
     if (replies.error() == null && !(inquiry.form() instanceof Inquiry.Described)) {
       visits.paces.note(inquiry.sql(), ranNanos);
@@ -169,6 +169,10 @@ final class Visit {
         needs.has(Trait.READS_CLOCK),
         then(
             token -> {
+              // An error releases the locks that the witness goes by.
+              if (error != null && !visits.gate.wasUnstirred(given)) {
+                throw because("the query failed there while a relation was changing");
+              }
               end();
               long nowNanos = visits.scheduler.nowNanos();
               visits.gate.waits.onRead(nowNanos - beganNanos, nowNanos);

@@ -7,6 +7,7 @@ import static tidemark.core.Scheduler.MILLIS;
 import static tidemark.core.Scheduler.SECONDS;
 
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
 import tidemark.core.Reply;
@@ -48,6 +49,7 @@ class GateTest {
 
     private Answered last = Answered.NOTHING;
     private int answered;
+    private int answeredLater;
     private int refused;
 
     Run(long seed) {
@@ -74,6 +76,7 @@ class GateTest {
       refused = 0;
       world.runFor(SECONDS);
       assertTrue(answered > refused, answered + " answered once all is well, and not " + refused);
+      assertTrue(answeredLater > 0, "no transaction has gone on");
     }
 
     private void soon(Runnable step) {
@@ -127,9 +130,32 @@ class GateTest {
                 assertTrue(
                     last.commits >= before.commits || !last.primary.equals(before.primary),
                     "its session has gone back");
+                node.schedule(random.nextLong(SECONDS), () -> goOn(pass, seen));
               },
               _ -> refuse(beganNanos));
       soon(() -> gate.confirm(pass, false, reply));
+    }
+
+    /** A later query of the same transaction. */
+    private void goOn(Gate.Pass<Long> first, List<Commit> snapshot) {
+      gate.readmit(
+          first,
+          Reply.of(
+              pass -> {
+                assertTrue(model.log.isFresh(), "its rights may be old");
+                soon(() -> runLater(pass, snapshot));
+              },
+              _ -> {}));
+    }
+
+    private void runLater(Gate.Pass<Long> pass, List<Commit> snapshot) {
+      long replayed = redefinitionsIn(model.snapshot());
+      Consumer<Long> onAnswer =
+          _ -> {
+            answeredLater++;
+            assertEquals(redefinitionsIn(snapshot), replayed, "its snapshot is of another schema");
+          };
+      soon(() -> gate.confirm(pass, false, Reply.of(onAnswer, _ -> {})));
     }
 
     private void refuse(long beganNanos) {

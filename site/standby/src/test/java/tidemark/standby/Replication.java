@@ -29,6 +29,9 @@ final class Replication {
   /** One that the site has. Every timestamp after the seal before stands for its commits. */
   record Seal(long ts, List<Commit> wal, int commits) {}
 
+  /** Shorter than a real log's, so that the faults here outlast it. */
+  static final long FRESH_NANOS = 300 * MILLIS;
+
   private static final UUID HISTORY = new UUID(1, 1);
 
   final List<Seal> seals = new ArrayList<>();
@@ -97,6 +100,15 @@ final class Replication {
 
   private void seal() {
     if (isLogStalled || awaitsSynchronousStandby) {
+      boolean isFresh = world.nowNanos() - 1_000 * log.clockMicros() < FRESH_NANOS;
+      log =
+          new LogMoment(
+              log.primary(),
+              log.closedTs(),
+              log.redefinedTs(),
+              log.clockMicros(),
+              isFresh,
+              _ -> true);
       return;
     }
     commit(primary, false);
@@ -109,7 +121,12 @@ final class Replication {
     seals.add(new Seal(ts, primary, primary.size()));
     log =
         new LogMoment(
-            run, ts, redefines ? lastTs + 1 : log.redefinedTs(), primary.getLast().micros);
+            run,
+            ts,
+            redefines ? lastTs + 1 : log.redefinedTs(),
+            primary.getLast().micros,
+            true,
+            _ -> true);
   }
 
   private void replay() {

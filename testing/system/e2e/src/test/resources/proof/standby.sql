@@ -36,5 +36,11 @@ CREATE FUNCTION by_output(t text, OUT d date) STABLE LANGUAGE plpgsql AS $$BEGIN
 CREATE FUNCTION by_variable(t text) RETURNS text STABLE LANGUAGE plpgsql AS $$DECLARE d date := t; BEGIN RETURN d; END$$;
 CREATE FUNCTION search(t text) RETURNS SETOF other.doc STABLE LANGUAGE plpgsql AS $$
   BEGIN RETURN QUERY SELECT * FROM other.doc WHERE body @@ plainto_tsquery(t); END$$;
+CREATE FUNCTION of_brief() RETURNS text STABLE LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT * FROM brief); END$$;
+CREATE TABLE left_out AS SELECT id, 1 AS n FROM account;
+CREATE MATERIALIZED VIEW left_out_sum AS SELECT sum(n) FROM left_out;
+CREATE TABLE left_out_whole (id int) PARTITION BY LIST (id);
+CREATE TABLE left_out_part PARTITION OF left_out_whole FOR VALUES IN (1);
+INSERT INTO left_out_whole VALUES (1);
 GRANT USAGE ON SCHEMA other TO PUBLIC;
 GRANT SELECT ON ALL TABLES IN SCHEMA public, other TO PUBLIC;

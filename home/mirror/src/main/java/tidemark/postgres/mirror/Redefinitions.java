@@ -30,6 +30,10 @@ final class Redefinitions {
 
   private boolean isWide = true;
 
+  // What the last seal has told of, although it may lie later in the WAL.
+  private Set<Long> alteredAhead = Set.of();
+  private boolean wasWideAhead;
+
   /** Takes one reading of the catalog, and the one before it by the same reader. */
   @SuppressWarnings("ReferenceEquality") // A table that was altered and put back is another object.
   void add(ServerCatalog earlier, ServerCatalog later) {
@@ -57,23 +61,37 @@ final class Redefinitions {
   /** The ids for the {@link Touch}es of a seal that takes the sites from one catalog to another. */
   List<Integer> take(Catalog before, Catalog after, List<MirroredTable> tables) {
     List<Integer> ids = new ArrayList<>(List.of(Touch.SOME_TABLES));
-    if (isWide) {
+    if (isWide || wasWideAhead) {
       ids.add(Touch.CATALOG);
-      droppedRoles.clear();
     } else {
       Set<Integer> servedBefore = Translation.servedIn(before);
       Set<Integer> servedAfter = Translation.servedIn(after);
       for (MirroredTable table : tables) {
         int id = table.table().primaryKey().id();
         if (altered.contains(table.oid())
+            || alteredAhead.contains(table.oid())
             || servedBefore.contains(id) != servedAfter.contains(id)
             || !Objects.equals(before.tableOfIndex(id), after.tableOfIndex(id))) {
           ids.addAll(List.of(id, id | Footprint.DEFINITION));
         }
       }
     }
+    return ids;
+  }
+
+  /**
+   * A heartbeat has been sealed.
+   *
+   * @param isReadingAhead if so, the next seal tells of it all again. A site's standby replays a
+   *     change only at its place in the WAL, and gives answers from before it until then.
+   */
+  void onSealed(boolean isReadingAhead) {
+    wasWideAhead = isReadingAhead && isWide;
+    alteredAhead = isReadingAhead ? Set.copyOf(altered) : Set.of();
+    if (isWide) {
+      droppedRoles.clear();
+    }
     isWide = false;
     altered.clear();
-    return ids;
   }
 }

@@ -461,7 +461,7 @@ final class Tables {
     if (isRearranged || !setbacks.isEmpty()) {
       startCopies();
     }
-    isRearranged = !aheadOfStream.isEmpty() || !withheld.isEmpty();
+    isRearranged = standing == Standing.AHEAD || !aheadOfStream.isEmpty() || !withheld.isEmpty();
     aheadOfStream.clear();
     withheld.clear();
     restless.removeIf(table -> !table.isRestless());
@@ -471,6 +471,7 @@ final class Tables {
   }
 
   private void onHeartbeatSealed() {
+    redefinitions.onSealed(standing == Standing.BEYOND);
     if (standing == Standing.BEYOND) {
       standing = Standing.AHEAD;
       readings.subList(0, Math.max(0, readings.size() - 2)).clear();

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.ServerCatalog;
+import tidemark.postgres.catalog.SystemCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
@@ -45,6 +46,15 @@ class CatalogChangesTest extends MirrorTest {
       ALTER PUBLICATION tidemark DROP TABLE r.a
       CREATE VIEW v AS SELECT 1 AS n
       CREATE OR REPLACE VIEW v AS SELECT 2 AS n
+      CREATE MATERIALIZED VIEW m AS SELECT 1 AS n
+      GRANT SELECT (n) ON m TO app
+      ALTER TABLE r.a ADD CONSTRAINT positive CHECK (id > 0) NOT VALID
+      ALTER TABLE r.a VALIDATE CONSTRAINT positive
+      CREATE OPERATOR FAMILY family USING btree
+      ALTER OPERATOR FAMILY family USING btree ADD OPERATOR 1 < (int, int8)
+      ALTER OPERATOR FAMILY family USING btree ADD FUNCTION 1 btint48cmp(int, int8)
+      GRANT SET ON PARAMETER work_mem TO app
+      UPDATE pg_aggregate SET agginitval = '1' WHERE aggfnoid = 'sum(int2)'::regprocedure
       CREATE TYPE mood AS ENUM ('sad')
       ALTER TYPE mood ADD VALUE 'glad'
       CREATE DOMAIN r.mood AS int
@@ -144,6 +154,30 @@ class CatalogChangesTest extends MirrorTest {
     return link.one(
         "SELECT pg_stat_get_numscans('pg_policy_polrelid_polname_index'::regclass)",
         row -> row.getLong(1));
+  }
+
+  @Test
+  void eachCatalogIsWatchedUnlessThereIsAReason() throws Exception {
+    List<String> unwatched =
+        List.of(
+            // They are hashed by value, through pg_roles.
+            "pg_authid",
+            // Queries read these only under their snapshots, and no such answer is kept.
+            "pg_(default_acl|description|init_privs|shdepend|shdescription)",
+            // Neither a site nor its standby reads what these describe.
+            "pg_(largeobject.*|replication_origin|sequence|subscription.*|user_mapping)",
+            // These change only plans.
+            "pg_statistic.*");
+    assertEquals(
+        closing(Link.open(url()))
+            .list(
+                """
+                SELECT relname FROM pg_class WHERE relnamespace = 'pg_catalog'::regnamespace
+                  AND relkind = 'r' AND relname !~ ? ORDER BY 1
+                """,
+                row -> row.getString(1),
+                "^(" + String.join("|", unwatched) + ")$"),
+        SystemCatalog.ALL.stream().map(SystemCatalog::name).distinct().sorted().toList());
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.Followable;
@@ -14,6 +15,7 @@ import tidemark.postgres.catalog.Rights;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.ServerCatalog.Publication;
 import tidemark.postgres.catalog.ServerCatalog.Relation;
+import tidemark.postgres.catalog.SystemCatalog;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.ClusterName;
@@ -38,15 +40,14 @@ public final class Requirements {
   private static final Map<Integer, Integer> FIRST_SOUND_MINOR = Map.of(15, 13, 16, 9, 17, 5);
 
   private static final String CATALOGS =
-      """
-      pg_aggregate pg_am pg_attribute pg_auth_members pg_cast pg_class pg_collation pg_constraint \
-      pg_conversion pg_database pg_db_role_setting pg_depend pg_enum pg_extension pg_index pg_inherits \
-      pg_init_privs pg_language pg_locks pg_namespace pg_opclass pg_operator pg_parameter_acl \
-      pg_policy pg_proc pg_publication \
-      pg_publication_namespace pg_publication_rel pg_range pg_replication_slots pg_rewrite \
-      pg_roles pg_seclabel pg_shseclabel pg_stat_activity pg_ts_config pg_ts_config_map \
-      pg_ts_dict pg_type\
-      """;
+      SystemCatalog.ALL.stream()
+          .map(SystemCatalog::name)
+          .distinct()
+          .collect(
+              Collectors.joining(
+                  " ",
+                  "",
+                  " pg_init_privs pg_locks pg_replication_slots pg_roles pg_stat_activity"));
 
   /** The heartbeat's function has a fourth parameter from version 17. */
   private static final String FUNCTIONS =

@@ -28,13 +28,15 @@ final class BuiltIns {
   static final String ALL =
       """
       SELECT current_setting('server_version_num')::int / 10000, * FROM (
-        SELECT 'function', oid::text, proname::text, p.xmin, ROW(pronamespace, prolang, prokind,
+        SELECT 'function', oid::text, proname::text,
+          CASE WHEN a.xmin::text::int8 > p.xmin::text::int8 THEN a.xmin ELSE p.xmin END,
+          ROW(pronamespace, prolang, prokind,
           prosecdef, proisstrict, proretset, prorettype, proargtypes, provariadic, proallargtypes,
           proargmodes, proargnames, proargdefaults, prosrc, probin, prosqlbody, proconfig, aggkind,
           aggtransfn::oid, aggfinalfn::oid, aggcombinefn::oid, aggserialfn::oid, aggdeserialfn::oid,
           aggmtransfn::oid, aggminvtransfn::oid, aggmfinalfn::oid, aggsortop, agginitval,
           aggminitval)::text
-        FROM pg_proc p LEFT JOIN pg_aggregate ON aggfnoid = oid WHERE oid < 10000
+        FROM pg_proc p LEFT JOIN pg_aggregate a ON aggfnoid = oid WHERE oid < 10000
         UNION ALL SELECT 'operator', oid::text, oprname, xmin,
           ROW(oprnamespace, oprleft, oprright, oprresult, oprcode::oid)::text
         FROM pg_operator WHERE oid < 10000

@@ -96,6 +96,7 @@ public final class CatalogReader {
           .formatted(
               Fingerprint.SMALL_BUT_ROLES,
               Fingerprint.hashOf(
+                  List.of(),
                   """
                   xmin FROM pg_rewrite WHERE oid >= 16384 AND ev_class NOT IN (
                     SELECT oid FROM pg_class WHERE relkind = 'v' AND relpersistence = 't')
@@ -265,7 +266,7 @@ public final class CatalogReader {
 
     Batch batch = new Batch();
     String describedIds = arrayOf(described.stream());
-    Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch, describedIds);
+    Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch);
     batch.execute(
         """
         SELECT set_config('tidemark.changed', ?, true) IS NULL,

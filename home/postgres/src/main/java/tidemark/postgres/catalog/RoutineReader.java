@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import tidemark.postgres.catalog.ServerCatalog.Name;
+import tidemark.postgres.catalog.SystemCatalog.Group;
 import tidemark.postgres.connect.Batch;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Definitions.Routine;
@@ -23,10 +24,6 @@ import tidemark.sql.footprint.SteadyFunctions;
  * functions that read tables. Others are judged by their source.
  */
 final class RoutineReader {
-  /** Follows a schema's id. What is temporary bears on no other session's answers. */
-  private static final String IS_LASTING =
-      " NOT IN (SELECT oid FROM pg_namespace WHERE nspname ~ '^pg_(toast_)?temp_')";
-
   private static final int MAX_SOURCE_CHARS = 8_000;
 
   /** Beyond this in all, the rest are opaque, since every site gets them with each catalog. */
@@ -222,17 +219,7 @@ final class RoutineReader {
   static final String VERSION =
       "SELECT "
           + Fingerprint.hashOf(
-              "xmin FROM pg_type WHERE typrelid = 0 AND typinput <> 'array_in'::regproc AND typnamespace"
-                  + IS_LASTING,
-              "xmin FROM pg_proc WHERE pronamespace" + IS_LASTING,
-              "xmin FROM pg_operator WHERE oprnamespace" + IS_LASTING,
-              "xmin FROM pg_cast",
-              "xmin FROM pg_collation WHERE oid < 10000",
-              "xmin FROM pg_opclass WHERE oid >= 16384",
-              "xmin FROM pg_constraint WHERE conrelid = 0",
-              "xmin FROM pg_namespace WHERE oid" + IS_LASTING,
-              "xmin FROM pg_extension",
-              "xmin FROM pg_depend WHERE refclassid = 'pg_extension'::regclass",
+              SystemCatalog.writersIn(Group.CODE, Group.SMALL_CODE),
               """
               xmin FROM pg_attribute WHERE attnum > 0 AND attrelid = ANY (ARRAY(
                 SELECT (SELECT coalesce((SELECT typrelid FROM pg_type WHERE oid = t.typelem), typrelid)
@@ -240,7 +227,7 @@ final class RoutineReader {
                 FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND deptype = 'n'))
               """)
           + " || '/' || "
-          + Fingerprint.hashOf("xmin FROM pg_type");
+          + Fingerprint.hashOf(List.of("xmin FROM pg_type"));
 
   private final FunctionReader functions;
   private final Supplier<List<Name>> typeNames;

@@ -164,7 +164,7 @@ public final class Tripwires {
     currentNanos = System.nanoTime();
     Batch batch = new Batch();
     List<String> tracesBefore = TableTraces.ask(batch);
-    Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch, known.relations());
+    Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch);
     Supplier<String> roles = areRolesDue ? roleTraces.ask(batch) : roleTraces::text;
     List<String> tracesAfter = TableTraces.ask(batch);
     batch.run(link);

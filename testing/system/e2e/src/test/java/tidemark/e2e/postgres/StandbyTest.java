@@ -31,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.e2e.AlertsTest;
 import tidemark.harness.Eventually;
@@ -82,10 +84,13 @@ class StandbyTest {
             2,
             8,
             ProofTest.resource("standby.sql"),
+            "--exclude=left_out*",
             "--standby=eu=postgresql://app:secret@127.0.0.1:" + port + "/shop",
             "--standby=home=postgresql://app:secret@127.0.0.1:" + port + "/postgres");
     fronted.direct("CREATE ROLE staff BYPASSRLS; CREATE ROLE web LOGIN IN ROLE staff");
     fronted.trustEveryone();
+    // Each standby is a copy of these. An analysis at the wrong moment makes 40001 of an error.
+    configure(fronted.server(), "SET hot_standby_feedback = on", "SET autovacuum = off");
     standby = fronted.server().startStandby(port);
     fronted.awaitLocal("SELECT count(*) FROM doc, account");
   }
@@ -181,6 +186,18 @@ class StandbyTest {
       beginOnStandby("SELECT id AS before_brief_%d FROM account".formatted(i));
       try (AutoCloseable _ = showBriefView("1 / (1 - pg_is_in_recovery()::int)")) {
         assertNotEquals("22012", value("SELECT * FROM brief"));
+      }
+      ours.run("ROLLBACK");
+    }
+  }
+
+  @Test
+  void norIfOnlyARoutineReadsIt() throws Exception {
+    for (int i = 0; i < 4; i++) {
+      awaitStandby();
+      beginOnStandby("SELECT id AS before_routine_%d FROM account".formatted(i));
+      try (AutoCloseable _ = showBriefView("1 / (1 - pg_is_in_recovery()::int)")) {
+        assertNotEquals("22012", value("SELECT of_brief()"));
       }
       ours.run("ROLLBACK");
     }
@@ -520,7 +537,7 @@ class StandbyTest {
       for (String name :
           run(
                   standby,
-                  "SELECT name FROM pg_file_settings WHERE sourcefile ~ 'auto' AND name !~ '^primary'")
+                  "SELECT name FROM pg_file_settings WHERE sourcefile ~ 'auto' AND name !~ '^(primary|hot|auto)'")
               .split(" ", -1)) {
         configure(standby, "RESET " + name);
       }
@@ -705,6 +722,84 @@ class StandbyTest {
     assertEquals("22012", value("SELECT 1 / (id - 1) FROM account"));
     assertTrue(value(read).contains("25P02"));
     assertEquals(List.of("C ROLLBACK|", "Z I"), ours.run("COMMIT"));
+  }
+
+  /** No table here is mirrored. Each read would give neither the old state nor an error. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          count(*) FROM left_out | BEGIN; TRUNCATE left_out; INSERT INTO left_out SELECT id, 1 FROM account; COMMIT
+          count(n) FROM left_out | ALTER TABLE left_out ALTER id TYPE bigint
+          sum FROM left_out_sum | UPDATE left_out SET n = n + 1; REFRESH MATERIALIZED VIEW left_out_sum
+          count(*) FROM left_out_whole | ALTER TABLE left_out_whole DETACH PARTITION left_out_part CONCURRENTLY
+          has_column_privilege('web', 'left_out', 'n', 'UPDATE') | GRANT UPDATE (n) ON left_out TO web
+          has_column_privilege('web', 'totals', 'max', 'UPDATE') | GRANT UPDATE (max) ON totals TO web
+          """)
+  void aTransactionEndsAtAChangeThatObeysNoSnapshot(String read, String change) throws Exception {
+    beginOnStandby("SELECT id AS \"%d\" FROM account".formatted(read.hashCode()));
+    fronted.direct(change);
+    awaitStandbyInAnotherSession();
+    assertEquals("40001", value("SELECT " + read));
+  }
+
+  @Test
+  void aWithdrawnRightReachesATransactionWhileReplayIsHeldUp() throws Exception {
+    fronted.direct(
+        "REVOKE ALL ON left_out_sum FROM PUBLIC; GRANT SELECT (sum) ON left_out_sum TO web");
+    disconnect();
+    connectAs("web");
+    awaitStandby();
+    beginOnStandby("SELECT sum FROM left_out_sum");
+    run(standby, "SELECT pg_wal_replay_pause(), pg_sleep(0.1)");
+    try {
+      fronted.direct("REVOKE SELECT (sum) ON left_out_sum FROM web");
+      Thread.sleep(2_100);
+      assertEquals("40001", value("SELECT sum FROM left_out_sum"));
+    } finally {
+      run(standby, "SELECT pg_wal_replay_resume()");
+    }
+  }
+
+  @Test
+  void aTransactionOutlastsTemporaryTablesAndAMigrationThatIsRolledBack() throws Exception {
+    AtomicInteger tries = new AtomicInteger();
+    // A session's first temporary table makes a schema, which does end it.
+    theirs.run("CREATE TEMP TABLE first ()");
+    Eventually.expect(
+        "a transaction to go on",
+        () -> {
+          String read = "SELECT count(*) AS try%d FROM left_out".formatted(tries.incrementAndGet());
+          beginOnStandby(read);
+          theirs.run("CREATE TEMP TABLE own (id int PRIMARY KEY DEFAULT 1); DROP TABLE own");
+          theirs.run("BEGIN; GRANT ALL ON left_out TO web; ROLLBACK; ANALYZE left_out");
+          awaitStandbyInAnotherSession();
+          return value(read).equals("10");
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"hot_standby_feedback, off, on", "zero_damaged_pages, on, off"})
+  void aStandbyWithAnUnsafeSettingIsNotUsed(String name, String unsafe, String safe)
+      throws Exception {
+    try {
+      configure(standby, "SET %s = %s".formatted(name, unsafe));
+      awaitProblem("its %s is not %s".formatted(name, safe));
+      expectFromHome();
+    } finally {
+      configure(standby, "SET %s = %s".formatted(name, safe));
+    }
+  }
+
+  private void awaitStandbyInAnotherSession() throws Exception {
+    RawClient own = ours;
+    try (RawClient other = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      ours = other;
+      awaitStandby();
+    } finally {
+      ours = own;
+    }
   }
 
   @Test

@@ -1,0 +1,64 @@
+package tidemark.standby;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import tidemark.postgres.connect.Link;
+
+/**
+ * What a standby's own settings must be, whatever the primary's are. A reload begins an era, and so
+ * has them read again before the next query.
+ *
+ * @param faults each finishes "The standby does not answer, as ..."
+ * @param slot its slot on the server that it follows, or nothing
+ */
+record Fitness(List<String> faults, String slot) {
+  /** A key of what home says of the primary, whose value is {@link #synchronousByChance}. */
+  static final String SYNCHRONOUS_SLOTS = "synchronous slots";
+
+  /**
+   * Without feedback the primary reuses what a query still needs, and some kinds of index log no
+   * conflict for that. The others have a server pass over damaged pages.
+   */
+  private static final String FAULTS =
+      """
+      SELECT format('its %s is not %s', name, needed)
+      FROM (VALUES ('hot_standby_feedback', 'on'), ('ignore_checksum_failure', 'off'),
+        ('ignore_invalid_pages', 'off'), ('zero_damaged_pages', 'off')) AS needs (name, needed)
+      WHERE current_setting(name) <> needed
+      """;
+
+  private static final String BY_CHANCE =
+      """
+      SELECT slot_name FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+      WHERE application_name IN ('walreceiver', current_setting('cluster_name'))
+        AND lower(application_name) IN (SELECT lower(btrim(name[1], '"')) FROM regexp_matches(
+          current_setting('synchronous_standby_names'), '"[^"]*"|[^[:space:],()]+', 'g') AS name)
+      """;
+
+  static Fitness of(Link standby) throws SQLException {
+    return new Fitness(
+        standby.list(FAULTS, row -> row.getString(1)), standby.setting("primary_slot_name"));
+  }
+
+  /**
+   * The slots of the standbys that may confirm commits under a name that every copy of the primary
+   * has. A site's would confirm them in the place of the one that a failover promotes.
+   */
+  static String synchronousByChance(Link primary) throws SQLException {
+    return String.join(" ", primary.list(BY_CHANCE, row -> row.getString(1)));
+  }
+
+  /** Throws the first fault. */
+  void require(Map<String, String> primary) {
+    if (!faults.isEmpty()) {
+      throw Refusals.because(faults.getFirst());
+    }
+    if (!slot.isEmpty()
+        && List.of(primary.getOrDefault(SYNCHRONOUS_SLOTS, "").split(" ")).contains(slot)) {
+      throw Refusals.because(
+          "synchronous_standby_names has its default name, so it confirms the primary's commits;"
+              + " give it an application_name of its own in primary_conninfo");
+    }
+  }
+}
