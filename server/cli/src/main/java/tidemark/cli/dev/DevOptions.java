@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.Stack;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -125,7 +127,7 @@ final class DevOptions {
       paramLabel = "SITE=URL",
       description =
           "With --postgres, a hot standby for the reads that a site cannot run. May be repeated.")
-  Map<String, String> standbys = Map.of();
+  Map<String, String> standbys = standbysFromLauncher();
 
   @Mixin ClusterOption cluster = new ClusterOption();
   @Mixin TableOptions tables = new TableOptions();
@@ -164,6 +166,15 @@ final class DevOptions {
       }
       option.<List<String>>getValue().add(args.pop());
     }
+  }
+
+  /** The launcher moves these flags off the command line, each to a line of one variable. */
+  private static Map<String, String> standbysFromLauncher() {
+    return Objects.requireNonNullElse(System.getenv("TIDEMARK_DEV_STANDBYS"), "")
+        .lines()
+        .map(line -> line.split("=", 2))
+        .collect(
+            Collectors.toMap(pair -> pair[0], pair -> pair[pair.length - 1], (_, last) -> last));
   }
 
   /** A site; home's round trip is 0. */
