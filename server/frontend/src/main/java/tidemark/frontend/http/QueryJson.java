@@ -15,13 +15,17 @@ import tidemark.frontend.http.HttpRoute.Response;
 import tidemark.frontend.routing.state.State;
 import tools.jackson.core.JacksonException;
 import tools.jackson.core.JsonGenerator;
+import tools.jackson.core.JsonParser;
+import tools.jackson.core.JsonToken;
 import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.json.JsonFactory;
-import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.databind.cfg.JsonNodeFeature;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.databind.util.RawValue;
 
 /** The JSON of {@code POST /v1/query}. */
 final class QueryJson {
@@ -34,8 +38,6 @@ final class QueryJson {
                       StreamReadConstraints.builder().maxTokenCount(MAX_REQUEST_TOKENS).build())
                   .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                   .build())
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
   /** The request's fields that stand for parameters of the session. */
@@ -49,8 +51,11 @@ final class QueryJson {
 
   static QueryRequest readRequest(byte[] body) {
     JsonNode root;
-    try {
-      root = MAPPER.readTree(body);
+    try (JsonParser json = MAPPER.createParser(body)) {
+      root = json.nextToken() == null ? MAPPER.missingNode() : readValue(json);
+      if (json.nextToken() != null) {
+        throw badRequest("the body has more than one JSON value");
+      }
     } catch (JacksonException malformed) {
       throw badRequest("the body is not JSON: " + malformed.getOriginalMessage());
     }
@@ -76,6 +81,30 @@ final class QueryJson {
     // As in tidemark.use_token, so that a missing cookie can be passed on as it is.
     settings.remove(State.TOKEN, "");
     return new QueryRequest(text(root.get("sql")), params, settings);
+  }
+
+  /** A number keeps its spelling, since it may be meant as text, or be a negative zero. */
+  private static JsonNode readValue(JsonParser json) {
+    JsonNodeFactory nodes = MAPPER.getNodeFactory();
+    return switch (json.currentToken()) {
+      case START_ARRAY -> {
+        ArrayNode array = nodes.arrayNode();
+        while (json.nextToken() != JsonToken.END_ARRAY) {
+          array.add(readValue(json));
+        }
+        yield array;
+      }
+      case START_OBJECT -> {
+        ObjectNode object = nodes.objectNode();
+        while (json.nextValue() != JsonToken.END_OBJECT) {
+          object.set(json.currentName(), readValue(json));
+        }
+        yield object;
+      }
+      case VALUE_STRING -> nodes.stringNode(json.getString());
+      case VALUE_NULL -> nodes.nullNode();
+      default -> nodes.rawValueNode(new RawValue(json.getString()));
+    };
   }
 
   /**

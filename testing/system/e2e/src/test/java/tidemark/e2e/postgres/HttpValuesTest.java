@@ -130,6 +130,29 @@ class HttpValuesTest {
       delimiter = '|',
       textBlock =
           """
+          note | 0.0000001       | 0.0000001
+          note | -0.0            | -0.0
+          note | -0              | -0
+          note | 1e2             | 1e2
+          note | {"a":0.0000001} | {"a":0.0000001}
+          tags | [-0.0,1e2]      | {-0.0,1e2}
+          """)
+  void aNumberKeepsItsSpelling(String column, String value, String stored) throws Exception {
+    anArrayIsStoredAsItsColumnHasThem(column, value, stored);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"", "{\"sql\": \"SELECT 1\"} {}", "{\"sql\": \"SELECT 1\", \"params\": [1"})
+  void aBodyThatIsNotOneValueIsRefused(String body) throws Exception {
+    assertAnswer("400 {\"code\":\"08P01\"", body);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
           body   | {"a": "cut \\ud83d"}
           body   | [{"a": "cut \\ud83d"}]
           """)
