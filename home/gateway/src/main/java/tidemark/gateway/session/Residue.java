@@ -95,6 +95,9 @@ public final class Residue {
   /** The catalog by which a routine has compiled the user's types. Null if none has. */
   private @Nullable CatalogGraph typesFixedBy;
 
+  /** The catalog as it was seen before the oldest of the routines' plans. Null if there is none. */
+  private @Nullable CatalogGraph plannedBy;
+
   /** Whether a routine may mean something else here than it would on a new connection. */
   private boolean hasOwnRoutines;
 
@@ -168,6 +171,11 @@ public final class Residue {
 
   public boolean hasOwnPlans() {
     return plans == Plans.OWN;
+  }
+
+  /** PostgreSQL does not plan again when a newer object hides one that a plan names. */
+  public void doubtPlansOlderThan(CatalogGraph now) {
+    plans = plannedBy != null && !plannedBy.equals(now) ? Plans.OWN : plans;
   }
 
   /** The higher, the fewer other sessions could use it instead. Negative if this one cannot. */
@@ -281,6 +289,7 @@ public final class Residue {
     hasOwnRoutines |= consequences.has(Effect.FIXES_TYPES_BY_PATH);
     if (consequences.has(Effect.RUNS_ROUTINES)) {
       routines = Routines.COMPILED;
+      plannedBy = plannedBy == null ? graphBefore : plannedBy;
       hasOwnRoutines |=
           compilesOtherwise(settings)
               || consequences.has(Effect.CHANGES_SYNTAX)
@@ -359,6 +368,7 @@ public final class Residue {
   /** Gives the SQL that does so. */
   public String discardPlans() {
     plans = mayAlwaysPlan ? Plans.CHECKED : Plans.NONE;
+    plannedBy = null;
     return "DISCARD PLANS;";
   }
 

@@ -130,6 +130,7 @@ public final class Review {
       consequences.add(transcript.graphBefore.consequencesOf(code));
       consequences.widen(graph, code);
     }
+    residue.doubtPlansOlderThan(graph);
     boolean hadOwnPlans = residue.hasOwnPlans() || consequences.has(Effect.CHANGES_MEANINGS);
     residue.expectRoutines(graph);
     residue.note(consequences, transcript.graphBefore);

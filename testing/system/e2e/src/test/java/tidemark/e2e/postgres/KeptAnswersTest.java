@@ -370,6 +370,54 @@ class KeptAnswersTest {
     }
   }
 
+  /** PostgreSQL lets a routine's plan go on naming what a newer object hides, for that session. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          by_call | rate() | FUNCTION %s.rate() RETURNS int STABLE LANGUAGE sql AS $$ SELECT %d $$
+          by_view | n FROM rates | VIEW %s.rates AS SELECT %d AS n
+          """)
+  void aRoutinesOutdatedPlanGivesNoAnswerToOthers(String routine, String query, String object)
+      throws Exception {
+    String path = "SET search_path = ahead, public";
+    try (RawClient early = far();
+        RawClient late = far();
+        RawClient direct = direct()) {
+      direct.run("CREATE SCHEMA IF NOT EXISTS ahead; CREATE " + object.formatted("public", 1));
+      direct.run(
+          """
+          CREATE FUNCTION %s(int) RETURNS int STABLE LANGUAGE plpgsql
+          AS 'BEGIN RETURN (SELECT %s); END'
+          """
+              .formatted(routine, query));
+      for (RawClient client : List.of(early, late, direct)) {
+        client.run(path);
+      }
+      Eventually.expect(
+          "an answer of the routine to be kept",
+          () -> {
+            early.run("SELECT %s(0)".formatted(routine));
+            return early.parameters.get("tidemark.source").equals("node");
+          });
+      direct.run("CREATE " + object.formatted("ahead", 2));
+      // The gateway is to hear of it between two transactions, by the look that it takes each
+      // second.
+      Thread.sleep(1_500);
+      for (int round = 1; round < 5; round++) {
+        String sql = "SELECT %s(%d)".formatted(routine, round);
+        catchUp(early);
+        early.run(sql);
+      }
+      for (int round = 1; round < 5; round++) {
+        String sql = "SELECT %s(%d)".formatted(routine, round);
+        catchUp(late);
+        assertEquals(direct.run(sql), late.run(sql));
+      }
+    }
+  }
+
   /** PostgreSQL reads the string once, as it parses. */
   @Test
   void aStatementFromOtherSettingsSpoilsNothing() throws Exception {
