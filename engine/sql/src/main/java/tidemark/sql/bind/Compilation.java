@@ -19,6 +19,7 @@ import tidemark.sql.ResultColumn;
 import tidemark.sql.Shape;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Column;
+import tidemark.sql.catalog.DeclaredType;
 import tidemark.sql.catalog.Definitions.Mirrored;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.catalog.Table;
@@ -109,7 +110,7 @@ public final class Compilation implements JoinContext {
   public Compilation(Catalog catalog, Shape shape) {
     this.catalog = catalog;
     this.shape = shape;
-    parameterOrder = new ParameterOrder(shape.sql(), catalog.origin() != null);
+    parameterOrder = new ParameterOrder(shape.sql());
     parameterTypes = new ArrayList<>(shape.parameterTypes());
     maxExpressions =
         Math.min(
@@ -216,11 +217,18 @@ public final class Compilation implements JoinContext {
 
   Expr inferParameter(int index, SqlType type) {
     parameterOrder.settle(index);
-    SqlType earlier = parameterTypes.set(index, type);
-    if (earlier != SqlType.UNKNOWN && earlier != type) {
+    SqlType earlier = parameterTypes.get(index);
+    if (earlier == SqlType.UNKNOWN || earlier == type) {
+      parameterTypes.set(index, type);
+      return new Expr.Argument(index, type);
+    }
+    // The built-in database has nowhere to pass a query, and either choice gives these one value.
+    boolean areKin =
+        (earlier.isInteger() && type.isInteger()) || (earlier.isText() && type.isText());
+    if (catalog.origin() != null || !areKin) {
       throw Errors.of("42P08", "inconsistent types deduced for parameter $%d", index + 1);
     }
-    return new Expr.Argument(index, type);
+    return coercion.explicit(new Expr.Argument(index, earlier), DeclaredType.of(type));
   }
 
   @Override

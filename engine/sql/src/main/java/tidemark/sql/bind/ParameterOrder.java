@@ -8,18 +8,16 @@ import tidemark.sql.syntax.Lexemes;
 
 /**
  * A parameter takes its type from its first use, but some parts of a query are bound in another
- * order than PostgreSQL's. In a mirror, a type that was found out of turn is not settled: the next
- * use finds one anew, and the query is passed through if they differ.
+ * order than PostgreSQL's. A type that was found out of turn is not settled: the next use finds one
+ * anew, and the query is passed through or refused if they differ.
  */
 final class ParameterOrder {
   private final String sql;
-  private final boolean isMirror;
   private final BitSet settled = new BitSet();
   private @Nullable Boolean mayCompareRows;
 
-  ParameterOrder(String sql, boolean isMirror) {
+  ParameterOrder(String sql) {
     this.sql = sql;
-    this.isMirror = isMirror;
   }
 
   void settle(int parameter) {
@@ -36,9 +34,7 @@ final class ParameterOrder {
 
   /** For a part that PostgreSQL would have read at the mark. */
   void returnTo(BitSet mark) {
-    if (isMirror) {
-      settled.and(mark);
-    }
+    settled.and(mark);
   }
 
   /** Binds a part that PostgreSQL comes to later. */
@@ -52,7 +48,7 @@ final class ParameterOrder {
   /** Rows are compared field by field, but PostgreSQL reads all of the left one first. */
   <T> T rightSide(Supplier<T> bind) {
     if (mayCompareRows == null) {
-      Lexemes words = Lexemes.of(isMirror ? sql : "");
+      Lexemes words = Lexemes.of(sql);
       mayCompareRows = IntStream.range(0, words.size()).anyMatch(i -> mayJoinRows(words, i));
     }
     return mayCompareRows ? early(bind) : bind.get();

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -11,6 +12,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.sql.Call;
 import tidemark.sql.Hotels;
@@ -33,6 +36,8 @@ class PlanTest {
           SELECT 1 FROM nights WHERE night BETWEEN $1 AND $1 + $2::int AND hotel_id = ANY ($3) | date int4 _int4
           INSERT INTO nights VALUES ($1, $2, $3, DEFAULT) | int4 date numeric
           UPDATE nights SET price = price * $1 WHERE $2 AND hotel_id IN ($3, $4) | numeric bool int4 int4
+          SELECT id FROM hotels WHERE (id, stars) > ($1, $2) OR $1 IS NULL OR id = $2::int2 | int4 int2
+          SELECT id FROM hotels WHERE id + $1 IN (SELECT $1::bigint) | int4
           """)
   void parameterTypesAreInferred(String sql, String types) {
     assertEquals(
@@ -40,6 +45,20 @@ class PlanTest {
         plan(sql).parameterTypes().stream()
             .map(SqlType::catalogName)
             .collect(Collectors.joining(" ")));
+  }
+
+  /** PostgreSQL comes to the cast first, and so divides numerics. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "WITH a AS (SELECT $1::numeric) SELECT id / $1, (SELECT * FROM a) FROM hotels",
+        "SELECT id FROM hotels WHERE id / $1 IN (SELECT $1::numeric)",
+        "SELECT id FROM hotels WHERE (2, id / $1::numeric) = (id / $1, 2)",
+        "SELECT count(*) OVER (PARTITION BY id / $1), $1::numeric FROM hotels",
+        "SELECT array_agg(id ORDER BY id / $1) FILTER (WHERE id > $1::numeric) FROM hotels"
+      })
+  void aParameterWhoseTypeDependsOnTheOrderOfItsUsesIsRefused(String sql) {
+    assertEquals("42P08", assertThrows(SqlException.class, () -> plan(sql)).state());
   }
 
   @Test
