@@ -53,6 +53,14 @@ class RoutedRunTest {
     assertTrue(newPrimaries > 0);
   }
 
+  /** Both seeds have found a read that waited in a full pool for as long as a write may. */
+  @Test
+  void aReadInAFullPoolIsAnsweredInTimeThroughRepeatedFailovers() {
+    for (long seed : List.of(2140L, 2816L)) {
+      assertTrue(RoutedRun.runWithTwoClusters(seed).getOrDefault("primaries started", 0L) > 0);
+    }
+  }
+
   @Test
   void aSeedGivesTheSameRunAgain() {
     assertEquals(RoutedRun.run(1), RoutedRun.run(1));

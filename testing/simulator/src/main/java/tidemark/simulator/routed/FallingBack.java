@@ -23,6 +23,12 @@ public final class FallingBack {
   private static final long STALL_NANOS = 3 * SECONDS;
   private static final long RECOVERY_NANOS = 5 * SECONDS;
 
+  /** A proof is good for 2 s, of which its own way and the wait for the next take up to this. */
+  private static final long PROOF_AGE_NANOS = 500 * MILLIS;
+
+  private static final long PROOFS_LAST_NANOS = 2 * SECONDS - PROOF_AGE_NANOS;
+  private static final long REFUSALS_END_NANOS = PROOF_AGE_NANOS;
+
   /** The clients want this many times as much as PostgreSQL could answer. */
   private static final int OVERLOAD = 3;
 
@@ -75,7 +81,6 @@ public final class FallingBack {
     stall();
     run.diary.count("reads that left the site in the stall", otherReads);
     run.world.runFor(RECOVERY_NANOS);
-    run.context.faults().isHomeAway = false;
     requireLocalReads("5 s after the stall");
   }
 
@@ -85,7 +90,9 @@ public final class FallingBack {
     run.diary.note(pauses ? "home pauses" : "the stream stalls", () -> "");
     if (pauses) {
       // With no other home node, reads can be neither proved fresh nor sent on, and may be refused.
-      run.context.faults().isHomeAway = setup.replicas() == 1;
+      FaultMark faults = run.context.faults();
+      run.world.after(PROOFS_LAST_NANOS, () -> faults.isHomeAway = setup.replicas() == 1);
+      run.world.after(STALL_NANOS + REFUSALS_END_NANOS, () -> faults.isHomeAway = false);
       leader.pause();
       run.world.runFor(STALL_NANOS);
       leader.resume();

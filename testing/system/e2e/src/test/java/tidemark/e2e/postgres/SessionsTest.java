@@ -301,6 +301,7 @@ class SessionsTest {
 
       client.send(
           parse("", "DELETE FROM event trip_g WHERE random() < 0"),
+          FramedMessage.FLUSH,
           bind("", ""),
           execute("", 0),
           FramedMessage.FLUSH);

@@ -7,7 +7,6 @@ import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.DevCluster;
@@ -69,7 +68,7 @@ class WarmRestartTest {
     }
   }
 
-  private void assertSameAnswersFromTheNode() throws SQLException, InterruptedException {
+  private void assertSameAnswersFromTheNode() throws SQLException {
     try (Session direct = connect(server.port());
         Session far = connect(cluster.node(FAR).sqlPort())) {
       far.write(
@@ -80,15 +79,8 @@ class WarmRestartTest {
         String sql =
             "SELECT id, n, body FROM t WHERE id BETWEEN %d AND %d ORDER BY id"
                 .formatted(id - 1, id + 2);
-        // On a busy machine a read may leave the node, because the disk or a proof is slow. Each
-        // try is a new query, so that no kept result can stand in for the disk.
-        AtomicInteger limit = new AtomicInteger(10);
-        Eventually.expect(
-            "the node's own answer",
-            () -> {
-              assertEquals(direct.read(sql), far.read(sql + " LIMIT " + limit.incrementAndGet()));
-              return far.source().equals("node");
-            });
+        assertEquals(direct.read(sql), far.read(sql));
+        assertEquals("node", far.source());
       }
     }
   }
