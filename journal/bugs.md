@@ -317,3 +317,12 @@ among [the known issues](../docs/known-issues.md).
 - [A read queued as the write that had its name before](bug-read-queued-as-a-write.md)
 - [Tests that failed by chance](bug-tests-that-failed-by-chance.md)
 - [A long copy could be given up again and again under updates of rows with long values](bug-copy-under-updates-of-long-rows.md)
+- [A routine's outdated plan answered for every session](bug-answer-of-an-outdated-plan.md)
+- [The built-in database divided integers where PostgreSQL divides numerics](bug-built-in-order-of-parameters.md)
+- [One virtual column sent all views and policies home](bug-id-beyond-16-bits.md)
+- [A null was missing from a range without ends](bug-null-in-an-endless-range.md)
+- [`/v1/query` changed the numbers that it was given](bug-numbers-respelled.md)
+- [`RETURN user` gave the role in place of a parameter](bug-parameter-named-by-a-keyword.md)
+- [`--standby` showed a password to every user of the machine](bug-password-on-the-command-line.md)
+- [Tests that had been made looser](bug-tests-that-were-loosened.md)
+- [A virtual column lost its collation](bug-virtual-column-lost-its-collation.md)

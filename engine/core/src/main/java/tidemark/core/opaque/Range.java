@@ -128,6 +128,10 @@ public record Range(SqlType element, @Nullable End lower, @Nullable End upper) {
     return lower == null;
   }
 
+  public boolean hasBound() {
+    return (lower != null && lower.value != null) || (upper != null && upper.value != null);
+  }
+
   public boolean contains(Range other) {
     return other.isEmpty() || (isAtMost(lower, other.lower) && isAtMost(other.upper, upper));
   }

@@ -6,6 +6,7 @@ import tidemark.core.Opaque;
 import tidemark.core.SqlType;
 import tidemark.core.opaque.Range;
 import tidemark.core.opaque.ServerType;
+import tidemark.sql.Errors;
 
 /** An operation on the values of one of PostgreSQL's own range types, which stay in binary. */
 public record RangeCall(Kind kind, ServerType rangeType, List<Expr> operands) implements Expr {
@@ -55,7 +56,22 @@ public record RangeCall(Kind kind, ServerType rangeType, List<Expr> operands) im
       String brackets = String.valueOf(operands.getLast().eval(run));
       return Range.of(element(), first, second, brackets).encode();
     }
+    if (kind == Kind.CONTAINS_VALUE) {
+      requireOneAnswer(first, second);
+    } else if (kind == Kind.VALUE_WITHIN) {
+      requireOneAnswer(second, first);
+    }
     return first == null || second == null ? null : apply(first, second, run);
+  }
+
+  /**
+   * A plan of PostgreSQL's that knows the range compares the value with its ends instead. With no
+   * end to compare, that plan gives true or false for a null, and any other plan gives null.
+   */
+  private void requireOneAnswer(@Nullable Object range, @Nullable Object value) {
+    if (value == null && range != null && !range(range).hasBound()) {
+      throw Errors.unsupported("looking for a null in a range that is empty or has no ends");
+    }
   }
 
   private @Nullable Object apply(Object first, Object second, Run run) {

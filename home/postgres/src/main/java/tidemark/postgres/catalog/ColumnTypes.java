@@ -89,6 +89,8 @@ public final class ColumnTypes {
 
   static ColumnSource source(ServerCatalog server, long relation, Attribute attribute) {
     DataType base = base(server, attribute.type());
+    // A site computes a virtual column only if it would compute on the same column, stored.
+    boolean isComputed = computedType(server, attribute, describe(server, base)) != SqlType.OPAQUE;
     return new ColumnSource(
         relation,
         attribute.number(),
@@ -96,7 +98,7 @@ public final class ColumnTypes {
         attribute.collation(),
         base.oid() != attribute.type(),
         attribute.isGenerated(),
-        server.storedQueries().expressionOf(relation, attribute.number()));
+        isComputed ? server.storedQueries().expressionOf(relation, attribute.number()) : "");
   }
 
   static ServerType describe(ServerCatalog server, Attribute attribute) {

@@ -23,8 +23,10 @@ final class FunctionReader {
 
   /**
    * None has the name of a built-in function, of a type or of a construct, any of which a call
-   * might mean instead. Its one setting may be a search path of plain names that leaves
-   * PostgreSQL's own first. An extension's are many, and seldom on types that sites compute on.
+   * might mean instead. None in PL/pgSQL has a parameter that is named by a reserved word, which
+   * that language reads otherwise than SQL. Its one setting may be a search path of plain names
+   * that leaves PostgreSQL's own first. An extension's are many, and seldom on types that sites
+   * compute on.
    */
   private static final String CANDIDATES =
       """
@@ -38,6 +40,8 @@ final class FunctionReader {
         AND (proconfig IS NULL OR cardinality(proconfig) = 1 AND proconfig[1] || ', '
           ~ '^search_path=("", |(pg_catalog, )?(%s, )*(pg_temp, )?)$')
         AND proname::text NOT IN (SELECT word FROM pg_get_keywords() WHERE catcode <> 'U')
+        AND (lanname = 'sql' OR NOT coalesce(proargnames, '{}')
+          && ARRAY(SELECT word FROM pg_get_keywords() WHERE catcode IN ('R', 'T')))
         AND NOT EXISTS (SELECT FROM pg_proc WHERE proname = p.proname AND oid < 16384)
         AND NOT EXISTS (SELECT FROM pg_type WHERE typname = p.proname AND typrelid = 0)
         AND NOT EXISTS (SELECT FROM pg_depend

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
@@ -27,6 +29,8 @@ public record StoredQueries(
   public static final StoredQueries NONE =
       new StoredQueries(Map.of(), Map.of(), Map.of(), Map.of(), true);
 
+  private static final Logger LOG = LoggerFactory.getLogger(StoredQueries.class);
+
   private static final StoredQueries UNREAD =
       new StoredQueries(Map.of(), Map.of(), Map.of(), Map.of(), false);
 
@@ -48,15 +52,15 @@ public record StoredQueries(
       barred AS (
         SELECT classid, objid FROM pg_depend
         WHERE refclassid = 'pg_class'::regclass AND refobjid = ANY (ARRAY(TABLE locked)))
-      SELECT 'VIEW', ev_class,
+      SELECT 'VIEW', ev_class::int8,
         CASE WHEN ('pg_rewrite'::regclass, oid) NOT IN (TABLE barred) THEN pg_get_viewdef(ev_class) END
       FROM pg_rewrite WHERE rulename = '_RETURN' AND ev_class = ANY (?::text::oid[])
       UNION ALL
-      SELECT 'POLICY', oid,
+      SELECT 'POLICY', oid::int8,
         CASE WHEN ('pg_policy'::regclass, oid) NOT IN (TABLE barred) THEN pg_get_expr(polqual, polrelid) END
       FROM pg_policy WHERE polqual IS NOT NULL AND polrelid = ANY (?::text::oid[])
       UNION ALL
-      SELECT 'FUNCTION', oid,
+      SELECT 'FUNCTION', oid::int8,
         CASE WHEN ('pg_proc'::regclass, oid) NOT IN (TABLE barred) THEN pg_get_function_sqlbody(oid) END
       FROM pg_proc WHERE oid = ANY (?::text::oid[])
       UNION ALL
@@ -104,9 +108,13 @@ public record StoredQueries(
     batch.execute("ROLLBACK");
     try {
       batch.run(link);
-    } catch (SQLException _) {
+    } catch (SQLException e) {
       // A table has just been locked or dropped. A lost connection fails the rollback too.
       link.execute("ROLLBACK");
+      if (!"55P03".equals(e.getSQLState())) {
+        LOG.warn(
+            "Cannot read views and policies, so they are passed through: {}", Link.describe(e));
+      }
       return UNREAD;
     }
     return fingerprint.hash().equals(TableTraces.in(fingerprint) + fingerprint.look(link).hash())
