@@ -36,6 +36,7 @@ model, which had not written the code in question.
 - [Adopting a primary: what tells a copy of its disk from the real one](adopting-a-primary.md)
 - [Large transactions in PostgreSQL](large-transactions.md)
 - [Drafting a large transaction before its commit](drafts.md)
+- [The memory of a seal](memory-of-a-seal.md)
 - [Comparing the mirror with PostgreSQL](compare-and-repair.md)
 - [A mirrored table through a migration](surviving-change.md)
 - [Long values beside a counter](long-values.md)

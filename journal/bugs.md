@@ -29,6 +29,7 @@ among [the known issues](../docs/known-issues.md).
 - [A burst of notifications stalled other sessions' results](bug-burst-of-notifications.md)
 - [A cache that had been stopped was no witness of set-back folders](bug-stopped-cache-no-witness.md)
 - [A cache that started while the mirror could not follow passed nothing through](bug-cache-that-cannot-join.md)
+- [One commit killed every home node, and again at each restart](bug-commit-outgrew-the-heap.md)
 - [Such a cache failed every statement that also asked for the token, and its write committed](bug-token-at-an-unjoined-cache.md)
 - [A cache was ready while it could pass nothing through](bug-ready-behind-waiting-homes.md)
 - [A cache's first bulk update got reads refused](bug-first-bulk-update-refused-reads.md)

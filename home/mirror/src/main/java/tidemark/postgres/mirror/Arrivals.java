@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -22,6 +23,7 @@ import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.stream.Change;
 import tidemark.postgres.stream.ColumnLayout;
 import tidemark.sql.catalog.Table;
+import tidemark.store.intake.Footprint;
 import tidemark.store.intake.RowKey;
 
 /**
@@ -34,6 +36,7 @@ final class Arrivals {
    *
    * @param isExact false if only its keys can be relied on
    * @param isListed as {@link BulkBudget} has decided
+   * @param bytes about the memory that it takes
    * @param whole null unless it gives a whole row, and takes none away
    */
   record Decoded(
@@ -51,6 +54,9 @@ final class Arrivals {
   private static final int BATCH_BYTES = 2 << 20;
 
   private static final int PARALLEL_ROWS = 4_000;
+
+  /** What a decoded value takes beside its bytes. */
+  static final int VALUE_BYTES = 32;
 
   private record Entry(int xid, Change change, boolean isListed) {}
 
@@ -72,7 +78,7 @@ final class Arrivals {
   }
 
   private final ArrayDeque<Entry> entries = new ArrayDeque<>();
-  private final ArrayDeque<Decoded> decoded = new ArrayDeque<>();
+  private final ArrayDeque<Supplier<Decoded>> decoded = new ArrayDeque<>();
   private final Map<Long, Known> known = new HashMap<>();
 
   /** If there is a draft, the entries come before it, and these after. */
@@ -305,12 +311,24 @@ final class Arrivals {
             taken += entry.change.bytes();
           }
         }
+        AtomicLong room = new AtomicLong(Footprint.PIECE_BYTES);
         decoded.addAll(
             (batch.size() < PARALLEL_ROWS ? batch.stream() : batch.parallelStream())
-                .map(Supplier::get)
+                .map(change -> decodeAhead(change, room))
                 .toList());
       }
-      return decoded.poll();
+      Supplier<Decoded> next = decoded.poll();
+      return next == null ? null : next.get();
+    }
+
+    /** A row may be far larger than its message, as when a new column has a long default. */
+    private Supplier<Decoded> decodeAhead(Supplier<Decoded> change, AtomicLong room) {
+      if (room.get() <= 0) {
+        return change;
+      }
+      Decoded done = change.get();
+      room.addAndGet(-done.bytes);
+      return () -> done;
     }
 
     private Decoded decode(Entry entry, Placing placing) {
@@ -332,7 +350,11 @@ final class Arrivals {
               ? null
               : new Whole(
                   new RowKey(table.key(table.primaryKey(), after)), MirroredTable.encode(after));
-      return new Decoded(entry.xid, images, isExact, entry.isListed, entry.change.bytes(), whole);
+      long bytes =
+          entry.change.bytes()
+              + (long) VALUE_BYTES * decoders.size()
+              + (whole == null ? 0 : whole.row.length);
+      return new Decoded(entry.xid, images, isExact, entry.isListed, bytes, whole);
     }
 
     /** Null if the partition has gone, or is yet to be read. */

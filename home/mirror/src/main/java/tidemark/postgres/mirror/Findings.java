@@ -1,12 +1,16 @@
 package tidemark.postgres.mirror;
 
 import java.sql.SQLException;
+import java.util.ArrayDeque;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Draft;
+import tidemark.store.intake.Footprint;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowKey;
+import tidemark.store.rows.LeanRow;
 
 /**
  * The rows that differ in some snapshots, all of them taken within one window of a {@link
@@ -24,7 +28,11 @@ final class Findings implements AutoCloseable {
   private final Table table;
   private final boolean isUrgent;
   private final Comparison.Window window;
-  private Delta rows;
+
+  /** Each is as much as one seal should take. */
+  private final ArrayDeque<Delta> portions = new ArrayDeque<>();
+
+  private long lastFootprint;
   private long sealNanos;
 
   /** The table has the indexes that seals maintain. */
@@ -35,32 +43,48 @@ final class Findings implements AutoCloseable {
     this.table = table;
     this.isUrgent = isUrgent;
     window = comparison.open();
-    rows = new Delta(table);
   }
 
-  /** Null if PostgreSQL has no such row. */
-  void add(RowKey key, byte @Nullable [] read) {
-    rows.put(key, read);
+  /** Takes a row as it is stored, in either form, and as it was read. Null is no row. */
+  void add(RowKey key, byte @Nullable [] stored, byte @Nullable [] read) {
+    if (portions.isEmpty() || lastFootprint > Footprint.PIECE_BYTES) {
+      portions.add(new Delta(table));
+      lastFootprint = 0;
+    }
+    portions.getLast().put(key, read);
+    lastFootprint += Footprint.guess(table, LeanRow.wholeLength(stored), LeanRow.wholeLength(read));
+  }
+
+  /** PostgreSQL has no such rows. */
+  void addAbsent(Set<RowKey> keys) {
+    try (Intake.Head head = intake.head()) {
+      keys.forEach(key -> add(key, head.storedRow(table, key), null));
+    }
   }
 
   boolean areMany() {
-    return rows.size() >= MIN_DRAFTED_ROWS;
+    return portions.size() > 1
+        || portions.stream().anyMatch(rows -> rows.size() >= MIN_DRAFTED_ROWS);
   }
 
   void reportIfMany(boolean isLocked) throws SQLException, InterruptedException {
-    if (rows.bytes() > MAX_BYTES) {
+    if (portions.stream().mapToLong(Delta::bytes).sum() > MAX_BYTES) {
       report(isLocked);
     }
   }
 
   /** Most of what differs in a table that is followed has only just changed. */
   void report(boolean isLocked) throws SQLException, InterruptedException {
-    if (rows.size() == 0) {
-      return;
+    while (!portions.isEmpty() && !comparison.isAbandoned()) {
+      report(portions.remove(), isLocked);
     }
+    portions.clear();
+  }
+
+  private void report(Delta rows, boolean isLocked) throws SQLException, InterruptedException {
     long startNanos = copier.nowNanos();
     copier.awaitRoom();
-    boolean isBulk = !comparison.trustsStore() && areMany();
+    boolean isBulk = !comparison.trustsStore() && rows.size() >= MIN_DRAFTED_ROWS;
     try (Draft draft = isBulk ? intake.draft(table) : null) {
       if (draft != null) {
         draft.add(rows);
@@ -71,7 +95,6 @@ final class Findings implements AutoCloseable {
       }
       comparison.report(window, rows, draft);
     }
-    rows = new Delta(table);
     sealNanos += copier.nowNanos() - startNanos;
   }
 

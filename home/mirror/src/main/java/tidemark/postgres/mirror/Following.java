@@ -230,6 +230,7 @@ final class Following implements Upstream.Follower {
   }
 
   private void follow(Link link) throws SQLException, InterruptedException {
+    HeapExhausted.throwUnlessReserved();
     List<Lack> lacks = feed.lacks(link);
     if (!lacks.isEmpty()) {
       standAside(link);
@@ -332,6 +333,9 @@ final class Following implements Upstream.Follower {
         throw e;
       }
       startOver(Link.describe(e));
+    } catch (HeapExhausted _) {
+      // The same changes would fill the heap again, here or on the next leader.
+      startOver(HeapExhausted.WHY);
     }
   }
 

@@ -31,6 +31,8 @@ import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Draft;
+import tidemark.store.intake.Footprint;
+import tidemark.store.intake.HeapReserve;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowKey;
 import tidemark.store.rows.LeanRow;
@@ -276,7 +278,8 @@ final class MirroredTable {
       Arrivals.Decoding decoding, Set<RowKey> suspects, long roomBytes, Consumer<Doubt> onDoubt) {
     for (Arrivals.Decoded change; (change = decoding.next()) != null; ) {
       apply(change, suspects);
-      if (delta.bytes() > roomBytes) {
+      if (delta.bytes() > roomBytes
+          || (delta.bytes() > Footprint.PIECE_BYTES && HeapReserve.isSpent())) {
         giveUp(Tables.TOO_MUCH, onDoubt);
       }
     }

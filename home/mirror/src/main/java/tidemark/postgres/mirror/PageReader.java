@@ -24,6 +24,9 @@ import tidemark.store.intake.RowKey;
 final class PageReader {
   private static final int PIECE_BYTES = 1 << 20;
 
+  /** Each index may get a copy of a piece. */
+  private static final int INDEXED_PIECE_BYTES = 8 << 20;
+
   /** Beyond this, rows are handed on while the table is still locked. */
   private static final int MAX_HELD_PIECES = 24;
 
@@ -58,6 +61,7 @@ final class PageReader {
     CopyReader copy = new CopyReader(link, link.copying().copyOut(statement(selection)));
     List<Delta> pieces = new ArrayList<>(List.of(new Delta(table)));
     long rows = 0;
+    int pieceBytes = Math.min(PIECE_BYTES, INDEXED_PIECE_BYTES / table.indexes().size());
     // Each row is a message, and the first follows the header.
     int start = HEADER_BYTES;
     for (byte[] message; (message = copy.next()) != null; start = 0) {
@@ -74,7 +78,7 @@ final class PageReader {
         pieces.getLast().put(key(values), MirroredTable.encode(values));
         rows++;
       }
-      if (pieces.getLast().bytes() > PIECE_BYTES) {
+      if (pieces.getLast().bytes() > pieceBytes) {
         if (pieces.stream().mapToLong(Delta::bytes).sum() > MAX_HELD_PIECES * PIECE_BYTES) {
           if (isKeyless) {
             throw new SQLException("it has no key, and is too large to be read at once");

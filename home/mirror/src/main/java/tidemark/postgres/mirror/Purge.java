@@ -16,13 +16,16 @@ import tidemark.store.intake.RowKey;
  */
 final class Purge extends Reading {
   private static final int ROWS_PER_SEAL = 250;
+  private static final int BYTES_PER_SEAL = 2 << 20;
   private static final int KEYS_PER_STEP = 4_000;
   private static final long PAUSE_NANOS = 10 * Scheduler.MILLIS;
+
+  private record Found(RowKey key, int rowBytes) {}
 
   private final Copier copier;
   private final Intake intake;
   private final Table table;
-  private final Queue<RowKey> found = new ConcurrentLinkedQueue<>();
+  private final Queue<Found> found = new ConcurrentLinkedQueue<>();
   private @Nullable RowKey lastKey;
   private volatile boolean isRead;
 
@@ -60,7 +63,7 @@ final class Purge extends Reading {
                   lastKey = key;
                   byte[] row = head.row(table, key);
                   if (row != null && table.isGone(row, 0)) {
-                    found.add(key);
+                    found.add(new Found(key, row.length));
                   }
                   return ++count[0] < KEYS_PER_STEP;
                 });
@@ -78,8 +81,10 @@ final class Purge extends Reading {
   /** The next seal's share. Some may have been given new rows since. */
   List<RowKey> take() {
     List<RowKey> keys = new ArrayList<>();
-    for (RowKey key; keys.size() < ROWS_PER_SEAL && (key = found.poll()) != null; ) {
-      keys.add(key);
+    for (int bytes = 0; keys.size() < ROWS_PER_SEAL && bytes < BYTES_PER_SEAL && hasKeys(); ) {
+      Found next = found.remove();
+      keys.add(next.key);
+      bytes += next.rowBytes;
     }
     return keys;
   }

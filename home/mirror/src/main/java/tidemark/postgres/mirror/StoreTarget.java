@@ -67,6 +67,7 @@ final class StoreTarget implements Target {
 
   @Override
   public boolean apply(StreamedCommit commit) {
+    HeapExhausted.throwUnlessReserved();
     tables.apply(commit);
     if (commit.changes().isEmpty() || commit.changes().size() >= BulkBudget.BULK_ROWS) {
       return false;
@@ -132,6 +133,7 @@ final class StoreTarget implements Target {
     List<Integer> stirred = stirs.stream().map(StoreTarget::touchOf).toList();
 
     while (true) {
+      HeapExhausted.throwUnlessReserved();
       List<Integer> touched =
           Stream.concat(stirred.stream(), batch.touched().stream()).distinct().toList();
       try {
@@ -144,8 +146,10 @@ final class StoreTarget implements Target {
                 batch.schema(),
                 batch.keptIndexes(),
                 touched,
-                new ResumePoint(place.walOffset(), place.anchor(), tables.soundButWithheld())
+                new ResumePoint(
+                        place.walOffset(), place.anchor(), tables.soundButWithheld(), List.of())
                     .encode()),
+            heavy -> noteHeavy(intake, heavy),
             onDurable);
         break;
       } catch (UnstorableRows failure) {
@@ -156,6 +160,11 @@ final class StoreTarget implements Target {
     gatheredBytes = 0;
     forgoneSeals = 0;
     counters.seals().increment();
+  }
+
+  /** The seal's own position replaces the note, if the leader lives to send that. */
+  static void noteHeavy(Intake intake, int primaryIndexId) {
+    intake.amendPosition(ResumePoint.decode(intake.position()).withHeavy(primaryIndexId).encode());
   }
 
   private static int touchOf(Tripwires.Stir stir) {

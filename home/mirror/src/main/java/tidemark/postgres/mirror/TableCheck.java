@@ -33,6 +33,7 @@ final class TableCheck {
 
   private static final int REST_PER_STEP = 9;
   private static final int KEYS_PER_SWEEP = 50_000;
+  private static final int KEY_BYTES_PER_SWEEP = 2 << 20;
 
   /** In a hurry a step reads so many ranges of pages, and reports once. */
   private static final int RANGES_PER_STEP = 4;
@@ -250,6 +251,7 @@ final class TableCheck {
     List<RowKey> unseen = new ArrayList<>();
     List<Stretch> rest = new ArrayList<>();
     int[] count = {0};
+    long[] unseenBytes = {0};
     try (Intake.Head head = intake.head()) {
       head.forEachDurableKey(
           table,
@@ -260,8 +262,10 @@ final class TableCheck {
             }
             if (!comparison.seen.contains(key) && !isGone(head, key)) {
               unseen.add(key);
+              unseenBytes[0] += key.bytes().length;
             }
             if (++count[0] == KEYS_PER_SWEEP
+                || unseenBytes[0] > KEY_BYTES_PER_SWEEP
                 || (!isUrgent && unseen.size() == Selection.MAX_KEYS)) {
               rest.add(new Stretch(key, stretch.last));
             }
@@ -300,7 +304,7 @@ final class TableCheck {
         PageReader.lock(link, selection.leaf());
         compare(link, selection, findings, absent::remove, reportsAll);
       }
-      absent.forEach(key -> findings.add(key, null));
+      findings.addAbsent(absent);
       report(findings);
     }
   }
@@ -322,7 +326,7 @@ final class TableCheck {
           findings,
           absent::remove,
           /* reportsAll= */ false);
-      absent.forEach(key -> findings.add(key, null));
+      findings.addAbsent(absent);
       report(findings);
     }
   }
@@ -355,7 +359,7 @@ final class TableCheck {
               onKey.accept(key);
               byte[] read = piece.row(key);
               if (reportsAll || !mirrored.isSameRow(stored, read)) {
-                findings.add(key, read);
+                findings.add(key, stored, read);
               }
             });
       }

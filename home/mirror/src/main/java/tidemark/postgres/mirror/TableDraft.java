@@ -14,11 +14,14 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.SqlException;
+import tidemark.core.SqlState;
 import tidemark.postgres.stream.Change;
 import tidemark.postgres.stream.Preview;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Draft;
+import tidemark.store.intake.Footprint;
+import tidemark.store.intake.HeapReserve;
 import tidemark.store.intake.Intake;
 import tidemark.store.intake.RowKey;
 
@@ -117,7 +120,13 @@ final class TableDraft implements AutoCloseable {
   private void draft(List<Change> changes) throws InterruptedException {
     Delta rows = new Delta(table);
     rows.expect(changes.size());
-    for (Step step : changes.parallelStream().map(this::decode).toList()) {
+    long streamedBytes = changes.stream().mapToLong(Change::bytes).sum();
+    if (!take(draft.bytes() + streamedBytes)) {
+      isGivenUp = true;
+      return;
+    }
+    AtomicLong room = new AtomicLong(streamedBytes + Footprint.PIECE_BYTES);
+    for (Step step : changes.parallelStream().map(change -> decode(change, room)).toList()) {
       // A row that lacks values needs the one before it, so it waits with all that follow it.
       if (step.isPartial
           || (!deferredKeys.isEmpty()
@@ -133,8 +142,7 @@ final class TableDraft implements AutoCloseable {
       rows.put(step.newKey, step.row);
       draftedChanges++;
     }
-    draft.add(rows);
-    if (!take(draft.bytes())) {
+    if (!draft.add(rows, this::take) || !take(draft.bytes())) {
       isGivenUp = true;
     }
   }
@@ -143,10 +151,10 @@ final class TableDraft implements AutoCloseable {
   private boolean take(long bytes) {
     long left = freeBytes.addAndGet(takenBytes - bytes);
     takenBytes = bytes;
-    return left >= 0;
+    return left >= 0 && !HeapReserve.isSpent();
   }
 
-  private Step decode(Change change) {
+  private Step decode(Change change, AtomicLong room) {
     Change.Images images = decoder.apply(change);
     @Nullable Object[] before = images.before();
     @Nullable Object[] after = images.after();
@@ -157,6 +165,9 @@ final class TableDraft implements AutoCloseable {
     RowKey newKey = before == null || after == null ? oldKey : key(after);
     boolean isPartial = after != null && !RowWriter.isComplete(after);
     byte[] row = after == null || isPartial ? null : MirroredTable.encode(after);
+    if (row != null && room.addAndGet(-row.length) < 0) {
+      throw new SqlException(SqlState.OVERLOADED, "its rows are far larger than their messages");
+    }
     return new Step(change, oldKey, newKey, row, isPartial);
   }
 

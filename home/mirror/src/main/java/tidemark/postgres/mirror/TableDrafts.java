@@ -2,6 +2,7 @@ package tidemark.postgres.mirror;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -84,11 +85,12 @@ final class TableDrafts implements AutoCloseable {
           .toList();
     }
 
+    List<TableDraft> drafts() {
+      return shares.values().stream().map(share -> share.work).filter(Objects::nonNull).toList();
+    }
+
     void close() {
-      shares.values().stream()
-          .map(share -> share.work)
-          .filter(Objects::nonNull)
-          .forEach(TableDraft::close);
+      drafts().forEach(TableDraft::close);
     }
   }
 
@@ -98,7 +100,7 @@ final class TableDrafts implements AutoCloseable {
   private final AtomicLong freeBytes;
   private final LongAdder usedDrafts;
   private final Map<Integer, Running> running = new HashMap<>();
-  private final List<Running> committed = new ArrayList<>();
+  private final List<TableDraft> committed = new ArrayList<>();
 
   TableDrafts(
       Supplier<@Nullable Preview> previews,
@@ -114,17 +116,12 @@ final class TableDrafts implements AutoCloseable {
 
   /** Only just after a seal. The function gives the table that a leaf belongs to. */
   void onSealed(LongFunction<@Nullable MirroredTable> tables) {
-    committed.forEach(Running::close);
+    committed.forEach(TableDraft::close);
     committed.clear();
     takePreviews();
-    for (Running each : List.copyOf(running.values())) {
-      if (each.preview.isVoid()) {
-        running.remove(each.preview.xid());
-        each.close();
-      } else {
-        advance(each, tables);
-        start(each);
-      }
+    for (Running each : running.values()) {
+      advance(each, tables);
+      start(each);
     }
   }
 
@@ -154,6 +151,13 @@ final class TableDrafts implements AutoCloseable {
   private void takePreviews() {
     for (Preview preview; (preview = previews.get()) != null; ) {
       running.put(preview.xid(), new Running(preview));
+    }
+    for (Iterator<Running> all = running.values().iterator(); all.hasNext(); ) {
+      Running each = all.next();
+      if (each.preview.isVoid()) {
+        all.remove();
+        each.close();
+      }
     }
   }
 
@@ -200,8 +204,10 @@ final class TableDrafts implements AutoCloseable {
       running.values().forEach(each -> advance(each, tables));
       return all;
     }
-    committed.add(transaction);
+    // Any number of commits may come before the next seal, so none leaves its changes here.
+    committed.addAll(transaction.drafts());
     int taken = transaction.preview.takenOf(commit);
+    transaction.preview.makeVoid();
     if (taken == 0 || !transaction.hasOwners(tables)) {
       return all;
     }
@@ -224,7 +230,7 @@ final class TableDrafts implements AutoCloseable {
 
   @Override
   public void close() {
-    committed.forEach(Running::close);
+    committed.forEach(TableDraft::close);
     running.values().forEach(Running::close);
   }
 }

@@ -189,7 +189,11 @@ final class Tables {
     vouched.addAll(place.withheld());
     for (Kept kept : Kept.decode(intake.sources())) {
       Followable source = sources.get(kept.basis().table());
-      if (source != null && new RowFate(kept.basis(), source.basis()).keepsRows()) {
+      if (source != null && place.heavy().contains(kept.primaryIndexId())) {
+        LOG.warn(
+            "Copying {} again, since the last leader stopped during a large change of it",
+            source.table().name());
+      } else if (source != null && new RowFate(kept.basis(), source.basis()).keepsRows()) {
         MirroredTable table = MirroredTable.served(intake, source, kept, unread.of(source));
         table.describeAs(source, link);
         RowBasis settled = recentLabels.leftOutOf(kept.basis());
@@ -380,7 +384,7 @@ final class Tables {
             .filter(each -> each.table().primaryKey().id() == failure.primaryIndexId())
             .findAny()
             .orElseThrow(() -> failure);
-    LOG.warn("Cannot store the changes of {}", table.name(), failure);
+    LOG.warn("Cannot store the changes of {}", table.name(), failure.getCause());
     setBack(table, new SqlException(SqlState.INTERNAL_ERROR, String.valueOf(failure.getMessage())));
     return assemble(walOffset, failed.touched);
   }

@@ -28,7 +28,9 @@ public final class Preview {
   }
 
   synchronized void offer(List<Change> changes) {
-    untaken.addAll(changes);
+    if (!isVoid) {
+      untaken.addAll(changes);
+    }
   }
 
   /** Those that have come since the last call. */
@@ -66,7 +68,9 @@ public final class Preview {
     return isVoid;
   }
 
-  public void makeVoid() {
+  public synchronized void makeVoid() {
     isVoid = true;
+    untaken = new ArrayList<>();
+    lastTaken = null;
   }
 }

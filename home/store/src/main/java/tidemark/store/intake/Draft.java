@@ -4,6 +4,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongPredicate;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Keys;
@@ -35,12 +39,16 @@ public final class Draft implements AutoCloseable {
 
   private static final int KEYS_PER_SLICE = 1_500;
 
+  /** So many pieces are worked on at a time, by all drafts together. Each uses every core. */
+  private static final Semaphore PIECES = new Semaphore(4);
+
+  /** The pair is null if either row is long. */
   private record Step(
       RowKey key,
-      byte @Nullable [] oldRow,
+      boolean isNew,
       byte @Nullable [] newRow,
       @Nullable RowChange change,
-      byte[] pair,
+      byte @Nullable [] pair,
       boolean wasDrafted) {}
 
   /** Sends a run to the replicas, and gives its id. */
@@ -87,50 +95,83 @@ public final class Draft implements AutoCloseable {
 
   /** Takes whole rows and deletions, which replace any that it has for their keys. */
   public void add(Delta rows) throws InterruptedException {
-    catchUp();
-    RowWrites writes = new RowWrites();
-    Packer packer = new Packer(RowPairs.CHUNK_BYTES);
-    List<RowKey> keys = OrderedLookup.sorted(rows.keys());
-    try (Intake.Head head = intake.head()) {
-      IntStream.range(0, Math.ceilDiv(keys.size(), KEYS_PER_SLICE))
-          .parallel()
-          .mapToObj(
-              i ->
-                  keys.subList(i * KEYS_PER_SLICE, Math.min(keys.size(), (i + 1) * KEYS_PER_SLICE)))
-          .map(slice -> lookUp(slice, rows, head))
-          .toList()
-          .forEach(slice -> slice.forEach(step -> add(step, writes, packer)));
-    }
-    pairs.add(packer.finish());
-    unstaged.add(writes.pack(chunkBytes));
-    if (bytes(unstaged) >= Math.max(MIN_RUN_BYTES, stagedBytes / STAGED_PER_UNSTAGED)) {
-      stage();
-    }
+    var _ = add(rows, _ -> true);
   }
 
-  private List<Step> lookUp(List<RowKey> keys, Delta rows, Intake.Head head) {
-    List<Step> steps = new ArrayList<>(keys.size());
-    head.forEachRow(
-        table,
-        keys,
-        (key, oldRow) -> {
-          byte[] newRow = rows.row(key);
-          RowChange change = RowWrites.change(0, table, key, oldRow, newRow);
-          steps.add(
-              new Step(key, oldRow, newRow, change, RowPairs.pair(oldRow, newRow), isDrafted(key)));
-        });
+  /** Likewise, but gives up, and returns false, once its {@link #bytes} are refused. */
+  public boolean add(Delta rows, LongPredicate hasRoom) throws InterruptedException {
+    catchUp();
+    List<List<RowKey>> slices =
+        OrderedLookup.sorted(rows.keys()).stream()
+            .gather(Gatherers.windowFixed(KEYS_PER_SLICE))
+            .toList();
+    while (!slices.isEmpty()) {
+      PIECES.acquire();
+      try {
+        slices = addPiece(slices, rows);
+      } finally {
+        PIECES.release();
+      }
+      if (!hasRoom.test(bytes())) {
+        return false;
+      }
+      if (bytes(unstaged) >= Math.max(MIN_RUN_BYTES, stagedBytes / STAGED_PER_UNSTAGED)) {
+        stage();
+      }
+    }
+    return true;
+  }
+
+  /** Takes the start of each slice, as far as a piece's memory goes, and gives what is left. */
+  private List<List<RowKey>> addPiece(List<List<RowKey>> slices, Delta rows) {
+    AtomicLong room = new AtomicLong(Footprint.PIECE_BYTES);
+    List<List<Step>> steps;
+    try (Intake.Head head = intake.head()) {
+      steps = slices.parallelStream().map(slice -> lookUp(slice, rows, head, room)).toList();
+    }
+    RowWrites writes = new RowWrites();
+    Packer packer = new Packer(RowPairs.CHUNK_BYTES);
+    steps.forEach(slice -> slice.forEach(step -> add(step, writes, packer)));
+    pairs.add(packer.finish());
+    unstaged.add(writes.pack(chunkBytes));
+    return IntStream.range(0, slices.size())
+        .mapToObj(i -> slices.get(i).subList(steps.get(i).size(), slices.get(i).size()))
+        .filter(rest -> !rest.isEmpty())
+        .toList();
+  }
+
+  private List<Step> lookUp(List<RowKey> keys, Delta rows, Intake.Head head, AtomicLong room) {
+    List<Step> steps = new ArrayList<>();
+    if (room.get() > 0) {
+      head.forEachStoredRow(
+          table,
+          keys,
+          (key, oldRow) -> {
+            Step step = step(key, oldRow, rows.row(key));
+            steps.add(step);
+            return step.change == null || room.addAndGet(-Footprint.of(step.change)) > 0;
+          });
+    }
     return steps;
+  }
+
+  private Step step(RowKey key, byte @Nullable [] oldRow, byte @Nullable [] newRow) {
+    if (isLong(oldRow) || isLong(newRow)) {
+      return new Step(key, oldRow == null, newRow, null, null, false);
+    }
+    RowChange change = RowWrites.change(0, table, key, oldRow, newRow);
+    return new Step(
+        key, oldRow == null, newRow, change, RowPairs.pair(oldRow, newRow), isDrafted(key));
   }
 
   private void add(Step step, RowWrites writes, Packer packer) {
     RowKey key = step.key;
-    byte[] oldRow = step.oldRow;
     byte[] newRow = step.newRow;
-    if (loose.covers(key) || isLong(oldRow) || isLong(newRow)) {
+    if (step.pair == null || loose.covers(key)) {
       loose.put(key, newRow);
       return;
     }
-    if (oldRow == null && newRow != null && looseInsertBytes < MAX_LOOSE_INSERT_BYTES) {
+    if (step.isNew && newRow != null && looseInsertBytes < MAX_LOOSE_INSERT_BYTES) {
       looseInsertBytes += newRow.length + 16;
       loose.put(key, newRow);
       return;
@@ -152,7 +193,7 @@ public final class Draft implements AutoCloseable {
   }
 
   private static boolean isLong(byte @Nullable [] row) {
-    return row != null && row.length >= LeanRow.LONG_BYTES;
+    return row != null && (row.length >= LeanRow.LONG_BYTES || LeanRow.isLean(row));
   }
 
   /** Deletes what has been drafted for a key, and tells whether anything has. */

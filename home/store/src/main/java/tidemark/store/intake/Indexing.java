@@ -15,7 +15,7 @@ enum Indexing {
   MOVED_REFERENCES;
 
   /** From here on, packing a row for a site costs about as much as looking it up. */
-  private static final int WIDE_BYTES = 256;
+  static final int WIDE_BYTES = 256;
 
   /** For a row that is written with no regard to what was there. */
   static Indexing afresh(Table table, byte @Nullable [] stored) {

@@ -16,6 +16,7 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -358,9 +359,23 @@ public final class Intake {
   /**
    * Moves the head on, or throws {@link UnstorableRows}. It blocks while too much is on its way,
    * but not until this is durable.
+   *
+   * @param onHeavy hears, on any thread, of the primary index of a table whose rows are taking much
+   *     of the heap
    */
+  public void seal(Seal seal, IntConsumer onHeavy, LongConsumer onApplied)
+      throws InterruptedException {
+    seal(seal, null, onHeavy, onApplied);
+  }
+
   public void seal(Seal seal, LongConsumer onApplied) throws InterruptedException {
-    seal(seal, null, onApplied);
+    seal(seal, _ -> {}, onApplied);
+  }
+
+  /** Replaces the position of the last seal, on every replica. It does not wait. */
+  public synchronized void amendPosition(byte[] amended) {
+    send(unsealed(List.of(), NONE, amended), List.of(), _ -> {});
+    position = amended;
   }
 
   /**
@@ -380,10 +395,12 @@ public final class Intake {
         new Seal(
             closedTs() + 1, 0, 0, List.of(), schema, kept, List.of(Touch.CATALOG), newPosition),
         history,
+        _ -> {},
         _ -> {});
   }
 
-  private void seal(Seal seal, @Nullable UUID newHistory, LongConsumer onApplied)
+  private void seal(
+      Seal seal, @Nullable UUID newHistory, IntConsumer onHeavy, LongConsumer onApplied)
       throws InterruptedException {
     long commitTs = closedTs() + 1;
     if (seal.closedTs() < commitTs) {
@@ -393,7 +410,12 @@ public final class Intake {
     Catalog before = catalog();
     Catalog after = schema == null ? before : schema.catalog().withVersion(commitTs);
     IntakeWrites writes =
-        new IntakeWrites(storage.crew(), commitTs, editBudget, environment.nanos().getAsLong());
+        new IntakeWrites(
+            storage.crew(),
+            new SealRoom(limits.sealBytes(), onHeavy),
+            commitTs,
+            editBudget,
+            environment.nanos().getAsLong());
     List<Integer> emptyIndexes = new ArrayList<>();
     try (Head head = new Head()) {
       for (Delta delta : seal.deltas()) {
@@ -408,7 +430,7 @@ public final class Intake {
           writes.add(delta, head, isLogged);
         } catch (RuntimeException e) {
           checkOpen();
-          throw new UnstorableRows(id, e);
+          throw e instanceof UnstorableRows ? e : new UnstorableRows(id, e);
         }
       }
     }
@@ -512,6 +534,10 @@ public final class Intake {
   }
 
   private Batch unsealed(List<LogEntry.Staged> pieces, byte[] writes) {
+    return unsealed(pieces, writes, NONE);
+  }
+
+  private Batch unsealed(List<LogEntry.Staged> pieces, byte[] writes, byte[] newPosition) {
     return new Batch(
         tenure,
         Frame.of(closedTs, closedTs, List.of()),
@@ -525,7 +551,7 @@ public final class Intake {
         writes,
         List.of(),
         NONE,
-        new Mirrored(environment.wallMicros().getAsLong(), List.of(), NONE, NONE, null));
+        new Mirrored(environment.wallMicros().getAsLong(), List.of(), newPosition, NONE, null));
   }
 
   private synchronized void send(Batch batch, List<Delta> deltas, LongConsumer onApplied) {
@@ -621,7 +647,7 @@ public final class Intake {
     }
 
     /** It may be a {@link LeanRow}. */
-    byte @Nullable [] storedRow(Table table, RowKey key) {
+    public byte @Nullable [] storedRow(Table table, RowKey key) {
       byte[] entry = primaryEntry(table, key);
       return entry == null ? null : References.unmarked(entry);
     }
@@ -641,6 +667,18 @@ public final class Intake {
     /** Gives each key with its row, or null. Keys that are close together cost less. */
     public void forEachRow(
         Table table, Collection<RowKey> keys, BiConsumer<RowKey, byte @Nullable []> action) {
+      forEachStoredRow(
+          table,
+          keys,
+          (key, row) -> {
+            action.accept(key, row != null && LeanRow.isLean(row) ? row(table, key) : row);
+            return true;
+          });
+    }
+
+    /** Likewise, in order until the action returns false. A row may be a {@link LeanRow}. */
+    void forEachStoredRow(
+        Table table, Collection<RowKey> keys, BiPredicate<RowKey, byte @Nullable []> action) {
       int id = table.primaryKey().id();
       List<Delta> unstored =
           newestFirst.stream().filter(delta -> delta.primaryIndexId() == id).toList();
@@ -650,7 +688,9 @@ public final class Intake {
           for (Delta delta : unstored) {
             isWalked &= !delta.covers(key);
           }
-          action.accept(key, isWalked ? walk.row(key.bytes()) : row(id, key, 0));
+          if (!action.test(key, isWalked ? walk.storedRow(key.bytes()) : storedRow(table, key))) {
+            return;
+          }
         }
       }
     }

@@ -1,7 +1,6 @@
 package tidemark.store.intake;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -20,7 +20,6 @@ import tidemark.log.Frame;
 import tidemark.log.LogRecord;
 import tidemark.log.Passing;
 import tidemark.log.RowChange;
-import tidemark.log.RowChange.IndexKeys;
 import tidemark.log.RowPatch;
 import tidemark.sql.catalog.Index;
 import tidemark.sql.catalog.Table;
@@ -62,15 +61,6 @@ final class IntakeWrites {
       long kept,
       byte @Nullable [] stored,
       List<Write> longValues) {
-    /** It errs high. */
-    long listedBytes() {
-      long bytes = (long) length(change.oldRow()) + length(change.newRow());
-      for (IndexKeys keys : change.keys()) {
-        boolean hasMoved = !Arrays.equals(keys.oldKey(), keys.newKey());
-        bytes += 6 + length(keys.newKey()) + (hasMoved ? length(keys.oldKey()) : 0);
-      }
-      return bytes + 24;
-    }
 
     RowChange asLogged() {
       if (kept == 0) {
@@ -100,11 +90,12 @@ final class IntakeWrites {
     final ByteWriter records;
     long listedBytes;
 
-    Slice(Delta delta, List<Step> steps, boolean isListed) {
+    /** It is listed only while there is room in the log, which all slices of its table share. */
+    Slice(Delta delta, List<Step> steps, @Nullable AtomicLong logRoom) {
       this.steps = steps;
       Table table = delta.table();
       // An outline's ranges come from the keys that are written, and a draft rewrites the marks.
-      boolean mayKeepEntries = isListed && delta.draft() == null;
+      boolean mayKeepEntries = logRoom != null && delta.draft() == null;
       for (Step step : steps) {
         Indexing indexing =
             mayKeepEntries && step.change.oldRow() != null
@@ -115,17 +106,19 @@ final class IntakeWrites {
         if (indexing != Indexing.COPIES && step.stored != null) {
           marked.add(step.key);
         }
-        listedBytes += step.listedBytes();
+        listedBytes += Footprint.listed(step.change);
       }
       writes.groupByIndex();
-      records = new ByteWriter(isListed ? (int) Math.min(listedBytes, MAX_LISTED_BYTES) : 0);
-      if (isListed && listedBytes <= MAX_LISTED_BYTES) {
+      boolean isListed = logRoom != null && logRoom.addAndGet(-listedBytes) >= 0;
+      records = new ByteWriter(isListed ? (int) listedBytes : 0);
+      if (isListed) {
         steps.forEach(step -> Frame.append(records, step.asLogged()));
       }
     }
   }
 
   private final Crew crew;
+  private final SealRoom room;
   private final long commitTs;
   private final Allowance editBudget;
   private final long nowNanos;
@@ -142,7 +135,8 @@ final class IntakeWrites {
   private final IdentityHashMap<LogRecord, LogRecord> patches = new IdentityHashMap<>();
   private long listedBytes;
 
-  IntakeWrites(Crew crew, long commitTs, Allowance editBudget, long nowNanos) {
+  IntakeWrites(Crew crew, SealRoom room, long commitTs, Allowance editBudget, long nowNanos) {
+    this.room = room;
     this.crew = crew;
     this.editBudget = editBudget;
     this.nowNanos = nowNanos;
@@ -202,21 +196,24 @@ final class IntakeWrites {
     return LeanRow.of(row, StorageKeys.of(table.primaryKey().id(), key.bytes()));
   }
 
-  /** Any thread may use the head. */
+  /** Any thread may use the head. Throws {@link UnstorableRows} if the seal's room runs out. */
   void add(Delta delta, Intake.Head head, boolean isLogged) {
+    room.beginTable(delta.primaryIndexId());
     List<RowKey> keys = OrderedLookup.sorted(delta.keys());
     Draft draft = delta.draft();
     List<RowKey> overruled = draft == null ? List.of() : overrule(draft, keys, head);
     boolean isDrafted = draft != null && !draft.extent().isEmpty();
     boolean mayBeListed = isLogged && !isDrafted && !delta.isMostlyBulk();
+    AtomicLong logRoom = mayBeListed ? new AtomicLong(MAX_LISTED_BYTES - listedBytes) : null;
     List<Slice> slices =
         crew.map(
             Crew.slices(keys, KEYS_PER_SLICE),
-            some -> new Slice(delta, steps(delta, some, head), mayBeListed));
+            some -> new Slice(delta, steps(delta, some, head), logRoom));
+    room.requireFit();
     long bytes = slices.stream().mapToLong(slice -> slice.listedBytes).sum();
     boolean isListed = mayBeListed && listedBytes + bytes <= MAX_LISTED_BYTES;
     if (mayBeListed && !isListed) {
-      slices = crew.map(slices, slice -> new Slice(delta, slice.steps, /* isListed= */ false));
+      slices = crew.map(slices, slice -> new Slice(delta, slice.steps, /* logRoom= */ null));
     }
     List<RowKey> marked = new ArrayList<>();
     for (Slice slice : slices) {
@@ -225,6 +222,7 @@ final class IntakeWrites {
     }
     if (!isLogged) {
       addUnchanged(delta, slices);
+      room.requireFit();
     }
     delta.setMarked(key -> Collections.binarySearch(marked, key, OrderedLookup.ORDER) >= 0);
     if (!isLogged) {
@@ -263,7 +261,10 @@ final class IntakeWrites {
     slices.forEach(slice -> slice.steps.forEach(step -> changed.add(step.key)));
     delta.forEach(
         (key, row) -> {
-          if (row != null && !LeanRow.isLean(row) && !changed.contains(key)) {
+          if (row != null
+              && !LeanRow.isLean(row)
+              && !changed.contains(key)
+              && room.take(Footprint.guess(delta.table(), 0, row.length))) {
             addAfresh(delta.table(), key, row, /* isPrimaryOnly= */ false, writes);
           }
         });
@@ -343,10 +344,16 @@ final class IntakeWrites {
   }
 
   private List<Step> steps(Delta delta, List<RowKey> keys, Intake.Head head) {
+    if (!room.take(0)) {
+      return List.of();
+    }
     List<Step> steps = new ArrayList<>(keys.size());
     for (RowKey key : keys) {
       Step step = step(delta.table(), key, head, delta.row(key));
       if (step != null) {
+        if (!room.take(Footprint.of(step.change))) {
+          return List.of();
+        }
         steps.add(step);
       }
     }
@@ -395,9 +402,5 @@ final class IntakeWrites {
 
   private static boolean isShort(byte @Nullable [] row) {
     return row == null || (row.length < LeanRow.LONG_BYTES && !LeanRow.isLean(row));
-  }
-
-  private static int length(byte @Nullable [] bytes) {
-    return bytes == null ? 0 : bytes.length;
   }
 }

@@ -9,6 +9,8 @@ import tidemark.core.KeyRange;
 import tidemark.store.rows.Cursor;
 import tidemark.store.rows.Layer;
 import tidemark.store.rows.LayeredRows;
+import tidemark.store.rows.MergedCursor;
+import tidemark.store.rows.References;
 import tidemark.store.rows.StorageKeys;
 
 /**
@@ -27,7 +29,7 @@ final class OrderedLookup implements AutoCloseable {
 
   private final LayeredRows rows;
   private final int indexId;
-  private @Nullable Cursor cursor;
+  private @Nullable MergedCursor cursor;
   private boolean isAtEnd;
   private int seeksInARow;
   private int keysToSkip;
@@ -66,8 +68,10 @@ final class OrderedLookup implements AutoCloseable {
   }
 
   /** That of the key that has just been reached, or null. */
-  byte @Nullable [] row(byte[] key) {
-    return cursor == null || isAtEnd || compareTo(cursor, key) != 0 ? null : cursor.value();
+  byte @Nullable [] storedRow(byte[] key) {
+    return cursor == null || isAtEnd || compareTo(cursor, key) != 0
+        ? null
+        : References.unmarked(cursor.stored());
   }
 
   private static int compareTo(Cursor cursor, byte[] key) {

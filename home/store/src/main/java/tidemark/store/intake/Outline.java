@@ -18,6 +18,7 @@ import tidemark.log.RowEdits;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.RowWrites.Write;
 import tidemark.store.rows.CoveringRanges;
+import tidemark.store.rows.LeanRow;
 import tidemark.store.rows.SortedChunks;
 
 /**
@@ -27,6 +28,9 @@ import tidemark.store.rows.SortedChunks;
 final class Outline {
   /** An edit cannot bring a row to a new place, so a few such rows are listed beside the edits. */
   private static final int MAX_LISTED_BYTES = 1 << 20;
+
+  /** An edit that many rows share is small, yet each cache would make all of those rows. */
+  private static final int MAX_LONG_ROW_BYTES = 16 << 20;
 
   /** Every later commit waits behind them on the link. */
   private static final long EDIT_BYTES_PER_SECOND = 2 << 20;
@@ -84,7 +88,9 @@ final class Outline {
     }
     (bytes(listed) + bytes(moved) <= MAX_LISTED_BYTES ? listed : inPlace).addAll(moved);
     byte[] packed =
-        bytes(listed) <= MAX_LISTED_BYTES && budget.isOpen(EDIT_BYTES_PER_SECOND, nowNanos)
+        bytes(listed) <= MAX_LISTED_BYTES
+                && longRowBytes(inPlace) <= MAX_LONG_ROW_BYTES
+                && budget.isOpen(EDIT_BYTES_PER_SECOND, nowNanos)
             ? RowPairs.edits(pairs(draft, overruled, inPlace))
             : null;
     edits = packed == null || packed.length > budget.left() ? null : packed;
@@ -101,8 +107,13 @@ final class Outline {
   }
 
   private static long bytes(List<RowChange> changes) {
+    return changes.stream().mapToLong(Footprint::listed).sum();
+  }
+
+  private static long longRowBytes(List<RowChange> changes) {
     return changes.stream()
-        .mapToLong(change -> Objects.requireNonNull(change.newRow()).length * 2L + 32)
+        .map(RowChange::newRow)
+        .mapToLong(row -> row == null || row.length < LeanRow.LONG_BYTES ? 0 : row.length)
         .sum();
   }
 

@@ -13,6 +13,11 @@ public final class UnstorableRows extends RuntimeException {
     this.primaryIndexId = primaryIndexId;
   }
 
+  UnstorableRows(int primaryIndexId) {
+    super("more of it has changed at once than home's memory holds");
+    this.primaryIndexId = primaryIndexId;
+  }
+
   public int primaryIndexId() {
     return primaryIndexId;
   }

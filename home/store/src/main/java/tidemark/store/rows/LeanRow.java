@@ -6,6 +6,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Rows;
@@ -53,6 +54,11 @@ public record LeanRow(byte[] owner, SortedMap<Integer, Integer> apart, byte[] im
     out.varLong(apart.size());
     apart.forEach((column, length) -> out.varLong(column).varLong(length));
     return out.raw(image).toBytes();
+  }
+
+  /** That of a stored row in either form, or 0 for none. */
+  public static int wholeLength(byte @Nullable [] stored) {
+    return stored == null ? 0 : isLean(stored) ? decode(stored).wholeLength() : stored.length;
   }
 
   public int wholeLength() {

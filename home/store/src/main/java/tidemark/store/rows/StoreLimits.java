@@ -39,6 +39,11 @@ public record StoreLimits(
         Math.clamp(freeBytes / 10, DEFAULT.keptLogBytes, 8L << 30));
   }
 
+  /** The memory that a mirror's seal may hold. */
+  public long sealBytes() {
+    return Runtime.getRuntime().maxMemory() / 3;
+  }
+
   /** The memory that all running queries may hold. */
   public long queryBytes() {
     return Runtime.getRuntime().maxMemory() / 6;

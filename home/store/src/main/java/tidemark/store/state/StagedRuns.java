@@ -39,6 +39,7 @@ public final class StagedRuns {
 
   public static final int BACKLOG_RUNS = 12;
 
+  private static final long MAX_COMMITTED_BYTES = Runtime.getRuntime().maxMemory() / 6;
   private static final int SLICE_ROWS = 1_000;
   private static final int CHUNK = 0;
   private static final int MARK = 1;
@@ -181,11 +182,14 @@ public final class StagedRuns {
   void keepUp() {
     int waiting = committed.size() - (foldedRuns - retiredRuns);
     if (waiting > 4 * BACKLOG_RUNS
-        || (waiting > 3
-            && committed.values().stream().mapToLong(SortedChunks::bytes).sum()
-                > 4 * BACKLOG_BYTES)) {
+        || (waiting > 3 && committedBytes() > 4 * BACKLOG_BYTES)
+        || (waiting > 1 && committedBytes() > MAX_COMMITTED_BYTES)) {
       foldAll();
     }
+  }
+
+  private long committedBytes() {
+    return committed.values().stream().mapToLong(SortedChunks::bytes).sum();
   }
 
   private void foldInBackground() {

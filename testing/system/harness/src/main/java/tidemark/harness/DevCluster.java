@@ -47,6 +47,12 @@ public final class DevCluster implements AutoCloseable {
     return start(dir, Map.of("TIDEMARK_JAVA_OPTS", "-XX:TieredStopAtLevel=1"), flags);
   }
 
+  /** Likewise, with a heap such as {@code 512m} for every node. */
+  public static DevCluster startWithHeap(String heap, Path dir, String... flags)
+      throws IOException, InterruptedException {
+    return start(dir, Map.of("TIDEMARK_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xmx" + heap), flags);
+  }
+
   private static DevCluster start(Path dir, Map<String, String> environment, String... flags)
       throws IOException, InterruptedException {
     List<String> arguments =

@@ -26,6 +26,16 @@ import tidemark.testkit.Postgres;
 record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
   static final String FAR = "eu-1";
 
+  private interface Launcher {
+    DevCluster start(Path dir, String... flags) throws IOException, InterruptedException;
+  }
+
+  /** With a heap such as {@code 512m} for every node. */
+  static Fronted startWithHeap(String heap, Path dir, String schema) throws Exception {
+    Launcher launcher = (folder, flags) -> DevCluster.startWithHeap(heap, folder, flags);
+    return start(launcher, dir, Postgres.versions().getLast(), "", 2, 8, schema);
+  }
+
   static Fronted start(Path dir, int roundTripMillis, int poolSize, String schema)
       throws Exception {
     return start(dir, Postgres.versions().getLast(), "", roundTripMillis, poolSize, schema);
@@ -33,6 +43,20 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
 
   /** With the programs of one version, and options for {@code CREATE DATABASE}. */
   static Fronted start(
+      Path dir,
+      Path programs,
+      String options,
+      int roundTripMillis,
+      int poolSize,
+      String schema,
+      String... more)
+      throws Exception {
+    return start(
+        DevCluster::start, dir, programs, options, roundTripMillis, poolSize, schema, more);
+  }
+
+  private static Fronted start(
+      Launcher launcher,
       Path dir,
       Path programs,
       String options,
@@ -58,7 +82,7 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
               "--db-flag=--pool-size=" + poolSize);
       return new Fronted(
           server,
-          DevCluster.start(
+          launcher.start(
               dir, Stream.concat(flags.stream(), Stream.of(more)).toArray(String[]::new)));
     } catch (Exception | AssertionError e) {
       server.close();
