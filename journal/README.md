@@ -51,6 +51,7 @@ model, which had not written the code in question.
 - [Changing the leader before the sites' proofs run out](changing-the-leader.md)
 - [Passing statements through to PostgreSQL](pass-through.md)
 - [The gateway's layout](gateway-layout.md)
+- [Permits: how home knows that a site still wants a statement](permits.md)
 - [Keeping transactions in the site](transactions-in-the-site.md)
 - [Reads in a transaction that has written](reads-after-writes.md)
 - [`now()` inside a transaction](time-of-a-transaction.md)

@@ -23,6 +23,7 @@ among [the known issues](../docs/known-issues.md).
 - [A `COPY` with one row in each message filled the cache, and was closed](bug-copy-of-short-messages.md)
 - [A `REPEATABLE READ` transaction did not keep its snapshot](bug-snapshot-in-site.md)
 - [A bare WAL position read stale after a restore](bug-bare-position.md)
+- [A batch that waited for a row outlived its session](bug-batch-outlived-its-session.md)
 - [A batch with a long value lost its session, depending on the lengths before it](bug-short-first-piece.md)
 - [A bulk update by a long list hung every cache](bug-bulk-by-long-list.md)
 - [A bulk update ends results that none of its rows belongs to](bug-bulk-update-ends-results.md)
@@ -66,6 +67,7 @@ among [the known issues](../docs/known-issues.md).
 - [A home node that lost power held its locks for 15 minutes](bug-locks-of-a-powerless-home.md)
 - [A home node that restarted while it could not seal refused everything](bug-restart-without-a-seal.md)
 - [A home node that waited for the third took every site down](bug-waiting-node-took-the-sites.md)
+- [A home node that woke ran writes that had been given up](bug-late-write-after-a-pause.md)
 - [A home node whose election met a full disk never stood again](bug-election-never-held-again.md)
 - [A home that was resumed from a snapshot of its memory went unnoticed](bug-resumed-from-a-snapshot.md)
 - [A huge row was held whole, and one of over 1 GB was tried five times](bug-huge-rows.md)

@@ -13,6 +13,7 @@ import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import tidemark.testkit.SimNode;
@@ -55,6 +56,24 @@ class FaultsTest {
           .as("request %d has ended", id)
           .isTrue();
     }
+  }
+
+  @Test
+  void aRequestThatWasGivenUpDoesNotRunWhenItsHomeNodeWakes() {
+    ForwardWorld site = new ForwardWorld(1);
+    for (int i = 0; i < site.gateways.size(); i++) {
+      site.request("GET / HTTP/1.1|Host: a||");
+      site.respond("HTTP/1.1 200 OK|Content-Length: 0||");
+    }
+    site.gateways.forEach(gateway -> gateway.node.pause());
+    Wire client = site.request("POST /1 HTTP/1.1|Host: a||");
+    site.world.links().cutSite("eu");
+    site.run(4_500 * MILLIS);
+    assertThat(client.text()).startsWith("HTTP/1.1 502");
+
+    site.gateways.forEach(gateway -> gateway.node.resume());
+    site.run(2 * SECONDS);
+    assertThat(site.calls).isNotEmpty().noneMatch(call -> call.text().contains("POST"));
   }
 
   private static final class Run {

@@ -24,7 +24,8 @@ import tidemark.net.Peer;
 /**
  * Takes the streams that other nodes open. A stream's first segment may come again at any time, and
  * must not start it again. So each caller has an epoch, which is lost together with the memory of
- * which of its streams have ended, and segments of an unknown epoch are dropped.
+ * which of its streams have ended, and segments of an unknown epoch are dropped. A segment may also
+ * have lain in a socket since before its site gave up, so it runs only under a {@link Permit}.
  */
 public final class HomeEnd implements Network.Receiver {
   /** Later than the site gives up, and soon enough to free a lost site's locks within 10 s. */
@@ -47,6 +48,7 @@ public final class HomeEnd implements Network.Receiver {
   }
 
   private final Scheduler scheduler;
+  private final WakingClock clock;
   private final Network network;
   private final RandomGenerator random;
   private final BiFunction<Peer, List<Long>, List<Long>> grant;
@@ -65,6 +67,7 @@ public final class HomeEnd implements Network.Receiver {
       BiFunction<Peer, Stream, Stream.Listener> accept) {
     this.grant = grant;
     this.scheduler = scheduler;
+    clock = new WakingClock(scheduler);
     this.network = network;
     this.random = random;
     this.accept = accept;
@@ -133,6 +136,7 @@ public final class HomeEnd implements Network.Receiver {
 
     private long pingNanos;
     private long heardNanos;
+    private long tickNanos;
 
     Link(Peer peer, long caller) {
       this.peer = peer;
@@ -151,6 +155,7 @@ public final class HomeEnd implements Network.Receiver {
       listed = Set.copyOf(ping.open());
       streams.keySet().stream().filter(this::isLeftOut).toList().forEach(this::end);
       closed.removeIf(this::isLeftOut);
+      renewPermits(ping);
       List<Long> stalled = new ArrayList<>();
       for (long id : ping.overdue()) {
         Stream stream = streams.get(id);
@@ -164,6 +169,7 @@ public final class HomeEnd implements Network.Receiver {
               caller,
               ping.sentNanos(),
               epoch,
+              clock.nowNanos(),
               isLeaving,
               gateway.isHindered(),
               stalled,
@@ -171,6 +177,15 @@ public final class HomeEnd implements Network.Receiver {
               missed(),
               bearings),
           ping.lane());
+    }
+
+    private void renewPermits(TunnelMessage.Ping ping) {
+      for (int i = 0; i < ping.open().size(); i++) {
+        Stream stream = streams.get(ping.open().get(i));
+        if (stream != null) {
+          stream.renew(new Permit(ping.sentNanos(), ping.homeNanos(), ping.terms().get(i)));
+        }
+      }
     }
 
     private boolean isLeftOut(long stream) {
@@ -199,6 +214,9 @@ public final class HomeEnd implements Network.Receiver {
       if (scheduler.nowNanos() - heardNanos < GIVE_UP_NANOS) {
         transfers.tick();
         streams.values().forEach(Stream::tick);
+        // As of the last tick, so that after a stall it first reads the permits that have come.
+        streams.values().forEach(stream -> stream.maybeForsake(tickNanos));
+        tickNanos = clock.nowNanos();
       } else {
         byCaller.remove(caller);
         byEpoch.remove(epoch);
@@ -208,7 +226,7 @@ public final class HomeEnd implements Network.Receiver {
 
     @Override
     public long nowNanos() {
-      return scheduler.nowNanos();
+      return clock.nowNanos();
     }
 
     @Override

@@ -35,6 +35,15 @@ public final class SiteEnd implements Network.Receiver {
 
   private static final long PING_NANOS = 200 * Scheduler.MILLIS;
 
+  /** A permit ends so long before its stream may, for slow clocks and for what has just started. */
+  private static final long MARGIN_NANOS = 100 * Scheduler.MILLIS;
+
+  /** On a slow link a permit lasts longer, so that it arrives with this much left. */
+  private static final long LEAST_PERMIT_NANOS = 3 * PING_NANOS;
+
+  /** A gateway that wakes answers many old pings, though its link is no slower. */
+  private static final long TRIP_GROWTH_NANOS = 50 * Scheduler.MILLIS;
+
   /** One whose answers trail another's by this much is avoided. A lost packet delays them less. */
   private static final long TRAILING_NANOS = 500 * Scheduler.MILLIS;
 
@@ -285,6 +294,13 @@ public final class SiteEnd implements Network.Receiver {
     private long answeredPingNanos;
     private long heardNanos;
     private long joinedNanos;
+    private long tripNanos = GIVE_UP_NANOS;
+
+    /** What the gateway's clock had shown by the time that it was last heard. */
+    private long homeNanos;
+
+    /** No silence ends a stream before this, so that is how long the permits may last. */
+    private long patientUntilNanos;
 
     /** Whether another gateway has missed it since its last answer. */
     private boolean isMissed;
@@ -322,6 +338,35 @@ public final class SiteEnd implements Network.Receiver {
       return scheduler.nowNanos() - heardNanos >= DOUBT_NANOS;
     }
 
+    private boolean isOutOfPatience() {
+      return scheduler.nowNanos() >= patientUntilNanos;
+    }
+
+    private void onHeard(TunnelMessage.Pong pong) {
+      heardNanos = scheduler.nowNanos();
+      homeNanos = pong.homeNanos();
+      tripNanos = Math.min(tripNanos + TRIP_GROWTH_NANOS, heardNanos - pong.sentNanos());
+      long patienceNanos =
+          Math.clamp(tripNanos + LEAST_PERMIT_NANOS + MARGIN_NANOS, DOUBT_NANOS, GIVE_UP_NANOS);
+      patientUntilNanos = Math.max(patientUntilNanos, heardNanos + patienceNanos);
+    }
+
+    private Permit.Terms termsOf(Stream stream) {
+      return new Permit.Terms(
+          millisUntil(stream.keptUntilNanos(patientUntilNanos, answeredPingNanos)),
+          millisUntil(
+              stream.lostAtNanos(patientUntilNanos, heardNanos + GIVE_UP_NANOS) + tripNanos));
+    }
+
+    private long millisUntil(long nanos) {
+      return Math.max(0, nanos - MARGIN_NANOS - heardNanos) / Scheduler.MILLIS;
+    }
+
+    @Override
+    public Permit permitFor(Stream stream) {
+      return new Permit(scheduler.nowNanos(), homeNanos, termsOf(stream));
+    }
+
     void ping(List<Long> wishes) {
       List<Long> open = List.copyOf(streams.keySet());
       long pingNanos = scheduler.nowNanos();
@@ -330,24 +375,35 @@ public final class SiteEnd implements Network.Receiver {
               .filter(it -> it.isOverdueAt(pingNanos))
               .map(it -> it.id)
               .toList();
+      List<Permit.Terms> terms = streams.values().stream().map(this::termsOf).toList();
       List<String> failovers =
           links.values().stream().map(link -> link.told.failovers()).distinct().toList();
       TunnelMessage.Ping ping =
           new TunnelMessage.Ping(
-              caller, pingNanos, nextStream, open, overdue, wishes, highestTs.get(), failovers);
+              caller,
+              pingNanos,
+              nextStream,
+              open,
+              homeNanos,
+              terms,
+              overdue,
+              wishes,
+              highestTs.get(),
+              failovers);
       send(ping, ping.lane());
     }
 
     void tick() {
       recentStreams *= KEPT_EACH_TICK;
       if (scheduler.nowNanos() - heardNanos >= GIVE_UP_NANOS
-          || (isMissed && isSuspect && isSilent() && isReachable())) {
+          || (isMissed && isSuspect && isOutOfPatience() && isReachable())) {
         endAll();
       } else {
         long nowNanos = scheduler.nowNanos();
         List<Stream> overdue =
             streams.values().stream().filter(it -> it.isOverdueAt(nowNanos)).toList();
-        overdue.forEach(stream -> stream.endIfHopeless(nowNanos, answeredPingNanos, isSilent()));
+        overdue.forEach(
+            stream -> stream.endIfHopeless(nowNanos, answeredPingNanos, isOutOfPatience()));
         if (!overdue.isEmpty()) {
           overdue.forEach(Stream::hurry);
           ping(List.of());
@@ -369,7 +425,7 @@ public final class SiteEnd implements Network.Receiver {
           && pong.sentNanos() > answeredPingNanos) {
         answeredPingNanos = pong.sentNanos();
         latestAnsweredNanos = Math.max(latestAnsweredNanos, answeredPingNanos);
-        heardNanos = scheduler.nowNanos();
+        onHeard(pong);
         isSuspect = pong.isLeaving();
         isHindered = pong.isHindered();
         isMissed = false;

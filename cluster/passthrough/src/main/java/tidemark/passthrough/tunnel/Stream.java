@@ -60,6 +60,12 @@ public final class Stream {
     /** Comes after all the bytes that had left when it was sent, and the first that had not. */
     default void onInterrupt() {}
 
+    /** {@link #mayStart} is true again, after it has said no. */
+    default void onPermitted() {}
+
+    /** The site has most likely given it up, though it could not say so. It may be told again. */
+    default void onForsaken() {}
+
     /** The other end can wait no longer for what has yet to start. It may be told again. */
     default void onOverdue() {}
 
@@ -80,6 +86,11 @@ public final class Stream {
   /** Carries a stream's frames. */
   interface Carrier {
     long nowNanos();
+
+    /** For a segment that leaves now. */
+    default Permit permitFor(Stream stream) {
+      return Permit.NONE;
+    }
 
     /** Gives what says whether the frame still waits at this end for room on the link. */
     BooleanSupplier send(TunnelMessage frame, Lane lane);
@@ -121,6 +132,8 @@ public final class Stream {
   /** For how long bytes had kept coming. A pause is waited out for no longer than that. */
   private int flowedTicks;
 
+  private Permit permit = Permit.NONE;
+  private boolean awaitsPermit;
   private boolean over;
 
   Stream(
@@ -139,6 +152,39 @@ public final class Stream {
   /** The same at both of a stream's ends, and at no other stream's. Any thread may ask. */
   public UUID name() {
     return new UUID(epoch, id);
+  }
+
+  /**
+   * At home: whether the site cannot have given it up for lost. Its client may since have written
+   * elsewhere, so nothing that it has sent may start otherwise. After a no, the listener is told of
+   * a new permit or of the end.
+   */
+  public boolean mayStart() {
+    boolean may = !over && permit.letsStartAt(carrier.nowNanos());
+    awaitsPermit |= !may;
+    return may;
+  }
+
+  void maybeForsake(long nanos) {
+    if (!over && !permit.letsRunAt(nanos)) {
+      listener.onForsaken();
+    }
+  }
+
+  void renew(Permit given) {
+    keep(given);
+    maybeResume();
+  }
+
+  private void keep(Permit given) {
+    permit = given.issuedNanos() >= permit.issuedNanos() ? given : permit;
+  }
+
+  private void maybeResume() {
+    if (awaitsPermit && mayStart()) {
+      awaitsPermit = false;
+      listener.onPermitted();
+    }
   }
 
   /** Queues without limit: the writer bounds that, by {@link Listener#onConsumed}. */
@@ -196,9 +242,12 @@ public final class Stream {
 
   /** Whether a ping of this time says so. */
   boolean isOverdueAt(long nanos) {
+    return nanos - dueNanos >= -NOTICE_NANOS && hasDeadlineAt(nanos);
+  }
+
+  private boolean hasDeadlineAt(long nanos) {
     return (lastReceived == 0 || listener.isWaiting())
         && dueNanos != 0
-        && nanos - dueNanos >= -NOTICE_NANOS
         && nanos - dueNanos < SiteEnd.DOUBT_NANOS;
   }
 
@@ -225,13 +274,28 @@ public final class Stream {
    * @param answeredNanos when the last ping was sent that has been answered
    */
   void endIfHopeless(long nowNanos, long answeredNanos, boolean isSilent) {
-    boolean isExcused =
-        isOverdueAt(answeredNanos) && (!isStalledThere || ticksSinceBytes < flowedTicks);
-    boolean isLate = nowNanos - lateNanos >= 0 && !isExcused;
+    boolean isLate = nowNanos - lateNanos >= 0 && !isExcused(answeredNanos);
     if (!over && isOverdueAt(nowNanos) && nowNanos - dueNanos >= 0 && (isSilent || isLate)) {
       carrier.onClose(this);
       end();
     }
+  }
+
+  private boolean isExcused(long answeredNanos) {
+    return isOverdueAt(answeredNanos) && (!isStalledThere || ticksSinceBytes < flowedTicks);
+  }
+
+  /** Until when the site is sure to keep it, if it keeps its link's streams until that time. */
+  long keptUntilNanos(long linkNanos, long answeredNanos) {
+    return hasDeadlineAt(carrier.nowNanos()) && !isExcused(answeredNanos)
+        ? Math.min(linkNanos, lateNanos)
+        : linkNanos;
+  }
+
+  /** When a silence ends it, given when that would end an overdue stream and any other. */
+  long lostAtNanos(long overdueNanos, long otherNanos) {
+    long nanos = Math.max(overdueNanos, dueNanos);
+    return hasDeadlineAt(nanos) ? Math.min(nanos, otherNanos) : otherNanos;
   }
 
   void end() {
@@ -248,6 +312,7 @@ public final class Stream {
   }
 
   void receive(TunnelMessage.Segment segment) {
+    keep(segment.permit());
     while (!unacknowledged.isEmpty() && unacknowledged.peek().number() <= segment.received()) {
       Sent arrived = unacknowledged.remove();
       unacknowledgedBytes -= arrived.bytes().length;
@@ -275,6 +340,7 @@ public final class Stream {
         listener.onBytes(next);
       }
     }
+    maybeResume();
     sendWhatFits();
     if (!over && consumedThere - consumedThereAsTold >= REPORT_BYTES) {
       consumedThereAsTold = consumedThere;
@@ -380,7 +446,8 @@ public final class Stream {
     // A long transfer is paced, and needs no redundancy. As bulk it would starve on a busy link.
     BooleanSupplier isQueued =
         carrier.send(
-            new TunnelMessage.Segment(epoch, id, lastReceived, consumed, number, bytes),
+            new TunnelMessage.Segment(
+                epoch, id, lastReceived, consumed, number, bytes, carrier.permitFor(this)),
             isPaced ? Lane.AWAITED : Lane.REQUEST);
     isLastPacedQueued = isPaced ? isQueued : isLastPacedQueued;
   }

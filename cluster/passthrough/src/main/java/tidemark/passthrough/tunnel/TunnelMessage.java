@@ -12,6 +12,8 @@ sealed interface TunnelMessage {
    * for good.
    *
    * @param caller differs at each start of the node
+   * @param homeNanos that of the last {@link Pong}
+   * @param terms those of each open stream's {@link Permit}
    * @param overdue the open streams that can wait no longer
    * @param highestTs the highest that any home node has given the caller
    * @param failovers what each home node last told it, in its {@link Bearings}
@@ -21,6 +23,8 @@ sealed interface TunnelMessage {
       long sentNanos,
       long nextStream,
       List<Long> open,
+      long homeNanos,
+      List<Permit.Terms> terms,
       List<Long> overdue,
       List<Long> wishes,
       long highestTs,
@@ -38,6 +42,7 @@ sealed interface TunnelMessage {
    * Home's answer to it.
    *
    * @param epoch names home's memory of the caller, and is never used again once that is lost
+   * @param homeNanos when it left, by home's {@link WakingClock}
    * @param isLeaving whether it wants no more streams
    * @param isHindered whether new streams would have to wait, so that any other gateway is better
    * @param stalled those of the overdue streams for which PostgreSQL is running nothing
@@ -47,6 +52,7 @@ sealed interface TunnelMessage {
       long caller,
       long sentNanos,
       long epoch,
+      long homeNanos,
       boolean isLeaving,
       boolean isHindered,
       List<Long> stalled,
@@ -60,8 +66,16 @@ sealed interface TunnelMessage {
    *
    * @param number its place in the stream, or {@link #NONE} if it only acknowledges
    * @param bytes empty, in a numbered segment, for an interrupt
+   * @param permit {@link Permit#NONE} from home
    */
-  record Segment(long epoch, long stream, long received, long consumed, long number, byte[] bytes)
+  record Segment(
+      long epoch,
+      long stream,
+      long received,
+      long consumed,
+      long number,
+      byte[] bytes,
+      Permit permit)
       implements TunnelMessage {
     static final long NONE = 0;
   }
@@ -78,6 +92,8 @@ sealed interface TunnelMessage {
               .varLong(ping.sentNanos)
               .varLong(ping.nextStream)
               .list(ping.open, (stream, to) -> to.varLong(stream))
+              .varLong(ping.homeNanos)
+              .list(ping.terms, Permit.Terms::writeTo)
               .list(ping.overdue, (stream, to) -> to.varLong(stream))
               .list(ping.wishes, (wish, to) -> to.varLong(wish))
               .varLong(ping.highestTs)
@@ -88,19 +104,21 @@ sealed interface TunnelMessage {
                   .int64(pong.caller)
                   .varLong(pong.sentNanos)
                   .int64(pong.epoch)
+                  .varLong(pong.homeNanos)
                   .bool(pong.isLeaving())
                   .bool(pong.isHindered())
                   .list(pong.stalled, (stream, to) -> to.varLong(stream))
                   .list(pong.grants, (grant, to) -> to.varLong(grant))
                   .list(pong.missed, (name, to) -> to.string(name)));
       case Segment segment ->
-          out.int8('s')
-              .int64(segment.epoch)
-              .varLong(segment.stream)
-              .varLong(segment.received)
-              .varLong(segment.consumed)
-              .varLong(segment.number)
-              .bytes(segment.bytes);
+          segment.permit.writeTo(
+              out.int8('s')
+                  .int64(segment.epoch)
+                  .varLong(segment.stream)
+                  .varLong(segment.received)
+                  .varLong(segment.consumed)
+                  .varLong(segment.number)
+                  .bytes(segment.bytes));
       case Close close -> out.int8('c').int64(close.epoch).varLong(close.stream);
     }
     return out.toBytes();
@@ -115,6 +133,8 @@ sealed interface TunnelMessage {
               in.varLong(),
               in.varLong(),
               in.list(ByteReader::varLong),
+              in.varLong(),
+              in.list(Permit.Terms::readFrom),
               in.list(ByteReader::varLong),
               in.list(ByteReader::varLong),
               in.varLong(),
@@ -124,6 +144,7 @@ sealed interface TunnelMessage {
               in.int64(),
               in.varLong(),
               in.int64(),
+              in.varLong(),
               in.bool(),
               in.bool(),
               in.list(ByteReader::varLong),
@@ -132,7 +153,13 @@ sealed interface TunnelMessage {
               Bearings.readFrom(in));
       case 's' ->
           new Segment(
-              in.int64(), in.varLong(), in.varLong(), in.varLong(), in.varLong(), in.bytes());
+              in.int64(),
+              in.varLong(),
+              in.varLong(),
+              in.varLong(),
+              in.varLong(),
+              in.bytes(),
+              Permit.readFrom(in));
       case 'c' -> new Close(in.int64(), in.varLong());
       default -> throw ByteReader.malformed();
     };

@@ -38,6 +38,10 @@ class TunnelTest {
     int segments;
     boolean isOverdue;
     boolean isStalled;
+    boolean isForsaken;
+
+    /** How much of what it has received it has been permitted to start. */
+    int started;
 
     Stream stream() {
       return Objects.requireNonNull(stream);
@@ -47,6 +51,7 @@ class TunnelTest {
     public void onBytes(byte[] bytes) {
       received.writeBytes(bytes);
       segments++;
+      onPermitted();
       if (!isStuck) {
         stream().consumed(received.size());
       }
@@ -54,6 +59,16 @@ class TunnelTest {
 
     @Override
     public void onConsumed(long totalBytes) {}
+
+    @Override
+    public void onPermitted() {
+      started = stream().mayStart() ? received.size() : started;
+    }
+
+    @Override
+    public void onForsaken() {
+      isForsaken = true;
+    }
 
     @Override
     public void onInterrupt() {
@@ -139,6 +154,59 @@ class TunnelTest {
   }
 
   private static final Weather STORM = new Weather(0.05, 0.05, 0.2, 300 * MILLIS);
+
+  /** The pause may end at any time, and its machine's elapsed time may stand still meanwhile. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHomeThatWakesStartsOnlyWhatItsSiteHasKept(boolean stopsClock) {
+    for (long pauseNanos = 0; pauseNanos < 7 * SECONDS; pauseNanos += 130 * MILLIS) {
+      for (long patienceNanos : List.of(0L, 2 * SECONDS, 4 * SECONDS)) {
+        Rig rig = new Rig(pauseNanos, Weather.CALM);
+        rig.await(rig.site::isReachable);
+        Runnable pause = stopsClock ? rig.home::freeze : rig.home::pause;
+        pause.run();
+        End far = rig.open(new byte[0]);
+        far.stream().expectAnswerAt(rig.node.nowNanos() + patienceNanos);
+        far.stream().write(new byte[1]);
+        rig.world.runFor(pauseNanos);
+        boolean wasGivenUp = far.hasEnded;
+        rig.home.resume();
+        rig.world.runFor(2 * SECONDS);
+        boolean hasStarted = rig.accepted.stream().anyMatch(home -> home.started > 0);
+        assertTrue(wasGivenUp ? !hasStarted : hasStarted || far.hasEnded, "woke at " + pauseNanos);
+      }
+    }
+  }
+
+  @Test
+  void homeForsakesTheStreamOfALostSiteWhenThatGivesItUp() {
+    for (long lostNanos = 100 * MILLIS; lostNanos < 7 * SECONDS; lostNanos += 130 * MILLIS) {
+      Rig rig = new Rig(lostNanos, Weather.CALM);
+      End far = rig.open(new byte[0]);
+      far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
+      far.stream().write(new byte[1]);
+      rig.world.runFor(lostNanos);
+      assertFalse(rig.accepted.getFirst().isForsaken);
+      rig.world.links().cutSite("eu");
+      rig.await(() -> far.hasEnded);
+      assertFalse(rig.accepted.getFirst().stream().mayStart(), "lost at " + lostNanos);
+      rig.world.runFor(300 * MILLIS);
+      assertTrue(rig.accepted.getFirst().isForsaken, "lost at " + lostNanos);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {250, 900, 2_500})
+  void aSlowLinkKeepsItsPermits(long roundTripMillis) {
+    Rig rig = new Rig(1, Weather.CALM);
+    rig.world.links().setRoundTrip("eu", roundTripMillis * MILLIS);
+    rig.world.runFor(20 * SECONDS);
+    rig.open(new byte[1]);
+    rig.await(() -> !rig.accepted.isEmpty());
+    End home = rig.accepted.getFirst();
+    assertFalse(
+        rig.world.runUntil(() -> home.isForsaken || !home.stream().mayStart(), 10 * SECONDS));
+  }
 
   @Test
   void aBurstOfShortWritesCrossesInFewSegments() {

@@ -6,6 +6,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.AttributeKey;
@@ -38,6 +39,7 @@ import tidemark.postgres.connect.Tls;
 public final class Dialler {
   private static final Logger LOG = LoggerFactory.getLogger(Dialler.class);
   private static final long LOGIN_NANOS = 10 * Scheduler.SECONDS;
+  private static final long RECANCEL_NANOS = 100 * Scheduler.MILLIS;
   private static final int SSL_REQUEST = 80877103;
   private static final int PROTOCOL = 3 << 16;
 
@@ -130,6 +132,13 @@ public final class Dialler {
               ServerConnection.closeSoon(scheduler, channel);
               scheduler.guarded(() -> new Cancellation(target, channel).start());
             });
+  }
+
+  /** For a closing connection that can commit nothing. PostgreSQL ignores some such requests. */
+  public void cancelUntilClosed(ServerConnection target) {
+    if (target.channel.isOpen()) {
+      cancel(target, () -> scheduler.schedule(RECANCEL_NANOS, () -> cancelUntilClosed(target)));
+    }
   }
 
   private static String plainly(@Nullable Throwable failure) {
@@ -398,9 +407,14 @@ public final class Dialler {
         tryNextHost(unreachable(wantsStandby ? "it is no standby" : "it is a standby"));
       } else if (!Objects.requireNonNull(authentication).hasPassed) {
         tryNextHost(unreachable("it skipped the authentication"));
+      } else if (!opened.channel.isOpen()) {
+        onClosed();
       } else if (!isOver) {
         isOver = true;
         firstHost = hostIndex;
+        // However it is closed, even by a kill. A FIN would wait behind what PostgreSQL has not
+        // read.
+        opened.channel.config().setOption(ChannelOption.SO_LINGER, 0);
         reply.succeed(opened);
       }
     }

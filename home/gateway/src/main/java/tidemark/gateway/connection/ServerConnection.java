@@ -266,6 +266,27 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
     }
   }
 
+  /** Drops all that has yet to reach PostgreSQL, and ends at once. Nobody is told. */
+  void reset() {
+    isClosed = true;
+    pausedReader.stop();
+    if (unsent != null) {
+      unsent.release();
+      unsent = null;
+    }
+    if (channel.isOpen()) {
+      // From below TLS, which would first wait to send its goodbye.
+      var _ = channel.pipeline().firstContext().close();
+    }
+  }
+
+  /** Has whoever is using it give it up, as if it had been lost. */
+  public void evictUser() {
+    if (!isClosed) {
+      listener.onClosed();
+    }
+  }
+
   /** In case PostgreSQL does not close it first. */
   public static void closeSoon(Scheduler scheduler, Channel channel) {
     scheduler.schedule(

@@ -2,14 +2,20 @@ package tidemark.gateway.lending;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
+import tidemark.gateway.connection.Abandoned;
+import tidemark.gateway.connection.Abandoned.Sighting;
+import tidemark.gateway.effects.Lookout;
 import tidemark.gateway.lending.LockWaits.Wait;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
@@ -17,9 +23,9 @@ import tidemark.postgres.connect.PostgresUrl;
 /**
  * Measures how long a statement waits for one of PostgreSQL's processors, by how late it wakes from
  * the shortest sleep. The server's clock tells that, so neither the network nor a busy home counts.
- * It also finds those that wait for locks.
+ * It also finds those that wait for locks, and those that have been given up.
  */
-public final class DelayProbe implements AutoCloseable {
+public final class DelayProbe implements Abandoned.Census, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(DelayProbe.class);
 
   private static final String NAP_NANOS =
@@ -36,6 +42,16 @@ public final class DelayProbe implements AutoCloseable {
             AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'))) AS locks
       WHERE NOT granted AND waitstart < now() - interval '40 ms'
       """;
+
+  /** Home's role may not see what another's process waits for, unless that is a lock. */
+  private static final String PROCESSES =
+      """
+      SELECT pid, %s, current_setting('synchronous_standby_names') <> ''
+        AND coalesce(wait_event_type, 'IPC') IN ('IPC', 'IO', 'LWLock')
+        AND pid NOT IN (SELECT pid FROM pg_locks WHERE NOT granted) AS may_await_standby
+      FROM pg_stat_activity WHERE pid = ANY (?)
+      """
+          .formatted(Lookout.SERVER);
 
   /** The server sleeps in whole milliseconds. Less means that its clock was set back. */
   static final long LEAST_NAP_NANOS = Scheduler.MILLIS;
@@ -70,6 +86,24 @@ public final class DelayProbe implements AutoCloseable {
                 row -> new Wait(row.getInt(1), row.getBoolean(2), row.getLong(3), row.getLong(4))),
         List.of(),
         then);
+  }
+
+  @Override
+  public void find(List<Integer> pids, Consumer<@Nullable Map<Integer, Sighting>> then) {
+    this.<Optional<Map<Integer, Sighting>>>ask(
+        open -> Optional.of(sight(open, pids)),
+        Optional.empty(),
+        found -> then.accept(found.orElse(null)));
+  }
+
+  private static Map<Integer, Sighting> sight(Link open, List<Integer> pids) throws SQLException {
+    return open
+        .list(
+            PROCESSES,
+            row -> Map.entry(row.getInt(1), new Sighting(row.getString(2), row.getBoolean(3))),
+            (Object) pids.stream().mapToInt(pid -> pid).toArray())
+        .stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   private interface Question<T> {

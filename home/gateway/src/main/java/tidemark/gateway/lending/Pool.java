@@ -17,6 +17,7 @@ import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.gateway.catalog.CatalogWatch;
 import tidemark.gateway.catalog.CatalogWatches;
+import tidemark.gateway.connection.Abandoned;
 import tidemark.gateway.connection.Dialler;
 import tidemark.gateway.connection.GatewayThread;
 import tidemark.gateway.connection.ServerConnection;
@@ -89,6 +90,7 @@ public final class Pool {
   public final Retirement retirement;
   public final Matching matching;
   public final Stock stock;
+  public final Abandoned abandoned;
   private final Calls calls;
   final LockWaits lockWaits;
   final Rebuffs rebuffs;
@@ -136,6 +138,7 @@ public final class Pool {
 
     lockWaits = new LockWaits(probe::findLockWaits, allowance::size, scheduler::nowNanos);
     stock = new Stock(allowance, lockWaits);
+    abandoned = new Abandoned(scheduler, dialler, probe);
     matching = new Matching(this, stock);
     calls = new Calls(this, stock);
     shedding = new Shedding(this, stock, matching, metrics);
@@ -278,10 +281,11 @@ public final class Pool {
     endLoan(connection);
     if (!mayBeRunning) {
       connection.leave(() -> onDiscarded(connection));
-      return;
+    } else if (connection.residue == null || !connection.isOpen()) {
+      connection.close(() -> onDiscarded(connection));
+    } else {
+      abandoned.add(connection, connection.residue.server, () -> onDiscarded(connection));
     }
-    // It gets no cancel request, for the reason that Residue gives.
-    connection.close(() -> onDiscarded(connection));
   }
 
   private void onDiscarded(ServerConnection connection) {

@@ -138,11 +138,7 @@ public final class Retirement {
 
   /** Ends every connection, which tells the sessions that have one. */
   public void closeAll() {
-    List.copyOf(stock.lent.keySet())
-        .forEach(
-            connection -> {
-              var _ = connection.channel.close();
-            });
+    List.copyOf(stock.lent.keySet()).forEach(ServerConnection::evictUser);
     List.copyOf(stock.idle).forEach(pool::closeIdle);
   }
 

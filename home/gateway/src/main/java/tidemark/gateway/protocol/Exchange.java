@@ -139,6 +139,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     return !awaited.isEmpty() || !errands.isEmpty();
   }
 
+  boolean isRunning() {
+    return !awaited.isEmpty();
+  }
+
   /** Whether it has been given nothing since its last transaction. */
   boolean isIdle() {
     return transaction.isEmpty() && status == 'I' && !isBusy();

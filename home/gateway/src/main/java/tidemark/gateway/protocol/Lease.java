@@ -119,15 +119,28 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     } catch (SqlException | BufferUnderflowException malformed) {
       lose();
     }
-    if (connection != null) {
+    if (connection != null && stream.mayStart()) {
       connection.flush();
     }
     stream.consumed(input.consumedBytes());
     replies.flush();
   }
 
+  @Override
+  public void onPermitted() {
+    proceed();
+  }
+
+  /** What PostgreSQL is running could still commit. An idle transaction can wait for its site. */
+  @Override
+  public void onForsaken() {
+    if (exchange != null && exchange.isRunning()) {
+      lose();
+    }
+  }
+
   private boolean step() {
-    if (awaitsLogin) {
+    if (awaitsLogin || (open != null && !stream.mayStart())) {
       return false;
     }
     if (exchange != null && exchange.hasObjected()) {
@@ -360,6 +373,11 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   @Override
   public void onLent(ServerConnection lent) {
     isWaiting = false;
+    if (!stream.mayStart()) {
+      // The queued statements of a site that is cut off would otherwise fill the pool.
+      pool.giveBack(lent, false);
+      return;
+    }
     connection = lent;
     lent.handOver(new Preparing());
     if (lent.residue == null) {

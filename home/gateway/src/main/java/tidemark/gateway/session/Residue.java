@@ -18,8 +18,8 @@ import tidemark.passthrough.wire.Profile;
 /** What sessions have left on a connection, and what it takes for the next one not to notice. */
 public final class Residue {
   /**
-   * Has PostgreSQL end the statement of a session that has gone. A cancel request would do so too,
-   * but it also makes a commit visible that is still waiting for a synchronous standby.
+   * Has PostgreSQL end the statement of a session that has gone, where {@code Abandoned} may not
+   * cancel it or this node has been killed.
    */
   private static final Map<String, String> CLIENT_CHECK =
       Map.of("client_connection_check_interval", "1s");

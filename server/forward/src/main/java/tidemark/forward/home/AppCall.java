@@ -11,8 +11,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import tidemark.forward.link.Conduit;
@@ -49,7 +48,7 @@ final class AppCall implements Conduit.Owner {
 
   private final AppGateway gateway;
   private final Coverage response;
-  private final List<Piece> unwritten = new ArrayList<>();
+  private final ArrayDeque<Piece> unwritten = new ArrayDeque<>();
   private Stage stage = Stage.CONNECTING;
   private Piece.@Nullable Request head;
   private @Nullable AppConnection connection;
@@ -65,12 +64,10 @@ final class AppCall implements Conduit.Owner {
 
   @Override
   public void onPiece(Piece piece) {
-    if (connection != null) {
-      write(connection, piece);
-      return;
-    }
     unwritten.add(piece);
-    if (piece instanceof Piece.Request request) {
+    if (connection != null) {
+      writeWhilePermitted();
+    } else if (piece instanceof Piece.Request request) {
       head = request;
       if (!request.headers().contains(HttpHeaderNames.HOST)) {
         request.headers().add("Host", gateway.authority);
@@ -92,8 +89,18 @@ final class AppCall implements Conduit.Owner {
       stage = Stage.AWAITING_HEAD;
       connection = opened;
       opened.serve(this);
-      List.copyOf(unwritten).forEach(piece -> write(opened, piece));
-      unwritten.clear();
+      writeWhilePermitted();
+    }
+  }
+
+  @Override
+  public void onPermitted() {
+    writeWhilePermitted();
+  }
+
+  private void writeWhilePermitted() {
+    while (connection != null && !unwritten.isEmpty() && conduit.mayStart()) {
+      write(connection, unwritten.remove());
     }
   }
 

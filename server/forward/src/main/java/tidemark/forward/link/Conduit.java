@@ -31,6 +31,9 @@ public final class Conduit implements Stream.Listener {
     /** The node has no room for more of a body that its socket is not taking. */
     void onClogged();
 
+    /** {@link #mayStart} is true again. */
+    default void onPermitted() {}
+
     void onStreamEnd();
   }
 
@@ -92,6 +95,16 @@ public final class Conduit implements Stream.Listener {
       unsent = null;
       hasSent = true;
     }
+  }
+
+  /** See {@link Stream#mayStart}. */
+  public boolean mayStart() {
+    return Objects.requireNonNull(stream).mayStart();
+  }
+
+  @Override
+  public void onPermitted() {
+    owner.onPermitted();
   }
 
   /** Whether anything has left this node. */

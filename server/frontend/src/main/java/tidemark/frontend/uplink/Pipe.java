@@ -174,10 +174,10 @@ public final class Pipe {
       uplink.unopened.remove(this);
       stream = opened;
       streamName = opened.name();
-
+      // The first segment's permit must not outlast that.
+      setDue(deadlineNanos - uplink.scheduler.nowNanos());
       early.forEach(opened::write);
       early.clear();
-      setDue(deadlineNanos - uplink.scheduler.nowNanos());
     } else if (session != null
         && (session.whyEnded() != null || (isLate && !mayOpen && uplink.tunnel.isReachable()))) {
       uplink.unopened.remove(this);

@@ -10,10 +10,10 @@ enum Loss {
   LOST_READ(SqlState.READ_REFUSED),
   /** A transaction that began in what was sent is gone, and no commit was sent. */
   LOST_WRITE("08006"),
+  /** It may still be running, so its session ends before it can send a write that would pass it. */
   IN_DOUBT(SqlState.OUTCOME_UNKNOWN),
   /** The session has lost what PostgreSQL held for it, and nothing has committed. */
-  LOST_SESSION("08006"),
-  LOST_SESSION_IN_DOUBT(SqlState.OUTCOME_UNKNOWN);
+  LOST_SESSION("08006");
 
   /** What may have become of all that PostgreSQL has not confirmed. */
   enum Stake {
@@ -44,13 +44,12 @@ enum Loss {
             case WRITES -> LOST_WRITE;
             case COMMIT -> IN_DOUBT;
           };
-      case TRANSACTION, PIN, PIN_AND_TRANSACTION ->
-          stake == Stake.COMMIT ? LOST_SESSION_IN_DOUBT : LOST_SESSION;
+      case TRANSACTION, PIN, PIN_AND_TRANSACTION -> stake == Stake.COMMIT ? IN_DOUBT : LOST_SESSION;
     };
   }
 
   boolean endsSession() {
-    return this == LOST_SESSION || this == LOST_SESSION_IN_DOUBT;
+    return this == LOST_SESSION || this == IN_DOUBT;
   }
 
   SqlException error() {
@@ -59,7 +58,7 @@ enum Loss {
       case UNSENT_READ, UNSENT_WRITE ->
           new SqlException(state, "the statement was not run: home does not answer");
       case LOST_READ, LOST_WRITE, LOST_SESSION -> new SqlException(state, cause);
-      case IN_DOUBT, LOST_SESSION_IN_DOUBT -> inDoubt(cause);
+      case IN_DOUBT -> inDoubt(cause);
     };
   }
 

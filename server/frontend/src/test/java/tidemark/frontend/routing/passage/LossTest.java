@@ -10,15 +10,15 @@ class LossTest {
   @CsvSource({
     "'', READS, 72000, false",
     "'', WRITES, 08006, false",
-    "'', COMMIT, 08007, false",
+    "'', COMMIT, 08007, true",
     "READY_INSIDE, WRITES, 08006, true",
     "READY_INSIDE, COMMIT, 08007, true",
     "READY_INSIDE UNPINNED READY_OUTSIDE, READS, 72000, false",
     "READY_INSIDE PINNED READY_OUTSIDE, READS, 08006, true",
     "PINNED READY_OUTSIDE READY_INSIDE READY_OUTSIDE, COMMIT, 08007, true",
-    "PINNED READY_OUTSIDE UNPINNED READY_OUTSIDE, COMMIT, 08007, false"
+    "PINNED READY_OUTSIDE UNPINNED READY_OUTSIDE, COMMIT, 08007, true"
   })
-  void aLostPipeEndsASessionOnlyIfPostgresHeldSomethingOfIt(
+  void aLostPipeEndsASessionOnlyIfPostgresHeldOrMayYetCommitSomethingOfIt(
       String events, Loss.Stake stake, String state, boolean endsSession) {
     Hold hold = Hold.CLOSED;
     for (String event : ("OPENED " + events).trim().split(" ", -1)) {

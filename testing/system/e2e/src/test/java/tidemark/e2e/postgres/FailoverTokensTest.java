@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -97,8 +98,20 @@ class FailoverTokensTest {
         });
   }
 
-  private static void writeOncePossible(RawClient client, int n) throws InterruptedException {
-    Eventually.expect("a write", () -> last(client, "UPDATE t SET n = " + n).equals("UPDATE 1"));
+  /** Gives the client that has written, which is a new one if a try was left in doubt. */
+  private RawClient writeOncePossible(RawClient first, int n) throws InterruptedException {
+    AtomicReference<RawClient> client = new AtomicReference<>(first);
+    Eventually.expect(
+        "a write",
+        () -> {
+          try {
+            return last(client.get(), "UPDATE t SET n = " + n).equals("UPDATE 1");
+          } catch (IOException _) {
+            client.set(kept(new RawClient(first.port(), "tidemark")));
+            return false;
+          }
+        });
+    return client.get();
   }
 
   @Test
@@ -126,14 +139,14 @@ class FailoverTokensTest {
     primary.crash();
     standby.resume();
     standby.promote();
-    writeOncePossible(far, 2);
+    far = writeOncePossible(far, 2);
     far.send(query(READ));
     cluster.fault("resume", followers.getLast());
     String answer = answers(far).getLast();
     assertTrue(answer.matches("2|53000|72000"), answer);
 
     awaitLocal(cluster, "2");
-    writeOncePossible(atCutHome, 3);
+    atCutHome = writeOncePossible(atCutHome, 3);
     writeOncePossible(atStalledSite, 3);
     awaitLocal(cluster, "3");
     cluster.fault("stall", "eu");
@@ -190,12 +203,12 @@ class FailoverTokensTest {
     awaitLocal(cluster, "0");
     String follower = cluster.metric("db-1", "tidemark_db_leader") == 0 ? "db-1" : "db-2";
     RawClient writer = connect(cluster, follower);
-    writeOncePossible(writer, 0);
+    writer = writeOncePossible(writer, 0);
     cluster.fault("cut", follower);
     restartTwice(cluster);
 
     RawClient reader = openSnapshot(cluster);
-    writeOncePossible(writer, 3);
+    writer = writeOncePossible(writer, 3);
     assertEquals(
         "40001", last(reader, "/* tidemark.token=%s */ %s".formatted(tokenOf(writer), READ)));
   }
@@ -210,7 +223,7 @@ class FailoverTokensTest {
     cluster.fault("pause", survivor);
     restartTwice(cluster);
     RawClient far = connect(cluster, Fronted.FAR);
-    writeOncePossible(far, 2);
+    far = writeOncePossible(far, 2);
     cluster.fault("kill", survivor.equals("db-1") ? "db-2" : "db-1");
     cluster.fault("kill", "db-3");
     cluster.fault("resume", survivor);
@@ -222,7 +235,7 @@ class FailoverTokensTest {
     last(reader, begin);
     assertEquals("2", last(reader, handed));
     RawClient writer = connect(cluster, survivor);
-    writeOncePossible(writer, 3);
+    writer = writeOncePossible(writer, 3);
     assertEquals(
         "40001", last(reader, "/* tidemark.token=%s */ %s".formatted(tokenOf(writer), READ)));
   }
@@ -232,7 +245,7 @@ class FailoverTokensTest {
     DevCluster cluster = startCluster(dir, "--sites=eu=20,ap=20");
     awaitLocal(cluster, "0");
     RawClient stalled = connect(cluster, "ap-1");
-    writeOncePossible(stalled, 0);
+    stalled = writeOncePossible(stalled, 0);
     cluster.fault("stall", "ap");
     restartTwice(cluster);
     writeOncePossible(connect(cluster, "ap-1"), 2);

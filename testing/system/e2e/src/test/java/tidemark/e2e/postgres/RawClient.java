@@ -117,8 +117,12 @@ final class RawClient implements AutoCloseable {
     send(all.toBytes());
   }
 
+  int port() {
+    return socket.getPort();
+  }
+
   void cancel() throws IOException {
-    cancelAt(socket.getPort());
+    cancelAt(port());
   }
 
   /** Returns once the server has closed the request's connection, as libpq does. */

@@ -500,13 +500,14 @@ class SessionsTest {
   void theWaitForHomeCountsAgainstTheWaitForAConnection() throws Exception {
     String insert = "INSERT INTO event (what) VALUES ('late')";
     List<Session> holders = new ArrayList<>();
-    try (Session late = fronted.far()) {
+    try (Session first = fronted.far();
+        Session late = fronted.far()) {
       for (int i = 0; i < POOL_SIZE; i++) {
         holders.add(new Session(Fronted.connect(fronted.port("db-1"), "shop", "app", "secret")));
         holders.getLast().read("SELECT pg_advisory_lock(" + i + ")");
       }
       fronted.cluster().fault("cut", "eu");
-      assertThrows(SQLException.class, () -> late.write(insert));
+      assertThrows(SQLException.class, () -> first.write(insert));
       Future<?> waiting = threads.submit(() -> late.write(insert));
       Thread.sleep(1_600);
       fronted.cluster().fault("heal");

@@ -1,0 +1,169 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static tidemark.e2e.postgres.RawClient.bind;
+import static tidemark.e2e.postgres.RawClient.execute;
+import static tidemark.e2e.postgres.RawClient.parse;
+import static tidemark.e2e.postgres.RawClient.query;
+import static tidemark.e2e.postgres.RawClient.valuesIn;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.harness.Eventually;
+import tidemark.harness.Session;
+import tidemark.passthrough.wire.FramedMessage;
+
+/** A write that has been given up does not start, and stops if it has. */
+class AbandonedWritesTest {
+  private static final int POOL_SIZE = 4;
+  private static final int ROWS = 300;
+  private static final String WAITERS = "SELECT count(*) FROM pg_locks WHERE NOT granted";
+  private static final String UNCHECKED = "SET client_connection_check_interval = 0";
+
+  private static final String SCHEMA =
+      """
+      CREATE TABLE t (id int PRIMARY KEY, v text);
+      INSERT INTO t SELECT generate_series(0, 300), '';
+      CREATE PROCEDURE wait_stubbornly() LANGUAGE plpgsql AS $$
+      BEGIN
+        LOOP
+          BEGIN
+            UPDATE t SET v = '' WHERE id = 1;
+            RETURN;
+          EXCEPTION WHEN query_canceled THEN
+          END;
+        END LOOP;
+      END $$
+      """;
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted = Fronted.start(dir, 20, POOL_SIZE, SCHEMA);
+    // Home's own role has no right to signal this one's processes.
+    fronted.direct("CREATE ROLE clerk LOGIN; GRANT ALL ON t TO clerk");
+    fronted.trustEveryone();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  @BeforeEach
+  void awaitHome() throws InterruptedException {
+    Eventually.expect("a write", () -> isConfirmed("UPDATE t SET v = ''"));
+  }
+
+  @Test
+  void aHomeNodeThatWakesRunsNoWriteOrCommitThatWasGivenUp() throws Exception {
+    try (RawClient writer = connect();
+        RawClient committer = connect()) {
+      committer.run("BEGIN; UPDATE t SET v = 'old' WHERE id = 1");
+      writer.run("UPDATE t SET v = '' WHERE id = 2");
+      signalHome("-STOP");
+      try {
+        writer.send(query("UPDATE t SET v = 'old' WHERE id = 2"));
+        committer.send(query("COMMIT"));
+        assertEquals("08007", valuesIn(writer.until("E")));
+        assertEquals("08007", valuesIn(committer.until("E")));
+      } finally {
+        signalHome("-CONT");
+      }
+      Eventually.expect("a write", () -> isConfirmed("UPDATE t SET v = v"));
+      assertEquals("0", fronted.direct("SELECT count(*) FROM t WHERE v <> ''"));
+      assertThrows(IOException.class, () -> writer.until("Z"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"its client leaves", "its site is cut off", "its home node is killed"})
+  void aBatchThatWaitsForARowStopsWhen(String event) throws Exception {
+    try (Session holder = holdRow();
+        RawClient client = connect()) {
+      client.run(event.endsWith("killed") ? "" : UNCHECKED);
+      client.send(parse("", "UPDATE t SET v = $1 WHERE id = $2"));
+      for (int id = 1; id <= ROWS; id++) {
+        client.send(bind("", "", "x".repeat(1_000), Integer.toString(id)), execute("", 0));
+      }
+      client.send(FramedMessage.SYNC);
+      Eventually.expect("the batch to wait", () -> fronted.direct(WAITERS).equals("1"));
+      // The rest of it has to fill PostgreSQL's socket.
+      fronted.direct("SELECT pg_sleep(0.5)");
+      try {
+        strike(event, client);
+        Eventually.within(
+            Duration.ofSeconds(20), "the batch to stop", () -> fronted.direct(WAITERS).equals("0"));
+      } finally {
+        mend(event);
+      }
+      holder.jdbc().commit();
+    }
+    assertEquals("0", fronted.direct("SELECT count(*) FROM t WHERE v <> ''"));
+  }
+
+  private static void strike(String event, RawClient client) throws Exception {
+    switch (event) {
+      case "its client leaves" -> client.close();
+      case "its site is cut off" -> fronted.cluster().fault("cut", "eu");
+      default -> fronted.cluster().fault("kill", "db-1");
+    }
+  }
+
+  private static void mend(String event) throws Exception {
+    if (event.endsWith("cut off")) {
+      fronted.cluster().fault("heal");
+    } else if (event.endsWith("killed")) {
+      fronted.cluster().fault("start", "db-1");
+    }
+  }
+
+  @Test
+  void aProcessThatCannotBeStoppedKeepsItsPlaceInThePool() throws Exception {
+    try (Session holder = holdRow()) {
+      for (int i = 0; i < 3 * POOL_SIZE; i++) {
+        try (RawClient client = connect()) {
+          client.send(query(UNCHECKED), query("CALL wait_stubbornly()"));
+          fronted.direct("SELECT pg_sleep(0.4)");
+        }
+        int waiters = Integer.parseInt(fronted.direct(WAITERS));
+        assertTrue(waiters <= POOL_SIZE, waiters + " processes");
+      }
+      holder.jdbc().commit();
+    }
+  }
+
+  private static Session holdRow() throws Exception {
+    Session holder = fronted.admin();
+    holder.jdbc().setAutoCommit(false);
+    holder.read("SELECT FROM t WHERE id = 1 FOR UPDATE");
+    return holder;
+  }
+
+  private static RawClient connect() throws IOException {
+    return new RawClient(fronted.port(Fronted.FAR), "clerk");
+  }
+
+  private static boolean isConfirmed(String write) throws IOException {
+    try (RawClient client = connect()) {
+      return valuesIn(client.run(write)).isEmpty();
+    }
+  }
+
+  /** The command for faults starts so slowly that home could have forgotten the site by then. */
+  private static void signalHome(String signal) throws Exception {
+    String pid = String.valueOf(fronted.cluster().node("db-1").pid());
+    assertEquals(0, new ProcessBuilder("kill", signal, pid).start().waitFor());
+  }
+}
