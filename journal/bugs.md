@@ -28,9 +28,12 @@ among [the known issues](../docs/known-issues.md).
 - [A bulk update by a long list hung every cache](bug-bulk-by-long-list.md)
 - [A bulk update ends results that none of its rows belongs to](bug-bulk-update-ends-results.md)
 - [A burst of notifications stalled other sessions' results](bug-burst-of-notifications.md)
+- [A burst of silent connections stopped a home node](bug-connections-took-every-file.md)
 - [A cache that had been stopped was no witness of set-back folders](bug-stopped-cache-no-witness.md)
 - [A cache that started while the mirror could not follow passed nothing through](bug-cache-that-cannot-join.md)
+- [A multirange over an enum cost the slot](bug-ranges-of-labels.md)
 - [One commit killed every home node, and again at each restart](bug-commit-outgrew-the-heap.md)
+- [One long statement within the limit killed a cache](bug-long-text-killed-a-cache.md)
 - [Such a cache failed every statement that also asked for the token, and its write committed](bug-token-at-an-unjoined-cache.md)
 - [A cache was ready while it could pass nothing through](bug-ready-behind-waiting-homes.md)
 - [A cache's first bulk update got reads refused](bug-first-bulk-update-refused-reads.md)

@@ -11,6 +11,15 @@ public final class Heap {
     return heap.maxMemory() - heap.totalMemory() + heap.freeMemory();
   }
 
+  /** Whether so much can be allocated. It waits for a collection before it says no. */
+  public static boolean hasRoomFor(long bytes) {
+    long wantedBytes = bytes + Runtime.getRuntime().maxMemory() / 8;
+    if (freeBytes() < wantedBytes) {
+      System.gc();
+    }
+    return freeBytes() >= wantedBytes;
+  }
+
   /** A budget for what each event loop has its own of, so that all take one part in so many. */
   public static long loopShareBytes(int parts) {
     Runtime heap = Runtime.getRuntime();

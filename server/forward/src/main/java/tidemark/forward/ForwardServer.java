@@ -17,6 +17,7 @@ import tidemark.core.Metrics;
 import tidemark.forward.site.ForwardPort;
 import tidemark.net.Network;
 import tidemark.net.Peer;
+import tidemark.transport.loop.AcceptLimit;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.loop.SocketTypes;
 
@@ -59,6 +60,7 @@ public final class ForwardServer implements AutoCloseable {
         new ServerBootstrap()
             .group(thread.eventLoop())
             .channel(thread.serverChannelClass())
+            .handler(AcceptLimit.forForwarding())
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)

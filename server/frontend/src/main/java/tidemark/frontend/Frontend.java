@@ -1,10 +1,10 @@
 package tidemark.frontend;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -12,7 +12,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -35,6 +34,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
+import tidemark.core.OpenFiles;
 import tidemark.core.Scheduler;
 import tidemark.frontend.clients.Bypass;
 import tidemark.frontend.clients.Clients;
@@ -72,9 +72,6 @@ import tidemark.sql.catalog.Origin;
 public final class Frontend {
   private static final int MAX_CONNECTIONS = 20_000;
 
-  /** File descriptors that clients leave for the node's files and for other nodes. */
-  private static final int RESERVED_DESCRIPTORS = 2000;
-
   private static final long DRAIN_SECONDS = 5;
   private static final int ACCEPT_BACKLOG = 4096;
   private static final long DOOR_LOOK_MILLIS = 20;
@@ -111,6 +108,7 @@ public final class Frontend {
   private final ScheduledExecutorService door =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("door").daemon().factory());
+  private Supplier<ChannelHandler> acceptLimits = ChannelInboundHandlerAdapter::new;
   private BooleanSupplier passesThrough = () -> false;
   private final List<Channel> sqlListeners = new CopyOnWriteArrayList<>();
   private final List<Channel> httpListeners = new CopyOnWriteArrayList<>();
@@ -139,7 +137,12 @@ public final class Frontend {
         counted(
             new Sessions(backend, System::nanoTime, wallMicros, new SecureRandom()), loop.next());
     sqlLoops = own == null ? loop : own.group;
-    clients = new Clients(loop, maxConnections(), Runtime.getRuntime().maxMemory() / 5, metrics);
+    clients =
+        new Clients(
+            loop,
+            Math.min(OpenFiles.FOR_CLIENTS, MAX_CONNECTIONS),
+            Runtime.getRuntime().maxMemory() / 5,
+            metrics);
     SqlPort first = new SqlPort(sessions, clients, security);
     allClients.put(loop.next(), clients);
     sqlPorts.put(loop.next(), first);
@@ -213,13 +216,9 @@ public final class Frontend {
     Objects.requireNonNull(sqlPorts.get(loop.next())).shareCancels(scheduler, network, neighbours);
   }
 
-  private static int maxConnections() {
-    if (ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system) {
-      long descriptors = system.getMaxFileDescriptorCount();
-      return Math.clamp(
-          Math.max(descriptors / 2, descriptors - RESERVED_DESCRIPTORS), 1, MAX_CONNECTIONS);
-    }
-    return MAX_CONNECTIONS;
+  /** Gives each listener a handler that sees what it accepts. Call it before it listens. */
+  public void limitAcceptsBy(Supplier<ChannelHandler> limits) {
+    acceptLimits = limits;
   }
 
   /** Gives the port that it has bound. */
@@ -324,6 +323,7 @@ public final class Frontend {
         new ServerBootstrap()
             .group(loop, workers)
             .channel(serverChannel)
+            .handler(acceptLimits.get())
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)

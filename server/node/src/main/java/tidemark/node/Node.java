@@ -38,6 +38,7 @@ import tidemark.node.status.StatusExchange;
 import tidemark.origin.HandedOverBackend;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.ClusterNetwork;
+import tidemark.transport.loop.AcceptLimit;
 import tidemark.transport.loop.EventLoopScheduler;
 import tidemark.transport.loop.Lanes;
 import tidemark.transport.loop.ThreadPlacement;
@@ -122,6 +123,7 @@ public final class Node {
                 Lanes::readDirectly),
             metrics,
             security);
+    frontend.limitAcceptsBy(AcceptLimit::forClients);
     // What is passed through cannot delay the log or its proofs, nor the log a write's notices.
     EventLoopScheduler uplink = new EventLoopScheduler("uplink");
     Network beside = network.on(uplink);

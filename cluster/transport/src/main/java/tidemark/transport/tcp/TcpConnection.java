@@ -24,6 +24,7 @@ import tidemark.core.Scheduler;
 import tidemark.net.Network;
 import tidemark.net.Network.Service;
 import tidemark.net.Peer;
+import tidemark.transport.loop.AcceptLimit;
 import tidemark.transport.loop.Addresses;
 import tidemark.transport.loop.SocketTypes;
 import tidemark.transport.wire.Envelope;
@@ -93,6 +94,7 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
     return new ServerBootstrap()
         .group(node.scheduler().eventLoop())
         .channel(SocketTypes.TCP_SERVER)
+        .handler(AcceptLimit.forNodes())
         .childHandler(
             new ChannelInitializer<Channel>() {
               @Override

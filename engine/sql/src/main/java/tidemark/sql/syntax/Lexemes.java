@@ -15,6 +15,8 @@ public record Lexemes(List<Lexeme> all) {
   /** PostgreSQL turns {@code SIMILAR TO} into these. */
   static final Set<String> OPERATORS_OF_SIMILAR = Set.of("~", "!~");
 
+  private static final int LONG_CHARS = 256 << 10;
+
   /** Throws if any part of the text is malformed. */
   public static Lexemes of(String sql) {
     return of(
@@ -27,18 +29,24 @@ public record Lexemes(List<Lexeme> all) {
   /** Goes on after a part that it cannot read. */
   public static Lexemes of(String sql, Consumer<SqlException> onMalformed) {
     List<Lexeme> all = new ArrayList<>();
+    LongLexemes places = sql.length() > LONG_CHARS ? new LongLexemes(sql) : null;
     Lexer lexer = new Lexer(sql);
     while (lexer.end() < sql.length()) {
       try {
         Lexer.Kind kind = lexer.next();
         if (kind != Lexer.Kind.END) {
-          all.add(Lexeme.of(kind, lexer.source()));
+          Lexeme wellFormed = Lexeme.of(kind, lexer.source());
+          if (places == null) {
+            all.add(wellFormed);
+          } else {
+            places.append(kind, lexer.start(), lexer.end());
+          }
         }
       } catch (SqlException malformed) {
         onMalformed.accept(malformed);
       }
     }
-    return new Lexemes(all);
+    return new Lexemes(places == null ? all : places);
   }
 
   /** Its operators, and every name that stands before a parenthesis. */

@@ -263,7 +263,10 @@ public final class Dialler {
     private void onConnect(ChannelFuture connected) {
       Channel channel = connected.channel();
       if (!connected.isSuccess() || isOver) {
-        var _ = channel.close();
+        // One for which no file could be opened has no event loop to close it.
+        if (channel.isRegistered()) {
+          var _ = channel.close();
+        }
         tryNextHost(unreachable(plainly(connected.cause())));
         return;
       }

@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.postgres.catalog.ColumnTypes.Carried;
 import tidemark.postgres.catalog.ColumnTypes.Decoder;
 import tidemark.postgres.catalog.RowBasis;
 import tidemark.postgres.catalog.RowBasis.Heap;
@@ -223,6 +224,7 @@ final class Arrivals {
     List<Decoder> decoders = form.decoders();
     Parts parts = form.parts();
     Labels labels = new Labels(basis);
+    List<Carried> carried = form.stored().source().columns();
     Map<Long, Known> placed = new ConcurrentHashMap<>();
     return change -> {
       ColumnLayout layout = change.layout();
@@ -239,7 +241,7 @@ final class Arrivals {
       }
       Change.Images images = change.decode(known.columns.slots(), decoders);
       if (images.after() != null) {
-        if (!labels.cover(images.after())) {
+        if (!labels.cover(images.after(), carried)) {
           throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its labels are changing");
         }
         parts.mark(images.after(), layout.table());
@@ -259,6 +261,7 @@ final class Arrivals {
     private final boolean isKeyless;
     private final IdentityHashMap<ColumnLayout, Placing> placings = new IdentityHashMap<>();
 
+    private final List<Carried> carried;
     private final Labels labels;
 
     /** Null unless there are new ones. */
@@ -273,6 +276,7 @@ final class Arrivals {
       parts = form.parts();
       isKeyless = form.stored().source().isKeyless();
       isAltered = fate.isAlteration();
+      carried = form.stored().source().columns();
       labels = new Labels(fate.after());
       oldLabels = newLabels == null ? null : labels.before(newLabels.since);
       if (isAltered) {
@@ -338,10 +342,10 @@ final class Arrivals {
       if (after != null) {
         // A label may have been renamed since it was written, even before any reading had it.
         isExact &=
-            labels.cover(after)
+            labels.cover(after, carried)
                 && (oldLabels == null
                     || !Objects.requireNonNull(newLabels).mayMislead(entry.xid)
-                    || oldLabels.cover(after));
+                    || oldLabels.cover(after, carried));
         placing.absent.forEach(slot -> after[slot] = table.columns().get(slot).missingValue());
         parts.mark(after, entry.change.layout().table());
       }

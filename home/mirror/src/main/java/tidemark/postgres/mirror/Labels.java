@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Opaque;
+import tidemark.core.opaque.ServerType;
+import tidemark.postgres.catalog.ColumnTypes.Carried;
 import tidemark.postgres.catalog.RowBasis;
 
 /**
@@ -47,34 +49,45 @@ final class Labels {
   }
 
   /** Whether a streamed row has no others. */
-  boolean cover(@Nullable Object[] row) {
+  boolean cover(@Nullable Object[] row, List<Carried> columns) {
     for (Map.Entry<Integer, Set<String>> each : bySlot.entrySet()) {
       Object value = row[each.getKey()];
       if ((value instanceof String label && !each.getValue().contains(label))
           || (value instanceof Opaque(byte[] sent)
-              && !cover(each.getValue(), ByteBuffer.wrap(sent)))) {
+              && !cover(
+                  each.getValue(), columns.get(each.getKey()).type(), ByteBuffer.wrap(sent)))) {
         return false;
       }
     }
     return true;
   }
 
-  /** Takes a label or an array in binary form. Only an array starts with a zero. */
-  private static boolean cover(Set<String> names, ByteBuffer value) {
-    if (!value.hasRemaining() || value.get(0) != 0) {
+  /** Takes a label, or what is made of labels, in binary form. */
+  private static boolean cover(Set<String> names, ServerType type, ByteBuffer value) {
+    ServerType element = type.element();
+    if (element == null) {
       return names.contains(StandardCharsets.UTF_8.decode(value).toString());
     }
-    // The number of dimensions, the flags and the type, and then two numbers for each dimension.
-    value.position((3 + 2 * value.getInt(0)) * Integer.BYTES);
+    value.position(headerBytes(type, value));
     while (value.hasRemaining()) {
       int length = value.getInt();
       if (length >= 0) {
-        if (!cover(names, value.slice(value.position(), length))) {
+        if (!cover(names, element, value.slice(value.position(), length))) {
           return false;
         }
         value.position(value.position() + length);
       }
     }
     return true;
+  }
+
+  /** What comes before the parts, each of which follows its length. */
+  private static int headerBytes(ServerType type, ByteBuffer value) {
+    return switch (type.form()) {
+      case RANGE -> 1;
+      case MULTIRANGE -> Integer.BYTES;
+      // The number of dimensions, the flags and the type, and then two numbers for each dimension.
+      default -> (3 + 2 * value.getInt(0)) * Integer.BYTES;
+    };
   }
 }

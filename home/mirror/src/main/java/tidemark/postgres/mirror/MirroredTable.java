@@ -276,12 +276,19 @@ final class MirroredTable {
 
   private void applyAll(
       Arrivals.Decoding decoding, Set<RowKey> suspects, long roomBytes, Consumer<Doubt> onDoubt) {
-    for (Arrivals.Decoded change; (change = decoding.next()) != null; ) {
-      apply(change, suspects);
-      if (delta.bytes() > roomBytes
-          || (delta.bytes() > Footprint.PIECE_BYTES && HeapReserve.isSpent())) {
-        giveUp(Tables.TOO_MUCH, onDoubt);
+    try {
+      for (Arrivals.Decoded change; (change = decoding.next()) != null; ) {
+        apply(change, suspects);
+        if (delta.bytes() > roomBytes
+            || (delta.bytes() > Footprint.PIECE_BYTES && HeapReserve.isSpent())) {
+          giveUp(Tables.TOO_MUCH, onDoubt);
+        }
       }
+    } catch (RuntimeException e) {
+      // Anything else would end the stream, which would bring the same value again.
+      throw e instanceof SqlException
+          ? e
+          : new SqlException(SqlState.INTERNAL_ERROR, "a value cannot be read: " + e);
     }
   }
 

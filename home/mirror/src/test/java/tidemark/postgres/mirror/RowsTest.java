@@ -16,6 +16,24 @@ class RowsTest extends MirrorTest {
       "(SELECT string_agg(md5(g::text), '') FROM generate_series(1, 400) g)";
 
   @Test
+  void rangesOfLabelsAreFollowed() throws Exception {
+    app.run(
+        "CREATE TYPE day AS ENUM ('', 'monday', 'friday')",
+        "CREATE TYPE dayrange AS RANGE (subtype = day)",
+        "CREATE TABLE t (id int PRIMARY KEY, one dayrange, some_days daymultirange, many daymultirange[])");
+    startHome();
+    assertMirrored("SELECT id FROM t");
+    int index = indexOf("t");
+    app.run(
+        """
+        INSERT INTO t VALUES (1, '[monday,friday]', '{[monday,friday]}', '{"{(,monday)}",NULL}'),
+          (2, 'empty', '{}', '{}'), (3, '["",)', '{["",""],[friday,)}', '{{"{}"}}')
+        """);
+    assertStillMirrored(index, "SELECT id FROM t ORDER BY id");
+    assertEquals(0, home.count("postgres_restarts"));
+  }
+
+  @Test
   void followsInsertsUpdatesAndDeletesInEveryIndex() throws Exception {
     app.run(
         "CREATE TABLE t (id bigint PRIMARY KEY, city text, price numeric(8, 2), open boolean)",

@@ -38,8 +38,10 @@ public final class ColumnTypes {
   }
 
   /** A column. If it {@code isOrdered}, its values can be part of an index's key. */
-  public record Carried(Column column, Decoder decoder, boolean isOrdered) {
-    static final Carried DROPPED = new Carried(hidden(SqlType.TEXT, false), Decoder.NOTHING, false);
+  public record Carried(Column column, ServerType type, Decoder decoder, boolean isOrdered) {
+    static final Carried DROPPED =
+        new Carried(
+            hidden(SqlType.TEXT, false), ServerType.of(SqlType.TEXT), Decoder.NOTHING, false);
   }
 
   private ColumnTypes() {}
@@ -57,6 +59,7 @@ public final class ColumnTypes {
     boolean notNull = attribute.notNull() && own.form() != Form.NONE;
     return new Carried(
         new Column(attribute.name(), declared, notNull, null, Column.Generation.NONE, 0, null),
+        own,
         decoder(type, own),
         type != SqlType.OPAQUE && type.isIndexable());
   }

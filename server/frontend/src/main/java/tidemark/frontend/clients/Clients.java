@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,6 +18,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Heap;
 import tidemark.core.Metrics;
+import tidemark.core.OpenFiles;
 import tidemark.core.SqlException;
 
 /**
@@ -41,6 +43,7 @@ public final class Clients {
   private final Set<Account> accounts = new LinkedHashSet<>();
   private final List<Clients> loops;
   private final AtomicInteger connections;
+  private final Semaphore refusals;
   private final LongAdder evicted;
   private final LongAdder refused;
   private final AtomicLong allReportedBytes;
@@ -117,6 +120,7 @@ public final class Clients {
     this.maxBytes = maxBytes;
     loops = new CopyOnWriteArrayList<>(List.of(this));
     connections = new AtomicInteger();
+    refusals = new Semaphore(OpenFiles.RESERVED / 16);
     metrics.gauge("tidemark_client_connections", "Open SQL and HTTP connections", connections::get);
     metrics.gauge(
         "tidemark_client_bytes",
@@ -137,6 +141,7 @@ public final class Clients {
     maxBytes = first.maxBytes;
     loops = first.loops;
     connections = first.connections;
+    refusals = first.refusals;
     evicted = first.evicted;
     refused = first.refused;
   }
@@ -167,6 +172,15 @@ public final class Clients {
     Account account = new Account(client);
     accounts.add(account);
     return account;
+  }
+
+  /** Whether one that was not admitted may stay until it has spoken, to be refused in good form. */
+  public boolean mayAwaitRefusal(Channel channel) {
+    if (!refusals.tryAcquire()) {
+      return false;
+    }
+    channel.closeFuture().addListener(_ -> refusals.release());
+    return true;
   }
 
   public boolean isFull() {

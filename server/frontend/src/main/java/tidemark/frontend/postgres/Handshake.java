@@ -99,6 +99,15 @@ final class Handshake extends ByteToMessageDecoder implements Client {
   }
 
   @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    if (account == null && !port.clients.mayAwaitRefusal(channel)) {
+      over = true;
+      Sockets.send(channel, Unpooled.wrappedBuffer(SqlPort.fatal(port.clients.tooMany())));
+      Sockets.close(channel);
+    }
+  }
+
+  @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
     if (startsTls(in)) {
       shakeHandsDirectly(in.readBytes(in.readableBytes()));

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Heap;
 import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Splitter;
@@ -12,6 +13,7 @@ import tidemark.passthrough.wire.Splitter;
 public final class Inbox<R extends Request> {
   private static final String TYPES = "BESDPQCHdcfFX";
   private static final int MAX_KEPT_PLACES = 1_024;
+  private static final long LONG_STEP_BYTES = 32 << 20;
 
   /** Beyond the first two, bytes stay uncut. A CopyData comes in pieces, and has no limit. */
   public record Limits(int requests, long bytes, int messageBytes) {}
@@ -33,8 +35,15 @@ public final class Inbox<R extends Request> {
   }
 
   public void add(byte[] received) {
-    if (violation == null) {
-      splitter.add(received);
+    if (violation != null) {
+      return;
+    }
+    long steps = splitter.queuedBytes() / LONG_STEP_BYTES;
+    splitter.add(received);
+    // A message is held twice: first in pieces and whole, and then whole and as text.
+    if (splitter.queuedBytes() / LONG_STEP_BYTES > steps
+        && !Heap.hasRoomFor(splitter.queuedBytes() + 2 * LONG_STEP_BYTES)) {
+      violation = new SqlException("53200", "the node has too little memory free for this message");
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import tidemark.cli.dev.ClusterFile;
 import tidemark.testkit.FreePorts;
 
@@ -24,6 +25,8 @@ import tidemark.testkit.FreePorts;
  * test's. It and every command run on the test's own class path, so nothing needs building first.
  */
 public final class DevCluster implements AutoCloseable {
+  private static final String JAVA_OPTIONS = "TIDEMARK_JAVA_OPTS";
+
   /** For nodes to start, which takes many times longer on a crowded machine. */
   public static final Duration READY_TIMEOUT = Duration.ofMinutes(3);
 
@@ -38,29 +41,36 @@ public final class DevCluster implements AutoCloseable {
   /** Starts {@code tidemark dev} with these flags, and returns once it is ready. */
   public static DevCluster start(Path dir, String... flags)
       throws IOException, InterruptedException {
-    return start(dir, Map.of(), flags);
+    return start(dir, _ -> {}, flags);
   }
 
   /** For a test that fills the heaps. The tests' usual collector would keep stopping a node. */
   public static DevCluster startWithShippedCollector(Path dir, String... flags)
       throws IOException, InterruptedException {
-    return start(dir, Map.of("TIDEMARK_JAVA_OPTS", "-XX:TieredStopAtLevel=1"), flags);
+    return start(dir, dev -> dev.environment().put(JAVA_OPTIONS, "-XX:TieredStopAtLevel=1"), flags);
   }
 
-  /** Likewise, with a heap such as {@code 512m} for every node. */
-  public static DevCluster startWithHeap(String heap, Path dir, String... flags)
+  /** Likewise, with a heap of 512 MB, four cores and 1,024 open files for every node. */
+  public static DevCluster startCramped(Path dir, String... flags)
       throws IOException, InterruptedException {
-    return start(dir, Map.of("TIDEMARK_JAVA_OPTS", "-XX:TieredStopAtLevel=1 -Xmx" + heap), flags);
+    return start(
+        dir,
+        dev -> {
+          dev.environment()
+              .put(JAVA_OPTIONS, "-XX:TieredStopAtLevel=1 -Xmx512m -XX:ActiveProcessorCount=4");
+          dev.command().addAll(0, List.of("prlimit", "--nofile=1024"));
+        },
+        flags);
   }
 
-  private static DevCluster start(Path dir, Map<String, String> environment, String... flags)
+  private static DevCluster start(Path dir, Consumer<ProcessBuilder> setUp, String... flags)
       throws IOException, InterruptedException {
     List<String> arguments =
         new ArrayList<>(List.of("dev", "--dir=" + dir, "--base-port=" + FreePorts.block()));
     arguments.addAll(List.of(flags));
     Path output = Files.createDirectories(dir).resolve("dev.out");
     ProcessBuilder dev = Programs.tidemark(arguments);
-    dev.environment().putAll(environment);
+    setUp.accept(dev);
     DevCluster cluster = new DevCluster(dir, Programs.start(dev, output));
     try {
       Eventually.within(

@@ -7,6 +7,7 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Profile;
+import tidemark.sql.Limits;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Lexer;
@@ -31,7 +32,10 @@ public record OwnChange(String name, @Nullable String value, boolean isLocal) {
       return List.of();
     }
     List<OwnChange> changes = new ArrayList<>();
-    for (Lexemes statement : Lexemes.of(FramedMessage.toText(text.sql), _ -> {}).splitAt(";")) {
+    // The lexer refuses a longer one, which might not fit in the heap once decoded.
+    String sql =
+        text.sql.length() > Limits.STATEMENT_CHARS ? text.sql : FramedMessage.toText(text.sql);
+    for (Lexemes statement : Lexemes.of(sql, _ -> {}).splitAt(";")) {
       Lexeme verb = statement.at(0);
       if (verb.is("set") || verb.is("reset")) {
         addCommand(statement, changes);

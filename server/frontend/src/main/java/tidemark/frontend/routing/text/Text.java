@@ -23,6 +23,9 @@ import tidemark.sql.syntax.Redaction;
 public final class Text {
   private static final Pattern DIGITS = Pattern.compile("\\d+");
 
+  /** Decoding a text takes several times its size, so a longer one is left as it came. */
+  private static final int LONG_BYTES = 1 << 20;
+
   /** A byte to a character, as {@link FramedMessage} reads it. */
   public final String sql;
 
@@ -65,7 +68,9 @@ public final class Text {
   /** Its shape, for {@code tidemark.queries}. Clients number their cursors and savepoints. */
   public String shown() {
     if (shown == null) {
-      shown = Redaction.shapeOf(FramedMessage.toText(sql));
+      shown =
+          Redaction.shapeOf(
+              FramedMessage.toText(sql.substring(0, Math.min(sql.length(), LONG_BYTES))));
       shown = kind() == Kind.OTHER ? DIGITS.matcher(shown).replaceAll("?") : shown;
     }
     return shown;
@@ -75,7 +80,9 @@ public final class Text {
   public boolean hasOpenLiterals() {
     if (hasOpenLiterals == null) {
       try {
-        hasOpenLiterals = traits().isData && LiteralSettings.bearOn(FramedMessage.toText(sql));
+        hasOpenLiterals =
+            traits().isData
+                && (sql.length() > LONG_BYTES || LiteralSettings.bearOn(FramedMessage.toText(sql)));
       } catch (SqlException _) {
         hasOpenLiterals = true;
       }
@@ -131,7 +138,7 @@ public final class Text {
     if (writes()) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, Reasons.WRITES);
     }
-    String text = decoded();
+    String text = sql.length() > LONG_BYTES ? sql : decoded();
     if (text.length() > Shape.LONG_WEIGHT) {
       throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "its text is over 64 KiB");
     }

@@ -30,10 +30,9 @@ record Fronted(Postgres server, DevCluster cluster) implements AutoCloseable {
     DevCluster start(Path dir, String... flags) throws IOException, InterruptedException;
   }
 
-  /** With a heap such as {@code 512m} for every node. */
-  static Fronted startWithHeap(String heap, Path dir, String schema) throws Exception {
-    Launcher launcher = (folder, flags) -> DevCluster.startWithHeap(heap, folder, flags);
-    return start(launcher, dir, Postgres.versions().getLast(), "", 2, 8, schema);
+  /** See {@link DevCluster#startCramped}. */
+  static Fronted startCramped(Path dir, String schema) throws Exception {
+    return start(DevCluster::startCramped, dir, Postgres.versions().getLast(), "", 2, 8, schema);
   }
 
   static Fronted start(Path dir, int roundTripMillis, int poolSize, String schema)

@@ -26,10 +26,8 @@ class LargeCommitsTest {
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
     fronted =
-        Fronted.startWithHeap(
-            "512m",
-            dir,
-            "CREATE TABLE cart (id int PRIMARY KEY, n int); INSERT INTO cart VALUES (1, 0)");
+        Fronted.startCramped(
+            dir, "CREATE TABLE cart (id int PRIMARY KEY, n int); INSERT INTO cart VALUES (1, 0)");
     fronted.awaitLocal("SELECT n FROM cart");
   }
 
