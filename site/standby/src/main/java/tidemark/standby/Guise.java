@@ -99,6 +99,10 @@ record Guise(Fixed fixed, Map<String, String> customs) {
     return list == null || list.isEmpty() ? Set.of() : new HashSet<>(List.of(list.split(" ")));
   }
 
+  String searchConfiguration() {
+    return fixed.settings.getOrDefault("default_text_search_config", "pg_catalog.simple");
+  }
+
   /** Throws unless each of these custom settings is sure to read as it would on the primary. */
   void requireKnown(Set<String> names, boolean mayHideSettings) {
     for (String name : names) {

@@ -45,6 +45,11 @@ final class Judge {
         : needs;
   }
 
+  /** For a session's default configuration of text search. */
+  void requireProved(String configuration) {
+    portability.requireProved(configuration);
+  }
+
   /** For the ids that a {@link Witness} has given. */
   boolean knowsAll(List<String> relationIds) {
     return relationIds.stream().allMatch(portability::knowsRelation);

@@ -136,8 +136,9 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
         Seat.requireServer(era, standby.likeness.get(Likeness.START));
         Likeness.requireEqual(standby.likeness, primary);
         standby.fitness.require(primary);
+        standby.portability.requireOfUse();
       } catch (SqlException difference) {
-        fail(difference);
+        fail(because(difference.getMessage()));
         return;
       }
       current = null;

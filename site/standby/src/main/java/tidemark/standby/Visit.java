@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.gateway.effects.Portability.Needs;
 import tidemark.gateway.effects.Portability.Trait;
@@ -19,6 +20,9 @@ import tidemark.passthrough.wire.FramedMessage;
 /** One query's way: in at the gate, to a seat, to the standby, and out at the gate again. */
 final class Visit {
   private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
+
+  /** The least that a transaction's later query is given, since that cannot go home alone. */
+  private static final long LATER_QUERY_NANOS = 30 * Scheduler.SECONDS;
 
   private final Visits visits;
   private final Inquiry inquiry;
@@ -77,9 +81,10 @@ final class Visit {
       // The others may have stopped too, and each would cost a read this wait.
       visits.seats.discardIdle();
       fail(because("its backend has not taken the query"));
-    } else if (first == null && visits.paces.isOverdue(inquiry.sql(), ranNanos)) {
+    } else if ((first == null || ranNanos > LATER_QUERY_NANOS)
+        && visits.paces.isOverdue(inquiry.sql(), ranNanos)) {
       visits.paces.note(inquiry.sql(), ranNanos);
-      fail(because("the query takes far longer there than it has before"));
+      fail(because("the query takes longer there than it was given"));
     }
   }
 
@@ -101,6 +106,9 @@ final class Visit {
     guise.requireKnown(needs.settings(), inquiry.unseen() != Inquiry.Unseen.NOTHING);
     if (needs.has(Trait.DRAWS_RANDOM_NUMBERS) && inquiry.unseen() == Inquiry.Unseen.ANY_STATE) {
       throw unfit("its session may have set a seed on the primary");
+    }
+    if (needs.has(Trait.MAY_SEARCH_BY_DEFAULT)) {
+      given.survey().requireProved(guise.searchConfiguration());
     }
     // The wait for the primary's clock takes about as long as a trip.
     if (needs.has(Trait.READS_CLOCK) && (first == null || given.isClockBehind())) {

@@ -104,9 +104,9 @@ class LikenessTest {
 
   @Test
   @KnownBug(failsWith = "the two dictionaries pass for one")
-  void aSynonymOfARareWordIsNoticed() throws Exception {
+  void aRareWordAddedToPostgresqlsOwnStopWordsIsNoticed() throws Exception {
     Map<String, String> primary = read(new Likeness(() -> 0));
-    Files.writeString(files.resolve("shop.syn"), "settee sofa\n", StandardOpenOption.APPEND);
+    Files.writeString(files.resolve("english.stop"), "settee\n", StandardOpenOption.APPEND);
 
     assertNotEquals(primary, read(new Likeness(() -> 0)), "the two dictionaries pass for one");
   }

@@ -1,4 +1,5 @@
 CREATE EXTENSION pg_trgm;
+CREATE EXTENSION hstore;
 CREATE SCHEMA other;
 CREATE DOMAIN stamp AS timestamptz DEFAULT now();
 CREATE TABLE doc (id int PRIMARY KEY, tenant int, body text, at timestamptz, age int, version int);
@@ -34,6 +35,10 @@ CREATE FUNCTION by_tree(t text) RETURNS text STABLE RETURN t::date::text;
 CREATE FUNCTION by_return(t text) RETURNS date STABLE LANGUAGE plpgsql AS $$BEGIN RETURN t; END$$;
 CREATE FUNCTION by_output(t text, OUT d date) STABLE LANGUAGE plpgsql AS $$BEGIN d = t; END$$;
 CREATE FUNCTION by_variable(t text) RETURNS text STABLE LANGUAGE plpgsql AS $$DECLARE d date := t; BEGIN RETURN d; END$$;
+CREATE FUNCTION by_operator(t text) RETURNS text STABLE LANGUAGE sql AS $$SELECT (d #= hstore('at', t))::text FROM other.doc d$$;
+CREATE VIEW memo_operator AS SELECT (d #= hstore('at', due))::text FROM other.doc d, memo LIMIT 1;
+CREATE FUNCTION forbid_writes() RETURNS void LANGUAGE plpgsql AS $$BEGIN SET TRANSACTION READ ONLY; END$$;
+CREATE FUNCTION defer_checks() RETURNS void LANGUAGE sql AS $$SET CONSTRAINTS ALL DEFERRED$$;
 CREATE FUNCTION search(t text) RETURNS SETOF other.doc STABLE LANGUAGE plpgsql AS $$
   BEGIN RETURN QUERY SELECT * FROM other.doc WHERE body @@ plainto_tsquery(t); END$$;
 CREATE FUNCTION of_brief() RETURNS text STABLE LANGUAGE plpgsql AS $$BEGIN RETURN (SELECT * FROM brief); END$$;

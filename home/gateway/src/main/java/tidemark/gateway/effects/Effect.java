@@ -33,6 +33,12 @@ public enum Effect {
   /** A routine or a block sets {@code tidemark.max_staleness}, which the site cannot see. */
   SETS_STALENESS,
 
+  /**
+   * A routine sets what is the site's to keep for its client: the transaction's mode, when its
+   * constraints are checked, or one of Tidemark's own settings.
+   */
+  SETS_FOR_CALLER,
+
   /** It takes a lock that a mere read does not, until its transaction ends. */
   LOCKS,
   /**

@@ -2,8 +2,10 @@ package tidemark.gateway.effects;
 
 import java.util.ArrayDeque;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import tidemark.core.SqlException;
@@ -28,6 +30,11 @@ public final class Portability {
   private static final Pattern SERVERS_SETTING =
       Pattern.compile(READS_SERVERS_SETTING, Pattern.CASE_INSENSITIVE);
 
+  private static final String ANYWHERE = "an operator, a cast or a domain";
+
+  private static final String SEARCHES_UNPROVED =
+      " may search by a dictionary whose file cannot be compared with the primary's";
+
   private static final Set<Effect> HARMLESS =
       Set.of(
           Effect.RUNS_ROUTINES,
@@ -45,6 +52,8 @@ public final class Portability {
     READS_RELATIONS,
     /** It may leave the plans of users' routines on its connection. */
     RUNS_ROUTINES,
+    /** It is portable only if its session's default configuration of text search is proved. */
+    MAY_SEARCH_BY_DEFAULT,
     READS_CLOCK,
     DRAWS_RANDOM_NUMBERS
   }
@@ -72,6 +81,15 @@ public final class Portability {
 
   final Set<Name> ofClock = new HashSet<>();
 
+  /** Those whose code has {@link Searches}. */
+  final Set<Name> searching = new HashSet<>();
+
+  /** By symbol, what the operators run that no query reaches without spelling them. */
+  final Map<String, Code> spelledOperators = new HashMap<>();
+
+  /** What each routine's source may run by those. */
+  final Map<Name, Code> operatorsIn = new HashMap<>();
+
   /** With partitions. */
   final Set<String> tables = new HashSet<>();
 
@@ -88,16 +106,54 @@ public final class Portability {
   final Set<String> relationIds = new HashSet<>();
 
   final TextDates textDates;
+  final Searches searches;
 
   /** Whether a domain's check or a cast that no query need name may read the clock. */
   boolean readsClockAnywhere;
 
-  Portability(TextDates textDates) {
+  boolean searchesAnywhere;
+
+  Portability(TextDates textDates, Searches searches) {
+    this.searches = searches;
     this.textDates = textDates;
   }
 
   public boolean knowsRelation(String id) {
     return relationIds.contains(id);
+  }
+
+  /** Throws the reason if code that any query may reach leaves none portable. */
+  public void requireOfUse() {
+    Needs least;
+    try {
+      least = of("SELECT");
+    } catch (SqlException reason) {
+      throw new SqlException(
+          reason.state(),
+          "any query may reach %s, and %s".formatted(ANYWHERE, reason.getMessage()));
+    }
+    if (least.has(Trait.READS_CLOCK)) {
+      refuse("any query may reach %s that reads the clock".formatted(ANYWHERE));
+    }
+  }
+
+  /** Throws unless a configuration of text search is sure to be the primary's. */
+  public void requireProved(String configuration) {
+    if (!searches.isProved(configuration)) {
+      refuse("it" + SEARCHES_UNPROVED);
+    }
+  }
+
+  /** What a text may run by the operators that it has to spell. */
+  Code operatorsSpelledIn(String sql) {
+    Code all = new Code();
+    spelledOperators.forEach(
+        (symbol, code) -> {
+          if (sql.contains(symbol)) {
+            all.add(code);
+          }
+        });
+    return all;
   }
 
   /** For the text of one query. Throws the reason unless it is portable. */
@@ -108,10 +164,15 @@ public final class Portability {
     }
     Code code = TextScan.ofStatements(sql);
     dropColumns(code, words);
+    code.add(operatorsSpelledIn(sql));
     if (code.names.remove(LISTS_SCHEMAS)) {
       code.add(graph.node(Use.CALL, LISTS_SCHEMAS.name()));
     }
+    if (searchesAnywhere || !searches.nameOnlyProved(words)) {
+      refuse("it" + SEARCHES_UNPROVED);
+    }
     Walk walk = new Walk();
+    walk.addIf(searches.areInText(sql), Trait.MAY_SEARCH_BY_DEFAULT);
     walk.addIf(
         words.all().stream()
             .anyMatch(word -> word.isString() && Mentions.CLOCK_WORD.matcher(word.text()).find()),
@@ -120,7 +181,7 @@ public final class Portability {
     walk.addIf(
         readsClockAnywhere || textDates.areInText(sql, Mentions.Form.STATEMENT), Trait.READS_CLOCK);
     walk.addIf(walk.effects.contains(Effect.RUNS_ROUTINES), Trait.RUNS_ROUTINES);
-    walk.takeAll(unnamed, "an operator, a cast or a domain");
+    walk.takeAll(unnamed, ANYWHERE);
     walk.addIf(walk.effects.contains(Effect.FOLDS_STATE), Trait.RUNS_ROUTINES);
     return new Needs(Set.copyOf(walk.read), Set.copyOf(walk.settings), walk.traits);
   }
@@ -168,6 +229,12 @@ public final class Portability {
         boolean isCall = name.use() == Use.CALL;
         if (particular.contains(name)) {
           refuse("%s uses %s, which may differ between servers".formatted(subject, name.name()));
+        }
+        if (searching.contains(name)) {
+          refuse(name.name() + SEARCHES_UNPROVED);
+        }
+        if (operatorsIn.get(name) instanceof Code operators) {
+          take(operators, name.name());
         }
         addIf(ofClock.contains(name), Trait.READS_CLOCK);
         addIf(

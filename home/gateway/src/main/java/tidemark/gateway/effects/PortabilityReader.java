@@ -50,10 +50,21 @@ public final class PortabilityReader {
       """
           + IS_UNSURE;
 
+  /**
+   * Each with whether a query has to spell it. Keywords stand for some, and the planner brings in
+   * those of an index and the mirrors of others.
+   */
+  private static final String OPERATORS =
+      """
+      SELECT ':funcid ' || oprcode::oid, oprname, oprname !~ '^([<>]?=|<>?|>|!?~|!?~~[*]?)$'
+        AND oid NOT IN (SELECT amopopr FROM pg_amop
+          UNION SELECT unnest(ARRAY[oprcom, oprnegate]) FROM pg_operator)
+      FROM pg_operator WHERE oid >= 16384
+      """;
+
   private static final String UNNAMED =
       """
-      SELECT ':funcid ' || oprcode::oid FROM pg_operator WHERE oid >= 16384
-      UNION SELECT ':funcid ' || castfunc FROM pg_cast WHERE oid >= 16384
+      SELECT ':funcid ' || castfunc FROM pg_cast WHERE oid >= 16384
       UNION SELECT ':funcid ' || amproc::oid FROM pg_amproc a JOIN pg_proc p ON p.oid = amproc
         JOIN pg_language l ON l.oid = prolang WHERE a.oid >= 16384 AND lanname NOT IN ('c', 'internal')
       UNION SELECT conbin::text FROM pg_constraint WHERE contypid >= 16384 AND conbin IS NOT NULL
@@ -80,6 +91,9 @@ public final class PortabilityReader {
             WHERE c.oid >= 16384 AND relkind = 'v' AND ev_type = '1'
           UNION ALL SELECT false, relname, '', concat(polqual), '', ''
             FROM pg_policy JOIN pg_class c ON c.oid = polrelid
+          UNION ALL SELECT false, relname, '', adbin::text, '', ''
+            FROM pg_attrdef JOIN pg_class c ON c.oid = adrelid
+            JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum WHERE attgenerated = 'v'
         ) AS code (is_call, name, source, tree, lanname, signature)
       """;
 
@@ -95,7 +109,7 @@ public final class PortabilityReader {
   /** It takes no lock on any of the user's objects, and works on a standby. */
   public static Portability read(Link link) throws SQLException {
     Batch batch = new Batch();
-    Portability found = new Portability(new TextDates(batch));
+    Portability found = new Portability(new TextDates(batch), new Searches(batch));
     PortabilityReader reader = new PortabilityReader(found);
     PortableBuiltIns.ROW_FILLERS.forEach(name -> found.ofClock.add(new Name(Use.CALL, name)));
     PortableBuiltIns.PARTICULAR_WORDS.forEach(word -> reader.markParticular(Use.READ, word));
@@ -104,6 +118,7 @@ public final class PortabilityReader {
     batch.each(RELATIONS, reader::addRelation);
     batch.each(SYSTEM_VIEWS, reader::addSystemView);
     batch.each(COMPILED_ROUTINES, reader::addCompiled);
+    batch.each(OPERATORS, reader::addOperator);
     batch.each(UNNAMED, row -> reader.addUnnamed(row.getString(1)));
     batch.each(
         IMPLICIT_INPUTS,
@@ -154,6 +169,13 @@ public final class PortabilityReader {
     } else if (row.getBoolean(4) || makesDateOfText(row)) {
       found.ofClock.add(name);
     }
+    if (found.searches.areInText(row.getString(5)) || found.searches.areInTree(row.getString(6))) {
+      found.searching.add(name);
+    }
+    Code operators = found.operatorsSpelledIn(row.getString(5));
+    if (!operators.calledIds.isEmpty()) {
+      found.operatorsIn.computeIfAbsent(name, _ -> new Code()).add(operators);
+    }
   }
 
   private boolean makesDateOfText(ResultSet row) throws SQLException {
@@ -166,7 +188,20 @@ public final class PortabilityReader {
         };
   }
 
+  private void addOperator(ResultSet row) throws SQLException {
+    String tree = row.getString(1);
+    if (row.getBoolean(3) && !found.searches.areInTree(tree)) {
+      found
+          .spelledOperators
+          .computeIfAbsent(row.getString(2), _ -> new Code())
+          .add(TreeScan.of(tree, Map.of()));
+    } else {
+      addUnnamed(tree);
+    }
+  }
+
   private void addUnnamed(String tree) {
+    found.searchesAnywhere |= found.searches.areInTree(tree);
     found.unnamed.add(TreeScan.of(tree, Map.of()));
     found.readsClockAnywhere |=
         found.textDates.areInTree(tree) || tree.matches("(?s).*[{]SQLVALUEFUNCTION :op [0-8] .*");

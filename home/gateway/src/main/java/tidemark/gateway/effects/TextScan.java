@@ -206,6 +206,8 @@ final class TextScan {
       set(command.setting(), command.isLocal());
       boolean resets = statement.at(0).is("reset") || statement.has("default");
       addIf(resets && command.setting().matches("(?i)all|.*\\..*"), Effect.RESETS);
+    } else {
+      addIf(depth > 0, Effect.SETS_FOR_CALLER);
     }
   }
 
@@ -214,6 +216,8 @@ final class TextScan {
     // The site sets these itself, and says when a client does.
     if (!folded.startsWith("tidemark.")) {
       code.set(folded, isLocal);
+    } else {
+      addIf(depth > 0, Effect.SETS_FOR_CALLER);
     }
     addIf(
         depth > 0 && folded.equals("tidemark.max_staleness"),

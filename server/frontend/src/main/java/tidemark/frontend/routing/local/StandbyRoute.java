@@ -149,8 +149,9 @@ public final class StandbyRoute {
     }
     List<Text> run = textsUpToFirstRun(group);
     Traits first = run.size() == 1 ? run.getFirst().traits() : null;
-    if (first != null && first.writes && first.isData && first.statementEnds.size() == 1) {
-      return new SqlException("25006", "cannot write or lock rows in a read-only transaction");
+    // A query's words may only look like a write, so its retry asks PostgreSQL.
+    if (first != null && first.writes && first.onlyMutates && first.statementEnds.size() == 1) {
+      return new SqlException("25006", "cannot write in a read-only transaction");
     }
     if (reason.is(SqlState.READ_REFUSED)) {
       use().shunRetry(held.opening);

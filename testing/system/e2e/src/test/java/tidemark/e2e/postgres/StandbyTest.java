@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static tidemark.e2e.postgres.RawClient.bind;
 import static tidemark.e2e.postgres.RawClient.execute;
@@ -152,6 +153,69 @@ class StandbyTest {
       assertEquals(theirs.run(sql), ours.run(sql), sql);
       assertNotEquals("standby", source(), sql);
     }
+  }
+
+  @Test
+  void aSearchByAFileOfTheUsersGoesHome() throws Exception {
+    fronted.direct(
+        """
+        CREATE TEXT SEARCH DICTIONARY own (TEMPLATE = synonym, SYNONYMS = synonym_sample);
+        CREATE TEXT SEARCH CONFIGURATION own (COPY = english);
+        ALTER TEXT SEARCH CONFIGURATION own ALTER MAPPING FOR asciiword WITH own, english_stem;
+        CREATE VIEW searched AS SELECT to_tsvector('own', due) FROM memo;
+        GRANT SELECT ON searched TO app
+        """);
+    try {
+      awaitStandby();
+      String select = "SELECT %s FROM memo WHERE random() < 2";
+      for (String form : forms.sections().get("own search")) {
+        expectFromHome(select.formatted(form));
+      }
+      expectFromStandby(query(select.formatted("due @@ to_tsquery('german', 'Hunde')")));
+      compare(query("SET default_text_search_config = own"));
+      expectFromHome(select.formatted("due @@ 'postgres'"));
+      expectFromStandby(query(MOVES));
+    } finally {
+      fronted.direct("DROP TEXT SEARCH DICTIONARY own CASCADE");
+    }
+  }
+
+  @Test
+  void anOperatorKeepsAwayOnlyWhatSpellsIt() throws Exception {
+    fronted.direct(
+        """
+        CREATE FUNCTION recovers(int) RETURNS bool RETURN pg_is_in_recovery();
+        CREATE OPERATOR !!! (FUNCTION = recovers, RIGHTARG = int);
+        CREATE FUNCTION spells() RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN !!!1; END'
+        """);
+    try {
+      awaitStandby();
+      expectFromHome("SELECT !!!1");
+      expectFromHome("SELECT spells()");
+    } finally {
+      fronted.direct("DROP FUNCTION recovers CASCADE");
+    }
+  }
+
+  @Test
+  void statusNamesCodeThatKeepsEveryQueryAway() throws Exception {
+    fronted.direct("CREATE DOMAIN past AS timestamptz CHECK (VALUE < now())");
+    try {
+      awaitProblem("a domain that reads the clock");
+    } finally {
+      fronted.direct("DROP DOMAIN past");
+    }
+  }
+
+  @Test
+  void aColumnNamedLikeAWriteIsReadAtTheRetry() throws Exception {
+    String first = "SELECT id AS before_update FROM account";
+    String read = "SELECT p.update FROM (SELECT 7 AS update) p";
+    beginOnStandby(first);
+    assertEquals("40001", value(read));
+    ours.run("ROLLBACK");
+    ours.run(BEGIN + ";" + first);
+    assertEquals("7", value(read));
   }
 
   @Test
@@ -305,7 +369,6 @@ class StandbyTest {
   }
 
   @Test
-  @KnownBug(failsWith = "it waits for the paused backend")
   void soDoesOneThatIsPausedInANewQuery() throws Exception {
     String sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
     // On a busy machine, any one try may go home, or be paused before or after its sleep.
@@ -317,11 +380,12 @@ class StandbyTest {
       try (AutoCloseable _ = pauseBackends()) {
         if (run(standby, sleepers + " AND query ~ 'new " + i + ",'").equals("1")) {
           expectAnswerWithin(Duration.ofSeconds(5), sql);
-          continue;
+          return;
         }
       }
       ours.until("Z");
     }
+    fail("no query was paused as it ran");
   }
 
   private void expectAnswerWithin(Duration pause, String sql) {
@@ -937,8 +1001,12 @@ class StandbyTest {
   }
 
   private void expectFromHome() throws IOException {
-    compare(query(MOVES));
-    assertEquals("postgres", source());
+    expectFromHome(MOVES);
+  }
+
+  private void expectFromHome(String sql) throws IOException {
+    compare(query(sql));
+    assertEquals("postgres", source(), sql);
   }
 
   private void compare(FramedMessage... messages) throws IOException {
