@@ -233,7 +233,8 @@ public final class Portability {
         if (searching.contains(name)) {
           refuse(name.name() + SEARCHES_UNPROVED);
         }
-        if (operatorsIn.get(name) instanceof Code operators) {
+        Code operators = operatorsIn.get(name);
+        if (operators != null) {
           take(operators, name.name());
         }
         addIf(ofClock.contains(name), Trait.READS_CLOCK);

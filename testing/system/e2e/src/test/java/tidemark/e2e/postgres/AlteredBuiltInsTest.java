@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
+import tidemark.testkit.KnownBug;
 
 /** Sites have their own code for the built-in routines, which a superuser can change. */
 class AlteredBuiltInsTest {
@@ -137,6 +138,28 @@ class AlteredBuiltInsTest {
           CREATE TABLE later (id int PRIMARY KEY);
           ALTER TABLE later OWNER TO app""");
       own.awaitLocal("SELECT count(*) FROM later");
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the site has the old policy")
+  void aPolicyThatIsEditedByHandIsObeyed() throws Exception {
+    String sql = "SELECT count(*) FROM guarded";
+    fronted.direct(
+        """
+        CREATE TABLE guarded (id int PRIMARY KEY); INSERT INTO guarded VALUES (1);
+        ALTER TABLE guarded OWNER TO app, ENABLE ROW LEVEL SECURITY;
+        CREATE ROLE web LOGIN; GRANT SELECT ON guarded TO web;
+        CREATE POLICY every_row ON guarded USING (true)""");
+    fronted.awaitLocal(sql);
+    // Any other change, even an analysis, has home look at the whole catalog.
+    for (int i = 0; i < 4; i++) {
+      fronted.direct("UPDATE pg_policy SET polpermissive = NOT polpermissive");
+      Thread.sleep(2_500);
+      try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "web");
+          RawClient direct = new RawClient(fronted.server().port(), "web")) {
+        assertEquals(direct.run(sql), far.run(sql), "the site has the old policy");
+      }
     }
   }
 
