@@ -6,6 +6,7 @@ import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.SqlException;
 import tidemark.sql.Call;
+import tidemark.sql.ResultRows;
 import tidemark.sql.plan.Signature;
 
 /**
@@ -31,8 +32,24 @@ public record Write(
     ROLL_BACK
   }
 
-  /** A read that home must check from its label up to the commit. */
-  public record EarlierRead(Call call, long label) {}
+  /**
+   * A read that home must check from its label up to the commit.
+   *
+   * @param digest of the rows that the client was given
+   */
+  public record EarlierRead(Call call, long label, UUID digest) {
+    public EarlierRead(Call call, long label, ResultRows rows) {
+      this(call, label, digestOf(rows));
+    }
+
+    public boolean gave(ResultRows rows) {
+      return digest.equals(digestOf(rows));
+    }
+
+    private static UUID digestOf(ResultRows rows) {
+      return UUID.nameUUIDFromBytes(rows.bytes());
+    }
+  }
 
   /**
    * A statement of any kind.
@@ -79,7 +96,8 @@ public record Write(
   @SuppressWarnings("EnumOrdinal")
   public void writeTo(ByteWriter out) {
     out.uuid(transaction).varLong(part).varLong(token);
-    out.list(earlierReads, (read, to) -> read.call.writeTo(to.varLong(read.label)));
+    out.list(
+        earlierReads, (read, to) -> read.call.writeTo(to.varLong(read.label).uuid(read.digest)));
     out.list(
         steps,
         (step, to) -> {
@@ -101,6 +119,7 @@ public record Write(
 
   private static EarlierRead readEarlier(ByteReader in) {
     long label = in.varLong();
-    return new EarlierRead(Call.readFrom(in), label);
+    UUID digest = in.uuid();
+    return new EarlierRead(Call.readFrom(in), label, digest);
   }
 }

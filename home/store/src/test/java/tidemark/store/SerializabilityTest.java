@@ -201,7 +201,7 @@ class SerializabilityTest {
             sendPart(
                 id,
                 0,
-                List.of(new Write.EarlierRead(read.call(), fill.value.fromTs())),
+                List.of(new Write.EarlierRead(read.call(), fill.value.fromTs(), fill.value.rows())),
                 new ArrayList<>(List.of(read)),
                 new ArrayList<>(List.of("1:" + Sql.text(fill.value.rows())))));
   }

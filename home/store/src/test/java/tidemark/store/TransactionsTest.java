@@ -22,6 +22,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Rows;
@@ -31,7 +32,9 @@ import tidemark.log.Frame;
 import tidemark.origin.Database;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
+import tidemark.results.Fill;
 import tidemark.sql.Call;
+import tidemark.sql.ResultRows;
 import tidemark.sql.Shape;
 import tidemark.sql.plan.Signature;
 import tidemark.sql.planner.Plans;
@@ -185,10 +188,7 @@ class TransactionsTest {
 
   @Test
   void anEarlierReadConflictsOnlyWithWhatItUsed() {
-    List<Write.EarlierRead> reads =
-        List.of(
-            new Write.EarlierRead(
-                Sql.call("SELECT note FROM t WHERE id >= 2"), db.database().closedTs()));
+    List<Write.EarlierRead> reads = List.of(readOf("SELECT note FROM t WHERE id >= 2"));
     List<Write.Step> steps = List.of(step("UPDATE t SET n = 5 WHERE id = 1"));
     db.run("UPDATE t SET n = 9 WHERE id = 2");
     db.elect(db.members.getLast());
@@ -198,8 +198,39 @@ class TransactionsTest {
     assertEquals("40001", state(db.write(new Write(new UUID(2, 2), 0, 0, reads, steps, COMMIT))));
   }
 
+  /** Each query may rightly give row 2, but home's own run of it stops at row 1, or gives none. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM t WHERE id < 5 AND note <> 'taken' LIMIT 1",
+        "SELECT id FROM t WHERE id IN (1, 2) AND note <> 'taken' LIMIT 1",
+        "SELECT id FROM t WHERE id = 1 UNION ALL SELECT id FROM t WHERE id = 2 AND note <> 'taken' LIMIT 1",
+        "SELECT id FROM t WHERE id = 2 AND note <> 'taken' AND gen_random_uuid()::text < '00000001'"
+      })
+  void anEarlierReadIsCheckedOnTheRowsThatItsClientGot(String query) {
+    String rowTwo = "SELECT id FROM t WHERE id = 2";
+    assertEquals("ok", writeAfter(readOf(query, rowTwo), "INSERT INTO t VALUES (7, 0, 'free')"));
+    assertEquals(
+        "40001", writeAfter(readOf(query, rowTwo), "UPDATE t SET note = 'taken' WHERE id = 2"));
+  }
+
+  private Write.EarlierRead readOf(String query) {
+    return readOf(query, query);
+  }
+
+  private Write.EarlierRead readOf(String query, String queryOfItsRows) {
+    Answer<Fill> fill = new Answer<>();
+    db.database().read(Sql.call(queryOfItsRows), 0, fill);
+    ResultRows rows = db.await(fill).value.rows();
+    return new Write.EarlierRead(Sql.call(query), db.database().closedTs(), rows);
+  }
+
   private String writeAfterReading(String query, String... meanwhile) {
-    var reads = List.of(new Write.EarlierRead(Sql.call(query), db.database().closedTs()));
+    return writeAfter(readOf(query), meanwhile);
+  }
+
+  private String writeAfter(Write.EarlierRead read, String... meanwhile) {
+    List<Write.EarlierRead> reads = List.of(read);
     List.of(meanwhile).forEach(db::run);
     List<Write.Step> steps = List.of(step("UPDATE t SET n = n + 1 WHERE id = 1"));
     return state(db.write(new Write(UUID.randomUUID(), 0, 0, reads, steps, COMMIT)));

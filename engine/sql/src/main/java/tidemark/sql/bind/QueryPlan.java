@@ -7,6 +7,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
+import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.sql.Call;
 import tidemark.sql.ColumnSource;
@@ -17,6 +18,7 @@ import tidemark.sql.ScanFilters;
 import tidemark.sql.Scanned;
 import tidemark.sql.SessionFunctions;
 import tidemark.sql.Shape;
+import tidemark.sql.exec.Access;
 import tidemark.sql.exec.BriefWork;
 import tidemark.sql.exec.Expr;
 import tidemark.sql.exec.Program;
@@ -38,7 +40,7 @@ public final class QueryPlan implements Query {
   private final Selection selection;
   private final boolean usesSession;
   private final Program program;
-  private final int[] indexIdsByScan;
+  private final List<Access> accessByScan;
   private final int expressions;
   private final Statement.Kind kind;
   private final boolean isVolatile;
@@ -62,8 +64,7 @@ public final class QueryPlan implements Query {
     SelectPlanner planner = new SelectPlanner(compilation, new Scope(null), select);
     selection = planner.plan(List.of());
     program = compilation.finish();
-    indexIdsByScan =
-        compilation.scans().stream().mapToInt(scan -> scan.access().index().id()).toArray();
+    accessByScan = compilation.scans().stream().map(TableScan::access).toList();
     expressions = compilation.expressionCount();
     isVolatile = compilation.isVolatile;
     dependsOnTimeOrChance = compilation.dependsOnTimeOrChance;
@@ -73,7 +74,10 @@ public final class QueryPlan implements Query {
     writesIntervals = compilation.writesIntervals;
     ranker = isVolatile ? null : planner.ranker(program);
     leadingScan =
-        compilation.scans().stream().filter(QueryPlan::isBoundByCall).findFirst().orElse(null);
+        compilation.scans().stream()
+            .filter(scan -> !boundsDependOn(Expr.ON_ROW | Expr.ON_TABLES, scan.access()))
+            .findFirst()
+            .orElse(null);
     List<Supplier<QueryPlan>> rivals =
         compilation.rivals().stream().map(it -> compilation.replanning(it, compiler)).toList();
     race = rivals.isEmpty() ? null : new Race(this, program.scans().size(), rivals);
@@ -151,7 +155,7 @@ public final class QueryPlan implements Query {
   }
 
   boolean reads(int scan, int indexId) {
-    return scan < indexIdsByScan.length && indexIdsByScan[scan] == indexId;
+    return scan < accessByScan.size() && accessByScan.get(scan).index().id() == indexId;
   }
 
   @Override
@@ -165,6 +169,30 @@ public final class QueryPlan implements Query {
       // costly to find.
       return null;
     }
+  }
+
+  @Override
+  public List<Scanned> allRangesOf(Call call) {
+    List<Scanned> all = new ArrayList<>();
+    for (int scan = 0; scan < accessByScan.size(); scan++) {
+      for (KeyRange range : allRangesOf(accessByScan.get(scan), call)) {
+        all.add(new Scanned(scan, range));
+      }
+    }
+    return all;
+  }
+
+  private List<KeyRange> allRangesOf(Access access, Call call) {
+    if (!boundsDependOn(Expr.ON_ROW | Expr.ON_TABLES | Expr.ON_CHANCE, access)) {
+      try {
+        List<KeyRange> ranges = new ArrayList<>();
+        access.forEachRange(new Run(program, call, new BriefWork(), List.of()), false, ranges::add);
+        return ranges;
+      } catch (SqlException _) {
+        // They are too costly to find, or belong to a part of the query that did not run.
+      }
+    }
+    return List.of(KeyRange.all(access.index().id()));
   }
 
   @Override
@@ -214,8 +242,7 @@ public final class QueryPlan implements Query {
         || (source != null && source.type().printedAs() == SqlType.INTERVAL);
   }
 
-  private static boolean isBoundByCall(TableScan scan) {
-    return scan.access().restrictions().stream()
-        .noneMatch(restriction -> restriction.value().depends(Expr.ON_ROW | Expr.ON_TABLES));
+  private static boolean boundsDependOn(int what, Access access) {
+    return access.restrictions().stream().anyMatch(each -> each.value().depends(what));
   }
 }

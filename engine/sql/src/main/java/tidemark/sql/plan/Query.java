@@ -42,6 +42,9 @@ public non-sealed interface Query extends Plan {
   /** The range that the call reads first, or null if it reads none or that is costly to tell. */
   @Nullable KeyRange firstRange(Call call);
 
+  /** Ranges that have every row which any run of the call could use, however soon it stops. */
+  List<Scanned> allRangesOf(Call call);
+
   /** Whether it calls the session's functions. */
   boolean usesSession();
 

@@ -140,15 +140,18 @@ public final class PartRun implements Workspace {
   }
 
   /**
-   * Finds the ranges of an earlier read by running it now, not at its label. That is enough: if
-   * nothing in these ranges has changed since the label, a run at the label read just the same.
+   * Finds the ranges of an earlier read by running it now, not at its label. If nothing in them has
+   * changed since the label, this run would have given the same rows then. But chance, or another
+   * plan's way of breaking ties, may have given the client other rows, from other ranges.
    */
   private void reread(Write.EarlierRead read) {
     List<Scanned> scanned = new ArrayList<>();
     Query query;
     try {
       query = Queries.asQuery(transaction.plan(read.call().shape()));
-      query.execute(read.call(), rows, scanned);
+      if (!read.gave(query.execute(read.call(), rows, scanned))) {
+        scanned = query.allRangesOf(read.call());
+      }
     } catch (SqlException e) {
       throw e.state().equals(Database.UNAVAILABLE) ? e : StoreErrors.staleRead();
     }

@@ -237,6 +237,18 @@ class TransactionTest extends WireTest {
   }
 
   @Test
+  void theTokenForAllThatIsSavedIsNewerThanAnEarlierSnapshot() {
+    String all = "SET tidemark.token = '0/0@0.000000'";
+    nowNanos++;
+    client.ask(all);
+    client.ask("BEGIN ISOLATION LEVEL REPEATABLE READ");
+    assertEquals(client.ask(READ), client.ask(READ));
+    backend.commit(WRITE);
+    nowNanos++;
+    assertEquals("C(SET) E(40001) Z(E)", client.ask(all + "; " + READ));
+  }
+
+  @Test
   void aSnapshotDoesNotOutliveItsHistory() {
     client.ask("BEGIN ISOLATION LEVEL REPEATABLE READ; " + READ);
     backend.setBack();

@@ -38,6 +38,10 @@ final class Reader {
   private final List<Write.EarlierRead> remembered = new ArrayList<>();
   private long rememberedBytes;
   private long pinnedTs;
+
+  /** When the session had last asked for all that is saved, as of that snapshot. */
+  private long pinnedSinceNanos;
+
   private @Nullable UUID pinnedHistory;
   private long earlyBytes;
 
@@ -115,7 +119,9 @@ final class Reader {
   /** The answer, or null if it has not come. */
   @Nullable Answer read(Execution execution, Script script) {
     Parameters parameters = scope.parameters;
-    if (pinnedTs != 0 && parameters.token() > pinnedTs) {
+    if (pinnedTs != 0
+        && (parameters.token() > pinnedTs
+            || parameters.state.staleness.sinceNanos() != pinnedSinceNanos)) {
       throw conflict("the token is newer than the transaction's snapshot");
     }
     while (true) {
@@ -256,12 +262,13 @@ final class Reader {
     }
     if (parameters.sharesSnapshot()) {
       pinnedTs = result.label();
+      pinnedSinceNanos = parameters.state.staleness.sinceNanos();
       pinnedHistory = result.history();
     }
     if (!execution.noWriteFollows && !parameters.isReadOnly()) {
       rememberedBytes += HomeTransaction.sizeOf(call.shape(), call.arguments());
       if (rememberedBytes <= MAX_REMEMBERED_BYTES) {
-        remembered.add(new Write.EarlierRead(call, result.label()));
+        remembered.add(new Write.EarlierRead(call, result.label(), result.rows()));
       }
     }
   }
