@@ -62,6 +62,7 @@ final class HttpQuery {
   private Result current = new Result();
   private @Nullable SqlException error;
   private long receivedBytes;
+  private boolean hasCommitted;
 
   private final QueryRounds rounds;
 
@@ -153,7 +154,19 @@ final class HttpQuery {
       error = leftOpen();
     }
     session.close();
-    return error != null ? QueryJson.error(error, session.state.token) : result(session.state);
+    return error != null
+        ? QueryJson.error(ofWholeRequest(error), session.state.token)
+        : result(session.state);
+  }
+
+  /** The response shows no statement that succeeded, and any other code says that nothing did. */
+  private SqlException ofWholeRequest(SqlException last) {
+    return !hasCommitted || hasOnlyRead() || last.is(SqlState.OUTCOME_UNKNOWN)
+        ? last
+        : new SqlException(
+            SqlState.OUTCOME_UNKNOWN,
+            "a part of the request has committed, and the rest failed with %s: %s"
+                .formatted(last.state(), last.getMessage()));
   }
 
   long heldBytes() {
@@ -201,6 +214,7 @@ final class HttpQuery {
   }
 
   private void complete(String tag) {
+    hasCommitted |= tag.equals("COMMIT") || tag.equals("PREPARE TRANSACTION");
     String count = tag.substring(tag.lastIndexOf(' ') + 1);
     current.count =
         !count.isEmpty() && Character.isDigit(count.charAt(0)) ? Long.parseLong(count) : -1;

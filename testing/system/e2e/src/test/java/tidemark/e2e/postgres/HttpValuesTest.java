@@ -97,6 +97,16 @@ class HttpValuesTest {
   }
 
   @Test
+  void anErrorAfterACommitDoesNotPassTheRequestOffAsUndone() throws Exception {
+    String request = "{\"sql\": \"BEGIN; %s; %s; %s\"}";
+    String write = "INSERT INTO doc (note) VALUES ('partly')";
+    String failure = "SELECT 1 / 0";
+    assertAnswer("400 {\"code\":\"22012\"", request.formatted(write, failure, "COMMIT"));
+    assertAnswer("504 {\"code\":\"08007\"", request.formatted(write, "COMMIT", failure));
+    assertEquals("1", fronted.direct("SELECT count(*) FROM doc WHERE note = 'partly'"));
+  }
+
+  @Test
   void aZeroByteInAUserNameLogsNobodyIn() throws Exception {
     String response = post("app\0replication\0database:secret", "{\"sql\": \"IDENTIFY_SYSTEM\"}");
     assertTrue(response.startsWith("401 "), response);
