@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.UUID;
 import tidemark.protocol.Feed;
 import tidemark.protocol.Floor;
+import tidemark.protocol.HomeTime;
 
 /**
  * Home's recent answers to one cache, oldest first. It never changes, so any thread may read it.
@@ -68,7 +69,9 @@ record Proofs(
         earliest = Math.min(earliest, micros);
       }
     }
-    return earliest == Long.MAX_VALUE ? provedMicros : earliest;
+    int newest = closedTs.length - 1;
+    long byWall = newest < 0 ? 0 : wallMicros[newest] + (elapsedNanos - leftNanos[newest]) / 1000;
+    return new HomeTime(earliest == Long.MAX_VALUE ? provedMicros : earliest, byWall).nowMicros();
   }
 
   /** As {@link #homeMicros}, where timestamps are not times. */

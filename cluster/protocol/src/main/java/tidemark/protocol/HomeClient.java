@@ -287,8 +287,8 @@ public final class HomeClient {
   }
 
   /** A timestamp that the leader closes after this call. */
-  public void time(long deadlineNanos, Reply<Long> reply) {
-    submit(HomeProtocol.TIME, _ -> {}, ByteReader::varLong, deadlineNanos, reply);
+  public void time(long deadlineNanos, Reply<HomeTime> reply) {
+    submit(HomeProtocol.TIME, _ -> {}, HomeTime::readFrom, deadlineNanos, reply);
   }
 
   /** Asks for nothing but a reply. */

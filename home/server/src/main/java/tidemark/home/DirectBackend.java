@@ -19,6 +19,7 @@ import tidemark.protocol.Floor;
 import tidemark.protocol.HomeClient;
 import tidemark.protocol.HomeRead;
 import tidemark.protocol.HomeRoute;
+import tidemark.protocol.HomeTime;
 import tidemark.protocol.ProbeClock;
 import tidemark.results.Source;
 import tidemark.sql.Call;
@@ -43,7 +44,7 @@ final class DirectBackend implements Backend, HomeRoute {
   private volatile @Nullable Applied applied;
 
   /** The time at the leader less this node's elapsed time, in microseconds; null while leading. */
-  private volatile @Nullable Long leaderOffset;
+  private volatile @Nullable HomeTime leaderOffset;
 
   /** When that was asked for, by the probe clock. */
   private volatile long timedNanos = Long.MIN_VALUE;
@@ -99,9 +100,9 @@ final class DirectBackend implements Backend, HomeRoute {
     home.time(
         deadline(waitedNanos),
         Reply.of(
-            ts -> {
+            time -> {
               if (askedNanos >= timedNanos) {
-                leaderOffset = ts - scheduler.nowNanos() / 1_000;
+                leaderOffset = time.plus(-scheduler.nowNanos() / 1_000);
                 timedNanos = askedNanos;
               }
               reply.succeed(true);
@@ -127,7 +128,12 @@ final class DirectBackend implements Backend, HomeRoute {
 
   @Override
   public long nowMicros() {
-    return homeMicros();
+    HomeTime offset = leaderOffset;
+    long wallMicros =
+        offset == null
+            ? scheduler.wallMicros()
+            : offset.wallMicros() + scheduler.nowNanos() / 1_000;
+    return new HomeTime(homeMicros(), wallMicros).nowMicros();
   }
 
   @Override
@@ -255,7 +261,7 @@ final class DirectBackend implements Backend, HomeRoute {
     }
     long nowNanos = scheduler.nowNanos();
     long byLog = last.closedTs + (nowNanos - last.nanos) / 1_000;
-    Long offset = leaderOffset;
-    return offset == null ? byLog : Math.max(byLog, offset + nowNanos / 1_000);
+    HomeTime offset = leaderOffset;
+    return offset == null ? byLog : Math.max(byLog, offset.ts() + nowNanos / 1_000);
   }
 }

@@ -43,6 +43,7 @@ import tidemark.protocol.FetchRequest;
 import tidemark.protocol.Floor;
 import tidemark.protocol.HomeProtocol;
 import tidemark.protocol.HomeRead;
+import tidemark.protocol.HomeTime;
 import tidemark.protocol.PackedFetch;
 import tidemark.protocol.SharedLayouts;
 import tidemark.results.Fill;
@@ -211,7 +212,12 @@ public final class HomeServer {
         fetch(exchange, history, request);
       }
       case HomeProtocol.TIME ->
-          database.prove(exchange.start().replyWith((closedTs, out) -> out.varLong(closedTs)));
+          database.prove(
+              exchange
+                  .start()
+                  .replyWith(
+                      (closedTs, out) ->
+                          new HomeTime(closedTs, scheduler.wallMicros()).writeTo(out)));
       case HomeProtocol.PING -> exchange.start().<Boolean>replyWith((_, _) -> {}).succeed(true);
       case HomeProtocol.BUSY_INDEXES -> {
         List<BusyIndex> all =

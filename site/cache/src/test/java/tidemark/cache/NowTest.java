@@ -68,6 +68,16 @@ class NowTest {
     assertTrue(scene.direct.nowMicros() >= wokeMicros);
   }
 
+  @Test
+  void itComesBackWithAClockThatWasAnHourAhead() {
+    for (long stepMicros : new long[] {3_600_000_000L, -3_600_000_000L}) {
+      scene.db.stepWallClock(stepMicros);
+      scene.pass(2_000);
+    }
+    assertFollowsHome();
+    assertEquals(scene.homeMicros(), scene.direct.nowMicros());
+  }
+
   private static Scene.Pending<Boolean> askTheTime(Backend node) {
     Scene.Pending<Boolean> time = new Scene.Pending<>();
     node.awaitTime(0, time);

@@ -95,7 +95,7 @@ final class Scene {
     world.links().setRoundTrip(SITE, ROUND_TRIP);
     db = world.start(MemoryDatabase.NAME, "home");
     replicas = List.of(db.self());
-    Database database = MemoryDatabase.start(db, this::homeMicros, world.newRandom(), dbMetrics);
+    Database database = MemoryDatabase.start(db, db::wallMicros, world.newRandom(), dbMetrics);
     feedServer = new FeedServer(db, db, database, dbMetrics);
     direct =
         new HomeServer(db, db, database, dbMetrics, limits, feedServer::hurry)

@@ -22,7 +22,7 @@ class TimestampsTest {
   /** These do so only for the built-in database, whose timestamps are times. */
   private static final Pattern BUILT_IN =
       Pattern.compile(
-          ".*/(store/commit/\\w+|Outcomes|KeptLog|DirectBackend|Proofs|HomeRoute)\\.java");
+          ".*/(store/commit/\\w+|Outcomes|KeptLog|DirectBackend|Proofs|HomeRoute|HomeTime)\\.java");
 
   private static final String TS = "\\b(ts|\\w+Ts)\\b(\\(\\))?";
   private static final Pattern RECKONS =
