@@ -1,6 +1,6 @@
 # A routine's outdated plan answered for every session
 
-**Found by** a tester of what sites answer by themselves, as a lead without a script.
+**Found by** a tester of what sites answer by themselves, as a lead without a script. Testers of the core and of the clients then each reproduced it, also with a closer overload and a renamed label of an enum.
 
 **How it showed.** A PL/pgSQL function read `rates` from `public`. A migration then made another `rates` in a schema that comes earlier on the path. A new session of PostgreSQL's read the new one, and a new session through a site the old one, even with the migration's token. So it was with a function that hid another.
 

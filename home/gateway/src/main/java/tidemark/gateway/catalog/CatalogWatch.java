@@ -5,7 +5,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.replication.LogSequenceNumber;
 import tidemark.core.Scheduler;
 import tidemark.gateway.effects.CatalogGraph;
 import tidemark.gateway.effects.Lookout;
@@ -23,6 +25,9 @@ public final class CatalogWatch {
 
   /** Looks this close together nearly always find the traces of what came and went between them. */
   private static final long PERIOD_NANOS = Scheduler.SECONDS;
+
+  /** A migration must hold for everyone within 2 s. */
+  private static final long LOOK_LASTS_NANOS = 1_500 * Scheduler.MILLIS;
 
   private record Waiter(long sinceNanos, Consumer<@Nullable Look> then) {}
 
@@ -86,9 +91,19 @@ public final class CatalogWatch {
     return blindSpots;
   }
 
-  /** Another number for each graph, whatever its database. */
-  public long changes() {
-    return changes;
+  /**
+   * Another number for each graph, whatever its database. While the last look is too old to say
+   * which graph holds, it is a new number each time.
+   *
+   * @param isLateEnough whether a look at this position of the WAL has all that the asker has seen
+   */
+  public long changes(LongPredicate isLateEnough) {
+    long nowNanos = scheduler.nowNanos();
+    boolean isCurrent =
+        lastLook != null
+            && nowNanos - seenNanos < LOOK_LASTS_NANOS
+            && isLateEnough.test(LogSequenceNumber.valueOf(lastLook.position()).asLong());
+    return isCurrent ? changes : nowNanos;
   }
 
   /** Gives null if no look could be had in time. */

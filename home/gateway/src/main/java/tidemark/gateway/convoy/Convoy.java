@@ -154,7 +154,7 @@ public final class Convoy implements ServerConnection.Listener {
             read.source(),
             read.resultType(),
             connection.residue().parsingSettings(),
-            watch.changes());
+            pool.catalogFor(seat.rider.state(), connection));
     String name = key.name();
     if (!connection.statements.useShared(name, key)) {
       connection.statements.addShared(name, key);

@@ -30,6 +30,20 @@ final class GraphReader {
   private static final String OURS = " IN (SELECT oid FROM relations)";
 
   /**
+   * A parsed statement has these objects by their ids, and PostgreSQL does not parse it again when
+   * their names pass to others. No tripwire tells of them, so each look hashes them too.
+   */
+  static final String FIXED_BY_PARSING =
+      """
+      (SELECT xmin FROM pg_enum
+        UNION ALL SELECT xmin FROM pg_type WHERE oid = ANY (ARRAY(
+          SELECT enumtypid FROM pg_enum UNION ALL SELECT rngtypid FROM pg_range WHERE rngtypid >= 16384))
+        UNION ALL SELECT xmin FROM pg_collation WHERE oid >= 16384
+        UNION ALL SELECT xmin FROM pg_ts_config
+        UNION ALL SELECT xmin FROM pg_ts_dict) AS fixed
+      """;
+
+  /**
    * Two hashes, of which one changes with any row that the graph is read from, and a position of
    * the WAL after those rows. The second hash is of what belongs to no relation or routine.
    */
@@ -56,7 +70,8 @@ final class GraphReader {
                       "pg_attribute WHERE attrelid IN (SELECT oid FROM pg_class WHERE relkind = 'c')",
                       "pg_operator WHERE oid >= 16384",
                       "pg_cast WHERE oid >= 16384",
-                      "pg_event_trigger"));
+                      "pg_event_trigger",
+                      FIXED_BY_PARSING));
 
   /** Any alteration writes a relation's own row, but only a new name or owner that of its type. */
   private static final String STAMPED_RELATIONS =

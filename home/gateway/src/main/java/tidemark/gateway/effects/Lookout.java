@@ -35,12 +35,12 @@ public final class Lookout implements AutoCloseable {
         SELECT xmin FROM pg_proc WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_cast WHERE oid >= 16384
         UNION ALL SELECT xmin FROM pg_constraint WHERE conrelid = 0
-        UNION ALL SELECT xmin FROM pg_enum
+        UNION ALL SELECT xmin FROM %s
         UNION ALL SELECT xmin FROM pg_type WHERE typname = ANY (?::name[]) AND typtype <> 'c'
         UNION ALL SELECT xmin FROM pg_event_trigger), 0)), %s,
         pg_snapshot_xmin(pg_current_snapshot())::text::int8
       """
-          .formatted(Tripwires.RELATION_WIRE, Tripwires.ROUTINE_WIRE);
+          .formatted(Tripwires.RELATION_WIRE, GraphReader.FIXED_BY_PARSING, Tripwires.ROUTINE_WIRE);
 
   /**
    * What held at some moment during a look.

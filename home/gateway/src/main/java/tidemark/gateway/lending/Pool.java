@@ -178,6 +178,11 @@ public final class Pool {
     return ts == 0 ? Long.MAX_VALUE : ts;
   }
 
+  /** Names the catalog under which a shared statement must have been parsed to serve a session. */
+  public long catalogFor(SessionState state, ServerConnection connection) {
+    return watchOf(connection).changes(at -> timestampOf(connection, at) >= state.openingToken);
+  }
+
   public void borrow(Borrower borrower) {
     if (queue.size() >= MAX_WAITING) {
       shedding.shed(borrower);

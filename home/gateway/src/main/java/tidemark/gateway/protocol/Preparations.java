@@ -114,7 +114,7 @@ final class Preparations {
             source,
             resultType,
             connection.residue().parsingSettings(),
-            pool.watchOf(connection).changes());
+            pool.catalogFor(state, connection));
     String alias = key.name();
     boolean isHere = held.useShared(alias, key);
     // Two keys can have one name, and the other may be in use in this group.

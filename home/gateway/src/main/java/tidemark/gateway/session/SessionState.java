@@ -69,7 +69,10 @@ public final class SessionState {
   /** What it ran while it had temporary objects or prepared statements, which may run it again. */
   public Code retained = new Code();
 
+  public final long openingToken;
+
   public SessionState(Note.Open opening) {
+    openingToken = opening.token();
     defaults = opening.defaults();
     applicationName = opening.applicationName();
     settings = opening.settings();

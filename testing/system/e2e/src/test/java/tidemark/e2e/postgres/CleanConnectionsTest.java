@@ -151,6 +151,45 @@ class CleanConnectionsTest {
     }
   }
 
+  /** Each migration gives a name to another object. Its %s are an old name and a new one. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          CREATE TYPE stage AS ENUM ('a', 'b') | ALTER TYPE stage RENAME VALUE '%s' TO '%s' \
+            | enum_range('a'::stage, NULL)
+          CREATE TYPE e_a AS ENUM ('1'); CREATE TYPE e_b AS ENUM ('2') | ALTER TYPE e_%s RENAME TO e_%s \
+            | enum_first(NULL::e_a)
+          CREATE COLLATION a FROM ucs_basic; CREATE COLLATION b (provider = icu, locale = 'und') \
+            | ALTER COLLATION %s RENAME TO %s | 'a' < 'B' COLLATE a
+          CREATE TEXT SEARCH CONFIGURATION a (COPY = simple); CREATE TEXT SEARCH CONFIGURATION b (COPY = english) \
+            | ALTER TEXT SEARCH CONFIGURATION %s RENAME TO %s | to_tsvector('a', 'cats')
+          CREATE TEXT SEARCH DICTIONARY a (TEMPLATE = simple); \
+            CREATE TEXT SEARCH DICTIONARY b (TEMPLATE = snowball, LANGUAGE = english) \
+            | ALTER TEXT SEARCH DICTIONARY %s RENAME TO %s | ts_lexize('a', 'cats')
+          """)
+  void aNewSessionRunsNoStatementFromBeforeAMigration(String objects, String rename, String value)
+      throws Exception {
+    String sql = "SELECT (%s)::text FROM pg_sleep(0)".formatted(value);
+    for (String change :
+        List.of(objects, rename.formatted("a", "old") + ";" + rename.formatted("b", "a"))) {
+      fronted.direct(change);
+      try (RawClient one = connect("app");
+          RawClient other = connect("app")) {
+        String token = fronted.direct("SELECT pg_current_wal_insert_lsn()");
+        for (RawClient client : List.of(one, other)) {
+          client.run("SET tidemark.token = '%s'".formatted(token));
+          prepare(client, sql);
+        }
+        for (RawClient client : List.of(one, other, one, other)) {
+          assertEquals(fronted.direct(sql), runPrepared(client));
+        }
+      }
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
