@@ -332,3 +332,8 @@ among [the known issues](../docs/known-issues.md).
 - [`--standby` showed a password to every user of the machine](bug-password-on-the-command-line.md)
 - [Tests that had been made looser](bug-tests-that-were-loosened.md)
 - [A virtual column lost its collation](bug-virtual-column-lost-its-collation.md)
+- [The built-in database ignored the token for "all that is saved" in a snapshot](bug-fresh-token-in-a-snapshot.md)
+- [`/v1/query` said "try again" to a request that had committed](bug-http-error-after-a-commit.md)
+- [After a clock had been wrong for 2 s, `now()` stayed wrong for hours](bug-now-stayed-ahead.md)
+- [Two serializable transactions took the same seat](bug-seat-booked-twice.md)
+- [New sessions ran a statement that was parsed before a migration](bug-statement-of-a-dead-session.md)
