@@ -127,6 +127,12 @@ public final class CheckCommand implements Callable<Integer> {
   private boolean listens;
 
   @Option(
+      names = "--doubt",
+      description =
+          "Give each cache three more writers, and have every fault last 5 s, which leaves many writes in doubt.")
+  private boolean doubts;
+
+  @Option(
       names = "--history",
       paramLabel = "FILE",
       description = "Where to record. Default: history.jsonl, in --dir if given.")
@@ -200,6 +206,9 @@ public final class CheckCommand implements Callable<Integer> {
     try (Recorder recorder = new Recorder(history, seed);
         Load load = new Load(login, recorder, seed, speed, hasRereaders, isWide)) {
       load.start(endpoints);
+      if (doubts) {
+        load.addSigners();
+      }
       if (listens) {
         load.listen(seed);
       }
@@ -212,7 +221,12 @@ public final class CheckCommand implements Callable<Integer> {
         if (dev == null) {
           Thread.sleep(Duration.ofSeconds(seconds));
         } else {
-          new Nemesis(dev, load, recorder, out)
+          new Nemesis(
+                  dev,
+                  load,
+                  recorder,
+                  out,
+                  doubts ? Nemesis.DOUBTFUL_MILLIS : Nemesis.LENGTHS_MILLIS)
               .run(kinds, overlaps, seed, Duration.ofSeconds(seconds));
         }
       } finally {

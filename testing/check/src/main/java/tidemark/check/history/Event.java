@@ -125,6 +125,13 @@ public sealed interface Event {
   }
 
   /**
+   * A client's first confirmed write after one in doubt.
+   *
+   * @param sameSession false if it has connected again in between
+   */
+  record Followed(long doubtedId, long laterId, boolean sameSession) implements Event {}
+
+  /**
    * Something was broken, and then mended.
    *
    * @param kind starts with {@code cut}, {@code slow}, {@code lag}, {@code stall} or {@code link}

@@ -1,5 +1,6 @@
 package tidemark.check.judge;
 
+import java.util.List;
 import tidemark.check.history.Event.Observed;
 import tidemark.check.history.History;
 
@@ -12,10 +13,13 @@ public final class Judge {
     Labels.judgeReads(history, findings);
     if (history.isWitnessed()) {
       Testimony.judge(history, findings);
+      WriteOrder.judgeWitnessed(history, findings);
       SealedStates.judge(history, findings);
     } else {
       Labels.judgeCommits(history, findings);
-      Replay.judge(history, Receipts.judge(history, findings), findings);
+      List<Receipts.Unplaced> unplaced = Receipts.judge(history, findings);
+      WriteOrder.judgeByReceipts(history, unplaced, findings);
+      Replay.judge(history, unplaced, findings);
     }
     for (Observed seen : history.all(Observed.class)) {
       findings.check(

@@ -14,6 +14,7 @@ public enum Promise {
   AT_MOST_ONCE("a write is applied at most once"),
   FAILED_WRITE("a write that failed never commits"),
   UNKNOWN_WRITE("a write in doubt is applied wholly or not at all"),
+  WRITE_ORDER("a write in doubt never follows its client's next"),
   NEWS("a listener hears each commit once, and can read it"),
   STATE("a pinned session keeps its state, or is ended"),
   ERRORS("every error is a documented one"),

@@ -16,7 +16,8 @@ import tidemark.check.model.Statement;
 final class Testimony {
   private Testimony() {}
 
-  static void judge(History history, Findings findings) {
+  /** The positions at which each receipt was committed. */
+  static Map<Long, List<Long>> commitsById(History history) {
     Map<Long, List<Long>> commitsById = new HashMap<>();
     for (Witnessed commit : history.all(Witnessed.class)) {
       for (Statement change : commit.changes()) {
@@ -27,6 +28,11 @@ final class Testimony {
         }
       }
     }
+    return commitsById;
+  }
+
+  static void judge(History history, Findings findings) {
+    Map<Long, List<Long>> commitsById = commitsById(history);
     HighWater seen = HighWater.ofLabels(history);
     for (Write write : history.all(Write.class)) {
       if (Receipts.isSigned(write)) {

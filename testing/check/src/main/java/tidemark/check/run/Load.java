@@ -30,6 +30,7 @@ public final class Load implements AutoCloseable {
   private static final Duration RETRY_PAUSE = Duration.ofMillis(50);
   private static final Duration WATCH_PAUSE = Duration.ofMillis(200);
   private static final Duration RECOVERY_LIMIT = Duration.ofSeconds(60);
+  private static final int SIGNERS = 3;
 
   private final Login login;
   private final Recorder recorder;
@@ -147,13 +148,23 @@ public final class Load implements AutoCloseable {
       run(node, true, 40, new Auditor(grapevine, recorder));
       if (witness != null) {
         // All the others may queue behind the locks of a cut-off client, as PostgreSQL has them.
-        run(
-            node,
-            false,
-            60,
-            session -> new Transaction(session, recorder, grapevine).whole(List.of()));
+        sign(node);
       }
     }
+  }
+
+  /** Gives each cache enough clients that only sign for every home node to get one. */
+  public void addSigners() {
+    for (Endpoint node : endpoints) {
+      for (int i = 0; node.node().cache() && i < SIGNERS; i++) {
+        sign(node);
+      }
+    }
+  }
+
+  /** Adds a client whose writes wait for no lock. */
+  private void sign(Endpoint node) {
+    run(node, false, 60, session -> new Transaction(session, recorder, grapevine).whole(List.of()));
   }
 
   /** Stops the clients, and reads all the data through every node. */
@@ -229,8 +240,10 @@ public final class Load implements AutoCloseable {
   private @Nullable Void serve(Endpoint node, boolean usesLiterals, Duration pause, Client client)
       throws InterruptedException {
     long token = 0;
+    Doubts doubts = new Doubts();
     while (isRunning) {
       try (Session session = new Session(node, login, recorder, usesLiterals)) {
+        session.doubts = doubts;
         session.replaceToken(token);
         while (isRunning && session.isOpen()) {
           client.act(session);

@@ -31,7 +31,10 @@ import tidemark.check.run.FaultKind.Action;
  */
 public final class Nemesis {
   /** Below and above the staleness bound, and above the time that a statement may take. */
-  private static final int[] LENGTHS_MILLIS = {1000, 3000, 3000, 6000};
+  public static final List<Integer> LENGTHS_MILLIS = List.of(1000, 3000, 3000, 6000);
+
+  /** After a site has given its writes up, and before home has given the site up. */
+  public static final List<Integer> DOUBTFUL_MILLIS = List.of(5000);
 
   private static final Duration CALM = Duration.ofMillis(1500);
   private static final int PARTITIONS = 64;
@@ -40,12 +43,15 @@ public final class Nemesis {
   private final Load load;
   private final Recorder recorder;
   private final PrintWriter out;
+  private final List<Integer> lengthsMillis;
 
-  public Nemesis(DevControl dev, Load load, Recorder recorder, PrintWriter out) {
+  public Nemesis(
+      DevControl dev, Load load, Recorder recorder, PrintWriter out, List<Integer> lengthsMillis) {
     this.dev = dev;
     this.load = load;
     this.recorder = recorder;
     this.out = out;
+    this.lengthsMillis = lengthsMillis;
   }
 
   /**
@@ -91,7 +97,7 @@ public final class Nemesis {
 
   private void inflict(FaultKind kind, RandomGenerator random)
       throws IOException, InterruptedException {
-    int lengthMillis = LENGTHS_MILLIS[random.nextInt(LENGTHS_MILLIS.length)];
+    int lengthMillis = lengthsMillis.get(random.nextInt(lengthsMillis.size()));
     List<Endpoint> victims = victims(kind, random);
     if (victims.isEmpty()) {
       return;

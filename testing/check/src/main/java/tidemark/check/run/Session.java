@@ -34,6 +34,10 @@ final class Session implements AutoCloseable {
   private final Recorder recorder;
   private final Connection connection;
   private final boolean usesLiterals;
+
+  /** Its client's, which may have had earlier sessions. */
+  Doubts doubts = new Doubts();
+
   private long token;
   private int stalenessMillis = DEFAULT_STALENESS_MILLIS;
   private String comment = "";

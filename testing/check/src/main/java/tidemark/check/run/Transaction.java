@@ -131,6 +131,7 @@ final class Transaction {
             failure,
             commitTs);
     recorder.add(write);
+    session.doubts.note(write, session, recorder);
     return write;
   }
 }

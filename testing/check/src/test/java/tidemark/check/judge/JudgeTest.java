@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import tidemark.check.history.Event.Failure;
 import tidemark.check.history.Event.Fault;
+import tidemark.check.history.Event.Followed;
 import tidemark.check.history.Event.Outcome;
 import tidemark.check.history.Event.Repeated;
 import tidemark.check.history.Event.Step;
@@ -43,6 +44,38 @@ class JudgeTest {
     assertBreaks(afterAddingFiveAt20().read(19, amountIs(37)).read(20, amountIs(42)));
     assertBreaks(afterAddingFiveAt20().read(20, amountIs(37)), Promise.SNAPSHOT);
     assertBreaks(afterAddingFiveAt20().read(19, amountIs(42)), Promise.SNAPSHOT);
+  }
+
+  @Test
+  void aWriteInDoubtMustNotCommitAfterItsClientsNext() {
+    for (boolean isSameSession : List.of(true, false)) {
+      for (long position : List.of(30L, 50L)) {
+        Story story =
+            new Story()
+                .write(Outcome.UNKNOWN, "08007", 0, true)
+                .commit(40)
+                .add(new Followed(2, 3, isSameSession))
+                .add(new Witnessed(position, List.of(Statement.of(Form.SIGN, 2))))
+                .add(new Witnessed(40, List.of(Statement.of(Form.SIGN, 3))));
+        Findings findings = new Findings();
+        WriteOrder.judgeWitnessed(story.soFar(), findings);
+        assertEquals(position > 40 ? List.of(Promise.WRITE_ORDER) : List.of(), findings.broken());
+      }
+    }
+  }
+
+  @Test
+  void norMayItsReceiptBeMissingAtTheNextAndThenAppear() {
+    for (long missedTs : List.of(39L, 40L)) {
+      Story story =
+          new Story()
+              .write(Outcome.UNKNOWN, "08007", 0, true)
+              .withReceipt(1)
+              .commit(40)
+              .add(new Followed(2, 3, true))
+              .read(missedTs, new Step(Statement.of(Form.RECEIPTS, 2), List.of()));
+      assertEquals(missedTs == 40, Judge.judge(story.end()).broken().contains(Promise.WRITE_ORDER));
+    }
   }
 
   /** PostgreSQL's account: heartbeats at 11, 15, 21 and 1000, and five added at that position. */

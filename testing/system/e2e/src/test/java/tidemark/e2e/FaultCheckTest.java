@@ -14,13 +14,26 @@ import tidemark.harness.Programs;
 import tidemark.testkit.Postgres;
 
 class FaultCheckTest {
+  private static final List<String> USUAL = List.of("kill-leader", "pause-relay", "cut-site");
+
   @Test
   void noPromiseBreaksWhileALeaderARelayAndALinkFail(@TempDir Path dir) throws Exception {
-    check(dir, "--empty");
+    check(dir, "--empty", USUAL, "--overlap");
   }
 
   @Test
   void norInFrontOfPostgres(@TempDir Path dir) throws Exception {
+    checkInFrontOfPostgres(dir, USUAL, "--overlap");
+  }
+
+  @Test
+  void writesInDoubtKeepTheirOrderThroughPausesAndCuts(@TempDir Path dir) throws Exception {
+    String report = checkInFrontOfPostgres(dir, List.of("pause-follower", "cut-site"), "--doubt");
+    assertTrue(report.matches("(?s).*its client's next +[1-9].*"), report);
+  }
+
+  private static String checkInFrontOfPostgres(Path dir, List<String> faults, String flag)
+      throws Exception {
     try (Postgres server = Postgres.startLogical(Postgres.versions().getLast())) {
       String address = "127.0.0.1:" + server.port();
       try (Connection admin =
@@ -29,11 +42,12 @@ class FaultCheckTest {
           Statement sql = admin.createStatement()) {
         sql.execute("CREATE DATABASE tidemark");
       }
-      check(dir, "--postgres=postgresql://tidemark@" + address + "/tidemark");
+      return check(dir, "--postgres=postgresql://tidemark@" + address + "/tidemark", faults, flag);
     }
   }
 
-  private static void check(Path dir, String database) throws Exception {
+  private static String check(Path dir, String database, List<String> faults, String flag)
+      throws Exception {
     try (DevCluster cluster =
         DevCluster.start(
             dir,
@@ -51,12 +65,13 @@ class FaultCheckTest {
                       "--seed=1",
                       "--duration=15",
                       "--speed=0.25",
-                      "--overlap",
-                      "--faults=kill-leader,pause-relay,cut-site"))
+                      flag,
+                      "--faults=" + String.join(",", faults)))
               .requireSuccess();
-      for (String fault : List.of("kill-leader", "pause-relay", "cut-site")) {
+      for (String fault : faults) {
         assertTrue(report.contains(" s  " + fault), report);
       }
+      return report;
     }
   }
 }
