@@ -47,6 +47,8 @@ public interface Network {
     PAUSE,
     /** Offsets and shares of connections, between home nodes. */
     ACCORD,
+    /** The server processes that each gateway has, between home nodes. */
+    ROSTERS,
     /** A gateway's word that a site waits for the log. */
     HURRY,
     /** The mirror's entries, between home nodes. */

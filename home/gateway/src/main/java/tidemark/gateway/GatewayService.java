@@ -7,6 +7,7 @@ import tidemark.gateway.connection.GatewayThread;
 import tidemark.gateway.convoy.Convoys;
 import tidemark.gateway.lending.Allowance;
 import tidemark.gateway.lending.DelayProbe;
+import tidemark.gateway.lending.Deputy;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.lending.PoolSettings;
 import tidemark.gateway.lending.ReadLimit;
@@ -76,7 +77,8 @@ public final class GatewayService {
     BiFunction<Peer, Stream, Stream.Listener> accept =
         (peer, stream) -> new Lease(pool, profiles, convoys, checks, peer.site(), stream);
     tunnel = new HomeEnd(thread, network, url.machine().random(), pool.queue::grant, accept);
-    tunnel.speakFor(new Hearsay(pool, accord.offsets, new Failovers(url)));
+    Deputy deputy = new Deputy(pool, probe, network, accord);
+    tunnel.speakFor(new Hearsay(pool, accord.offsets, new Failovers(url), deputy));
     directWrites = new DirectWrites(thread, pool, url);
     accord.talkOver(thread, network);
   }

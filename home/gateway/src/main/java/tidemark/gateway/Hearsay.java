@@ -1,6 +1,7 @@
 package tidemark.gateway;
 
 import java.util.List;
+import tidemark.gateway.lending.Deputy;
 import tidemark.gateway.lending.Pool;
 import tidemark.passthrough.tunnel.Bearings;
 import tidemark.passthrough.tunnel.HomeEnd;
@@ -11,11 +12,17 @@ import tidemark.postgres.connect.Failovers;
 /**
  * Learns from the caches what other gateways have told them, and tells them what this one knows.
  */
-record Hearsay(Pool pool, Offsets offsets, Failovers known) implements HomeEnd.Gateway {
+record Hearsay(Pool pool, Offsets offsets, Failovers known, Deputy deputy)
+    implements HomeEnd.Gateway {
 
   @Override
   public boolean isHindered() {
     return !offsets.isCurrent() || pool.stock.isTiedUp();
+  }
+
+  @Override
+  public void onGivenUp(String gateway) {
+    deputy.onGivenUp(gateway);
   }
 
   @Override

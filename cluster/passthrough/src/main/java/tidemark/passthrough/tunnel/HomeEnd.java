@@ -45,6 +45,9 @@ public final class HomeEnd implements Network.Receiver {
     default Bearings compare(long highestTs, List<String> failovers) {
       return Bearings.NONE;
     }
+
+    /** A caller has given up streams at another gateway, and may try them again here. */
+    default void onGivenUp(String gateway) {}
   }
 
   private final Scheduler scheduler;
@@ -151,6 +154,7 @@ public final class HomeEnd implements Network.Receiver {
       pingNanos = ping.sentNanos();
       heardNanos = scheduler.nowNanos();
       Bearings bearings = gateway.compare(ping.highestTs(), ping.failovers());
+      ping.givenUp().forEach(gateway::onGivenUp);
       nextStream = ping.nextStream();
       listed = Set.copyOf(ping.open());
       streams.keySet().stream().filter(this::isLeftOut).toList().forEach(this::end);

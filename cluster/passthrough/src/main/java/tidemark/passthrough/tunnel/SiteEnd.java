@@ -116,7 +116,12 @@ public final class SiteEnd implements Network.Receiver {
   }
 
   private void tick() {
+    List<String> givenUpBefore = givenUp();
     links.values().forEach(Link::tick);
+    if (!givenUpBefore.containsAll(givenUp())) {
+      // The others are to stop what it was running, before its clients try again.
+      ping();
+    }
     List<Long> wishes = wishes();
     if (wishes.stream().anyMatch(wish -> wish > 0)) {
       for (Link link : links.values()) {
@@ -126,6 +131,10 @@ public final class SiteEnd implements Network.Receiver {
         }
       }
     }
+  }
+
+  private List<String> givenUp() {
+    return links.values().stream().filter(Link::isGivenUp).map(it -> it.gateway.name()).toList();
   }
 
   /** How much of what this node passes through has lately gone to a gateway that answers. */
@@ -294,6 +303,7 @@ public final class SiteEnd implements Network.Receiver {
     private long answeredPingNanos;
     private long heardNanos;
     private long joinedNanos;
+    private long gaveUpNanos;
     private long tripNanos = GIVE_UP_NANOS;
 
     /** What the gateway's clock had shown by the time that it was last heard. */
@@ -336,6 +346,10 @@ public final class SiteEnd implements Network.Receiver {
 
     private boolean isSilent() {
       return scheduler.nowNanos() - heardNanos >= DOUBT_NANOS;
+    }
+
+    boolean isGivenUp() {
+      return gaveUpNanos > heardNanos && scheduler.nowNanos() - gaveUpNanos < GIVE_UP_NANOS;
     }
 
     private boolean isOutOfPatience() {
@@ -389,12 +403,15 @@ public final class SiteEnd implements Network.Receiver {
               overdue,
               wishes,
               highestTs.get(),
-              failovers);
+              failovers,
+              givenUp());
       send(ping, ping.lane());
     }
 
     void tick() {
       recentStreams *= KEPT_EACH_TICK;
+      List<Stream> awaited =
+          streams.values().stream().filter(it -> it.listener.isWaiting()).toList();
       if (scheduler.nowNanos() - heardNanos >= GIVE_UP_NANOS
           || (isMissed && isSuspect && isOutOfPatience() && isReachable())) {
         endAll();
@@ -410,6 +427,9 @@ public final class SiteEnd implements Network.Receiver {
         }
         transfers.tick();
         streams.values().forEach(Stream::tick);
+      }
+      if (awaited.stream().anyMatch(it -> !streams.containsKey(it.id))) {
+        gaveUpNanos = scheduler.nowNanos();
       }
     }
 

@@ -17,6 +17,7 @@ sealed interface TunnelMessage {
    * @param overdue the open streams that can wait no longer
    * @param highestTs the highest that any home node has given the caller
    * @param failovers what each home node last told it, in its {@link Bearings}
+   * @param givenUp the silent gateways whose streams it has just given up
    */
   record Ping(
       long caller,
@@ -28,13 +29,16 @@ sealed interface TunnelMessage {
       List<Long> overdue,
       List<Long> wishes,
       long highestTs,
-      List<String> failovers)
+      List<String> failovers,
+      List<String> givenUp)
       implements TunnelMessage {
     /**
      * For it and its answer. Every cache pings every gateway, and mostly nothing depends on one.
      */
     Lane lane() {
-      return overdue.isEmpty() && wishes.isEmpty() ? Lane.PERIODIC : Lane.REQUEST;
+      return overdue.isEmpty() && wishes.isEmpty() && givenUp.isEmpty()
+          ? Lane.PERIODIC
+          : Lane.REQUEST;
     }
   }
 
@@ -97,7 +101,8 @@ sealed interface TunnelMessage {
               .list(ping.overdue, (stream, to) -> to.varLong(stream))
               .list(ping.wishes, (wish, to) -> to.varLong(wish))
               .varLong(ping.highestTs)
-              .list(ping.failovers, (text, to) -> to.string(text));
+              .list(ping.failovers, (text, to) -> to.string(text))
+              .list(ping.givenUp, (name, to) -> to.string(name));
       case Pong pong ->
           pong.bearings.writeTo(
               out.int8('o')
@@ -138,6 +143,7 @@ sealed interface TunnelMessage {
               in.list(ByteReader::varLong),
               in.list(ByteReader::varLong),
               in.varLong(),
+              in.list(ByteReader::string),
               in.list(ByteReader::string));
       case 'o' ->
           new Pong(

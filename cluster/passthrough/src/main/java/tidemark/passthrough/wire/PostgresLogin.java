@@ -33,11 +33,11 @@ public record PostgresLogin(
         : null;
   }
 
-  void writeTo(ByteWriter out) {
+  public void writeTo(ByteWriter out) {
     Note.writeMap(parameters, out.string(user).string(database).string(password));
   }
 
-  static PostgresLogin readFrom(ByteReader in) {
+  public static PostgresLogin readFrom(ByteReader in) {
     return new PostgresLogin(in.string(), in.string(), in.string(), Note.readMap(in));
   }
 

@@ -71,6 +71,7 @@ final class Calls {
             connection -> {
               pool.rebuffs.onPrimaryAnswered();
               onReady(connection, borrower);
+              pool.stock.onConnected.run();
             },
             error -> {
               if (!exchanges.isEmpty() && exchanges.getLast().hasExpired(error)) {

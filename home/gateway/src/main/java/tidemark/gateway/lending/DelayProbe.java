@@ -17,6 +17,7 @@ import tidemark.gateway.connection.Abandoned;
 import tidemark.gateway.connection.Abandoned.Sighting;
 import tidemark.gateway.effects.Lookout;
 import tidemark.gateway.lending.LockWaits.Wait;
+import tidemark.postgres.accord.Accord;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -52,6 +53,14 @@ public final class DelayProbe implements Abandoned.Census, AutoCloseable {
       FROM pg_stat_activity WHERE pid = ANY (?)
       """
           .formatted(Lookout.SERVER);
+
+  /** A node that is only cut off from the others goes on using its entry. */
+  private static final String OF_STALLED_NODE =
+      """
+      SELECT pid FROM pg_stat_activity WHERE pid = ANY (?) AND (? OR NOT EXISTS (
+        SELECT FROM pg_stat_activity
+        WHERE starts_with(application_name, ?) AND state_change > now() - interval '900 ms'))
+      """;
 
   /** The server sleeps in whole milliseconds. Less means that its clock was set back. */
   static final long LEAST_NAP_NANOS = Scheduler.MILLIS;
@@ -101,9 +110,28 @@ public final class DelayProbe implements Abandoned.Census, AutoCloseable {
         .list(
             PROCESSES,
             row -> Map.entry(row.getInt(1), new Sighting(row.getString(2), row.getBoolean(3))),
-            (Object) pids.stream().mapToInt(pid -> pid).toArray())
+            array(pids))
         .stream()
         .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  /** Gives those that are still there, if a site has given their node up or it seems stalled. */
+  void findStranded(
+      String process, List<Integer> pids, boolean isGivenUp, Consumer<List<Integer>> then) {
+    String entry = Accord.entryPrefixOf(process);
+    ask(
+        open -> open.list(OF_STALLED_NODE, row -> row.getInt(1), array(pids), isGivenUp, entry),
+        List.of(),
+        then);
+  }
+
+  /** Runs a query that gives process ids. It gives none if that fails. */
+  void listProcesses(String sql, Consumer<List<Integer>> then) {
+    ask(open -> open.list(sql, row -> row.getInt(1)), List.of(), then);
+  }
+
+  private static Object array(List<Integer> pids) {
+    return pids.stream().mapToInt(pid -> pid).toArray();
   }
 
   private interface Question<T> {

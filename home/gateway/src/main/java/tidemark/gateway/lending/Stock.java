@@ -47,6 +47,9 @@ public final class Stock {
   /** Connections in any state, from dialling to closing. */
   int count;
 
+  /** Run for each new connection, before any session's statement. */
+  Runnable onConnected = () -> {};
+
   Stock(Allowance allowance, LockWaits lockWaits) {
     this.allowance = allowance;
     this.lockWaits = lockWaits;

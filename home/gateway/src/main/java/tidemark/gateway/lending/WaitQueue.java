@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Predicate;
@@ -125,6 +126,9 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
     int running;
   }
 
+  /** Whether all must wait a moment, for older writes that they could overtake to be stopped. */
+  BooleanSupplier isHeldUp = () -> false;
+
   private final Scheduler scheduler;
   private final ReadLimit limit;
   private final IntSupplier poolSize;
@@ -215,6 +219,9 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
 
   /** Whose turn it is, if anyone may start. */
   @Nullable T next() {
+    if (isHeldUp.getAsBoolean()) {
+      return null;
+    }
     T best = null;
     Need bestNeed = null;
     for (var line : lines.entrySet()) {

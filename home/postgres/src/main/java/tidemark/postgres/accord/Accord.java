@@ -14,12 +14,13 @@ public final class Accord implements AutoCloseable {
   public final Offsets offsets;
   public final Budget budget;
 
-  private final PostgresUrl url;
-  private final Supplier<List<Peer>> others;
-  private final Board board;
+  public final Supplier<List<Peer>> others;
 
   /** Tells this process from an earlier one of its node, whose connections may linger. */
-  private final String process;
+  public final String process;
+
+  private final PostgresUrl url;
+  private final Board board;
 
   /**
    * @param others the other home nodes, for any thread
@@ -34,6 +35,11 @@ public final class Accord implements AutoCloseable {
         new Offsets(url.machine(), () -> others.get().stream().map(Peer::name).toList(), used, age);
     budget = new Budget(url.machine()::nowNanos);
     board = new Board(url, process, offsets, budget);
+  }
+
+  /** How the name begins of a connection that such a process uses several times a second. */
+  public static String entryPrefixOf(String process) {
+    return "tidemark home " + process + " ";
   }
 
   /** Call it once, on the scheduler's thread. */

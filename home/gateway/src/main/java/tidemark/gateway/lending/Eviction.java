@@ -1,0 +1,134 @@
+package tidemark.gateway.lending;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Reply;
+import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
+import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.lending.Rosters.Entry;
+import tidemark.gateway.lending.Rosters.Roster;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.PostgresLogin;
+
+/**
+ * One try at ending a silent gateway's server processes. Home's own role may lack the right, but
+ * every role can end its own, so it logs in as each of the others in turn.
+ */
+final class Eviction {
+  private static final Logger LOG = LoggerFactory.getLogger(Eviction.class);
+
+  private final Pool pool;
+  private final DelayProbe probe;
+  private final Roster roster;
+  private final long heardNanos;
+  private final List<Entry> left;
+  private final Runnable onDone;
+
+  Eviction(Pool pool, DelayProbe probe, Roster roster, Runnable onDone) {
+    this.pool = pool;
+    this.probe = probe;
+    this.roster = roster;
+    this.onDone = onDone;
+    heardNanos = roster.heardNanos;
+    left = new ArrayList<>(roster.entries);
+  }
+
+  /** Unless a site has given the gateway up, it is spared while PostgreSQL hears from it. */
+  void start(boolean isGivenUp) {
+    unlessDone(
+        () ->
+            probe.findStranded(
+                roster.process,
+                pids(),
+                isGivenUp,
+                stranded -> {
+                  left.removeIf(entry -> !stranded.contains(entry.pid()));
+                  unlessDone(this::endAsHome);
+                }));
+  }
+
+  private void unlessDone(Runnable step) {
+    (left.isEmpty() || roster.heardNanos != heardNanos ? onDone : step).run();
+  }
+
+  private List<Integer> pids() {
+    return left.stream().map(Entry::pid).toList();
+  }
+
+  /**
+   * One that started later has only been given the same id. Ending a wait for a standby would show
+   * a commit that no standby has.
+   */
+  private String sql() {
+    return """
+      SELECT pid, pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL)
+      WHERE pid = ANY (ARRAY%s) AND pg_has_role(usesysid, 'USAGE')
+        AND backend_start < now() - interval '%s ms' AND wait_event IS DISTINCT FROM 'SyncRep'
+      """
+        .formatted(pids(), (pool.scheduler.nowNanos() - heardNanos) / Scheduler.MILLIS);
+  }
+
+  private void endAsHome() {
+    pool.complain(
+        "Ending the connections to PostgreSQL of %s, which has stalled".formatted(roster.node));
+    probe.listProcesses(
+        sql(),
+        ended -> {
+          left.removeIf(entry -> ended.contains(entry.pid()));
+          unlessDone(this::endAsNextRole);
+        });
+  }
+
+  private void endAsNextRole() {
+    PostgresLogin login = left.getLast().login();
+    pool.dialler.dial(
+        Objects.requireNonNullElse(pool.external.newestFor(login), login), new Visit(login.user()));
+  }
+
+  private final class Visit implements Reply<ServerConnection>, ServerConnection.Listener {
+    private final String user;
+
+    Visit(String user) {
+      this.user = user;
+    }
+
+    @Override
+    public void succeed(ServerConnection connection) {
+      connection.handOver(this);
+      ServerConnection.closeSoon(pool.scheduler, connection.channel);
+      connection.query(
+          "SET statement_timeout = 0; SET TRANSACTION NOT DEFERRABLE; SET ROLE NONE;"
+              + " SET search_path = pg_catalog;"
+              + sql(),
+          outcome -> {
+            if (outcome.error() != null) {
+              log(outcome.error());
+            }
+            connection.leave(this::onClosed);
+          });
+    }
+
+    @Override
+    public void fail(SqlException error) {
+      log(error);
+      onClosed();
+    }
+
+    private void log(SqlException error) {
+      LOG.warn("Cannot end {}'s connections of {}: {}", roster.node, user, error.getMessage());
+    }
+
+    @Override
+    public void onMessage(FramedMessage message) {}
+
+    @Override
+    public void onClosed() {
+      left.removeIf(entry -> entry.login().user().equals(user));
+      unlessDone(Eviction.this::endAsNextRole);
+    }
+  }
+}

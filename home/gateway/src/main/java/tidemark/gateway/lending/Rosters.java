@@ -1,0 +1,100 @@
+package tidemark.gateway.lending;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tidemark.core.ByteReader;
+import tidemark.core.ByteWriter;
+import tidemark.core.Scheduler;
+import tidemark.net.Network;
+import tidemark.net.Peer;
+import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.postgres.accord.Accord;
+
+/** Tells the other gateways which server processes this one has, and keeps what they tell. */
+final class Rosters implements Network.Receiver {
+  private static final long PERIOD_NANOS = 100 * Scheduler.MILLIS;
+  private static final long REMEMBERED_NANOS = 600 * Scheduler.SECONDS;
+  private static final int SIGN_OF_LIFE = 'l';
+  private static final int WHOLE = 'w';
+  private static final int QUESTION = 'q';
+
+  record Entry(int pid, PostgresLogin login) {}
+
+  /** That of one process of another node. */
+  static final class Roster {
+    final String node;
+    final String process;
+    List<Entry> entries = List.of();
+    long heardNanos;
+    private long version;
+
+    private Roster(String node, String process) {
+      this.node = node;
+      this.process = process;
+    }
+  }
+
+  private final Pool pool;
+  private final Network network;
+  private final Accord accord;
+  private final Map<String, Roster> byProcess = new LinkedHashMap<>();
+  private List<Entry> own = List.of();
+  private long version;
+
+  Rosters(Pool pool, Network network, Accord accord) {
+    this.pool = pool;
+    this.network = network;
+    this.accord = accord;
+    network.listen(Network.Service.ROSTERS, this);
+    pool.scheduler.repeat(PERIOD_NANOS, this::announce);
+    pool.stock.onConnected = this::announce;
+  }
+
+  Collection<Roster> ofOthers() {
+    byProcess.values().removeIf(it -> pool.scheduler.nowNanos() - it.heardNanos > REMEMBERED_NANOS);
+    return byProcess.values();
+  }
+
+  private void announce() {
+    List<Entry> now =
+        pool.stock.connections().stream()
+            .map(each -> new Entry(each.pid(), each.login))
+            .sorted(Comparator.comparingInt(Entry::pid))
+            .toList();
+    int kind = now.equals(own) ? SIGN_OF_LIFE : WHOLE;
+    version += kind == WHOLE ? 1 : 0;
+    own = now;
+    accord.others.get().forEach(other -> send(other, kind));
+  }
+
+  private void send(Peer to, int kind) {
+    ByteWriter out = new ByteWriter().int8(kind).string(accord.process).varLong(version);
+    if (kind == WHOLE) {
+      out.list(own, (entry, into) -> entry.login.writeTo(into.int64(entry.pid)));
+    }
+    network.send(to, Network.Service.ROSTERS, Network.Lane.REQUEST, out.toBytes());
+  }
+
+  @Override
+  public void onMessage(Peer from, byte[] message) {
+    if (accord.others.get().stream().noneMatch(other -> other.name().equals(from.name()))) {
+      return;
+    }
+    ByteReader in = new ByteReader(message);
+    int kind = in.int8();
+    Roster roster = byProcess.computeIfAbsent(in.string(), it -> new Roster(from.name(), it));
+    roster.heardNanos = pool.scheduler.nowNanos();
+    long latest = in.varLong();
+    if (kind == QUESTION) {
+      send(from, WHOLE);
+    } else if (latest > roster.version && kind == WHOLE) {
+      roster.version = latest;
+      roster.entries = in.list(each -> new Entry((int) each.int64(), PostgresLogin.readFrom(each)));
+    } else if (latest > roster.version) {
+      send(from, QUESTION);
+    }
+  }
+}

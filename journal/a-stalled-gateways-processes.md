@@ -1,0 +1,34 @@
+# Who ends the server processes of a gateway that has stalled
+
+A paused gateway's kernel keeps its connections alive, so [their locks stayed](bug-locks-of-a-paused-home-node.md). Something outside that process has to end them.
+
+## Options
+
+These were reasoned through. Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| Set `idle_in_transaction_session_timeout`, and have a living gateway keep restarting that clock | It would serve a lone node too. But the clock runs only after a `ReadyForQuery`, so it misses half a batch, a `COPY` and a statement that waits for a row. It also takes over a setting that sessions read and set. |
+| Have the kernel kill a node that stalls, by a timer | It turns every long pause into a crash. |
+| Keep a statement waiting in PostgreSQL that ends the others when a heartbeat stops | It takes a connection for each role, and holds a snapshot for ever. |
+| Have the site name the process of each stream that it gives up | A gateway can stall after it has sent a statement and before it has told the site where. |
+| Demand `pg_signal_backend` for home's role | Existing installations lack it, and it does not cover superusers' sessions. |
+| **Gateways tell each other their processes, and the logins of those** | Chosen. Any role may end its own processes, so it needs no new right. |
+
+## The design
+
+Each gateway sends the others a sign of life ten times a second, and its whole roster when that changes. A new connection is announced before any session's statement runs on it.
+
+Silence alone proves little, since home nodes can be cut off from each other while all of them serve the sites. So it takes one of two more signs:
+
+- A site says in its pings that it has given up a statement there. Its client may now try again, so the gateway lends no connection until the old processes have been told to end.
+- The silence has lasted 4.5 s, and PostgreSQL shows that the node has stopped using its entry on the board.
+
+Idle connections are ended too. That closes the last gap of [the permits](permits.md): a gateway that was paused between checking a permit and writing to its socket wakes to find the socket closed.
+
+A process that started after the silence began has only been given the same id, and is spared. So is one that waits for a synchronous standby, until a later try.
+
+## What is left
+
+- A lone home node that is paused keeps its locks, as do all home nodes if they are paused together.
+- If home's role may not signal a role's processes, and that role cannot log in just then, they stay until it can.

@@ -1,0 +1,71 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static tidemark.e2e.postgres.Groups.last;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+import tidemark.testkit.Postgres;
+
+/** The other home nodes end the server processes of one that has stalled. */
+class StalledGatewayTest {
+  private static final String NODE = "db-2";
+
+  /** Home's own, and one whose processes home's has no right to signal. */
+  private static final List<String> ROLES = List.of("app", "clerk");
+
+  private static final String LOCKS =
+      "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objid = 7";
+
+  @Test
+  void aPausedNodeLosesItsLocksAndOneThatIsOnlyCutOffKeepsThem(@TempDir Path dir) throws Exception {
+    List<RawClient> clients = new ArrayList<>();
+    String schema = "CREATE TABLE t (id int PRIMARY KEY)";
+    try (Fronted fronted =
+        Fronted.start(dir, Postgres.versions().getLast(), "", 20, 30, schema, "--db-nodes=3")) {
+      fronted.direct("CREATE ROLE clerk LOGIN");
+      fronted.trustEveryone();
+      // Its own clients then have no other gateway.
+      fronted.cluster().fault("cut", NODE);
+      for (String role : ROLES) {
+        hold(fronted, role, "BEGIN; SELECT 1 FROM pg_advisory_xact_lock_shared(7)", clients);
+        hold(fronted, role, "SELECT 1 FROM pg_advisory_lock_shared(7)", clients);
+      }
+      fronted.cluster().fault("heal");
+      fronted.direct("SELECT pg_sleep(2)");
+
+      fronted.cluster().fault("cut", NODE);
+      fronted.direct("SELECT pg_sleep(6)");
+      assertEquals("4", fronted.direct(LOCKS));
+
+      fronted.cluster().fault("pause", NODE);
+      try {
+        Eventually.within(
+            Duration.ofSeconds(20), "the locks to go", () -> fronted.direct(LOCKS).equals("0"));
+      } finally {
+        fronted.cluster().fault("resume", NODE);
+      }
+    } finally {
+      for (RawClient client : clients) {
+        client.close();
+      }
+    }
+  }
+
+  private static void hold(Fronted fronted, String role, String lock, List<RawClient> clients)
+      throws IOException, InterruptedException {
+    Eventually.expect(
+        "a session",
+        () -> {
+          clients.add(new RawClient(fronted.port(NODE), role));
+          return last(clients.getLast(), "SELECT 1 FROM pg_sleep(0)").equals("1");
+        });
+    assertEquals("1", last(clients.getLast(), lock));
+  }
+}
