@@ -16,7 +16,7 @@ import tidemark.core.Scheduler;
  * The nodes of whichever of two homes a cache uses.
  *
  * <pre>
- * starting -> the first  both have answered, or one has for a while
+ * starting -> the first  both have answered, or one has for a while; see {@link #mayHaveMissedMove}
  * either   -> the other  the other's primary follows this one's
  * either   -> neither    it says that other caches have left it, and the other cannot be used
  * </pre>
@@ -45,6 +45,10 @@ public final class HomeChoice extends ChangingPeers {
 
     @Nullable Precedence rival;
     boolean hasAnswered;
+
+    /** By any cache, as it last said. */
+    boolean isInUse;
+
     long answeredRound;
     long primaryRound;
 
@@ -65,6 +69,7 @@ public final class HomeChoice extends ChangingPeers {
   private final Home first;
   private final Home second;
   private Consumer<Memory> remember = _ -> {};
+  private boolean hasMemory;
   private long round;
   private int roundsWaited;
   private volatile @Nullable Home used;
@@ -80,6 +85,7 @@ public final class HomeChoice extends ChangingPeers {
     for (Home home : List.of(first, second)) {
       if (earlier != null && !Collections.disjoint(earlier.names, home.givenNames)) {
         home.rival = earlier.rival;
+        hasMemory = true;
       }
     }
   }
@@ -126,8 +132,13 @@ public final class HomeChoice extends ChangingPeers {
     if (roundsWaited < PATIENCE_ROUNDS && (first.hasAnswered || second.hasAnswered)) {
       roundsWaited++;
     }
+    if (round % SILENT_ROUNDS == 0 && first.hasAnswered && mayHaveMissedMove()) {
+      LOG.warn(
+          "Waiting for the home of {}, which may have taken over. If it has not, start this cache without second-home",
+          second.givenNames);
+    }
     for (Home home : List.of(first, second)) {
-      byte[] question = HomeStanding.question(home.rival);
+      byte[] question = HomeStanding.question(home.rival, home.equals(used));
       home.nodes.forEach(
           peer -> network.send(peer, Network.Service.HOMES, Network.Lane.PERIODIC, question));
     }
@@ -140,6 +151,7 @@ public final class HomeChoice extends ChangingPeers {
     }
     HomeStanding.Answer answer = HomeStanding.Answer.decode(message);
     home.hasAnswered = true;
+    home.isInUse = answer.isInUse();
     home.answeredRound = round;
     Reign shown = answer.reign();
     if (shown != null) {
@@ -154,9 +166,15 @@ public final class HomeChoice extends ChangingPeers {
       // Other caches may have written there, whatever the other home has come to since.
       leave(other(home), shown);
     }
-    if ((first.hasAnswered && second.hasAnswered) || roundsWaited == PATIENCE_ROUNDS) {
+    if ((first.hasAnswered && second.hasAnswered)
+        || (roundsWaited == PATIENCE_ROUNDS && !mayHaveMissedMove())) {
       choose();
     }
+  }
+
+  /** A first home that has been left cannot know it, so its own word is not enough. */
+  private boolean mayHaveMissedMove() {
+    return used == null && !second.hasAnswered && !hasMemory && !first.isInUse;
   }
 
   private void choose() {

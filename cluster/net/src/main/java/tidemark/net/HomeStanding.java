@@ -16,23 +16,31 @@ public final class HomeStanding {
   /** A primary that has been away for longer may have become a standby again. */
   private static final long REMEMBERED_NANOS = 30 * Scheduler.SECONDS;
 
+  /** Shorter than a starting cache's wait, so that none vouches for its own successor. */
+  private static final long USED_NANOS = 2 * Scheduler.SECONDS;
+
   /**
    * What it answers.
    *
    * @param reign null if it has no primary
    * @param rival null unless caches use a primary that this one does not follow
    * @param hasTakenOver whether this one follows the last that caches said they use
+   * @param isInUse whether a cache has just said that it uses this home
    */
-  record Answer(@Nullable Reign reign, @Nullable Precedence rival, boolean hasTakenOver) {
+  record Answer(
+      @Nullable Reign reign, @Nullable Precedence rival, boolean hasTakenOver, boolean isInUse) {
     byte[] encode() {
       ByteWriter out = new ByteWriter().list(Stream.ofNullable(reign).toList(), Reign::writeTo);
-      return writeRival(out, rival).bool(hasTakenOver).toBytes();
+      return writeRival(out, rival).bool(hasTakenOver).bool(isInUse).toBytes();
     }
 
     static Answer decode(byte[] bytes) {
       ByteReader in = new ByteReader(bytes);
       return new Answer(
-          in.list(Reign::readFrom).stream().findAny().orElse(null), readRival(in), in.bool());
+          in.list(Reign::readFrom).stream().findAny().orElse(null),
+          readRival(in),
+          in.bool(),
+          in.bool());
     }
   }
 
@@ -41,6 +49,7 @@ public final class HomeStanding {
   private final Supplier<@Nullable Reign> reached;
   private @Nullable Reign reign;
   private long reachedNanos;
+  private long usedUntilNanos;
   private @Nullable Precedence rival;
   private boolean wasRivalled;
 
@@ -59,12 +68,14 @@ public final class HomeStanding {
     return rival;
   }
 
-  static byte[] question(@Nullable Precedence rival) {
-    return writeRival(new ByteWriter(), rival).toBytes();
+  static byte[] question(@Nullable Precedence rival, boolean usesIt) {
+    return writeRival(new ByteWriter(), rival).bool(usesIt).toBytes();
   }
 
   private void onQuestion(Peer from, byte[] question) {
-    Precedence told = readRival(new ByteReader(question));
+    ByteReader in = new ByteReader(question);
+    Precedence told = readRival(in);
+    usedUntilNanos = in.bool() ? scheduler.nowNanos() + USED_NANOS : usedUntilNanos;
     Reign now = reached.get();
     if (now != null || scheduler.nowNanos() - reachedNanos > REMEMBERED_NANOS) {
       reign = now;
@@ -77,7 +88,10 @@ public final class HomeStanding {
     if (rival != null && rival.yieldsTo(reign)) {
       rival = null;
     }
-    byte[] answer = new Answer(reign, rival, wasRivalled && rival == null).encode();
+    byte[] answer =
+        new Answer(
+                reign, rival, wasRivalled && rival == null, scheduler.nowNanos() < usedUntilNanos)
+            .encode();
     network.send(from, Network.Service.HOMES, Network.Lane.REQUEST, answer);
   }
 

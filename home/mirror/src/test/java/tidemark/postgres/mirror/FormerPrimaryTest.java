@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -22,6 +23,7 @@ import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.postgres.connect.Seat;
 import tidemark.postgres.connect.TimelineFile;
+import tidemark.testkit.FreePorts;
 import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
@@ -79,6 +81,63 @@ class FormerPrimaryTest extends MirrorTest {
     new TimelineFile(folder, after).keep();
     closing(new HostWatch(after));
     assertEquals(String.valueOf(standby.port()), closing(Link.open(after)).setting("port"));
+  }
+
+  @Test
+  void isLeftForAStandbyThatHasNotReplayedItsAdoption(@TempDir Path folder) throws Exception {
+    Postgres standby = startStandbyThatMissesAnAdoption();
+    PostgresUrl both = url(standby);
+    closing(watchUntilAdopted(both, folder));
+    standby.promote();
+    assertFalse(both.primaryChoice().confirm(both.hosts().getFirst()).get());
+    assertEquals(String.valueOf(standby.port()), closing(Link.open(both)).setting("port"));
+  }
+
+  @Test
+  @KnownBug(failsWith = "the old primary is still used")
+  void isLeftForSuchAStandbyIfHomeWasDownAtItsPromotion(@TempDir Path folder) throws Exception {
+    Postgres standby = startStandbyThatMissesAnAdoption();
+    watchUntilAdopted(url(standby), folder).close();
+    standby.promote();
+    PostgresUrl after = url(standby);
+    closing(watchUntilAdopted(after, folder));
+    assertFalse(
+        after.primaryChoice().allows(after.hosts().getFirst()), "the old primary is still used");
+  }
+
+  private Postgres startStandbyThatMissesAnAdoption() throws Exception {
+    discardServerAfterwards();
+    setUp();
+    closing(new HostWatch(url(), () -> _ -> {}));
+    String seat = "SELECT count(obj_description(oid, 'pg_publication')) FROM pg_publication";
+    Wait.until("the seat", () -> app.select(seat).equals("1"));
+    Postgres standby = closing(server.startStandby());
+    Client admin = closing(new Client(standby.port(), database, "tidemark"));
+    admin.run("ALTER SYSTEM SET primary_conninfo = ''");
+    standby.stop();
+    standby.resume();
+    Seat.adopt(closing(Link.open(url())), url().hosts().getFirst());
+    return standby;
+  }
+
+  private static HostWatch watchUntilAdopted(PostgresUrl url, Path folder) throws Exception {
+    TimelineFile file = new TimelineFile(folder, url);
+    file.keep();
+    HostWatch watch = new HostWatch(url);
+    Wait.until("the adoption", () -> file.text().contains("@"));
+    url.primaryChoice().confirm(url.hosts().getFirst()).get();
+    return watch;
+  }
+
+  @Test
+  void aCopyFromBeforeHomeFirstRanFoolsNoNewNode() throws Exception {
+    discardServerAfterwards();
+    Installation.setUpForHome(closing(Link.open(url())), TableFilter.ALL, _ -> {});
+    server.stop();
+    server.saveDisk();
+    PostgresUrl both = url(closing(server.startOnSavedDisk(FreePorts.one())));
+    closing(new HostWatch(both, () -> _ -> {}));
+    assertFalse(both.primaryChoice().allows(both.hosts().getLast()), "the copy is used");
   }
 
   @Test

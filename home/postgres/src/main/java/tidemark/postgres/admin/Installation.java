@@ -15,6 +15,7 @@ import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.postgres.connect.Seat;
 
 /** Prepares a database for Tidemark, and undoes that. Each reports what it does as it goes. */
 public final class Installation {
@@ -93,6 +94,11 @@ public final class Installation {
       }
     } else {
       setUp(link, filter, report);
+    }
+    try {
+      Seat.reserve(link);
+    } catch (SQLException e) {
+      report.accept("could not name this host in the publication's comment: " + Link.describe(e));
     }
     return link.one(
         "SELECT pg_get_userbyid(pubowner) FROM pg_publication WHERE pubname = ?",

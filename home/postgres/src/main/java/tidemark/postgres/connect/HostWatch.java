@@ -226,7 +226,7 @@ public final class HostWatch implements AutoCloseable {
         server,
         new Reign(system, look.timeline, seat.adoption()),
         look.hasSlot,
-        !seat.equals(Seat.NONE),
+        seat.wasUsed(),
         isOfThisReign ? url.listed(seat.host()).orElse(null) : null,
         isOfThisReign && seat.server().equals(server));
   }

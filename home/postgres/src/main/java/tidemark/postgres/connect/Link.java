@@ -12,6 +12,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
@@ -125,6 +126,11 @@ public final class Link implements AutoCloseable {
   /** The {@link #serverStart} of its server; empty if that was a standby. */
   String primary() {
     return primary;
+  }
+
+  /** Where its server was last reached as a primary. */
+  Optional<Host> host() {
+    return url.primaryChoice().hostOf(primary);
   }
 
   /** Whether a URL's only host was a standby as it was opened, as a second home's is. */

@@ -46,7 +46,7 @@ public final class PrimaryChoice {
    *
    * @param server its run
    * @param hasSlot whether it has Tidemark's, which no base backup and no rewound server does
-   * @param hasSeat whether it has a {@link Seat} at all
+   * @param hasSeat whether it has a {@link Seat} that was ever used
    * @param usedAt the listed host at which its {@link Seat} says that home used it in this reign
    * @param isUsedRun whether that names this very run
    */
@@ -95,6 +95,9 @@ public final class PrimaryChoice {
 
   /** The last adoption that this process has read in a {@link Seat}, and not only been told of. */
   private long shownAdoption;
+
+  /** The adoption that was in force when each host was last seen as a standby. */
+  private final Map<Host, Long> standbyAdoptions = new HashMap<>();
 
   private boolean mustSeeFirst;
   private boolean isStarting;
@@ -497,17 +500,27 @@ public final class PrimaryChoice {
   private Primary withKnownAdoption(Host host, Primary seen) {
     Reign own = seen.reign;
     long known = isNewcomerWithoutSeat(host, seen) ? erasedAdoption() : adoptionAt(host);
+    if (roles.get(host) == Role.STANDBY || isOnNewTimeline(host, seen)) {
+      // It was promoted after that adoption, whether or not it had replayed it.
+      known = Math.max(known, standbyAdoptions.getOrDefault(host, 0L));
+    }
     Reign reign = new Reign(own.system(), own.timeline(), Math.max(own.adoption(), known));
     return new Primary(seen.server, reign, seen.hasSlot, seen.hasSeat, seen.usedAt, seen.isUsedRun);
   }
 
   private boolean isNewcomerWithoutSeat(Host host, Primary seen) {
+    return !seen.hasSeat && !isIncumbent(host) && isOnNewTimeline(host, seen);
+  }
+
+  private boolean isOnNewTimeline(Host host, Primary seen) {
     Reign past = reigns.get(host);
-    return !seen.hasSeat
-        && !isIncumbent(host)
-        && (past == null
-            || past.system() != seen.reign.system()
-            || past.timeline() != seen.reign.timeline());
+    return past == null
+        || past.system() != seen.reign.system()
+        || past.timeline() != seen.reign.timeline();
+  }
+
+  private long adoptionInForce() {
+    return reigns.keySet().stream().mapToLong(this::adoptionAt).max().orElse(0);
   }
 
   /**
@@ -515,7 +528,7 @@ public final class PrimaryChoice {
    * the standbys too, which must still be able to take over.
    */
   private long erasedAdoption() {
-    long known = reigns.keySet().stream().mapToLong(this::adoptionAt).max().orElse(0);
+    long known = adoptionInForce();
     return known > shownAdoption ? known : 0;
   }
 
@@ -640,6 +653,7 @@ public final class PrimaryChoice {
       firstLooks.remove(host);
       if (role == Role.STANDBY) {
         twins.remove(host);
+        standbyAdoptions.put(host, adoptionInForce());
       }
       roles.compute(host, (_, _) -> role);
       refusals.remove(host);

@@ -36,6 +36,10 @@ public record Seat(String host, long timeline, String server, long adoption) {
         ELSE ('x' || left(pg_walfile_name(pg_current_wal_lsn()), 8))::bit(32)::int8 END""";
 
   static final Seat NONE = new Seat("", 0, "", 0);
+
+  /** Stands for the run in a seat that no home node has written. */
+  private static final String NO_RUN = "none";
+
   private static final String FORM = "Used at %s on timeline %s in run %s after adoption %s";
   private static final Pattern TEXT =
       Pattern.compile(FORM.formatted("(\\S+)", "(\\d{1,10})", "(\\S+)", "(\\d{1,18})"));
@@ -69,7 +73,27 @@ public record Seat(String host, long timeline, String server, long adoption) {
    * @param adoption the one that is known for the host, which a new publication would lack
    */
   static void record(Link primary, Host host, long adoption) throws SQLException {
-    write(primary, host, List.of(primary.cluster().publication()), old -> Math.max(old, adoption));
+    write(
+        primary,
+        host,
+        primary.serverStart(),
+        List.of(primary.cluster().publication()),
+        old -> Math.max(old, adoption));
+  }
+
+  /**
+   * Names the host that has been set up, so that a copy can be told from it even if that is made
+   * before home first runs. A copy that is set up again must go on naming its original.
+   */
+  public static void reserve(Link primary) throws SQLException {
+    Host host = primary.host().orElse(null);
+    if (host != null && read(primary).equals(NONE) && ClusterName.othersAt(primary).isEmpty()) {
+      write(primary, host, NO_RUN, List.of(primary.cluster().publication()), old -> old);
+    }
+  }
+
+  boolean wasUsed() {
+    return !equals(NONE) && !server.equals(NO_RUN);
   }
 
   /**
@@ -83,14 +107,13 @@ public record Seat(String host, long timeline, String server, long adoption) {
     if (publications.isEmpty() || hasPlace(primary)) {
       publications.add(primary.cluster().publication());
     }
-    write(primary, host, publications, old -> Math.max(old + 1, nowMillis));
+    write(primary, host, primary.serverStart(), publications, old -> Math.max(old + 1, nowMillis));
   }
 
   private static void write(
-      Link primary, Host host, List<String> publications, LongUnaryOperator adoption)
+      Link primary, Host host, String server, List<String> publications, LongUnaryOperator adoption)
       throws SQLException {
     long timeline = primary.one("SELECT " + TIMELINE, row -> row.getLong(1));
-    String server = primary.serverStart();
     String ending = "ROLLBACK";
     try {
       primary.execute(BEGIN);

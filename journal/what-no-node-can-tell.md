@@ -1,0 +1,20 @@
+# Lost commits that no node can tell from an ordinary day
+
+Each row has two histories. In the first, confirming a write loses it, or an earlier one is already lost. In the second, the manual promises service. A node gets the same bytes from its disk and from everything within its reach in both, so whatever it does is wrong in one of them.
+That is why each is an assumption in the manual, which the operator has to keep.
+
+| The history that loses a write | The one that looks the same | Expected failure |
+|---|---|---|
+| A standby that is unlisted, or out of reach, is promoted while the primary runs. | That standby is merely down. The primary sees its stream end in both. | `FormerPrimaryTest.isNotUsedWhenItsSuccessorWasNeverInReach` |
+| The primary's address moves to a promoted standby, just after home has last dialled it. | It has not moved. Dialling before each reply would cost a login for each write, and still leave the time between the two. | `FormerPrimaryTest.isNotUsedForAMomentAfterItsAddressHasMoved` |
+| Both replicas of the built-in database that had a commit get their earlier folders back, and no other node saw it. | They were stopped when those folders were copied. No byte anywhere shows the commit. | `ClusterIdentityTest.aCommitThatNoOtherNodeSawOutlivesBothOfItsDisksBeingSetBack` |
+| A cache is down through a move to the second home. It returns when only the unfenced first is in reach, and no other cache has told that. | The second home is merely down. | `HomeChoiceTest.norDoesOneGoBackThatWasDownThroughTheMove` |
+| After a move back, a cache with no disk reaches only the unfenced second home. | The first region has just been lost. | None |
+| A second home's standby is promoted as a trial. | It is promoted since the first region is half lost, and its fence has failed. Caches that stayed would write to a former primary. | None, since the promotion is the operator's order to move. |
+
+The first and the fourth could be closed by refusing all writes whenever a listed standby or the second home is down. A standby would then lower availability instead of raising it, and an unlisted one would still get through.
+Those who want that trade have it already: with `synchronous_standby_names`, a primary that has lost its standby confirms nothing.
+
+`postgres adopt`, an asynchronous failover and `rebuild` are orders to go on without commits that are out of reach. Nothing that is left has them.
+
+Three neighbours of these could be told after all, and were fixed: [a standby without the adoption](bug-standby-without-the-adoption.md), [a copy from before the first seat](bug-copy-from-before-the-first-seat.md) and [a cache with no disk](bug-new-cache-chose-the-abandoned-home.md).
