@@ -118,6 +118,18 @@ public final class LogPoint {
     return part.covers().stream().anyMatch(cover -> cover.stream().allMatch(isUntouched));
   }
 
+  /** Whether no commit after one timestamp, and up to another, has touched a range. */
+  public boolean isUntouchedBetween(KeyRange range, long afterTs, long throughTs) {
+    RecentChanges.IndexLog index = log.index(range.indexId());
+    PassingStamps passing = index == null ? null : index.passing;
+    return isKnownSince(afterTs)
+        && (index == null || index.touchedTs <= afterTs)
+        && (passing == null || !passing.mayBeIn(range, afterTs))
+        && List.of().equals(bulksBetween(range.indexId(), afterTs, throughTs))
+        && new LogCheck(this, MAX_STEPS_FOR_A_PART)
+            .walk(range, afterTs, change -> change.commitTs() > throughTs);
+  }
+
   private long touchedTs(int indexId) {
     RecentChanges.IndexLog index = log.index(indexId);
     if (index == null) {

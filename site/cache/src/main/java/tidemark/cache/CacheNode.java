@@ -429,13 +429,17 @@ public final class CacheNode implements Backend {
         fail(OwnWrites.met());
         return;
       }
-      entrance.onAnswer(source);
+      if (!read.isSecondLook()) {
+        entrance.onAnswer(source);
+      }
       reply.succeed(answer.toResult(read.pinnedTs(), source));
     }
 
     @Override
     public void fail(SqlException error) {
-      entrance.onError(error, holdings != null && holdings.log.catalog().origin() != null);
+      if (!read.isSecondLook()) {
+        entrance.onError(error, holdings != null && holdings.log.catalog().origin() != null);
+      }
       reply.fail(error);
     }
   }

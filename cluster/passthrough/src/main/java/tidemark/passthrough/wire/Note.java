@@ -291,6 +291,12 @@ public sealed interface Note {
   record Prove(long catalogTs, String query, int commitOffset, boolean commitsAtOnce)
       implements Note {
     public static final Prove ONLY_READS = new Prove(0, "", 0, false);
+
+    /** As a timestamp, it asks for a {@link Doubt} that names whatever may be written. */
+    public static final long NO_CATALOG = 1;
+
+    /** As an offset, it asks for a proof before the Query runs, and for none before it commits. */
+    public static final int BEFORE_ONLY = Integer.MAX_VALUE;
   }
 
   /**

@@ -194,6 +194,16 @@ public record Definitions(
 
     public static final PassedThrough OTHER =
         new PassedThrough("it is a partition, or is not a table or a plain view");
+
+    public static final PassedThrough LABELLED_VIEW = new PassedThrough("it has a security label");
+    public static final PassedThrough LOCKED_VIEW =
+        new PassedThrough("its query could not be read while a table was locked");
+
+    /** Whether it may be a view or a partition, so that a write to it changes another's rows. */
+    public boolean mayBeNoTable() {
+      return List.of(OTHER, LABELLED_VIEW, LOCKED_VIEW).contains(this)
+          || reason.equals(TakenOut.REASON);
+    }
   }
 
   /**

@@ -85,7 +85,8 @@ final class Proving {
       return false;
     }
     boolean isInBlock = exchange.status != 'I' && group().portals() != Group.Portals.CLIENTS;
-    if (isInBlock && ask.commitOffset() == ask.query().length()) {
+    if (ask.commitOffset() == Note.Prove.BEFORE_ONLY
+        || (isInBlock && ask.commitOffset() == ask.query().length())) {
       beforeCommit = null;
     } else if (!isInBlock || !canCut(query, ask)) {
       beforeCommit = null;

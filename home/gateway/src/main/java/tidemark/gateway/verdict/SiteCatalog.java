@@ -37,7 +37,8 @@ public final class SiteCatalog {
             && transcript.graphBefore.hidesWritesOf(code))) {
       return new Note.Doubt(Doings.ANYTHING);
     }
-    if (!graph.hidesWritesOf(code)
+    if (ask.catalogTs() != Note.Prove.NO_CATALOG
+        && !graph.hidesWritesOf(code)
         && !graph.hasNewsFor(code, position -> tokenOf.applyAsLong(position) <= ask.catalogTs())) {
       return null;
     }

@@ -138,12 +138,12 @@ final class DefinitionsBuilder {
 
   private Entry view(ServerCatalog.View view) {
     if (server.labelled().contains(view.oid())) {
-      return new PassedThrough("it has a security label");
+      return PassedThrough.LABELLED_VIEW;
     }
     String sql = server.storedQueries().views().get(view.oid());
     ServerCatalog.Role owner = server.roles().get(view.owner());
     if (sql == null || owner == null) {
-      return new PassedThrough("its query could not be read while a table was locked");
+      return PassedThrough.LOCKED_VIEW;
     }
     return new Definitions.View(
         sql.strip().replaceFirst(";$", ""),

@@ -60,7 +60,7 @@ public final class Router extends RoutedSession {
   private static final int MAX_GROUPS_AHEAD = 64;
 
   private final IdleTimeouts timeouts = new IdleTimeouts(this);
-  private final Repeats repeats = new Repeats(this, routing, admission, timeouts::onActivity);
+  private final Repeats repeats;
   private final TimelyHandOver handOver = new TimelyHandOver(this, timeouts);
   final Passage passage;
   private final StandbyRoute standby;
@@ -102,6 +102,8 @@ public final class Router extends RoutedSession {
     state = settings.first;
     followedProfile = initial.settings.profile;
     passage = new Passage(this);
+    repeats =
+        new Repeats(this, routing, admission, timeouts::onActivity, passage.overwrites::onRepeated);
     standby = new StandbyRoute(this, passage);
   }
 

@@ -199,7 +199,7 @@ final class Ledger {
                 List.of(
                     set.isLocal() ? "" : set.tenant(),
                     tenants.contains(UNSET) ? "" : set.tenant())));
-    loaded.clear();
+    loaded.onTransactionEnd(false);
     sets.clear();
     // The session's next read must show whether it has happened.
     writes.forEach(write -> tokenMoment = Math.max(tokenMoment, history.momentOf(write)));
@@ -215,7 +215,7 @@ final class Ledger {
   private void commit() {
     snapshot = null;
     loaded.requireNothingLost(writes);
-    loaded.clear();
+    loaded.onTransactionEnd(writes.isEmpty());
     for (int write : writes) {
       int moment = history.onConfirmed(write);
       committedMoment = moment;
@@ -236,7 +236,7 @@ final class Ledger {
 
   private void rollBack() {
     snapshot = null;
-    loaded.clear();
+    loaded.onTransactionEnd(false);
     writes.forEach(history::onRefused);
     writes.clear();
     if (!sets.isEmpty() && tenants.contains(UNSET)) {

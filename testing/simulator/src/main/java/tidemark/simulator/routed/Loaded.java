@@ -5,13 +5,14 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import tidemark.simulator.Promise;
 import tidemark.simulator.postgres.Answer;
 import tidemark.simulator.postgres.Edit;
 import tidemark.simulator.postgres.History;
 import tidemark.simulator.postgres.Query;
 
-/** What one transaction has read, held against what it goes on to write. */
+/** What one session has read, held against what it goes on to write. */
 final class Loaded {
   /**
    * @param confirmed the last moment that had been confirmed when it was sent
@@ -28,6 +29,12 @@ final class Loaded {
 
   private final History history;
   private final List<Load> loads = new ArrayList<>();
+
+  /** Those of its earlier transactions. */
+  private final List<Load> earlier = new ArrayList<>();
+
+  /** The last of them, until the client has written or heard of a refusal. */
+  private @Nullable Load inHand;
 
   Loaded(History history) {
     this.history = history;
@@ -46,22 +53,26 @@ final class Loaded {
     loads.add(new Load(query, answer, seen, confirmed, writesBefore, answerAt));
   }
 
-  void clear() {
+  /**
+   * @param hasOnlyRead whether the transaction has ended with no write and no error
+   */
+  void onTransactionEnd(boolean hasOnlyRead) {
+    earlier.addAll(loads);
+    inHand = !hasOnlyRead ? null : loads.isEmpty() ? inHand : loads.getLast();
     loads.clear();
   }
 
   /** Whether a read that some of these writes follow has ever had a newer answer. */
   boolean explainsRefusal(int writes) {
-    return loads.stream()
-        .anyMatch(
-            load ->
-                load.writesBefore < writes
-                    && since(load, load.seen).anyMatch(later -> !later.equals(load.answer)));
+    return Stream.concat(
+            earlier.stream().filter(_ -> writes > 0),
+            loads.stream().filter(load -> load.writesBefore < writes))
+        .anyMatch(load -> since(load, load.seen).anyMatch(later -> !later.equals(load.answer)));
   }
 
   /** The transaction has committed these. */
   void requireNothingLost(List<Integer> writes) {
-    for (Load load : loads) {
+    for (Load load : loads.isEmpty() && inHand != null ? List.of(inHand) : loads) {
       for (int write : writes.subList(load.writesBefore, writes.size())) {
         for (Edit edit : history.editsOf(write)) {
           Promise.NO_LOST_UPDATE.require(

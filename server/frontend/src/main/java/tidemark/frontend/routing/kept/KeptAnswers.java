@@ -111,7 +111,7 @@ public final class KeptAnswers {
     }
 
     /** As far as the log has come, which may be short of its token. */
-    boolean holdsIn(LogSight sight) {
+    public boolean holdsIn(LogSight sight) {
       return history.equals(sight.history()) && dependencies.areUntouchedIn(sight, sinceTs);
     }
   }

@@ -245,9 +245,7 @@ final class Consultation {
   }
 
   private void sendRows(Finding finding, Asked asked) {
-    if (run.reads.mayFeedWrite() && !findings.isReadOnlyHere()) {
-      StandbyLoads.note(finding, asked, run);
-    }
+    StandbyLoads.note(finding, asked, run, run.reads.mayFeedWrite() && !findings.isReadOnlyHere());
     keepLater(finding, asked);
     state.snapshot = State.NO_SNAPSHOT;
     state.raiseToken(finding.tokenTs());

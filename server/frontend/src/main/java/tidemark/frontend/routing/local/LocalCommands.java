@@ -248,7 +248,7 @@ final class LocalCommands {
     }
     boolean committed = commits && state.status != 'E';
     state.endTransaction(committed);
-    run.given.clear();
+
     settingsAtStart = state.settings;
     return committed ? "COMMIT" : "ROLLBACK";
   }

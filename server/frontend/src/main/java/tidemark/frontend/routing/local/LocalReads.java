@@ -179,6 +179,13 @@ public final class LocalReads {
         && routing.loadShapes.mustBeFresh(client.admission, shape, client.triedNanos);
   }
 
+  private long stalenessNanosOf(String shape) {
+    return mustBeFresh(shape)
+            || routing.loadShapes.isWorthAwaiting(client.admission, shape, client.triedNanos)
+        ? 0
+        : state.stalenessNanos();
+  }
+
   /** The rows, or null if they have not come. */
   @Nullable ResultRows read(
       Verdict verdict, byte[] arguments, OwnWrites own, WaitingMessage request, int index) {
@@ -216,9 +223,7 @@ public final class LocalReads {
       if (nowMicros < 0) {
         return null;
       }
-      Fetch<ReadResult> asked =
-          new Fetch<>(
-              verdict, token, mustBeFresh(verdict.shape.sql()) ? 0 : state.stalenessNanos());
+      Fetch<ReadResult> asked = new Fetch<>(verdict, token, stalenessNanosOf(verdict.shape.sql()));
       request.keep(index, asked);
       asked.isEarly = isAhead;
 

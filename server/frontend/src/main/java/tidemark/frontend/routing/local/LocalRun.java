@@ -72,7 +72,7 @@ public final class LocalRun extends Run<WaitingMessage> {
   /** Whether it has answered with an error. */
   public boolean hasFailed;
 
-  /** The reads that may be stale, of the transaction that it has left open. */
+  /** The reads of tables that it has answered. */
   public final List<Given> given = new ArrayList<>(0);
 
   private final RoutedSession client;
@@ -257,7 +257,7 @@ public final class LocalRun extends Run<WaitingMessage> {
     if (state.status == 'I') {
       state.endTransaction(true);
       queries.mustBeAlone = false;
-      given.clear();
+
       commands.onTransactionEnd();
     }
     super.ready();
@@ -296,7 +296,7 @@ public final class LocalRun extends Run<WaitingMessage> {
     }
     admitSavepoint(planned, query);
     ResultRows rows = commands.execute(planned, arguments, Formats.TEXT, query, index);
-    if (rows != null && reads.mayFeedWrite()) {
+    if (rows != null) {
       noteGiven(
           new Asked(state.settings, query.text(), index, null, null),
           planned,
@@ -456,7 +456,7 @@ public final class LocalRun extends Run<WaitingMessage> {
       throw because("a setting changed after it was bound");
     }
     ResultRows rows = commands.execute(planned, bound.arguments, bound.formats, request, 0);
-    if (rows != null && reads.mayFeedWrite()) {
+    if (rows != null) {
       noteGiven(
           new Asked(state.settings, statement.text, 0, statement, bound.bind),
           planned,
@@ -472,8 +472,8 @@ public final class LocalRun extends Run<WaitingMessage> {
 
   private void noteGiven(Asked asked, Planned planned, Formats formats, @Nullable Fetch<?> fetch) {
     if (fetch != null
-        && fetch.maxStalenessNanos > 0
         && fetch.basis instanceof Verdict verdict
+        && verdict.query.readsTables()
         && fetch.call != null
         && fetch.peek() instanceof ReadResult result) {
       noteGiven(
@@ -481,12 +481,20 @@ public final class LocalRun extends Run<WaitingMessage> {
           verdict.shape.sql(),
           verdict.served.tables(),
           result.history(),
-          new Given.Run(verdict, fetch.call, result.rows(), format(planned, formats)));
+          fetch.maxStalenessNanos == 0,
+          new Given.Run(
+              verdict.catalogVersion, fetch.call, result.rows(), format(planned, formats)));
     }
   }
 
   /** Notes the read that has just been answered. */
-  void noteGiven(Asked asked, String shape, List<Integer> tables, UUID history, Given.Rows rows) {
+  void noteGiven(
+      Asked asked,
+      String shape,
+      List<Integer> tables,
+      UUID history,
+      boolean isFresh,
+      Given.Rows rows) {
     given.add(
         new Given(
             asked,
@@ -495,6 +503,7 @@ public final class LocalRun extends Run<WaitingMessage> {
             routing.targetsOf(reads.requireCatalog()),
             history,
             state.snapshot,
+            isFresh,
             rows));
   }
 

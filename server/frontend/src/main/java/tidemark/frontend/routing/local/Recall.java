@@ -188,10 +188,13 @@ public final class Recall {
       throw missing();
     }
     Answer answer = find(part, footprint, asked.statement(), asked.bind(), request);
-    if (run.reads.mayFeedWrite() && state.stalenessNanos() > 0) {
-      run.noteGiven(
-          asked, text.shown(), footprint.tables(), answer.history(), new Given.Kept(answer));
-    }
+    run.noteGiven(
+        asked,
+        text.shown(),
+        footprint.tables(),
+        answer.history(),
+        state.stalenessNanos() == 0,
+        new Given.Kept(answer));
     if (request.type == 'E' && answer.rows() >= request.maxRows) {
       throw missing();
     }

@@ -15,37 +15,53 @@ import tidemark.passthrough.standby.Finding;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions;
 
-/** Lets the guard against overwrites follow what the standby answers in a transaction. */
+/** Lets the guard against overwrites follow what the standby answers. */
 final class StandbyLoads {
   private StandbyLoads() {}
 
   /**
    * Throws if the answer may lack the transaction's own writes, or if the guard could not tell
    * whether a later one overwrites it.
+   *
+   * @param mayWrite whether it is of a transaction that may write
    */
-  static void note(Finding finding, Asked asked, LocalRun run) {
+  static void note(Finding finding, Asked asked, LocalRun run, boolean mayWrite) {
     String shape = asked.text().shown();
-    if (run.reads.mustBeFresh(shape) || finding.replies().bytes() > Aside.MAX_BYTES / 2) {
+    boolean isLarge = finding.replies().bytes() > Aside.MAX_BYTES / 2;
+    if (mayWrite && (run.reads.mustBeFresh(shape) || isLarge)) {
       throw because("its transaction may write back what it reads");
     }
     List<Integer> tables = new ArrayList<>();
-    finding.tables().forEach(name -> tables.addAll(idsOf(name, run.reads.requireCatalog())));
-    if (run.commands.isInPostgres() && !run.queries.requireSnapshotFor(tables).isEmpty()) {
+    finding
+        .tables()
+        .forEach(name -> tables.addAll(idsOf(name, run.reads.requireCatalog(), mayWrite)));
+    if (mayWrite
+        && run.commands.isInPostgres()
+        && !run.queries.requireSnapshotFor(tables).isEmpty()) {
       throw because(Reasons.WRITTEN);
     }
-    KeptAnswers.Answer answer =
+    run.state.snapshot = finding.sinceTs();
+    run.noteGiven(
+        asked,
+        shape,
+        tables,
+        finding.history(),
+        false,
+        isLarge ? new Given.Large() : kept(finding, tables));
+  }
+
+  private static Given.Kept kept(Finding finding, List<Integer> tables) {
+    return new Given.Kept(
         new KeptAnswers.Answer(
             StandbyKeeping.joined(finding.replies().result(), finding.replies().columns()),
             0,
             Dependencies.on(tables),
             finding.history(),
             finding.sinceTs(),
-            finding.tokenTs());
-    run.state.snapshot = finding.sinceTs();
-    run.noteGiven(asked, shape, tables, finding.history(), new Given.Kept(answer));
+            finding.tokenTs()));
   }
 
-  private static List<Integer> idsOf(String name, Catalog catalog) {
+  private static List<Integer> idsOf(String name, Catalog catalog, boolean mayWrite) {
     List<Integer> ids = new ArrayList<>(1);
     boolean isUnmirrored = false;
     for (var schema : Objects.requireNonNull(catalog.origin()).definitions().schemas().values()) {
@@ -55,7 +71,7 @@ final class StandbyLoads {
         ids.add(catalog.requireTable(table.name()).primaryKey().id());
       }
     }
-    if (isUnmirrored || ids.isEmpty()) {
+    if (mayWrite && (isUnmirrored || ids.isEmpty())) {
       throw because("its transaction may write, and the table " + name + " is not mirrored");
     }
     return ids;

@@ -1,8 +1,10 @@
 package tidemark.frontend.routing.overwrite;
 
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What one statement does, as far as lost updates go. */
 sealed interface Act {
@@ -12,13 +14,19 @@ sealed interface Act {
   }
 
   /**
-   * It may overwrite what the transaction has read.
+   * It may overwrite what the session has read.
    *
    * @param counted those of the rows that its tag counts
    * @param uncounted those that it may make even if that count is 0, as by a trigger
    */
   record Write(List<Overwrite> counted, List<Overwrite> uncounted) implements Act {
-    static final Write UNREADABLE = new Write(List.of(), List.of(Overwrite.ANYTHING));
+    static final Write UNREADABLE = of(Overwrite.ANYTHING);
+    static final Write DEFINITION =
+        of(Overwrite.wholeRows(Overwrite.Kind.DEFINE, Overwrite.ANY_TABLE, Map.of()));
+
+    static Write of(Overwrite uncounted) {
+      return new Write(List.of(), List.of(uncounted));
+    }
 
     Stream<Overwrite> overwrites() {
       return Stream.concat(counted.stream(), uncounted.stream());
@@ -38,6 +46,9 @@ sealed interface Act {
       return tag.endsWith(" 0") ? new Write(List.of(), uncounted) : this;
     }
   }
+
+  /** It writes only by what home may find behind its words. */
+  record Harmless(@Nullable Asked query) implements Act {}
 
   record Savepoint(String name) implements Act {}
 

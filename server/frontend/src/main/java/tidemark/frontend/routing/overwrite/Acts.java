@@ -32,6 +32,10 @@ final class Acts {
   /** These write only by what home finds, such as an event trigger or the function of an index. */
   private static final Set<String> LEFT_TO_HOME = wordsIn("analyze comment grant revoke");
 
+  private static final Set<String> DEFINING =
+      wordsIn(
+          "alter create drop vacuum reindex cluster refresh checkpoint security import reassign");
+
   /** Without any of these, code that is written out in a statement can only insert. */
   private static final Set<String> OVERWRITING =
       wordsIn("update delete merge truncate execute call view rule trigger cascade");
@@ -54,9 +58,11 @@ final class Acts {
   /**
    * One for each statement.
    *
+   * @param first the first of them
    * @param targets null if the site has no catalog
    */
-  List<Act> of(Text text, Operands operands, @Nullable Targets targets) {
+  List<Act> of(Asked first, Operands operands, @Nullable Targets targets) {
+    Text text = first.text();
     Traits traits = text.traits();
     if (traits.mayHideStatements) {
       return List.of(Act.Plain.ANYTHING);
@@ -66,12 +72,13 @@ final class Acts {
       String sql = traits.statement(text.sql, i);
       boolean isLongRead =
           sql.length() > MAX_CHARS && traits.onlyReads && traits.routines.isEmpty();
-      acts.add(isLongRead ? Act.Plain.NOTHING : of(sql, operands, targets));
+      Asked asked = new Asked(first.settings(), text, i, first.statement(), first.bind());
+      acts.add(isLongRead ? Act.Plain.NOTHING : of(sql, asked, operands, targets));
     }
     return acts;
   }
 
-  private Act of(String sql, Operands operands, @Nullable Targets targets) {
+  private Act of(String sql, Asked asked, Operands operands, @Nullable Targets targets) {
     if (sql.length() > MAX_CHARS) {
       return Act.Write.UNREADABLE;
     }
@@ -85,26 +92,45 @@ final class Acts {
       return isRead ? course : Act.Plain.ANYTHING;
     } else if (WRITING_NOTHING.contains(verb)) {
       return Act.Plain.NOTHING;
-    } else if (LEFT_TO_HOME.contains(verb)) {
-      return new Act.Write(List.of(), List.of());
-    } else if (targets == null || !malformed.isEmpty()) {
-      return Act.Write.UNREADABLE;
+    } else if (LEFT_TO_HOME.contains(verb)
+        || (verb.equals("explain") && isPlain(words.at(1).keyword()))) {
+      return new Act.Harmless(null);
+    } else if (targets == null
+        || Layout.definitionsOf(targets).schemas().isEmpty()
+        || !malformed.isEmpty()) {
+      return asked.text().traits().looksHarmless() ? new Act.Harmless(null) : Act.Write.UNREADABLE;
     }
-    boolean isPlain =
-        TextSummary.beginsQuery(verb) || TextSummary.beginsMutation(verb) || PLAIN.contains(verb);
+    boolean isPlain = isPlain(verb);
     if (!isPlain && (!verb.matches("create|drop|do") || mayOverwrite(words, targets))) {
-      return Act.Write.UNREADABLE;
+      boolean runsQuery =
+          verb.equals("create") && words.has("table") && Words.hasOutsideParentheses(words, "as");
+      return DEFINING.contains(verb) && !runsQuery
+          ? Act.Write.DEFINITION
+          : unreadable(words, operands);
     }
     Mutations own = Mutations.in(words, targets, operands, setColumns);
     if (callsWriter(words, targets)) {
-      return Act.Write.UNREADABLE;
+      return unreadable(words, operands);
     }
     List<Overwrite> setOff =
         Aftermath.of(own.changes, isPlain ? List.of() : programsIn(words), targets, setColumns);
+    if (own.overwrites.isEmpty() && own.changes.isEmpty() && setOff.isEmpty()) {
+      return new Act.Harmless(TextSummary.beginsQuery(verb) ? asked : null);
+    }
     return Mutations.isVerb(words.at(0))
         ? new Act.Write(own.overwrites, setOff)
         : new Act.Write(
             List.of(), Stream.concat(own.overwrites.stream(), setOff.stream()).toList());
+  }
+
+  private static boolean isPlain(String verb) {
+    return TextSummary.beginsQuery(verb)
+        || TextSummary.beginsMutation(verb)
+        || PLAIN.contains(verb);
+  }
+
+  private static Act unreadable(Lexemes words, Operands operands) {
+    return Act.Write.of(Overwrite.anythingWith(operands.printsIn(words, null)));
   }
 
   /**

@@ -128,7 +128,7 @@ final class Aftermath {
       if (change.is(Reaction.UPDATE) && set.mayOverwrite()) {
         found.add(
             new Overwrite(
-                Overwrite.Kind.UPDATE, table.name(), set.overwritten, change.rows(), set.stamps));
+                Overwrite.Kind.UPDATE, table.name(), change.rows(), set.overwritten, set.values));
       }
       if (change.is(Reaction.INSERT) && table.isIdentifiedByAny(set.mayRepeat)) {
         found.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, table.name(), Map.of()));
@@ -157,7 +157,7 @@ final class Aftermath {
     selections.forEach(
         rows -> {
           Overwrite.Kind kind = key.deletes() ? Overwrite.Kind.REPLACE : Overwrite.Kind.UPDATE;
-          found.add(new Overwrite(kind, key.table(), columns, rows, Map.of()));
+          found.add(new Overwrite(kind, key.table(), rows, columns, Map.of()));
           rest.add(new Change(key.table(), event, columns, rows));
         });
     setColumns.addAll(columns);

@@ -33,10 +33,18 @@ public record Asked(
   }
 
   Operands operands(Routing routing) {
+
     return new Operands(
         statement == null ? List.of() : statement.types(),
         bind,
-        settings.view(routing.verdicts).zone);
+        settings.view(routing.verdicts).zone,
+        routing.backend.nowMicros());
+  }
+
+  /** A hash of its text and its values. */
+  int question() {
+    return 31 * sql().hashCode()
+        + (bind == null ? 0 : bind.message.body().position(bind.valuesStart).hashCode());
   }
 
   long heldBytes() {

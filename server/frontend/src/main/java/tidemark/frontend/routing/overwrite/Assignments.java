@@ -7,7 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
 import tidemark.sql.syntax.Lexer;
@@ -27,15 +26,19 @@ final class Assignments {
       Pattern.compile(
           "pg_catalog|at|time|zone|timezone|date_trunc|cast|as|timestamp(tz)?|with(out)?");
 
-  private static final Set<String> AFTER_BRANCH = Set.of("when", "else", "end");
-
   /** Every column that is set. */
   final Set<String> all = new HashSet<>();
 
   /** Those whose new values are not proved to build on their present ones. */
   final Set<String> overwritten = new HashSet<>();
 
-  final Map<String, Long> stamps = new HashMap<>();
+  /** As an {@link Overwrite} has them. */
+  final Map<String, Set<Integer>> values = new HashMap<>();
+
+  /** The values that it is known to give to columns of the key. */
+  final Map<String, Set<Object>> keys = new HashMap<>(0);
+
+  private boolean hasGivenStamp;
 
   /** Those among the overwritten that get no value from a sequence, nor a random one. */
   final Set<String> mayRepeat = new HashSet<>();
@@ -80,6 +83,13 @@ final class Assignments {
       Layout.Field column = table.columns().get(target.at(0).text());
       if (target.size() == 1 && column != null) {
         take(column, value);
+        Set<Object> key =
+            table.key().contains(column.name())
+                ? operands.valuesOf(withoutExcluded(value), column)
+                : null;
+        if (key != null) {
+          keys.put(column.name(), key);
+        }
       } else {
         // A list of columns, or a part of one. A name that the table lacks may be a new one of any.
         Set<String> named =
@@ -95,45 +105,30 @@ final class Assignments {
   }
 
   boolean mayOverwrite() {
-    return !overwritten.isEmpty() || !stamps.isEmpty();
+    return !overwritten.isEmpty() || hasGivenStamp;
   }
 
   private void take(Layout.Field column, Lexemes value) {
     all.add(column.name());
-    if (column.isStamp()) {
-      takeStamp(column, value);
-    } else if (!buildsOn(value, column)) {
+    Set<Integer> prints = values.computeIfAbsent(column.name(), _ -> new HashSet<>());
+    if (adds(value, column) || (column.isStamp() && isOfClock(value))) {
+      return;
+    }
+    List<Lexemes> given = withoutExcluded(value);
+    given.forEach(each -> prints.addAll(operands.printsIn(each, column.type())));
+    if (column.isStamp()
+        && given.stream()
+            .allMatch(time -> isOfClock(time) || operands.isPresentTime(time, column.type()))) {
+      hasGivenStamp = true;
+    } else {
       (Mutations.makesKey(value) ? overwritten : mayRepeat).add(column.name());
     }
   }
 
-  private void takeStamp(Layout.Field column, Lexemes value) {
-    List<Lexemes> branches =
-        IntStream.range(0, value.size())
-            .filter(at -> value.at(at).is("then") || value.at(at).is("else"))
-            // Django ends each CASE so, for the rows that its WHERE leaves out.
-            .filter(at -> !(value.at(at).is("else") && value.at(at + 1).is("null")))
-            .mapToObj(at -> value.until(at + 1, AFTER_BRANCH))
-            .toList();
-    List<Lexemes> times = branches.isEmpty() ? List.of(value) : branches;
-    for (Lexemes branch : times.stream().flatMap(it -> withoutExcluded(it).stream()).toList()) {
-      Set<Object> time = operands.valuesOf(List.of(branch), column);
-      if (time != null) {
-        stamps.merge(column.name(), (Long) time.iterator().next(), Math::min);
-      } else if (!takesNothingFromRead(branch, column)) {
-        overwritten.add(column.name());
-      }
-    }
-  }
-
-  private List<Lexemes> withoutExcluded(Lexemes time) {
-    return time.size() == 3 && time.at(0).is("excluded")
-        ? proposed.getOrDefault(time.at(2).text(), List.of(time))
-        : List.of(time);
-  }
-
-  private boolean takesNothingFromRead(Lexemes time, Layout.Field column) {
-    return isOfClock(time) || time.at(0).is("default") || buildsOn(time, column);
+  private List<Lexemes> withoutExcluded(Lexemes value) {
+    return value.size() == 3 && value.at(0).text().equals("excluded")
+        ? proposed.getOrDefault(value.at(2).text(), List.of(value))
+        : List.of(value);
   }
 
   private static boolean isOfClock(Lexemes time) {
@@ -150,7 +145,9 @@ final class Assignments {
         || (word.isString() && !word.text().matches("[A-Za-z/_]+"));
   }
 
-  private boolean buildsOn(Lexemes value, Layout.Field column) {
-    return new Increments(column, alias, isReadAgain, operands).isProved(value);
+  /** Under another alias, the row could take its own value away again. */
+  private boolean adds(Lexemes value, Layout.Field column) {
+    long mentions = value.all().stream().filter(word -> word.text().equals(column.name())).count();
+    return (mentions == 1 || !isReadAgain) && Increments.isProved(value, column, alias);
   }
 }

@@ -43,6 +43,15 @@ final class Conditions {
                     && Collections.disjoint(column.getValue(), other.get(column.getKey())));
   }
 
+  /** Whether every row within the first is within the second. */
+  static boolean isWithin(Map<String, Set<Object>> inner, Map<String, Set<Object>> outer) {
+    return outer.entrySet().stream()
+        .allMatch(
+            column ->
+                inner.containsKey(column.getKey())
+                    && column.getValue().containsAll(inner.get(column.getKey())));
+  }
+
   private void take(Lexemes written, int depth) {
     Lexemes condition = Words.bare(written);
     if (depth > Limits.NESTING

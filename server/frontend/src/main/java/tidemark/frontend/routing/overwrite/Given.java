@@ -4,20 +4,20 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.UUID;
 import tidemark.frontend.routing.kept.KeptAnswers;
-import tidemark.frontend.routing.proofs.Verdict;
 import tidemark.frontend.wire.RowFormat;
+import tidemark.origin.LogSight;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
 import tidemark.sql.imprint.Targets;
-import tidemark.sql.plan.Latitude;
 
 /**
- * What the site has answered to a query in a transaction.
+ * What the site has answered to a query.
  *
  * @param shape tells the query from others, whatever its values
  * @param tables the ids of the primary indexes of those that it has read
  * @param targets of the catalog that it was answered under
  * @param label the snapshot that it reflects, in that history
+ * @param isFresh whether it has waited for all that a read sent home would have seen
  */
 public record Given(
     Asked asked,
@@ -26,20 +26,25 @@ public record Given(
     Targets targets,
     UUID history,
     long label,
+    boolean isFresh,
     Rows rows) {
   public sealed interface Rows {}
 
   /** The site has run the query, and can again. */
-  public record Run(Verdict verdict, Call call, ResultRows rows, RowFormat format)
+  public record Run(long catalogVersion, Call call, ResultRows rows, RowFormat format)
       implements Rows {}
 
   /** It had PostgreSQL's own messages. */
   public record Kept(KeptAnswers.Answer answer) implements Rows {}
 
+  /** It is too large to keep. */
+  public record Large() implements Rows {}
+
   int rowBytes() {
     return switch (rows) {
       case Run run -> run.rows.bytes().length;
       case Kept kept -> kept.answer.messages().length;
+      case Large _ -> Integer.MAX_VALUE;
     };
   }
 
@@ -49,16 +54,16 @@ public record Given(
           case Run run -> run.format.messages(run.rows);
           case Kept kept ->
               kept.answer.split().stream().map(each -> ByteBuffer.wrap(each.bytes())).toList();
+          case Large _ -> throw new IllegalStateException("its rows are not kept");
         });
   }
 
-  /** Whether PostgreSQL may rightly differ in this way, as for ties or a LIMIT with no order. */
-  boolean leavesChoice(Difference found) {
-    return switch (rows instanceof Run run ? run.verdict.served.latitude() : Latitude.NONE) {
-      case NONE -> false;
-      case ORDER -> found.kind() == Difference.Kind.MOVED;
-      case ROWS ->
-          found.kind() != Difference.Kind.CHANGED && found.kind() != Difference.Kind.AS_READ;
-    };
+  Gap gap() {
+    return new Gap(history, label, 0);
+  }
+
+  /** Whether the log shows that PostgreSQL would still answer so. */
+  boolean holdsIn(LogSight sight) {
+    return rows instanceof Kept kept && kept.answer.holdsIn(sight);
   }
 }

@@ -1,15 +1,20 @@
 package tidemark.frontend.routing.overwrite;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlType;
 import tidemark.sql.ColumnSource;
+import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Column;
 import tidemark.sql.catalog.Definitions;
 import tidemark.sql.catalog.Origin;
@@ -26,21 +31,21 @@ import tidemark.sql.syntax.Lexemes;
  * @param key the columns that tell its rows apart; a hidden one has an empty name
  */
 record Layout(int id, String name, Map<String, Field> columns, List<String> key) {
+  private static final Cache<Catalog, Map<Integer, Optional<Layout>>> BY_ID =
+      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
+
   /**
    * @param isComparable whether PostgreSQL takes two of its values for equal only if Java does
+   * @param hasPlainSums whether it is an exact number, to which only PostgreSQL's operators add
    */
-  record Field(String name, SqlType type, ColumnSource source, boolean isComparable) {
+  record Field(
+      String name, SqlType type, ColumnSource source, boolean isComparable, boolean hasPlainSums) {
     private static final Pattern STAMP = Pattern.compile("(?i).*(updated|modified).*");
-    private static final Pattern VERSION = Pattern.compile("(?i).*(version|revision|etag|stamp)");
 
     /** ORMs give such a column the time of each write, which takes nothing from a read. */
     boolean isStamp() {
       return (type == SqlType.TIMESTAMP || type == SqlType.TIMESTAMPTZ)
           && STAMP.matcher(name).matches();
-    }
-
-    boolean isVersion() {
-      return isStamp() || VERSION.matcher(name).matches();
     }
 
     boolean isGenerated() {
@@ -68,8 +73,42 @@ record Layout(int id, String name, Map<String, Field> columns, List<String> key)
     return hasKey() ? key.stream().anyMatch(names::contains) : !names.isEmpty();
   }
 
-  /** Null if the catalog has lost it. */
-  static @Nullable Layout of(int id, Targets targets) {
+  /** What some values say of its key. */
+  Map<String, Set<Object>> keysIn(Map<String, Set<Object>> values) {
+    Map<String, Set<Object>> keys = new HashMap<>(values);
+    keys.keySet().retainAll(key);
+    return keys;
+  }
+
+  boolean isKeyedBy(Map<String, Set<Object>> values) {
+    return values.keySet().containsAll(key);
+  }
+
+  /** Whether it has lost its name, or that of a column, in a later catalog. */
+  boolean isRenamedIn(Targets later, boolean ifUnmirrored) {
+    List<Layout> now = allOf(List.of(id), later);
+    return now.isEmpty()
+        ? ifUnmirrored
+        : !now.getFirst().name.equals(name)
+            || columns.values().stream().anyMatch(now.getFirst()::hasRenamed);
+  }
+
+  private boolean hasRenamed(Field earlier) {
+    return columns.values().stream()
+        .anyMatch(
+            it -> it.source.number() == earlier.source.number() && !it.name.equals(earlier.name));
+  }
+
+  /** By the ids of their primary indexes. It leaves out those that the catalog has lost. */
+  static List<Layout> allOf(List<Integer> ids, Targets targets) {
+    var known = BY_ID.get(targets.catalog(), _ -> new ConcurrentHashMap<>());
+    return ids.stream()
+        .flatMap(
+            id -> known.computeIfAbsent(id, _ -> Optional.ofNullable(of(id, targets))).stream())
+        .toList();
+  }
+
+  private static @Nullable Layout of(int id, Targets targets) {
     Table table = targets.catalog().tableOfIndex(id);
     if (table == null) {
       return null;
@@ -99,7 +138,8 @@ record Layout(int id, String name, Map<String, Field> columns, List<String> key)
     return entriesNamed(name, targets)
         .anyMatch(
             entry ->
-                entry instanceof Definitions.View || entry.equals(Definitions.PassedThrough.OTHER));
+                entry instanceof Definitions.View
+                    || (entry instanceof Definitions.PassedThrough it && it.mayBeNoTable()));
   }
 
   /** Whether the name may be of a table that the site had a moment ago. */
@@ -125,6 +165,16 @@ record Layout(int id, String name, Map<String, Field> columns, List<String> key)
         .filter(Objects::nonNull);
   }
 
+  private static boolean mayAddOtherwise(Definitions database, ColumnSource column) {
+    return Stream.of("+", "-")
+        .anyMatch(
+            sign ->
+                (database.routines().containsKey(sign)
+                        && (column.isDomain() || database.hasOwnCasts()))
+                    || database.schemas().values().stream()
+                        .anyMatch(schema -> schema.routines().contains(sign)));
+  }
+
   private static Layout of(String name, Definitions.Mirrored mirrored, Targets targets) {
     Table table = targets.catalog().requireTable(mirrored.name());
     boolean hasPlainEquality = !targets.named(name).isEmpty();
@@ -137,7 +187,12 @@ record Layout(int id, String name, Map<String, Field> columns, List<String> key)
           hasPlainEquality
               && Operands.canRead(column.type())
               && (source.collation() == 0 || deterministic.contains(source.collation()));
-      columns.put(column.name(), new Field(column.name(), column.type(), source, isComparable));
+      boolean hasPlainSums =
+          (column.type().isInteger() || column.type() == SqlType.NUMERIC)
+              && !mayAddOtherwise(definitionsOf(targets), source);
+      columns.put(
+          column.name(),
+          new Field(column.name(), column.type(), source, isComparable, hasPlainSums));
     }
     List<String> key =
         table.primaryKey().columns().stream().map(at -> table.columns().get(at).name()).toList();

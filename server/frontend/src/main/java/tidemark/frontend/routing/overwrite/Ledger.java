@@ -36,6 +36,10 @@ final class Ledger {
     overflow = null;
   }
 
+  boolean isEmpty() {
+    return entries.isEmpty() && overflow == null;
+  }
+
   boolean hasOverflowed() {
     return overflow != null;
   }
@@ -66,7 +70,7 @@ final class Ledger {
         cut(entries, index < 0 ? 0 : savepoints.get(index).entriesBefore);
         cut(savepoints, index + 1);
       }
-      case Act.Plain _ -> {}
+      case Act.Plain _, Act.Harmless _ -> {}
     }
   }
 

@@ -2,12 +2,12 @@ package tidemark.frontend.routing.overwrite;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
@@ -21,21 +21,20 @@ import tidemark.passthrough.wire.Note;
 import tidemark.sql.imprint.Targets;
 
 /**
- * A read that the site has answered in a transaction, and what it has missed that a read sent home
- * would have seen. A second look tells, by PostgreSQL or by the site, whichever answers first. Both
- * begin after the read, and so err towards finding too much.
+ * A read that the site has answered, and what it has missed that a read sent home would have seen.
+ * A second look tells, by PostgreSQL or by the site, whichever answers first. Both begin after the
+ * read, and so err towards finding too much.
  */
 final class Load {
   private static final long RETRY_NANOS = 250 * Scheduler.MILLIS;
   private static final int ENTRY_BYTES = 512;
 
-  /** How many loads its session had made before it. */
+  /** How many reads its session had made before it. */
   final long number;
 
   final String shape;
-  final List<Integer> tables;
 
-  /** Set once a write may have overwritten it, so that its verdict is needed. */
+  /** Set once a write may depend on it, so that its verdict is needed. */
   boolean isWanted;
 
   /** Covers all that it has missed, once it is settled; 0 if that is not known. */
@@ -43,21 +42,24 @@ final class Load {
 
   private final RoutedSession client;
   private final Routing routing;
-  private final Targets targets;
-  private final UUID history;
-  private final long label;
-  private final long readNanos;
+  private List<Integer> tables;
+  private Gap gap;
+  private long readNanos;
+  private int question;
+
+  /** Null once its layouts are all that it needs of its catalog. */
+  private @Nullable Targets targets;
+
+  private @Nullable List<Layout> layouts;
 
   /** Null once it is settled, or if there was no room to keep it. */
   private @Nullable Given given;
 
-  private @Nullable List<Reading> readings;
-
   /** Null until it is first asked for. Until it is settled, it has all that may be so. */
-  private @Nullable List<Difference> missed;
+  private @Nullable List<StaleCopy> copies;
 
   private boolean isSettled;
-  private boolean hasAskedSite;
+  private boolean isAskingSite;
   private @Nullable Aside aside;
 
   /** When PostgreSQL may be asked next, if it has been asked; 0 if at once. */
@@ -65,42 +67,55 @@ final class Load {
 
   private boolean hasPostgresAnswered;
 
-  Load(RoutedSession client, Given given, long number) {
-    this(client, given, given.tables(), given.label(), number);
-    this.given = given;
+  /** Without room it keeps only its tables, and misses whatever is written to them. */
+  Load(RoutedSession client, Given given, long number, boolean hasRoom) {
+    this(client, given.shape(), given.tables(), given.gap(), number);
+    targets = given.targets();
+    this.given = hasRoom ? given : null;
   }
 
-  private Load(RoutedSession client, Given like, List<Integer> tables, long label, long number) {
+  private Load(RoutedSession client, String shape, List<Integer> tables, Gap gap, long number) {
     this.client = client;
-    shape = like.shape();
-    targets = like.targets();
+    this.shape = shape;
     this.tables = tables;
-    history = like.history();
-    this.label = label;
+    this.gap = gap;
     this.number = number;
     routing = client.routing;
     readNanos = routing.nowNanos();
   }
 
-  /** One that stands for both, and keeps no rows. It misses nothing only if no table is written. */
-  Load mergedWith(Given later) {
-    boolean wasSame = history.equals(later.history());
-    Stream<Difference> earlier =
-        given == null ? missed().stream() : layouts().map(Difference::anyIn);
-    close();
-    List<Integer> both =
-        Stream.concat(tables.stream(), later.tables().stream()).distinct().toList();
-    Load merged = new Load(client, later, both, wasSame ? label : 0, number);
-    merged.missed = new ArrayList<>(earlier.toList());
-    for (int id : later.tables()) {
-      if (merged.missed.stream().noneMatch(each -> each.table().id() == id)) {
-        Stream.ofNullable(Layout.of(id, later.targets()))
-            .map(Difference::anyIn)
-            .forEach(merged.missed::add);
-      }
+  /** One that stands for several settled ones, with a single copy for each table. */
+  static Load summaryOf(List<Load> all) {
+    Load last = all.getLast();
+    Gap gap = all.stream().map(load -> load.gap).reduce(Gap::and).orElseThrow();
+    Map<Layout, List<Miss>> byTable =
+        all.stream()
+            .flatMap(load -> load.copies().stream())
+            .filter(StaleCopy::isHeld)
+            .map(copy -> copy.miss)
+            .collect(Collectors.groupingBy(Miss::table, LinkedHashMap::new, Collectors.toList()));
+    List<Miss> misses = new ArrayList<>();
+    byTable.forEach(
+        (table, each) ->
+            misses.add(
+                Miss.covering(each, Miss.Kind.OUTDATED, Reading.anyOf(table), Miss.Inserts.NONE)));
+    Load summary = new Load(last.client, "", List.of(), gap, last.number);
+    summary.layouts = List.copyOf(byTable.keySet());
+    summary.settle(misses, all.stream().mapToLong(load -> load.token).max().orElse(0));
+    return summary;
+  }
+
+  /** Has one that had no room stand for a later read too, if it can. */
+  boolean absorbs(Given later) {
+    if (given != null || isSettled || layouts != null || !later.targets().equals(targets)) {
+      return false;
     }
-    merged.isWanted = isWanted;
-    return merged;
+    if (!tables.containsAll(later.tables())) {
+      tables = Stream.concat(tables.stream(), later.tables().stream()).distinct().toList();
+    }
+    gap = gap.and(later.gap());
+    readNanos = routing.nowNanos();
+    return true;
   }
 
   boolean isSettled() {
@@ -108,7 +123,7 @@ final class Load {
   }
 
   boolean isFresh() {
-    return isSettled && missed().isEmpty();
+    return isSettled && copies().isEmpty();
   }
 
   boolean isAskingPostgres() {
@@ -120,60 +135,121 @@ final class Load {
   }
 
   static long bytesOf(Given given) {
-    return ENTRY_BYTES + given.rowBytes() + given.asked().heldBytes();
+    return given.asked().heldBytes() + ENTRY_BYTES + given.rowBytes();
   }
 
   long heldBytes() {
-    return given == null ? (long) ENTRY_BYTES * (1 + missed().size()) : bytesOf(given);
-  }
-
-  /** Before it is settled, these are what it may have missed. */
-  List<Difference> missed() {
-    if (missed == null) {
-      missed = given == null ? List.of() : readings(given).stream().map(Reading::unseen).toList();
+    if (given != null) {
+      return bytesOf(given);
     }
-    return missed;
+    return ENTRY_BYTES
+        + (isSettled ? copies().stream().mapToLong(copy -> copy.miss.heldBytes()).sum() : 0);
   }
 
-  Stream<Layout> layouts() {
-    return tables.stream().map(id -> Layout.of(id, targets)).filter(Objects::nonNull);
+  int question() {
+    return given == null ? question : given.asked().question();
   }
 
-  boolean knewAll(Set<String> names) {
-    return names.stream().allMatch(name -> Layout.isKnown(name, targets));
+  /** Before it is settled, these are of what it may have missed. */
+  List<StaleCopy> copies() {
+    if (copies == null) {
+      copies = copiesOf(possibleMisses());
+    }
+    return copies;
   }
 
-  /** What a write may do by other names, to the tables and columns that have lost theirs. */
-  Stream<Overwrite> byNewNames(Targets now) {
-    if (now.catalog().version() == targets.catalog().version()) {
+  private List<StaleCopy> copiesOf(List<Miss> misses) {
+    return misses.isEmpty()
+        ? List.of()
+        : misses.stream().map(miss -> new StaleCopy(miss, number)).toList();
+  }
+
+  /** Those from which a write is not proved independent. */
+  Stream<StaleCopy> copiesBehind(Overwrite write, boolean isOfItsTransaction) {
+    if (isFresh() || layouts().stream().noneMatch(write::mayBeOf)) {
       return Stream.empty();
     }
-    return layouts()
-        .flatMap(read -> Stream.ofNullable(byNewNames(read, Layout.of(read.id(), now))));
+    LogSight sight = routing.backend.sight(0, Read.MAX_STALENESS_NANOS);
+    return copies().stream()
+        .filter(
+            copy ->
+                copy.mayDecide(
+                    write, isOfItsTransaction, rows -> gap.spares(copy.miss.table(), rows, sight)));
   }
 
-  private static @Nullable Overwrite byNewNames(Layout read, @Nullable Layout now) {
-    if (now == null || !now.name().equals(read.name())) {
-      return Overwrite.wholeRows(Overwrite.Kind.REPLACE, read.name(), Map.of());
+  /** Its transaction is over, and it is settled. */
+  void forgetWhatIsGone() {
+    long nowNanos = routing.nowNanos();
+    // The log will not show for ever that a row has only made way for another.
+    LogSight sight = targets == null ? null : routing.backend.sight(0, Read.MAX_STALENESS_NANOS);
+    copies =
+        copies().stream()
+            .filter(copy -> !copy.isGone(nowNanos))
+            .filter(copy -> !gap.spares(copy.miss.table(), copy.miss.keys(), sight))
+            .toList();
+    layouts = copies.isEmpty() ? List.of() : layouts();
+    targets = null;
+  }
+
+  private List<Miss> possibleMisses() {
+    Given old = given;
+    if (old == null) {
+      return layouts().stream().map(Reading::anyOf).map(Miss::anyOf).toList();
+    } else if (old.rowBytes() > Aside.MAX_BYTES) {
+      return readings(old).stream().map(Miss::anyOf).toList();
     }
-    Set<String> lost = new HashSet<>(read.columns().keySet());
-    lost.removeAll(now.columns().keySet());
-    return lost.isEmpty()
-        ? null
-        : new Overwrite(Overwrite.Kind.UPDATE, read.name(), lost, Map.of(), Map.of());
+    Answer answer = old.answer();
+    return missesOf(old, answer).flatMap(misses -> misses.possibleIn(answer).stream()).toList();
+  }
+
+  private Stream<Misses> missesOf(Given old, Answer described) {
+    Operands operands = old.asked().operands(routing);
+    return readings(old).stream().map(each -> new Misses(each, described.fields(), operands));
   }
 
   private List<Reading> readings(Given of) {
-    if (readings == null) {
-      Asked asked = of.asked();
-      readings = Reading.of(asked.words(), layouts().toList(), asked.operands(routing), targets);
+    Asked asked = of.asked();
+    return Reading.of(asked.words(), layouts(), asked.operands(routing), of.targets());
+  }
+
+  List<Layout> layouts() {
+    if (layouts == null) {
+      layouts = Layout.allOf(tables, Objects.requireNonNull(targets));
     }
-    return readings;
+    return layouts;
+  }
+
+  /** Whether none of these names can be a new one of its own tables'. */
+  boolean knewAll(Set<String> names, Targets now) {
+    Targets then = targets;
+    return then == null
+        ? names.stream().allMatch(name -> Layout.isKnown(name, now))
+            && byNewNames(List.of(), now, false).findAny().isEmpty()
+        : names.stream().allMatch(name -> Layout.isKnown(name, then));
+  }
+
+  /**
+   * What a write may do by other names, to the tables that have lost theirs or those of columns.
+   *
+   * @param countsUnmirrored whether one that has left the site is taken to have been renamed
+   */
+  Stream<Overwrite> byNewNames(List<Overwrite> writes, Targets now, boolean countsUnmirrored) {
+    if (isFresh() || now.equals(targets)) {
+      return Stream.empty();
+    }
+    Targets then = targets;
+    // A partition that has been detached is a table of its own.
+    boolean mayHaveMoved =
+        then != null
+            && writes.stream().anyMatch(write -> Layout.mayStandForAnother(write.table(), then));
+    return layouts().stream()
+        .filter(read -> mayHaveMoved || read.isRenamedIn(now, countsUnmirrored))
+        .map(read -> Overwrite.wholeRows(Overwrite.Kind.REPLACE, read.name(), Map.of()));
   }
 
   /** Gives false if the log has yet to bring what home had when a read would have reached it. */
   boolean maybeAskSite() {
-    if (isSettled || hasAskedSite) {
+    if (isSettled) {
       return true;
     }
     long stalenessNanos = Math.min(ageNanos(), Read.MAX_STALENESS_NANOS);
@@ -181,40 +257,51 @@ final class Load {
     if (sight == null || !sight.isFloorProved() || sight.closedTs() < sight.floorTs()) {
       return false;
     }
-    hasAskedSite = true;
-    if (sight.history().equals(history) && sight.isUntouchedSince(tables, label)) {
+    gap = gap.through(Math.max(sight.floorTs(), gap.afterTs()));
+    token = Math.max(token, sight.closedTs());
+    if (sight.history().equals(gap.history())
+        && (sight.isUntouchedSince(tables, gap.afterTs())
+            || (given != null && given.holdsIn(sight)))) {
       settle(List.of(), 0);
-    } else if (given == null) {
-      settle(missed(), sight.closedTs());
-    } else if (given.rows() instanceof Given.Run run) {
+    } else if (given != null && given.rows() instanceof Given.Run run) {
+      isAskingSite = true;
       routing.backend.read(
-          new Read(run.call(), 0, stalenessNanos, 0, run.verdict().catalogVersion),
+          Read.again(run.call(), stalenessNanos, run.catalogVersion()),
           0,
-          Reply.of(result -> onSiteAnswer(run, result), _ -> {}, () -> !isSettled));
+          Reply.of(
+              result -> onSiteAnswer(run, result), _ -> onSiteAnswer(run, null), () -> !isSettled));
+    } else if (given == null || hasPostgresAnswered) {
+      close();
     }
     return true;
   }
 
-  private void onSiteAnswer(Given.Run run, ReadResult result) {
+  private void onSiteAnswer(Given.Run run, @Nullable ReadResult result) {
+    isAskingSite = false;
     Given old = given;
-    if (old == null
-        || result.rest() != null
-        || result.catalogVersion() != run.verdict().catalogVersion) {
+    byte[] rows = result == null || result.rest() != null ? null : result.rows().bytes();
+    if (old == null) {
       return;
-    }
-    if (Arrays.equals(result.rows().bytes(), run.rows().bytes())) {
+    } else if (Arrays.equals(rows, run.rows().bytes())) {
       settle(List.of(), 0);
-    } else if (Math.max(old.rowBytes(), result.rows().bytes().length) > Aside.MAX_BYTES) {
-      settle(missed(), result.label());
-    } else {
+    } else if (result != null
+        && rows != null
+        && result.catalogVersion() == run.catalogVersion()
+        && Math.max(old.rowBytes(), rows.length) <= Aside.MAX_BYTES) {
       settle(compare(old, Answer.of(run.format().messages(result.rows()))), result.label());
+    } else if (hasPostgresAnswered || !canAskPostgres(old)) {
+      close();
     }
+  }
+
+  private static boolean canAskPostgres(Given old) {
+    return old.rowBytes() <= Aside.MAX_BYTES / 2;
   }
 
   void maybeAskPostgres() {
     Given old = given;
     if (old != null
-        && old.rowBytes() <= Aside.MAX_BYTES / 2
+        && canAskPostgres(old)
         && aside == null
         && !hasPostgresAnswered
         && (nextAsideNanos == 0 || routing.nowNanos() - nextAsideNanos >= 0)) {
@@ -230,52 +317,56 @@ final class Load {
     if (outcome != null) {
       hasPostgresAnswered = true;
       routing.uplink.onIssued(outcome.token());
-      token = outcome.token();
-      missed = outcome.hasFailed() ? missed() : compare(old, Answer.of(outcome.messages()));
-      // Only the site's own second answer shows whether it would have chosen other rows.
-      if (missed.stream().noneMatch(old::leavesChoice)) {
-        settle(missed, token);
+      token = Math.max(token, outcome.token());
+      if (!outcome.hasFailed()) {
+        copies = copiesOf(compare(old, Answer.of(outcome.messages())));
+      }
+      // Ties and random() give other rows with no commit, which only the log can show.
+      if (copies().stream().allMatch(copy -> copy.miss.kind() == Miss.Kind.CHANGED)) {
+        gap = gap.throughTs() == 0 ? gap.through(token) : gap;
+        close();
+      } else if (gap.throughTs() != 0 && !isAskingSite) {
+        close();
       }
     }
     client.wake.run();
   }
 
-  private List<Difference> compare(Given old, Answer newer) {
+  private List<Miss> compare(Given old, Answer newer) {
     Answer before = old.answer();
-    Operands operands = old.asked().operands(routing);
     if (before.rows().equals(newer.rows())
         || (before.hasRowsOf(newer) && readings(old).stream().noneMatch(Reading::isSorted))) {
       return List.of();
     }
     // After a migration its names may stand for other tables and columns.
     boolean isAlike =
-        newer.fields().stream()
-            .allMatch(
-                field ->
-                    field.table() == 0
-                        || readings(old).stream()
-                            .anyMatch(reading -> reading.table().columnOf(field) != null));
-    return !isAlike
-        ? readings(old).stream().map(Reading::unseen).toList()
-        : readings(old).stream()
-            .flatMap(reading -> Differences.between(before, newer, reading, operands).stream())
-            .toList();
+        before.hasWidth(newer.fields().size())
+            && newer.hasWidth(newer.fields().size())
+            && (before.fields().isEmpty() || before.fields().equals(newer.fields()));
+    return isAlike
+        ? missesOf(old, newer).flatMap(misses -> misses.between(before, newer).stream()).toList()
+        : possibleMisses();
   }
 
-  private void settle(List<Difference> found, long covering) {
-    missed = found;
+  private void settle(List<Miss> found, long covering) {
+    copies = copiesOf(found);
     token = Math.max(token, covering);
     close();
+  }
+
+  /** It looks no further, and counts as having missed all that it may have. */
+  void close() {
+    question = copies().isEmpty() ? 0 : question();
+    abandon();
     if (isWanted) {
       client.wake.run();
     }
   }
 
-  /** It looks no further. */
-  void close() {
+  /** Nobody will ask for its verdict. */
+  void abandon() {
     isSettled = true;
     given = null;
-    readings = null;
     if (aside != null) {
       aside.close();
       aside = null;

@@ -1,94 +1,197 @@
 package tidemark.frontend.routing.overwrite;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import tidemark.core.Scheduler;
 import tidemark.frontend.routing.session.RoutedSession;
+import tidemark.frontend.routing.session.Routing;
 
-/** The {@link Load}s of a session's open transaction that are not known to be fresh. */
+/**
+ * The {@link Load}s of a session that are not known to be fresh, in or out of a transaction. One
+ * that was stale is kept however long ago it was.
+ */
 final class Loads {
-  private static final int MAX_LOADS = 2_048;
   private static final long MAX_BYTES = 16 << 20;
+  private static final int MAX_OF_TRANSACTION = 2_048;
+
+  /** Of all of a loop's sessions: for answers that await their verdicts, and for what was stale. */
+  private static final long MAX_LOOP_BYTES = 8 << 20;
+
+  /** Of earlier transactions' stale loads. The older half then makes way for a summary. */
+  private static final int MAX_STALE = 64;
 
   /** Each takes a connection of the pool's. The others wait for a place, or for the log. */
   private static final int MAX_ASIDES = 4;
 
   private static final long POLL_NANOS = 20 * Scheduler.MILLIS;
+  private static final long IDLE_POLL_NANOS = 100 * Scheduler.MILLIS;
   private static final long MAX_POLL_NANOS = 500 * Scheduler.MILLIS;
 
-  private final RoutedSession client;
-  private final List<Load> all = new ArrayList<>(0);
+  /** After this, PostgreSQL's answer would mostly tell of later commits. */
+  private static final long ASKING_NANOS = 5 * Scheduler.SECONDS;
 
-  /** The one among them that stands for those which found no room. */
-  private @Nullable Load overflow;
+  private final RoutedSession client;
+  private final Routing routing;
+  private final Rereads rereads;
+
+  /** Those for which the log has yet to come, and then the others. Both are in order. */
+  private final ArrayDeque<Load> waiting = new ArrayDeque<>(0);
+
+  private final List<Load> doubted = new ArrayList<>(0);
+
+  /** By shape, the tables of the last reads that waited to be fresh. */
+  private final Map<String, List<Layout>> awaited = new LinkedHashMap<>(0);
 
   private long count;
-  private long bytes;
+
+  /** The number of the first read of the open transaction. */
+  private long transactionStart;
+
+  private long answerBytes;
+  private long staleBytes;
   private boolean willPoll;
 
   Loads(RoutedSession client) {
     this.client = client;
+    routing = client.routing;
+    rereads = new Rereads(routing);
   }
 
+  /** Whether no write can have anything to do with them. */
   boolean isEmpty() {
-    return all.isEmpty();
+    return waiting.isEmpty() && doubted.isEmpty() && awaited.isEmpty();
   }
 
-  /** Of all that the session has made. */
+  boolean hasAnyOfTransaction() {
+    return count > transactionStart && all().anyMatch(this::isOfTransaction);
+  }
+
+  boolean isOfTransaction(Load load) {
+    return load.number >= transactionStart;
+  }
+
+  /** Of all reads that the session has made. */
   long count() {
     return count;
   }
 
+  /** Outside a transaction they count against their loop's allowance instead. */
   long heldBytes() {
-    return bytes;
+    return count > transactionStart ? answerBytes : 0;
   }
 
-  List<Load> all() {
-    return all;
+  Stream<Load> all() {
+    return Stream.concat(doubted.stream(), waiting.stream());
   }
 
-  void add(Given given) {
-    Load load = new Load(client, given, count++);
-    if (all.size() < MAX_LOADS && bytes + Load.bytesOf(given) <= MAX_BYTES) {
-      all.add(load);
-      bytes += Load.bytesOf(given);
-      if (client.routing.loadShapes.expectsWrite(client.admission, given.shape())
+  void add(Given given, boolean isInTransaction) {
+    long number = count++;
+    if (!waiting.isEmpty() || !doubted.isEmpty()) {
+      rereads.add(number, given.asked(), given);
+    }
+    if (given.isFresh()) {
+      onAwaited(given);
+      return;
+    }
+    long bytes = Load.bytesOf(given);
+    boolean hasRoom =
+        isInTransaction
+            ? answerBytes + staleBytes + bytes <= MAX_BYTES
+                && waiting.size() + doubted.size() < MAX_OF_TRANSACTION
+            : answerBytes + bytes <= MAX_LOOP_BYTES / 2
+                && routing.uncheckedBytes + bytes <= MAX_LOOP_BYTES;
+    Load last = waiting.peekLast();
+    if (hasRoom
+        || last == null
+        || (isInTransaction && !isOfTransaction(last))
+        || !last.absorbs(given)) {
+      Load load = new Load(client, given, number, hasRoom);
+      waiting.add(load);
+      charge(answerBytes + load.heldBytes(), staleBytes);
+      if (isInTransaction
+          && routing.loadShapes.expectsWrite(client.admission, given.shape())
           && countAsides() < MAX_ASIDES) {
         load.maybeAskPostgres();
       }
-    } else {
-      all.remove(overflow);
-      overflow = (overflow == null || overflow.isFresh() ? load : overflow).mergedWith(given);
-      all.add(overflow);
     }
-    pollLater(POLL_NANOS);
+    pollLater(isInTransaction ? POLL_NANOS : IDLE_POLL_NANOS);
   }
 
-  /** Gives whether an overwrite may undo anything that one of them has missed. */
-  boolean want(Overwrite overwrite) {
-    boolean mayUndo = false;
-    for (Load load : all) {
-      if (load.missed().stream().anyMatch(overwrite::undoes)) {
-        mayUndo = true;
-        if (!load.isWanted) {
-          load.isWanted = true;
-          client.routing.loadShapes.onOverwritten(client.admission, load.shape);
-        }
+  private void onAwaited(Given given) {
+    if (routing.loadShapes.onAwaited(client.admission, given.shape())
+        && awaited.size() < MAX_STALE) {
+      awaited.put(given.shape(), Layout.allOf(given.tables(), given.targets()));
+    }
+  }
+
+  /** PostgreSQL has answered a query. */
+  void onPassedThrough(Asked asked) {
+    rereads.add(count++, asked, null);
+  }
+
+  void onTransactionEnd() {
+    if (!doubted.isEmpty() && isOfTransaction(doubted.getLast())) {
+      pollLater(IDLE_POLL_NANOS);
+    }
+    transactionStart = count;
+  }
+
+  /** Whether a write of the open transaction must not commit, as far as is known of a load. */
+  boolean forbids(Load load, Overwrite write) {
+    boolean isOwn = isOfTransaction(load);
+    return load.copiesBehind(write, isOwn)
+        .anyMatch(copy -> isOwn || copy.stillForbids(write, load, rereads, routing.nowNanos()));
+  }
+
+  /** Gives whether any of them may forbid a write, and marks those. */
+  boolean want(Overwrite write) {
+    for (var shapes = awaited.entrySet().iterator(); shapes.hasNext(); ) {
+      var shape = shapes.next();
+      if (shape.getValue().stream().anyMatch(write::mayBeOf)) {
+        routing.loadShapes.onWorthAwaiting(client.admission, shape.getKey(), routing.nowNanos());
+        shapes.remove();
       }
     }
-    return mayUndo;
+    List<Load> wanted = all().filter(load -> forbids(load, write)).toList();
+    for (Load load : wanted) {
+      if (!load.isWanted && isOfTransaction(load)) {
+        routing.loadShapes.onOverwritten(client.admission, load.shape);
+      }
+      load.isWanted = true;
+    }
+    return !wanted.isEmpty();
+  }
+
+  /** The client is about to hear that these writes are refused. */
+  void onRefused(List<Overwrite> writes) {
+    for (Load load : all().filter(Load::isSettled).toList()) {
+      Map<StaleCopy, List<Overwrite>> decided = new LinkedHashMap<>();
+      for (Overwrite write : writes) {
+        load.copiesBehind(write, isOfTransaction(load))
+            .forEach(copy -> decided.computeIfAbsent(copy, _ -> new ArrayList<>()).add(write));
+      }
+      decided.forEach((copy, its) -> copy.onRefused(its, rereads, count - 1, routing.nowNanos()));
+    }
   }
 
   /** Takes each second look that can be taken now. */
   void look() {
-    for (int i = 0; i < all.size() && all.get(i).maybeAskSite(); ) {
-      i++;
+    while (!waiting.isEmpty() && waiting.getFirst().maybeAskSite()) {
+      Load load = waiting.removeFirst();
+      if (!load.isFresh()) {
+        doubted.add(load);
+      }
     }
-    long asides = countAsides();
-    for (Load load : all) {
-      if (load.isWanted && !load.isAskingPostgres() && asides < MAX_ASIDES) {
+    List<Load> wanted = all().filter(load -> load.isWanted && !load.isSettled()).toList();
+    long asides = wanted.isEmpty() ? 0 : countAsides();
+    for (Load load : wanted.reversed()) {
+      if (!load.isAskingPostgres() && asides < MAX_ASIDES) {
         load.maybeAskPostgres();
         asides += load.isAskingPostgres() ? 1 : 0;
       }
@@ -96,13 +199,18 @@ final class Loads {
   }
 
   private long countAsides() {
-    return all.stream().filter(Load::isAskingPostgres).count();
+    return all().filter(Load::isAskingPostgres).count();
+  }
+
+  /** A write may have shown that some have been read again. */
+  void tidySoon() {
+    pollLater(IDLE_POLL_NANOS);
   }
 
   private void pollLater(long nanos) {
     if (!willPoll) {
       willPoll = true;
-      var _ = client.routing.loop.schedule(this::poll, nanos, TimeUnit.NANOSECONDS);
+      var _ = routing.loop.schedule(this::poll, nanos, TimeUnit.NANOSECONDS);
     }
   }
 
@@ -110,20 +218,64 @@ final class Loads {
   private void poll() {
     willPoll = false;
     look();
-    all.removeIf(Load::isFresh);
-    overflow = overflow != null && overflow.isFresh() ? null : overflow;
-    bytes = all.stream().mapToLong(Load::heldBytes).sum();
-    all.stream()
-        .filter(load -> !load.isSettled())
-        .mapToLong(Load::ageNanos)
-        .min()
-        .ifPresent(age -> pollLater(Math.clamp(age / 16, POLL_NANOS, MAX_POLL_NANOS)));
+    tidy();
+    long leastNanos = count > transactionStart ? POLL_NANOS : IDLE_POLL_NANOS;
+    if (!waiting.isEmpty()) {
+      pollLater(Math.clamp(waiting.getLast().ageNanos() / 16, leastNanos, MAX_POLL_NANOS));
+    } else if (!doubted.stream().allMatch(Load::isSettled)) {
+      pollLater(IDLE_POLL_NANOS);
+    }
   }
 
-  void clear() {
-    all.forEach(Load::close);
-    all.clear();
-    overflow = null;
-    bytes = 0;
+  private void tidy() {
+    List<Load> stale = new ArrayList<>(0);
+    for (Load load : doubted) {
+      if (!isOfTransaction(load) && (load.isSettled() || load.ageNanos() > ASKING_NANOS)) {
+        if (!load.isSettled()) {
+          load.close();
+        }
+        load.forgetWhatIsGone();
+        stale.add(load);
+      }
+    }
+    doubted.removeIf(Load::isFresh);
+    stale.removeIf(Load::isFresh);
+    boolean isShort = routing.staleBytes > MAX_LOOP_BYTES;
+    int most = isShort ? MAX_STALE / 16 : MAX_STALE;
+    if (stale.size() > most) {
+      summarize(stale.subList(0, stale.size() - most / 2));
+    }
+    if (waiting.isEmpty() && doubted.isEmpty()) {
+      rereads.keepAtMost(0);
+    } else if (isShort) {
+      rereads.keepAtMost(2 * most);
+    }
+    long[] bytes = {0, rereads.heldBytes()};
+    all().forEach(load -> bytes[load.isSettled() ? 1 : 0] += load.heldBytes());
+    charge(bytes[0], bytes[1]);
+  }
+
+  private void summarize(List<Load> oldest) {
+    oldest.forEach(load -> load.copies().forEach(copy -> copy.follow(load.question(), rereads)));
+    doubted.removeAll(new HashSet<>(oldest));
+    Load summary = Load.summaryOf(oldest);
+    if (!summary.isFresh()) {
+      doubted.addFirst(summary);
+    }
+  }
+
+  private void charge(long ofAnswers, long ofStale) {
+    routing.uncheckedBytes += ofAnswers - answerBytes;
+    routing.staleBytes += ofStale - staleBytes;
+    answerBytes = ofAnswers;
+    staleBytes = ofStale;
+  }
+
+  void close() {
+    all().forEach(Load::abandon);
+    waiting.clear();
+    doubted.clear();
+    rereads.keepAtMost(0);
+    charge(0, 0);
   }
 }

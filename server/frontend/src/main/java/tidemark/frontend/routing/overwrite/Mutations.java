@@ -97,25 +97,25 @@ final class Mutations {
     int name = mutation.endOfName(mutation.at(start).is("only") ? start + 1 : start);
     String alias = Words.aliasOf(mutation, name);
     boolean isPlainInsert = verb.equals("insert") && conflictClause(mutation).size() == 0;
+    String relation = mutation.at(name).text();
     if (!mutation.at(name).isName()
-        || (!isPlainInsert && Layout.mayStandForAnother(mutation.at(name).text(), targets))) {
-      overwrites.add(Overwrite.ANYTHING);
-      return;
-    }
-    if (Layout.mayStandForAnother(mutation.at(name).text(), targets)) {
+        || !Layout.isKnown(relation, targets)
+        || Layout.mayStandForAnother(relation, targets)) {
+      if (!isPlainInsert || !mutation.at(name).isName()) {
+        overwrites.add(
+            Overwrite.anythingWith(operands.printsIn(mutation.until(0, Set.of("where")), null)));
+        return;
+      }
       overwrites.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, Overwrite.ANY_TABLE, Map.of()));
+    } else if (Layout.mayHaveLeft(relation, targets)) {
+      Overwrite.Kind kind = isPlainInsert ? Overwrite.Kind.INSERT : Overwrite.Kind.REPLACE;
+      overwrites.add(Overwrite.wholeRows(kind, relation, Map.of()));
     }
-    if (!isPlainInsert && Layout.mayHaveLeft(mutation.at(name).text(), targets)) {
-      overwrites.add(
-          Overwrite.wholeRows(Overwrite.Kind.REPLACE, mutation.at(name).text(), Map.of()));
-    }
-    List<Layout> tables = Layout.named(mutation.at(name).text(), targets);
-    if (tables.isEmpty()
-        || Layout.mayHaveLeft(mutation.at(name).text(), targets)
-        || verb.equals("merge")) {
-      changes.add(Change.anywhereIn(mutation.at(name).text(), eventsOf(mutation)));
+    List<Layout> tables = Layout.named(relation, targets);
+    if (tables.isEmpty() || Layout.mayHaveLeft(relation, targets) || verb.equals("merge")) {
+      changes.add(Change.anywhereIn(relation, eventsOf(mutation)));
     } else if (verb.equals("insert") || mutation.has("default")) {
-      changes.add(Change.anywhereIn(mutation.at(name).text(), Reaction.INSERT));
+      changes.add(Change.anywhereIn(relation, Reaction.INSERT));
     }
     for (Layout table : tables) {
       switch (verb) {
@@ -168,9 +168,12 @@ final class Mutations {
             operands,
             proposed);
     if (set.mayOverwrite()) {
-      // An upsert that only adds to a row, and stamps it, loses nothing if the row is new.
-      Overwrite.Kind effect = set.overwritten.isEmpty() ? Overwrite.Kind.UPDATE : kind;
-      overwrites.add(new Overwrite(effect, table.name(), set.overwritten, rows, set.stamps));
+      Lexemes sources = Words.clause(mutation, "from", Set.of("where"));
+      set.values.put(Overwrite.ANY_COLUMN, operands.printsIn(sources, null));
+      overwrites.add(new Overwrite(kind, table.name(), rows, set.overwritten, set.values));
+    }
+    if (table.hasKey() && table.isIdentifiedByAny(set.all)) {
+      overwrites.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, table.name(), set.keys));
     }
     setColumns.addAll(set.all);
     int events = Reaction.UPDATE | (kind == Overwrite.Kind.UPSERT ? Reaction.INSERT : 0);
@@ -202,9 +205,11 @@ final class Mutations {
     List<List<Lexemes>> listed = rowsOf(insert);
     Map<String, List<Lexemes>> proposed = byColumn(columns, listed);
     Map<String, Set<Object>> inserted = valuesIn(proposed, table);
-    if (table.key().stream().allMatch(key -> mayRepeat(table, key, columns, listed))) {
-      overwrites.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, table.name(), inserted));
-    }
+    Map<String, Set<Object>> added = new HashMap<>(inserted);
+    table.key().stream()
+        .filter(key -> !mayRepeat(table, key, columns, listed))
+        .forEach(key -> added.put(key, Set.of()));
+    overwrites.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, table.name(), added));
     Lexemes conflict = conflictClause(insert);
     if (conflict.size() > 0) {
       Lexemes update = Words.from(conflict, Words.find(conflict, 0, Set.of("update")));

@@ -1,8 +1,9 @@
 package tidemark.frontend.routing.overwrite;
 
-import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -10,8 +11,10 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.BinaryFormat;
+import tidemark.core.DateTimes;
 import tidemark.core.SqlException;
 import tidemark.core.SqlType;
 import tidemark.core.TextFormat;
@@ -25,19 +28,28 @@ import tidemark.sql.syntax.Lexer;
 /** Reads the literals and parameters of one run of a statement, where that leaves no doubt. */
 final class Operands {
   private static final int MAX_BIND_BYTES = 256 << 10;
+
+  /** How far a client's clock may be from home's. */
+  private static final long SKEW_MICROS = 10_000_000;
+
+  private static final int MAX_PRINTS = 1_024;
   private static final Pattern ISO_DATE_FIRST = Pattern.compile("\\d{4}-\\d\\d-\\d\\d.*");
   private static final Pattern PARAMETER = Pattern.compile("\\$\\d{1,5}");
 
   private final List<Integer> types;
   private final @Nullable WaitingMessage bind;
   private final @Nullable ZoneId zone;
+  private final long nowMicros;
   private @Nullable List<@Nullable Object> arguments;
 
   /**
    * @param bind null if the statement has no parameters, or their values are not known
    * @param zone the session's, if that is known
+   * @param nowMicros the time at home, or 0
    */
-  Operands(List<Integer> types, @Nullable WaitingMessage bind, @Nullable ZoneId zone) {
+  Operands(
+      List<Integer> types, @Nullable WaitingMessage bind, @Nullable ZoneId zone, long nowMicros) {
+    this.nowMicros = nowMicros;
     this.types = types;
     this.bind = bind;
     this.zone = zone;
@@ -45,20 +57,61 @@ final class Operands {
 
   /** For code whose parameters are not known. */
   static Operands none() {
-    return new Operands(List.of(), null, null);
+    return new Operands(List.of(), null, null, 0);
   }
 
-  /** The sign of a literal or a parameter that is a number; otherwise 0. */
-  int signOf(Lexemes written) {
-    Lexemes number = Words.bare(written);
-    if (valueOf(number, SqlType.BIGINT) instanceof Long integer) {
-      return Long.signum(integer);
+  /** Whether an expression is a known time, and about the present one. */
+  boolean isPresentTime(Lexemes expression, SqlType type) {
+    if (!(valueOf(expression, type) instanceof Long micros)) {
+      return false;
     }
-    Object decimal =
-        number.size() == 1 && number.at(0).kind() == Lexer.Kind.NUMBER
-            ? read(number.at(0).text(), SqlType.NUMERIC)
-            : valueOf(number, SqlType.NUMERIC);
-    return decimal instanceof BigDecimal value ? value.signum() : 0;
+    Instant now = Instant.EPOCH.plus(nowMicros, ChronoUnit.MICROS);
+    long offsetMicros =
+        zone == null || type != SqlType.TIMESTAMP
+            ? 0
+            : 1_000_000L * zone.getRules().getOffset(now).getTotalSeconds();
+    long present = DateTimes.fromUnixMicros(nowMicros);
+    return LongStream.of(present, present + offsetMicros)
+        .anyMatch(time -> micros > time - SKEW_MICROS && micros < time + SKEW_MICROS);
+  }
+
+  /**
+   * The {@link Prints} of the literals and parameters among some words.
+   *
+   * @param type that of the column which they go to, if that is known
+   */
+  Set<Integer> printsIn(Lexemes words, @Nullable SqlType type) {
+    Set<Integer> prints = new HashSet<>(2);
+    for (int at = 0; at < words.size() && prints.size() < MAX_PRINTS; at++) {
+      Lexeme word = words.at(at);
+      if (word.is("null")) {
+        prints.addAll(Prints.of(null, type, this));
+      } else if (word.is("true") || word.is("false")) {
+        prints.addAll(Prints.of(word.keyword(), SqlType.BOOLEAN, this));
+      } else if (word.isString() || word.kind() == Lexer.Kind.NUMBER) {
+        String sign = words.at(at - 1).is("-") ? "-" : "";
+        prints.addAll(Prints.of(sign + word.text(), type, this));
+      } else if (indexOf(word) >= 0 && indexOf(word) < arguments().size()) {
+        int index = indexOf(word);
+        SqlType declared = oidOf(index) == 0 ? type : SqlType.ofOid(oidOf(index));
+        prints.addAll(
+            arguments().get(index) instanceof String raw
+                ? Prints.of(FramedMessage.toText(raw), type, this)
+                : Prints.of(arguments().get(index), declared, this));
+      }
+    }
+    return prints;
+  }
+
+  /** Negative unless it is a parameter. */
+  private static int indexOf(Lexeme word) {
+    return word.kind() == Lexer.Kind.PARAMETER && PARAMETER.matcher(word.text()).matches()
+        ? Integer.parseInt(word.text().substring(1)) - 1
+        : -1;
+  }
+
+  private int oidOf(int index) {
+    return index < types.size() ? types.get(index) : 0;
   }
 
   static boolean canRead(SqlType type) {
@@ -106,10 +159,7 @@ final class Operands {
     return switch (first.kind()) {
       case STRING -> read(first.text(), type);
       case NUMBER -> type.isInteger() ? read(first.text(), SqlType.BIGINT) : null;
-      case PARAMETER ->
-          PARAMETER.matcher(first.text()).matches()
-              ? parameter(Integer.parseInt(first.text().substring(1)) - 1, type)
-              : null;
+      case PARAMETER -> parameter(indexOf(first), type);
       case WORD ->
           (type == SqlType.BOOLEAN && first.keyword().matches("true|false"))
               ? Boolean.valueOf(first.is("true"))
@@ -150,7 +200,7 @@ final class Operands {
       return null;
     }
     Object given = arguments().get(index);
-    int oid = index < types.size() ? types.get(index) : 0;
+    int oid = oidOf(index);
     SqlType declared = oid == 0 && given instanceof String ? type : SqlType.ofOid(oid);
     return declared != null && areKin(declared, type)
         ? read(given instanceof String raw ? FramedMessage.toText(raw) : given, declared)

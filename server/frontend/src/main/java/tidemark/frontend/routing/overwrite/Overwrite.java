@@ -1,24 +1,29 @@
 package tidemark.frontend.routing.overwrite;
 
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a statement may put in the place of a table's values, whatever those are by then.
  *
  * @param table its name without its schema, or {@link #ANY_TABLE}
+ * @param rows the values to which its rows are confined. A key that no row has had has none.
  * @param columns those that it sets with no regard to their values
- * @param rows the values to which its rows are confined
- * @param stamps the times that it gives to columns which record when a row was last changed
+ * @param values by each column that it sets, the {@link Prints} of what it may give that
  */
 record Overwrite(
     Kind kind,
     String table,
-    Set<String> columns,
     Map<String, Set<Object>> rows,
-    Map<String, Long> stamps) {
+    Set<String> columns,
+    Map<String, Set<Integer>> values) {
   static final String ANY_TABLE = "";
+
+  /** Among the values, for constants of which there is no telling where they go. */
+  static final String ANY_COLUMN = "";
 
   /** What code does that the site cannot read. */
   static final Overwrite ANYTHING = wholeRows(Kind.REPLACE, ANY_TABLE, Map.of());
@@ -29,65 +34,78 @@ record Overwrite(
     UPSERT,
     /** It may remove or change all of a row. */
     REPLACE,
-    /** It overwrites nothing but the deletion of a row that was read. */
-    INSERT
+    INSERT,
+    /** A migration or some upkeep, which takes no values from an earlier transaction. */
+    DEFINE
   }
 
   static Overwrite wholeRows(Kind kind, String table, Map<String, Set<Object>> rows) {
-    return new Overwrite(kind, table, Set.of(), rows, Map.of());
+    return new Overwrite(kind, table, rows, Set.of(), Map.of());
+  }
+
+  static Overwrite anythingWith(Set<Integer> constants) {
+    return new Overwrite(
+        Kind.REPLACE, ANY_TABLE, Map.of(), Set.of(), Map.of(ANY_COLUMN, constants));
+  }
+
+  /** The same, now that its table is known. */
+  Overwrite in(String name) {
+    return new Overwrite(kind, name, rows, columns, values);
   }
 
   boolean isOfAnyTable() {
     return table.equals(ANY_TABLE);
   }
 
-  /** Whether it may undo a change that a read has missed. */
-  boolean undoes(Difference missed) {
-    if ((!isOfAnyTable() && !table.equals(missed.table().name()))
-        || !Conditions.mayMeet(rows, missed.rows())) {
-      return false;
-    } else if (missed.kind() == Difference.Kind.AS_READ) {
-      return undoesUnchecked(missed);
-    }
-    return switch (kind) {
-      case REPLACE -> missed.kind() != Difference.Kind.MAYBE_DELETED;
-      case INSERT -> missed.kind().mayBeDeletion();
-      case UPSERT -> missed.kind().mayBeInsertion() || setsAny(missed);
-      case UPDATE -> setsAny(missed);
-    };
+  boolean mayBeOf(Layout read) {
+    return isOfAnyTable() || table.equals(read.name());
   }
 
-  /** What a condition checks is as it was read, or no row matches. A version never comes back. */
-  private boolean undoesUnchecked(Difference missed) {
-    Set<String> unchecked = new HashSet<>(missed.columns());
-    for (Map.Entry<String, Set<Object>> condition : rows.entrySet()) {
-      Layout.Field column = missed.table().columns().get(condition.getKey());
-      if (column != null && column.isVersion() && unchecked.contains(column.name())) {
-        return false;
-      } else if (condition.getValue().size() == 1) {
-        unchecked.remove(condition.getKey());
+  /** Whether it does nothing but add to numbers, and stamp its rows. */
+  boolean onlyAdds() {
+    return (kind == Kind.UPDATE || kind == Kind.UPSERT) && columns.isEmpty();
+  }
+
+  /** Whether it writes the very value, or the very row, that was read stale. */
+  boolean putsBack(Miss miss) {
+    return kind == Kind.INSERT
+        ? miss.kind() == Miss.Kind.VANISHED
+            && miss.table().isKeyedBy(rows)
+            && miss.table().isKeyedBy(miss.rows())
+            && Conditions.mayMeet(rows, miss.keys())
+        : values.keySet().stream().anyMatch(column -> gives(column, miss.stale().get(column)));
+  }
+
+  boolean mayPutBack(Miss miss) {
+    return putsBack(miss)
+        || miss.stale().values().stream().anyMatch(prints -> gives(ANY_COLUMN, prints));
+  }
+
+  private boolean gives(String column, @Nullable Set<Integer> prints) {
+    return prints != null && !Collections.disjoint(prints, values.getOrDefault(column, Set.of()));
+  }
+
+  /**
+   * Whether its own conditions keep it off the changed row, as those of optimistic locking do. A
+   * value may come back, so they have to check all that it overwrites, or else a number that both
+   * it and the missed commit move on.
+   */
+  boolean checks(Miss miss) {
+    Set<String> unchecked = new HashSet<>(miss.replaced().keySet());
+    for (Map.Entry<String, Miss.Replacement> column : miss.replaced().entrySet()) {
+      Object read = column.getValue().read();
+      Object newer = column.getValue().newer();
+      if (read != null && !read.equals(newer) && Set.of(read).equals(rows.get(column.getKey()))) {
+        if (values.containsKey(column.getKey())
+            && read instanceof Long before
+            && newer instanceof Long after
+            && after > before) {
+          return true;
+        }
+        unchecked.remove(column.getKey());
       }
     }
-    return !unchecked.isEmpty()
-        && undoes(
-            new Difference(Difference.Kind.CHANGED, missed.table(), unchecked, missed.rows()));
-  }
-
-  private boolean setsAny(Difference missed) {
-    return missed.columns().stream()
-        .anyMatch(column -> columns.contains(column) || turnsBack(column, missed));
-  }
-
-  private boolean turnsBack(String column, Difference missed) {
-    Long stamp = stamps.get(column);
-    boolean isUnknown =
-        !missed.rows().containsKey(column)
-            && (missed.kind() == Difference.Kind.CHANGED
-                || missed.kind() == Difference.Kind.COMPUTED);
-    return stamp != null
-        && (missed.kind() == Difference.Kind.UNSEEN
-            || isUnknown
-            || missed.rows().getOrDefault(column, Set.of()).stream()
-                .anyMatch(newer -> newer instanceof Long time && time > stamp));
+    return unchecked.size() < miss.replaced().size()
+        && (kind == Kind.REPLACE ? unchecked.isEmpty() : Collections.disjoint(unchecked, columns));
   }
 }

@@ -1,38 +1,46 @@
 package tidemark.frontend.routing.overwrite;
 
-import java.time.ZoneId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
+import tidemark.frontend.routing.proofs.PlainQuery;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.state.State;
+import tidemark.frontend.routing.text.Harm;
 import tidemark.frontend.routing.text.Text;
+import tidemark.frontend.routing.text.Traits;
 import tidemark.frontend.uplink.Committed;
+import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.LogSight;
 import tidemark.origin.Read;
+import tidemark.origin.ReadResult;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Note;
+import tidemark.sql.Call;
+import tidemark.sql.catalog.Catalog;
 import tidemark.sql.imprint.Targets;
 
 /**
- * Keeps one session's transaction from committing if it overwrites a value that it has read in the
- * site, where a read sent to home would have seen a newer one.
+ * Keeps one session from committing a write that may rest on a read in the site, where a read sent
+ * to home would have seen something newer. The read may be of the same transaction, or of none.
  *
  * <p>Each such read is a {@link Load}. A write leaves at once, and beside it goes a second look at
- * the loads that it may overwrite, so both answers are back when the client commits. Only the
- * message that commits waits, if it comes sooner. If a write has met a row and a column that a load
- * has missed, PostgreSQL is given an error in that message's place. So it is if no second look can
- * be had in time. See journal/lost-updates.md.
+ * the loads that it is not proved independent of, so both answers are back when the client commits.
+ * Only the message that commits waits, if it comes sooner. If such a load was stale, PostgreSQL is
+ * given an error in that message's place. So it is if no second look can be had in time. See
+ * journal/lost-updates.md and journal/proving-writes-independent.md.
  */
 public final class OverwriteGuard {
   private static final long MAX_WAIT_NANOS = 2 * Scheduler.SECONDS;
@@ -87,6 +95,8 @@ public final class OverwriteGuard {
     private void onRun(Act act, String tag) {
       if (act == Act.Plain.COMMIT || act == Act.Plain.ROLLBACK) {
         forgetTransaction();
+      } else if (act instanceof Act.Harmless(Asked query) && query != null) {
+        loads.onPassedThrough(query);
       } else {
         ledger.take(act instanceof Act.Write write ? write.after(tag) : act, loadsBefore);
       }
@@ -117,6 +127,9 @@ public final class OverwriteGuard {
   /** How many loads had been made before the last of those that may have written. */
   private long loadsBeforeWrite;
 
+  /** What the writes count as, in the tables that home names with a doubt. */
+  private Overwrite unplaced = Overwrite.ANYTHING;
+
   /** When home doubted that catalog; 0 unless it awaits a {@link Ruling}. */
   private long doubtedNanos;
 
@@ -136,7 +149,34 @@ public final class OverwriteGuard {
   /** The site has answered a group, and left the session in this state. */
   public void onAnswered(List<Given> reads, State state) {
     follow(state);
-    reads.forEach(loads::add);
+    boolean isInTransaction = !state.isBetweenTransactions();
+    reads.forEach(read -> loads.add(read, isInTransaction));
+    if (!isInTransaction) {
+      loads.onTransactionEnd();
+    }
+  }
+
+  /** As a {@code Repeats.Witness}. */
+  public void onRepeated(
+      FramedMessage bind,
+      PlainQuery query,
+      Call call,
+      ReadResult result,
+      RowFormat format,
+      Catalog catalog) {
+    WaitingMessage request = new WaitingMessage(bind, null);
+    RoutedStatement statement = Objects.requireNonNull(client.namespace.get(request.statement));
+    Given given =
+        new Given(
+            new Asked(client.state.settings, statement.text, 0, statement, request),
+            query.shape().sql(),
+            Objects.requireNonNull(query.served()).tables(),
+            client.routing.targetsOf(catalog),
+            result.history(),
+            result.label(),
+            false,
+            new Given.Run(query.catalogVersion(), call, result.rows(), format));
+    onAnswered(List.of(given), client.state);
   }
 
   /** The site has answered a savepoint's statement in a transaction that PostgreSQL holds. */
@@ -162,16 +202,18 @@ public final class OverwriteGuard {
   }
 
   private void forgetTransaction() {
-    loads.clear();
+    loads.onTransactionEnd();
     ledger.clear();
     reader.onTransactionEnd();
     written = null;
     catalogTs = 0;
+    unplaced = Overwrite.ANYTHING;
     doubtedNanos = 0;
   }
 
   public void close() {
     forgetTransaction();
+    loads.close();
   }
 
   /** Whether a group has to wait before it commits. The session is woken to ask again. */
@@ -190,7 +232,7 @@ public final class OverwriteGuard {
     if (way.owesReady() && group.stream().noneMatch(WaitingMessage::isOfCopy)) {
       return true;
     }
-    if (waitingSinceNanos == 0) {
+    if (waitingSinceNanos == 0 || (client.routing.pause.isOn() && !isInBlock())) {
       waitingSinceNanos = client.routing.nowNanos() | 1;
     }
     if (suspicion.loads.stream().anyMatch(Load::isSettled) || waitedNanos() > MAX_WAIT_NANOS) {
@@ -213,11 +255,24 @@ public final class OverwriteGuard {
   }
 
   private boolean mayCommit(List<WaitingMessage> group) {
-    if (!isInBlock()) {
-      return true;
-    }
-    return Runs.in(group, client.namespace, way::statementOf).stream()
-        .anyMatch(run -> run.text() == null || Acts.mayCommit(run.text()));
+    Stream<Runs.Run> runs = Runs.in(group, client.namespace, way::statementOf).stream();
+    return isInBlock()
+        ? runs.anyMatch(run -> run.text() == null || Acts.mayCommit(run.text()))
+        : way.isBusy()
+            || !ledger.isEmpty()
+            || runs.anyMatch(run -> run.text() == null || mayWrite(run.text()));
+  }
+
+  /** It spares the commonest reads a look at their words. */
+  private boolean mayWrite(Text text) {
+    Traits traits = text.traits();
+    Targets targets = client.routing.targetsAt(0);
+    return !traits.hasNoWrite
+        || traits.mayHideStatements
+        || targets == null
+        || targets.hasReactionsToReads()
+        || traits.routines.stream()
+            .anyMatch(name -> Harm.mayBeWriter(name, Layout.definitionsOf(targets)));
   }
 
   /** False in the transaction that a Flush has left open, and that the next Sync commits. */
@@ -233,14 +288,18 @@ public final class OverwriteGuard {
     group.forEach(request -> foreseen.put(request, List.of()));
     LogSight sight = client.routing.backend.sight(0, Read.MAX_STALENESS_NANOS);
     Targets targets = sight == null ? null : client.routing.targetsOf(sight.catalog());
-    ZoneId zone = client.state.settings.view(client.routing.verdicts).zone;
+    boolean hasOwnLoads = loads.hasAnyOfTransaction();
     for (Runs.Run run : Runs.in(group, client.namespace, way::statementOf)) {
       Text text = run.text();
-      List<Act> acts =
+      Asked asked =
           text == null
+              ? null
+              : new Asked(client.state.settings, text, 0, run.statement(), run.bind());
+      List<Act> acts =
+          asked == null
               ? List.of(Act.Plain.ANYTHING)
-              : reader.of(text, new Operands(run.types(), run.bind(), zone), targets);
-      if (sight != null && acts.stream().anyMatch(act -> act instanceof Act.Write)) {
+              : reader.of(asked, asked.operands(client.routing), targets);
+      if (sight != null && acts.stream().anyMatch(act -> restsOnCatalog(act, hasOwnLoads))) {
         catalogTs = catalogTs == 0 ? sight.closedTs() : Math.min(catalogTs, sight.closedTs());
         loadsBeforeWrite = loads.count();
       }
@@ -250,11 +309,25 @@ public final class OverwriteGuard {
     written = foreseesUnreadable() ? null : written;
   }
 
+  private static boolean restsOnCatalog(Act act, boolean hasOwnLoads) {
+    return hasOwnLoads
+        ? act instanceof Act.Write || act instanceof Act.Harmless
+        : act instanceof Act.Write && !act.mayWriteAnything();
+  }
+
   /** Writes and loads are matched by names, which a migration between them may have changed. */
   private Act widen(Act act, @Nullable Text text, @Nullable Targets now) {
     boolean mayWrite = act.mayWriteAnything() || (text != null && text.traits().writes);
     return act instanceof Act.Write write && now != null && mayWrite
-        ? write.with(loads.all().stream().flatMap(load -> load.byNewNames(now)).distinct().toList())
+        ? write.with(
+            loads
+                .all()
+                .flatMap(
+                    load ->
+                        load.byNewNames(
+                            write.overwrites().toList(), now, loads.isOfTransaction(load)))
+                .distinct()
+                .toList())
         : act;
   }
 
@@ -271,8 +344,8 @@ public final class OverwriteGuard {
    *
    * @param refusal null if there are none
    */
-  private record Suspicion(List<Load> loads, @Nullable Refusal refusal) {
-    static final Suspicion NONE = new Suspicion(List.of(), null);
+  private record Suspicion(List<Load> loads, List<Overwrite> writes, @Nullable Refusal refusal) {
+    static final Suspicion NONE = new Suspicion(List.of(), List.of(), null);
   }
 
   /** What has no answer yet is taken to have written, and to have rolled nothing back. */
@@ -288,19 +361,26 @@ public final class OverwriteGuard {
     for (Map.Entry<WaitingMessage, List<Act>> message : foreseen.entrySet()) {
       WaitingMessage request = message.getKey();
       List<Act> acts = message.getValue();
-      for (int i = 0; i < acts.size(); i++) {
-        Act act = acts.get(i);
-        if (act == Act.Plain.ROLLBACK || (act == Act.Plain.COMMIT && hasFailed)) {
-          return Suspicion.NONE;
-        }
+      for (Act act : acts) {
+        boolean ends = act == Act.Plain.ROLLBACK || act == Act.Plain.COMMIT;
         draft.take(act, loads.count());
         isInBlock |= act == Act.Plain.BEGIN;
         hasFailed &= !(act instanceof Act.RollBackTo);
         // Outside a block, a procedure may commit by itself.
-        if (act == Act.Plain.COMMIT
+        if ((act == Act.Plain.COMMIT && !hasFailed)
             || act == Act.Plain.ANYTHING
             || (!isInBlock && act.mayWriteAnything())) {
-          return suspect(draft, new Refusal(request, i == 0 && act == Act.Plain.COMMIT));
+          boolean endsFirst =
+              acts.getFirst() == Act.Plain.COMMIT || acts.getFirst() == Act.Plain.ROLLBACK;
+          Suspicion suspicion = suspect(draft, new Refusal(request, endsFirst));
+          if (suspicion.refusal != null) {
+            return suspicion;
+          }
+        }
+        if (ends) {
+          draft.clear();
+          isInBlock = false;
+          hasFailed = false;
         }
       }
       if (!isInBlock && Awaited.endsGroup(request.type)) {
@@ -312,19 +392,22 @@ public final class OverwriteGuard {
 
   private Suspicion suspect(Ledger draft, Refusal at) {
     List<Load> undone =
-        loads.all().stream()
+        loads
+            .all()
             .filter(load -> draft.entries().anyMatch(entry -> undoes(draft, entry, load)))
             .toList();
-    return undone.isEmpty() ? Suspicion.NONE : new Suspicion(undone, at);
+    return undone.isEmpty()
+        ? Suspicion.NONE
+        : new Suspicion(undone, draft.entries().map(Ledger.Entry::overwrite).toList(), at);
   }
 
   private boolean undoes(Ledger draft, Ledger.Entry write, Load load) {
-    Set<String> tables =
-        write.overwrite().isOfAnyTable() && !draft.hasOverflowed() ? written : null;
-    return load.number < write.loadsBefore()
-        && load.missed().stream()
-            .filter(missed -> tables == null || tables.contains(missed.table().name()))
-            .anyMatch(write.overwrite()::undoes);
+    Overwrite overwrite = write.overwrite();
+    Stream<Overwrite> each =
+        overwrite.isOfAnyTable() && !draft.hasOverflowed() && written != null
+            ? written.stream().map(overwrite::in)
+            : Stream.of(overwrite);
+    return load.number < write.loadsBefore() && each.anyMatch(one -> loads.forbids(load, one));
   }
 
   /** A group is about to be sent, and will wait no longer. */
@@ -340,19 +423,43 @@ public final class OverwriteGuard {
     foresee(group);
     loads.look();
     Suspicion suspicion = mayCommit(group) ? suspect() : Suspicion.NONE;
-    refusal = suspicion.refusal;
-    if (refusal != null) {
-      prepareRetry(suspicion.loads);
+    if (suspicion.refusal != null && mayHomeClear(suspicion, group)) {
+      catalogTs = Note.Prove.NO_CATALOG;
+      loadsBeforeWrite = loads.count();
+      unplaced = suspicion.writes.getFirst();
+    } else if (suspicion.refusal != null) {
+      refusal = suspicion.refusal;
+      prepareRetry(suspicion.loads, suspicion.writes);
     }
+    loads.tidySoon();
   }
 
-  private void prepareRetry(List<Load> stale) {
+  /** Whether all that is at fault is one statement by itself, whose tables only home can name. */
+  private boolean mayHomeClear(Suspicion suspicion, List<WaitingMessage> group) {
+    List<Runs.Run> runs = Runs.in(group, client.namespace, way::statementOf);
+    Text text = runs.size() == 1 ? runs.getFirst().text() : null;
+    return text != null
+        && text.traits().isData
+        && text.traits().statementEnds.size() == 1
+        && !Acts.mayCommit(text)
+        && !way.isBusy()
+        && !loads.hasAnyOfTransaction()
+        && suspicion.writes.size() == 1
+        && suspicion.writes.getFirst().isOfAnyTable();
+  }
+
+  private void prepareRetry(List<Load> stale, List<Overwrite> writes) {
+    loads.onRefused(writes);
     client.routing.loadShapes.onRefused(
         client.admission,
         stale.stream().map(load -> load.shape).collect(Collectors.toSet()),
         client.routing.nowNanos());
     staleTables =
-        loads.all().stream().flatMap(Load::layouts).map(Layout::name).collect(Collectors.toSet());
+        loads
+            .all()
+            .flatMap(load -> load.layouts().stream())
+            .map(Layout::name)
+            .collect(Collectors.toSet());
     share(stale.stream().mapToLong(load -> load.token).max().orElse(0));
   }
 
@@ -362,22 +469,30 @@ public final class OverwriteGuard {
    */
   public Note.@Nullable Prove proofBefore(WaitingMessage commit) {
     boolean mayBeStale =
-        loads.all().stream().anyMatch(load -> load.number < loadsBeforeWrite && !load.isFresh());
+        loads.all().anyMatch(load -> load.number < loadsBeforeWrite && !load.isFresh());
     if (refusal != null || !mayBeStale || catalogTs == 0) {
       return null;
     }
     RoutedStatement bound = commit.type == 'E' ? way.statementOf(commit.portal) : null;
     Text text = commit.type == 'Q' ? commit.text() : bound == null ? null : bound.text;
-    return text == null
-        ? new Note.Prove(catalogTs, "", 0, commit.type == 'S' && client.state.status == 'I')
-        : FirstCommit.proofFor(text, catalogTs);
+    if (text == null) {
+      return new Note.Prove(catalogTs, "", 0, commit.type == 'S' && client.state.status == 'I');
+    }
+    Note.Prove proof = FirstCommit.proofFor(text, catalogTs);
+    // A doubt would cost every write that commits by itself two more trips.
+    boolean cannotBeCut = !proof.query().isEmpty() && (proof.commitOffset() == 0 || !isInBlock());
+    return cannotBeCut && !loads.hasAnyOfTransaction()
+        ? new Note.Prove(catalogTs, text.sql, Note.Prove.BEFORE_ONLY, false)
+        : proof;
   }
 
   public void onDoubt(Note.Doubt doubt) {
     Set<String> named = doubt.doings().written();
-    // A name that a load did not know may be a new one of its own table's.
+    Targets now = client.routing.targetsAt(0);
     written =
-        named != null && loads.all().stream().allMatch(load -> load.knewAll(named)) ? named : null;
+        named != null && now != null && loads.all().allMatch(load -> load.knewAll(named, now))
+            ? named
+            : null;
     doubtedNanos = client.routing.nowNanos() | 1;
   }
 
@@ -386,11 +501,10 @@ public final class OverwriteGuard {
     if (doubtedNanos == 0) {
       return Ruling.NONE;
     }
-    loads.want(Overwrite.ANYTHING);
+    loads.want(unplaced);
     loads.look();
-    Ledger.Entry anything = new Ledger.Entry(Overwrite.ANYTHING, loadsBeforeWrite);
-    List<Load> exposed =
-        loads.all().stream().filter(load -> undoes(ledger, anything, load)).toList();
+    Ledger.Entry anything = new Ledger.Entry(unplaced, loadsBeforeWrite);
+    List<Load> exposed = loads.all().filter(load -> undoes(ledger, anything, load)).toList();
     if (!exposed.isEmpty()
         && exposed.stream().noneMatch(Load::isSettled)
         && client.routing.nowNanos() - doubtedNanos < MAX_WAIT_NANOS) {
@@ -401,7 +515,7 @@ public final class OverwriteGuard {
     if (exposed.isEmpty()) {
       return Ruling.COMMIT;
     }
-    prepareRetry(exposed);
+    prepareRetry(exposed, List.of(unplaced));
     return Ruling.REFUSE;
   }
 

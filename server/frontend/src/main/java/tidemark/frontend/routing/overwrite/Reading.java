@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -19,7 +20,8 @@ import tidemark.sql.syntax.Lexemes;
  *
  * @param tellsRows whether the table's columns in one row of the result are all of the same row
  * @param isSorted whether the order of the result's rows means something
- * @param gathersRows whether one value may list many rows, as that of {@code json_agg} does
+ * @param isLimited whether it may give only the first of its rows
+ * @param onlyCounts whether it gives a number of rows, and so nothing that could be written back
  * @param selected the values to which its {@code WHERE} confines the table's rows
  * @param named the columns that it may read
  */
@@ -27,7 +29,8 @@ record Reading(
     Layout table,
     boolean tellsRows,
     boolean isSorted,
-    boolean gathersRows,
+    boolean isLimited,
+    boolean onlyCounts,
     Map<String, Set<Object>> selected,
     Set<String> named) {
 
@@ -35,25 +38,29 @@ record Reading(
   private static final Set<String> AFTER_WHERE =
       Set.of("group", "having", "window", "order", "limit", "offset", "fetch", "for");
 
-  /** It leaves out the tables that only a policy reads. */
   static List<Reading> of(Lexemes query, List<Layout> tables, Operands operands, Targets targets) {
     boolean isHidden = hidesReads(query, tables, targets);
     return tables.stream()
-        .flatMap(table -> Stream.ofNullable(isHidden ? anyOf(table) : of(query, table, operands)))
+        .map(
+            table ->
+                Objects.requireNonNullElseGet(
+                    isHidden ? null : of(query, table, operands), () -> anyOf(table)))
         .toList();
   }
 
-  private static Reading anyOf(Layout table) {
+  static Reading anyOf(Layout table) {
     return new Reading(
         table,
         false,
         /* isSorted= */ true,
-        /* gathersRows= */ true,
+        /* isLimited= */ false,
+        /* onlyCounts= */ false,
         Map.of(),
         table.columns().keySet());
   }
 
-  private static @Nullable Reading of(Lexemes query, Layout table, Operands operands) {
+  /** Null if the query does not name the table. */
+  static @Nullable Reading of(Lexemes query, Layout table, Operands operands) {
     Set<String> all = table.columns().keySet();
     boolean isSorted = query.has("order");
     int[] mentions = mentionsOf(query, table).toArray();
@@ -80,24 +87,12 @@ record Reading(
                 operands)
             : Map.of();
     Set<String> named = renames ? all : columnsIn(query, table, aliases);
-    boolean gathersRows = query.routineNames().stream().anyMatch(name -> name.contains("agg"));
-    return new Reading(table, tellsRows, isSorted, gathersRows, selected, named);
-  }
-
-  /** Whatever it may have missed, before anything is known. */
-  Difference unseen() {
-    return new Difference(Difference.Kind.UNSEEN, table, named, keyOnly(selected));
-  }
-
-  Difference moved(Set<String> columns) {
-    return new Difference(Difference.Kind.MOVED, table, columns, keyOnly(selected));
-  }
-
-  /** What still holds of a row that may no longer meet the query's conditions. */
-  Map<String, Set<Object>> keyOnly(Map<String, Set<Object>> values) {
-    Map<String, Set<Object>> key = new HashMap<>(values);
-    key.keySet().retainAll(table.key());
-    return key;
+    boolean isLimited = query.has("limit") || query.has("fetch");
+    boolean onlyCounts =
+        isSingle
+            && query.until(1, Set.of("from", "as")).isCallOf(Set.of("count"))
+            && query.until(1, Set.of("from")).splitAt(",").size() == 1;
+    return new Reading(table, tellsRows, isSorted, isLimited, onlyCounts, selected, named);
   }
 
   /** A view or a function may read any column of any row. */

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.requests.RoutedNamespace;
@@ -22,7 +21,7 @@ final class Runs {
   record Run(
       WaitingMessage request,
       @Nullable Text text,
-      List<Integer> types,
+      @Nullable RoutedStatement statement,
       @Nullable WaitingMessage bind) {}
 
   private Runs() {}
@@ -36,8 +35,8 @@ final class Runs {
     Map<String, Run> bound = new HashMap<>(0);
     for (WaitingMessage request : group) {
       switch (request.type) {
-        case 'Q' -> runs.add(new Run(request, request.text(), List.of(), null));
-        case 'F' -> runs.add(new Run(request, new Text("call", null), List.of(), null));
+        case 'Q' -> runs.add(new Run(request, request.text(), null, null));
+        case 'F' -> runs.add(new Run(request, new Text("call", null), null, null));
         case 'P' -> parsed.put(request.statement, request.text());
         case 'B' -> {
           Text text = parsed.get(request.statement);
@@ -45,14 +44,15 @@ final class Runs {
               request.portal,
               text == null
                   ? of(request, namespace.get(request.statement), request)
-                  : new Run(request, text, Objects.requireNonNull(text.declaredTypes), request));
+                  : new Run(
+                      request, text, new RoutedStatement(0, request.statement, text), request));
         }
         case 'E' -> {
           Run portal = bound.get(request.portal);
           runs.add(
               portal == null
                   ? of(request, earlierPortals.apply(request.portal), null)
-                  : new Run(request, portal.text, portal.types, portal.bind));
+                  : new Run(request, portal.text, portal.statement, portal.bind));
         }
         default -> {}
       }
@@ -63,7 +63,7 @@ final class Runs {
   private static Run of(
       WaitingMessage request, @Nullable RoutedStatement statement, @Nullable WaitingMessage bind) {
     return statement == null
-        ? new Run(request, null, List.of(), null)
-        : new Run(request, statement.text, statement.types(), bind);
+        ? new Run(request, null, null, null)
+        : new Run(request, statement.text, statement, bind);
   }
 }

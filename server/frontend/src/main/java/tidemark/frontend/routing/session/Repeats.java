@@ -52,6 +52,17 @@ public final class Repeats {
   /** Later groups are left to the session, which takes turns with the loop's other clients. */
   private static final long MAX_NANOS = 300_000;
 
+  /** Hears of each call that has been answered. */
+  public interface Witness {
+    void onAnswered(
+        FramedMessage bind,
+        PlainQuery query,
+        Call call,
+        ReadResult result,
+        RowFormat format,
+        Catalog catalog);
+  }
+
   /** One call of a group. */
   private static final class Repeat implements Reply<ReadResult> {
     final String name;
@@ -61,6 +72,11 @@ public final class Repeats {
     final boolean describes;
     @Nullable ReadResult result;
     long token;
+
+    // Where its Bind lies among the bytes received.
+    int bindStart;
+    int bindEnd;
+
     volatile boolean isGivenUp;
 
     Repeat(String name, PlainQuery query, Call call, RowFormat format, boolean describes) {
@@ -90,6 +106,7 @@ public final class Repeats {
   private final @Nullable LoginShare admission;
   private final ParameterReporter reporter;
   private final Runnable onActivity;
+  private final @Nullable Witness witness;
 
   // These hold for one rest.
   private State state;
@@ -112,7 +129,9 @@ public final class Repeats {
       ClientSession<?> client,
       LoopShare loop,
       @Nullable LoginShare admission,
-      Runnable onActivity) {
+      Runnable onActivity,
+      @Nullable Witness witness) {
+    this.witness = witness;
     this.client = client;
     this.loop = loop;
     this.admission = admission;
@@ -180,6 +199,7 @@ public final class Repeats {
         && bindGroup(in, catalog, group, room)
         && read(group, catalog, nowNanos)) {
       write(group, nowNanos, out);
+      tellWitness(group, bytes, catalog);
       taken = in.position();
       room -= group.size();
       group.clear();
@@ -209,6 +229,7 @@ public final class Repeats {
   }
 
   private @Nullable Repeat bind(Fields in, Catalog catalog) {
+    int start = in.position();
     if (in.remaining() < FramedMessage.HEADER_BYTES || in.int8() != 'B') {
       return null;
     }
@@ -223,14 +244,38 @@ public final class Repeats {
     }
     String name = bind.name(StandardCharsets.ISO_8859_1);
     PlainQuery query = queryOf(name, describes);
-    if (query == null || query.catalogVersion() != catalog.version()) {
+    if (query == null || query.catalogVersion() != catalog.version() || mustWait(query)) {
       return null;
     }
     byte[] arguments = BindValues.read(bind, query.parameterTypes(), query.zone(), query.served());
     Formats formats = BindValues.resultFormats(bind, query.columns());
     RowFormat format = loop.formats.of(query.columns(), formats, query.zone());
     Call call = new Call(query.shape(), arguments, query.zoneName(), 0);
-    return new Repeat(name, query, call, format, describes);
+    Repeat repeat = new Repeat(name, query, call, format, describes);
+    repeat.bindStart = start;
+    repeat.bindEnd = start + FramedMessage.HEADER_BYTES + length;
+    return repeat;
+  }
+
+  private boolean mustWait(PlainQuery query) {
+    return admission != null
+        && loop instanceof Routing routing
+        && routing.loadShapes.isWorthAwaiting(admission, query.shape().sql(), routing.nowNanos());
+  }
+
+  private void tellWitness(List<Repeat> group, byte[] bytes, Catalog catalog) {
+    if (witness != null) {
+      for (Repeat each : group) {
+        byte[] bind = Arrays.copyOfRange(bytes, each.bindStart, each.bindEnd);
+        witness.onAnswered(
+            new FramedMessage('B', bind, true, true),
+            each.query,
+            each.call,
+            Objects.requireNonNull(each.result),
+            each.format,
+            catalog);
+      }
+    }
   }
 
   private static boolean skips(Fields in, FramedMessage message) {

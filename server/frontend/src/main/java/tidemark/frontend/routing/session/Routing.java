@@ -49,6 +49,11 @@ public final class Routing extends LoopShare {
   private @Nullable Redefinition lastRedefinition;
   private long catalogSeenNanos;
 
+  /** What its sessions keep of reads that may have been stale, and of those that were. */
+  public long uncheckedBytes;
+
+  public long staleBytes;
+
   /** The least time in which PostgreSQL has answered a group. */
   public long leastTripNanos = Long.MAX_VALUE;
 

@@ -29,11 +29,25 @@ public final class LoadShapes {
 
   private static final int MAX_LOOKS = 64;
 
+  /**
+   * After a refusal so many reads wait, in or out of a transaction. Each that a write follows pays
+   * for a few more, so a shape that is mostly only read soon waits no longer.
+   */
+  private static final int WAITS_PER_REFUSAL = 4;
+
+  private static final int WAITS_PER_WRITE = 3;
+  private static final int MAX_WAITS = 8;
+
+  /** A shape that is written more rarely than this is seldom read stale. */
+  private static final long WAITS_LAST_NANOS = 5 * Scheduler.SECONDS;
+
   /** A shape goes by its hash, as a collision only costs time. */
   private record Key(String role, int shape) {}
 
   private static final class Past {
     private int looks;
+    private int waits;
+    private long paidNanos;
     private int refusals;
     private long refusedNanos;
 
@@ -50,11 +64,27 @@ public final class LoadShapes {
       looks = Math.min(MAX_LOOKS, looks + LOOKS_PER_WRITE);
     }
 
+    synchronized void addWaits(int more, long nowNanos) {
+      waits = Math.min(MAX_WAITS, waits + more);
+      paidNanos = nowNanos;
+    }
+
+    synchronized boolean takeWait() {
+      boolean hasAny = waits > 0;
+      waits -= hasAny ? 1 : 0;
+      return hasAny;
+    }
+
+    synchronized boolean hasWaitsLeft(long nowNanos) {
+      return waits > 0 && nowNanos - paidNanos < WAITS_LAST_NANOS;
+    }
+
     synchronized boolean waits(long nowNanos) {
       return nowNanos - refusedNanos < freshNanos;
     }
 
     synchronized void onRefused(long nowNanos) {
+      addWaits(WAITS_PER_REFUSAL, nowNanos);
       if (waits(nowNanos)) {
         return;
       }
@@ -69,6 +99,9 @@ public final class LoadShapes {
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPES).build();
   private final LongAdder refusals;
 
+  /** Until it is set, no read has to look for its shape. */
+  private volatile boolean hasRefused;
+
   public LoadShapes(Metrics metrics) {
     refusals =
         metrics.counter(
@@ -80,6 +113,22 @@ public final class LoadShapes {
   public boolean mustBeFresh(LoginShare login, String shape, long nowNanos) {
     Past past = find(login, shape);
     return past != null && past.waits(nowNanos);
+  }
+
+  /** The same for any read that the site runs, while writes keep following those of its shape. */
+  public boolean isWorthAwaiting(LoginShare login, String shape, long nowNanos) {
+    Past past = hasRefused ? find(login, shape) : null;
+    return past != null && past.hasWaitsLeft(nowNanos);
+  }
+
+  /** A read has waited to be fresh. Gives whether that was because it {@link #isWorthAwaiting}. */
+  public boolean onAwaited(LoginShare login, String shape) {
+    Past past = hasRefused ? find(login, shape) : null;
+    return past != null && past.takeWait();
+  }
+
+  public void onWorthAwaiting(LoginShare login, String shape, long nowNanos) {
+    make(login, shape).addWaits(WAITS_PER_WRITE, nowNanos);
   }
 
   /** Whether a read is so likely to be overwritten that its second look should begin at once. */
@@ -95,6 +144,7 @@ public final class LoadShapes {
   /** A commit has been refused for its reads of these shapes. */
   public void onRefused(LoginShare login, Set<String> stale, long nowNanos) {
     refusals.increment();
+    hasRefused = true;
     stale.forEach(shape -> make(login, shape).onRefused(nowNanos));
   }
 

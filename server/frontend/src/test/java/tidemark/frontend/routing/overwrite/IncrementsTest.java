@@ -12,18 +12,25 @@ import tidemark.sql.syntax.Lexemes;
 /** Each expression is assigned to the column {@code n} of {@code t}. */
 class IncrementsTest {
   @Test
-  void theCommonFormsBuildOnTheirColumn() {
+  void aSumBuildsOnItsColumn() {
     expect(
         true,
         SqlType.INTEGER,
         """
-        n; n + 1; 1 + t.n; n - $1; n + -1; -n; 1 - n; (n + 1) * 2; n * 1.1; n * -2; n + 2 * price; \
-        coalesce(n, 0) - 1; greatest(n - 1, 0); n + excluded.n; n + new.n - old.n; n | 4; n & ~4; \
-        n # 1; n::bigint + 1; n + (CASE WHEN a = 1 THEN 1 ELSE 0 END); n + coalesce(v.n, 0); \
-        n - CASE WHEN a THEN CASE b WHEN 1 THEN 2 END ELSE v.end END""");
-    expect(true, SqlType.NUMERIC, "n / 2; n * 3 / 2");
-    expect(true, SqlType.TEXT, "n || 'x'; 'x' || n || $1; concat(n, 'x')");
-    expect(true, SqlType.BOOLEAN, "NOT n; NOT coalesce(n, false)");
+        n; n + 1; 1 + t.n; n - $1; n + -1; (n + 1); n + 2 * price; coalesce(n, 0) - 1; \
+        n + excluded.n; n + new.n - old.n; n + $1::bigint; n + (CASE WHEN a = 1 THEN 1 ELSE 0 END); \
+        n + coalesce(v.n, 0); n - CASE WHEN a THEN CASE b WHEN 1 THEN 2 END ELSE v.end END""");
+  }
+
+  @Test
+  void nothingElseIsTakenForOne() {
+    expect(
+        false,
+        SqlType.INTEGER,
+        """
+        least(n + 1, 6); greatest(n - 1, 0); -n; 1 - n; n * 2; n | 4; n + '1'::mine; 0 * +n; \
+        1 - +n; n + 6 - (SELECT v.n FROM t v)""");
+    expect(false, SqlType.OPAQUE, "n || 'a=>1'; n - 'a'; n + 1");
   }
 
   @Test
@@ -46,10 +53,9 @@ class IncrementsTest {
     ColumnSource source =
         ColumnSource.computed(
             new ServerType(type.oid(), "", -1, ServerType.Form.COMPUTED, List.of(), null));
-    Increments increments =
-        new Increments(new Layout.Field("n", type, source, true), "t", false, Operands.none());
+    Layout.Field column = new Layout.Field("n", type, source, true, type.isInteger());
     for (String sql : expressions.split("; ", -1)) {
-      assertEquals(isProved, increments.isProved(Lexemes.of(sql)), sql);
+      assertEquals(isProved, Increments.isProved(Lexemes.of(sql), column, "t"), sql);
     }
   }
 }

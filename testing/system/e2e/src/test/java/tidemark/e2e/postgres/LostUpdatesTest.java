@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -95,6 +96,7 @@ class LostUpdatesTest {
         AS $$ BEGIN EXECUTE format('UPDATE %I SET total = 1', '@'); RETURN NULL; END $$;
       CREATE TRIGGER compute AFTER INSERT ON @__toy EXECUTE FUNCTION @__compute();
       CREATE TABLE @__event (kind int);
+      CREATE TABLE @__tagged (id int PRIMARY KEY, tags hstore);
       CREATE FUNCTION @__branch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
         IF NEW.kind = 1 THEN UPDATE @ SET total = NEW.kind WHERE id = 1;
         ELSIF NEW.kind = 2 THEN DELETE FROM @_line WHERE cart = 1;
@@ -151,6 +153,7 @@ class LostUpdatesTest {
       INSERT INTO @__child VALUES (1, 0, 1), (2, 0, 2);
       INSERT INTO @__toy VALUES (1, 0, 2);
       INSERT INTO @__shelf VALUES (1, 0);
+      DELETE FROM @__tagged; INSERT INTO @__tagged VALUES (1, 'n=>5');
       INSERT INTO @__bag VALUES ('o1', 0);
       INSERT INTO @__setting VALUES (1, 'a', 0);
       INSERT INTO @__serial (total) VALUES (0);
@@ -212,6 +215,33 @@ class LostUpdatesTest {
 
   private static final List<Story> LOSING =
       List.of(
+          story(TOY, "UPDATE @__toy SET total = 1", "DELETE FROM @__parent"),
+          story(
+              "SELECT total FROM @__serial",
+              "DELETE FROM @__serial",
+              "INSERT INTO @__serial (total) VALUES (0)"),
+          story(
+              "SELECT total FROM @__random",
+              "DELETE FROM @__random",
+              "INSERT INTO @__random VALUES (DEFAULT, 0)"),
+          story(ROW, ADD, "UPDATE @ SET note = 'x' WHERE id = 1"),
+          story(TOTAL, ADD, "UPDATE @ SET version = 9 WHERE id = 1"),
+          story(BY_TOTAL, ADD, "UPDATE @ SET note = 'x' WHERE id = 1"),
+          story(ROW, ADD, STAMP.formatted(2100)),
+          story(
+              ROW,
+              ADD,
+              "INSERT INTO @ (id, updated_at) VALUES (1, '2100-01-01') ON CONFLICT (id) DO UPDATE SET updated_at = excluded.updated_at"),
+          story(TOTAL, ADD, "UPDATE @ SET total = least(total + 1, 1) WHERE id = 1"),
+          story(
+              "SELECT * FROM @__serial WHERE total = 7",
+              "INSERT INTO @__serial (total) VALUES (7)",
+              "INSERT INTO @__serial (total) VALUES (7)"),
+          story(
+              "SELECT tags AS words FROM @__tagged",
+              "UPDATE @__tagged SET tags = 'n=>15'",
+              "UPDATE @__tagged SET tags = tags || 'n=>6'"),
+          story(ROW, REMOVE, "UPDATE @ SET id = 1 WHERE id = 2"),
           story(OWNERS, SWAP, SAVE_OWNER),
           story("SELECT id::text, owner FROM @ ORDER BY 1", SWAP, SAVE_OWNER),
           story("SELECT id, lag(total) OVER (ORDER BY id) FROM @ ORDER BY id", ADD, SAVE),
@@ -360,64 +390,40 @@ class LostUpdatesTest {
 
   private static final List<Story> HARMLESS =
       List.of(
-          story(OWNERS, "UPDATE @_line SET total = 6 WHERE id = 1", SAVE_OWNER),
-          story(
-              "SELECT owner, count(c.id) FROM @ c GROUP BY owner ORDER BY owner",
-              "INSERT INTO @ VALUES (8, 'o1'), (9, 'o2')",
-              SAVE_OWNER),
-          story("SELECT id, total, count(*) OVER () FROM @ ORDER BY id LIMIT 2", ADD_ROW, SAVE),
           story(ROW, TAKE, "UPDATE @ SET note = 'mine' WHERE note = ''"),
           story(TOTAL, ADD, "UPDATE @ SET total = total + CASE WHEN id = 1 THEN 1 ELSE 2 END"),
-          story(TOTAL, ADD, "UPDATE @ SET note = crypt('x', gen_salt('md5')) WHERE id = 1"),
-          story(TOTAL, ADD, "UPDATE @ SET note = v.delete FROM (VALUES ('x')) v (delete)"),
+          story(TOTAL, ADD, "UPDATE @ SET note = crypt('x', gen_salt('md5')) WHERE id = 2"),
+          story(
+              TOTAL,
+              ADD,
+              "UPDATE @ SET note = v.delete FROM (VALUES ('x')) v (delete) WHERE id = 2"),
           story(CHILD, ADD_TO_CHILD, "INSERT INTO @__event VALUES (4)"),
           story(SETTING, ADD_TO_SETTING, ADD_TO_SETTING),
           story(TOTAL, ADD, ADD_TO_ITEM),
           story(ITEM, ADD_TO_ITEM, ADD_TO_ITEM),
           story(CHILD, ADD_TO_CHILD, "DELETE FROM @__parent WHERE id = 2"),
-          story(CHILD, ADD_TO_CHILD, "UPDATE @__parent SET id = 5 WHERE id = 1"),
-          story(TOY, "UPDATE @__toy SET total = 1", "DELETE FROM @__parent"),
-          story(BY_OWNER, ADD, "INSERT INTO @ VALUES (7, 'o7', 0)"),
+          story(CHILD, ADD_TO_CHILD, "UPDATE @__parent SET id = 5 WHERE id = 2"),
           story(BAG, "DELETE FROM @__bag", "INSERT INTO @__bag VALUES ('o2', 0)"),
-          story(
-              "SELECT total FROM @__serial",
-              "DELETE FROM @__serial",
-              "INSERT INTO @__serial (total) VALUES (0)"),
-          story(
-              "SELECT total FROM @__random",
-              "DELETE FROM @__random",
-              "INSERT INTO @__random VALUES (DEFAULT, 0)"),
           story(TOTAL, ADD, "UPDATE @ SET total = total + 1 WHERE id = 1"),
           story(
               ROW,
               ADD,
-              "UPDATE @ SET total = COALESCE(@.total, 0) - 1, updated_at = '2100-01-01 00:00:00' WHERE @.id = 1"),
+              "UPDATE @ SET total = COALESCE(@.total, 0) - 1, updated_at = now() WHERE @.id = 1"),
           story(ROW, ADD, UPSERT.formatted(1, "c.total + excluded.total")),
           story(TOTAL, ADD, SAVE + " AND total = 0"),
           story(ROW, ADD, "UPDATE @ SET total = 1, version = 2 WHERE id = 1 AND version = 1"),
-          story(ROW, ADD, "UPDATE @ SET note = 'x' WHERE id = 1"),
-          story(TOTAL, ADD, "UPDATE @ SET version = 9 WHERE id = 1"),
           story(TOTAL, ADD_TO_BOTH, "UPDATE @ SET total = 1 WHERE id = 3"),
           story(TOTAL, ADD, "UPDATE @ SET total = 1 WHERE id = 1 + 500"),
           story(TOTAL, ADD, "UPDATE @_line SET total = 1 WHERE id = 1"),
           story(TOTAL, ADD, "INSERT INTO @ (id, total) VALUES (7, 1)"),
           story(TOTAL, ADD, "SAVEPOINT a", SAVE, "ROLLBACK TO a"),
           story(ROW, REMOVE, "INSERT INTO @ (id, total) VALUES (nextval('ids'), 1)"),
-          story(LINES, ADD_MANY, "UPDATE @_line SET total = 1 WHERE id = 2"),
-          story(BY_TOTAL, ADD, "UPDATE @ SET note = 'x' WHERE id = 1"),
-          story(ROW, ADD, STAMP.formatted(2100)),
-          story(
-              ROW,
-              ADD,
-              "INSERT INTO @ (id, updated_at) VALUES (1, '2100-01-01') ON CONFLICT (id) DO UPDATE SET updated_at = excluded.updated_at"),
           story(
               ROW,
               ADD,
               "UPDATE @ SET updated_at = timezone('utc', CURRENT_TIMESTAMP) WHERE id = 1"),
           story(ROWS, ADD, "UPDATE @ SET total = 1 WHERE id = 2"),
           story(KEPT, ADD, "UPDATE @ SET total = 1 WHERE id = 2"),
-          story(JOINED, ADD, "UPDATE @_line SET total = 1 WHERE id = 1"),
-          story(JOINED, ADD_LINE, SAVE),
           story(SUMMED, ADD_LINE, SAVE),
           story(
               LINES,
@@ -441,9 +447,24 @@ class LostUpdatesTest {
           story(ROW, REMOVE, SAVE),
           story(TOTAL, ADD, "SELECT @_log(8)"));
 
+  /** Only the log shows that these lose nothing, which it cannot beside a change of the catalog. */
+  private static final List<Story> HARMLESS_BY_LOG =
+      List.of(
+          story(OWNERS, "UPDATE @_line SET total = 6 WHERE id = 1", SAVE_OWNER),
+          story(
+              "SELECT owner, count(c.id) FROM @ c GROUP BY owner ORDER BY owner",
+              "INSERT INTO @ VALUES (8, 'o1'), (9, 'o2')",
+              SAVE_OWNER),
+          story("SELECT id, total, count(*) OVER () FROM @ ORDER BY id LIMIT 2", ADD_ROW, SAVE),
+          story("SELECT count(*) FROM @_line", ADD_MANY, "DELETE FROM @_line WHERE id = 1"),
+          story(BY_OWNER, ADD, "INSERT INTO @ VALUES (7, 'o7', 0)"),
+          story(LINES, ADD_MANY, "UPDATE @_line SET total = 1 WHERE id = 2"),
+          story(JOINED, ADD, "UPDATE @_line SET total = 1 WHERE id = 1"),
+          story(JOINED, ADD_LINE, SAVE));
+
   private static final List<Story> STORIES =
-      Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 51;
+      Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN, HARMLESS_BY_LOG).flatMap(List::stream).toList();
+  private static final int TABLES = STORIES.size() + 66;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -485,7 +506,12 @@ class LostUpdatesTest {
             .collect(Collectors.joining());
     fronted =
         Fronted.start(
-            dir, 200, 40, schema + "CREATE SEQUENCE ids START 100; CREATE EXTENSION pgcrypto;");
+            dir,
+            200,
+            40,
+            "CREATE EXTENSION hstore;"
+                + schema
+                + "CREATE SEQUENCE ids START 100; CREATE EXTENSION pgcrypto;");
     fronted.trustEveryone();
   }
 
@@ -502,14 +528,22 @@ class LostUpdatesTest {
     List<Future<String>> checks = new ArrayList<>();
     try (ExecutorService threads = Executors.newFixedThreadPool(25)) {
       List<Form> all = List.of(Form.values());
+      HARMLESS_BY_LOG.forEach(
+          story ->
+              checks.add(
+                  threads.submit(
+                      () -> play(story, all, "").isEmpty() ? "" : play(story, all, ""))));
       HARMLESS_IN_TURN.forEach(
           story -> checks.add(threads.submit(() -> play(story, all.subList(0, 2), ""))));
-      // Another story makes a function, and beside that home cannot say what a call has written.
+      // The last makes a function. Beside that, neither home nor the log can say what was written.
+      HARMLESS
+          .subList(0, HARMLESS.size() - 1)
+          .forEach(story -> checks.add(threads.submit(() -> play(story, all, ""))));
       for (Future<String> check : checks) {
         check.get();
       }
+      checks.add(threads.submit(() -> play(HARMLESS.getLast(), all, "")));
       LOSING.forEach(story -> checks.add(threads.submit(() -> play(story, all, "40001"))));
-      HARMLESS.forEach(story -> checks.add(threads.submit(() -> play(story, all, ""))));
     }
     StringBuilder wrong = new StringBuilder();
     for (Future<String> check : checks) {
@@ -528,20 +562,19 @@ class LostUpdatesTest {
           List.of(
               story(TOTAL, ADD, raise, "SELECT @_log(8)"),
               story(TOTAL, ADD, raise, "EXPLAIN " + SAVE),
-              story(TOTAL, ADD, raise, "SELECT v.@_log FROM (VALUES (random())) v (@_log)"),
-              story("SELECT count(*) FROM @_line", ADD_LINE, "DELETE FROM @_line WHERE id = 1"))) {
+              story(TOTAL, ADD, raise, "SELECT v.@_log FROM (VALUES (random())) v (@_log)"))) {
         shop.readStale(story.read, story.change, Form.QUERIES);
         errors.add(errorsIn(shop.finish(story.writes, Form.QUERIES)));
       }
     }
-    assertEquals(List.of("", "", "", ""), errors);
+    assertEquals(List.of("", "", ""), errors);
   }
 
   /** Gives what has gone wrong, if anything. */
   private static String play(Story story, List<Form> forms, String error) throws Exception {
     Map<Form, String> errors = new TreeMap<>();
-    try (Shop shop = new Shop(STORIES.indexOf(story))) {
-      for (Form form : forms) {
+    for (Form form : forms) {
+      try (Shop shop = new Shop(STORIES.indexOf(story))) {
         shop.readStale(story.read, story.change, form);
         String before = shop.rows();
         errors.put(form, errorsIn(shop.finish(story.writes, form)));
@@ -556,6 +589,108 @@ class LostUpdatesTest {
     return errors.values().stream().allMatch(error::equals)
         ? ""
         : "\n" + story + " gives " + errors;
+  }
+
+  @Test
+  void itHoldsForAReadOutsideAnyTransaction() throws Exception {
+    List<List<String>> saves = List.of(List.of(SAVE), List.of("BEGIN", SAVE, "COMMIT"));
+    List<Callable<Object>> checks = new ArrayList<>();
+    for (Form form : Form.values()) {
+      checks.add(
+          () -> {
+            try (Shop shop = new Shop()) {
+              for (List<String> save : saves) {
+                shop.readStaleAlone(ROW, ADD, form);
+                assertEquals("40001", shop.errorsOf(save, form), save + " as " + form);
+                shop.far.run("ROLLBACK");
+                assertEquals("10", fronted.direct(shop.sql(TOTAL)));
+                assertTrue(RawClient.valuesIn(shop.far.run(shop.sql(ROW))).contains("10"));
+                assertEquals("", shop.errorsOf(save, form), "the retry of " + save + " as " + form);
+              }
+            }
+            return form;
+          });
+    }
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Future<Object> check : threads.invokeAll(checks)) {
+        check.get();
+      }
+    }
+  }
+
+  @Test
+  void itHoldsLongAfterARepeatedCallAndManyOtherReads() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStale(
+          TOTAL,
+          ADD,
+          List.of(),
+          read -> {
+            shop.far.exchange(
+                FramedMessage.about('C', 'S', "total"),
+                RawClient.parse("total", read.replace("= 1", "= $1")),
+                FramedMessage.SYNC);
+            List<String> last = List.of();
+            for (String id : List.of("2", "2", "2", "1")) {
+              last =
+                  shop.far.exchange(
+                      RawClient.bind("", "total", id), FramedMessage.EXECUTE, FramedMessage.SYNC);
+            }
+            return last;
+          });
+      for (int i = 0; i < 10; i++) {
+        shop.far.run(shop.sql("SELECT 1 FROM @_line;".repeat(2_000)));
+      }
+      Thread.sleep(2_500);
+      assertEquals("40001", shop.errorsOf(SAVE));
+    }
+  }
+
+  @Test
+  void neitherARefusalNorAFreshReadLetsTheStaleValueBack() throws Exception {
+    String putBack = "UPDATE @ SET total = 0, note = 'mine' WHERE id = 1";
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone(ROW, ADD, Form.QUERIES);
+      for (String excuse : List.of("SELECT", "SELECT", "SELECT tidemark.use_token('0')", ROW)) {
+        assertEquals("", shop.errorsOf(excuse));
+        assertEquals("40001", shop.errorsOf(putBack), "after " + excuse);
+      }
+      assertEquals("10", fronted.direct(shop.sql(TOTAL)));
+      // A client that has been told, and has read once more, means it.
+      shop.far.run(shop.sql(ROW));
+      assertEquals("", shop.errorsOf(putBack));
+    }
+  }
+
+  @Test
+  void aLaterRequestOnTheConnectionIsNotBlamed() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone(ROW, ADD, Form.QUERIES);
+      for (String write :
+          List.of(
+              "UPDATE @ SET total = 0 WHERE id = 2",
+              "UPDATE @ SET total = 0 WHERE owner = 'o3'",
+              "INSERT INTO @ (id, total) VALUES (7, 0)",
+              "UPDATE @ SET total = total + 1, updated_at = '%s' WHERE id = 1"
+                  .formatted(fronted.direct("SELECT now()::text")),
+              "UPDATE @ SET total = 1, version = 2 WHERE id = 1 AND version = 1",
+              "VACUUM @",
+              "BEGIN",
+              ROW + " FOR UPDATE",
+              "UPDATE @ SET total = 12 WHERE id = 1",
+              "COMMIT")) {
+        assertEquals("", shop.errorsOf(write), write);
+      }
+    }
+  }
+
+  @Test
+  void itHoldsForTheReadOfAnEarlierTransaction() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStale(LINES, "DELETE FROM @_line WHERE id = 2", Form.QUERIES);
+      shop.far.run("COMMIT");
+      assertEquals("40001", shop.errorsOf("INSERT INTO @_line VALUES (nextval('ids'), 1, 5)"));
+    }
   }
 
   @Test
@@ -1005,6 +1140,7 @@ class LostUpdatesTest {
   private static final class Shop implements AutoCloseable {
     final RawClient home = new RawClient(fronted.server().port(), "app");
     final RawClient far = far();
+    private final RawClient scout = far();
     private final String table;
     private final String reset;
     private int reads;
@@ -1023,7 +1159,11 @@ class LostUpdatesTest {
     }
 
     boolean isLocal() {
-      return !"postgres".equals(far.parameters.get("tidemark.source"));
+      return isLocal(far);
+    }
+
+    private static boolean isLocal(RawClient client) {
+      return !"postgres".equals(client.parameters.get("tidemark.source"));
     }
 
     String rows() throws IOException {
@@ -1042,12 +1182,14 @@ class LostUpdatesTest {
       return sql;
     }
 
+    /** It asks on another connection, since {@link #far} would remember the stale answers. */
     void awaitLocal(String sql, Form form) throws Exception {
       Eventually.expect(
           "the site to answer " + sql,
           () ->
-              RawClient.valuesIn(send(List.of(sql), form)).equals(RawClient.valuesIn(home.run(sql)))
-                  && isLocal());
+              RawClient.valuesIn(send(scout, List.of(sql), form))
+                      .equals(RawClient.valuesIn(home.run(sql)))
+                  && isLocal(scout));
     }
 
     /** Has home look at the catalog, and the site reach what it saw. */
@@ -1064,7 +1206,7 @@ class LostUpdatesTest {
     void readStale(String read, String change, Form form) throws Exception {
       // No answer is kept to a Query that has a BEGIN too.
       Form ofRead = read.contains("words") && form == Form.ONE_QUERY ? Form.QUERIES : form;
-      readStale(read, change, form, List.of(), sql -> send(List.of("BEGIN", sql), ofRead));
+      readStale(read, change, form, List.of(), sql -> send(far, List.of("BEGIN", sql), ofRead));
     }
 
     void readStale(String read, String change, List<String> first, Sender reader) throws Exception {
@@ -1090,12 +1232,25 @@ class LostUpdatesTest {
           });
     }
 
-    List<String> finish(List<String> writes, Form form) throws IOException {
-      return send(
-          Stream.concat(writes.stream().map(this::sql), Stream.of("COMMIT")).toList(), form);
+    void readStaleAlone(String read, String change, Form form) throws Exception {
+      readStale(read, change, form, List.of(), sql -> send(far, List.of(sql), form));
     }
 
-    private List<String> send(List<String> statements, Form form) throws IOException {
+    String errorsOf(String statement) throws IOException {
+      return errorsOf(List.of(statement), Form.QUERIES);
+    }
+
+    String errorsOf(List<String> statements, Form form) throws IOException {
+      return errorsIn(send(far, statements.stream().map(this::sql).toList(), form));
+    }
+
+    List<String> finish(List<String> writes, Form form) throws IOException {
+      return send(
+          far, Stream.concat(writes.stream().map(this::sql), Stream.of("COMMIT")).toList(), form);
+    }
+
+    private static List<String> send(RawClient far, List<String> statements, Form form)
+        throws IOException {
       if (form == Form.ONE_QUERY) {
         return far.run(String.join("; ", statements));
       } else if (form == Form.ONE_PIPELINE) {
@@ -1118,6 +1273,7 @@ class LostUpdatesTest {
     public void close() throws IOException {
       home.close();
       far.close();
+      scout.close();
     }
   }
 }

@@ -1,0 +1,96 @@
+package tidemark.frontend.routing.overwrite;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A change to a table that a read in the site has missed, or may have.
+ *
+ * @param rows the values by which its client knows the rows that have changed
+ * @param columns those that it read, and that may have changed
+ * @param stale by column, the {@link Prints} of the values that it gave and that may have gone
+ * @param replaced by column, how the values of one row are known to have changed
+ */
+record Miss(
+    Kind kind,
+    Reading reading,
+    Map<String, Set<Object>> rows,
+    Set<String> columns,
+    Map<String, Set<Integer>> stale,
+    Map<String, Replacement> replaced,
+    Inserts inserts) {
+  private static final int MAX_VALUES = 256;
+
+  enum Kind {
+    /** Two answers show one row with different values. */
+    CHANGED,
+    /** Rows that were read may have changed or gone. */
+    OUTDATED,
+    /** The same, and nothing is known of what values they have now. */
+    VANISHED,
+    /** Rows may have come that were not read. */
+    APPEARED
+  }
+
+  /** Which inserts it may have decided, of rows that meet the read's conditions. */
+  enum Inserts {
+    NONE,
+    /** A list or a sum of rows may have been wrong. */
+    OF_ITS_TRANSACTION,
+    /** It showed a row that may have been deleted, or none where there may be one. */
+    ALL
+  }
+
+  /** Each is null if it is NULL, or cannot be compared. */
+  record Replacement(@Nullable Object read, @Nullable Object newer) {}
+
+  /** For a read of whose answer nothing is known. */
+  static Miss anyOf(Reading reading) {
+    return new Miss(
+        Kind.OUTDATED,
+        reading,
+        reading.selected(),
+        reading.named(),
+        Map.of(),
+        Map.of(),
+        Inserts.OF_ITS_TRANSACTION);
+  }
+
+  /** One that stands for several in a table. */
+  static Miss covering(List<Miss> all, Kind kind, Reading reading, Inserts inserts) {
+    Set<String> columns = new HashSet<>();
+    Map<String, Set<Object>> rows = new HashMap<>();
+    Map<String, Set<Integer>> stale = new HashMap<>();
+    all.getFirst().rows.keySet().forEach(column -> rows.put(column, new HashSet<>()));
+    for (Miss each : all) {
+      columns.addAll(each.columns);
+      rows.keySet().retainAll(each.rows.keySet());
+      rows.forEach((column, values) -> values.addAll(each.rows.getOrDefault(column, Set.of())));
+      each.stale.forEach(
+          (column, prints) -> stale.computeIfAbsent(column, _ -> new HashSet<>()).addAll(prints));
+    }
+    rows.values().removeIf(values -> values.size() > MAX_VALUES);
+    stale.values().removeIf(prints -> prints.size() > 2 * MAX_VALUES);
+    return new Miss(kind, reading, rows, columns, stale, Map.of(), inserts);
+  }
+
+  Layout table() {
+    return reading.table();
+  }
+
+  Map<String, Set<Object>> keys() {
+    return table().keysIn(rows);
+  }
+
+  long heldBytes() {
+    return 512
+        + Stream.concat(rows.values().stream(), stale.values().stream())
+            .mapToLong(values -> 96 + 64L * values.size())
+            .sum();
+  }
+}

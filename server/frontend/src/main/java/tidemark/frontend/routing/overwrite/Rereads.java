@@ -1,0 +1,118 @@
+package tidemark.frontend.routing.overwrite;
+
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import tidemark.frontend.routing.session.Routing;
+
+/** A session's last reads that may have replaced a {@link StaleCopy}, whoever answered them. */
+final class Rereads {
+  private static final int MAX_READS = 64;
+  private static final int MAX_BYTES = 256 << 10;
+
+  /** Its words are read only when a write asks. */
+  static final class Reread {
+    final long number;
+    final long nanos;
+    private final Asked asked;
+
+    /** Null if PostgreSQL has answered, or if the answer is large. */
+    private final @Nullable Given given;
+
+    private final IdentityHashMap<Layout, Optional<Reading>> readings = new IdentityHashMap<>(1);
+    private final IdentityHashMap<Layout, Set<Map<String, Set<Object>>>> keys =
+        new IdentityHashMap<>(1);
+
+    private Reread(long number, long nanos, Asked asked, @Nullable Given given) {
+      this.number = number;
+      this.nanos = nanos;
+      this.asked = asked;
+      this.given = given;
+    }
+
+    private long heldBytes() {
+      return 512 + asked.heldBytes() + (given == null ? 0 : given.rowBytes());
+    }
+  }
+
+  private final Routing routing;
+  private final ArrayDeque<Reread> newestFirst = new ArrayDeque<>(0);
+  private long bytes;
+
+  Rereads(Routing routing) {
+    this.routing = routing;
+  }
+
+  long heldBytes() {
+    return bytes;
+  }
+
+  void add(long number, Asked asked, @Nullable Given given) {
+    boolean isSmall = given != null && given.rowBytes() <= MAX_BYTES / 4;
+    newestFirst.addFirst(new Reread(number, routing.nowNanos(), asked, isSmall ? given : null));
+    bytes += newestFirst.getFirst().heldBytes();
+    while (newestFirst.size() > MAX_READS || bytes > MAX_BYTES) {
+      bytes -= newestFirst.removeLast().heldBytes();
+    }
+  }
+
+  void keepAtMost(int reads) {
+    while (newestFirst.size() > reads) {
+      bytes -= newestFirst.removeLast().heldBytes();
+    }
+  }
+
+  /** The last after a number that has put this {@link Asked#question}. */
+  @Nullable Reread lastOf(int question, long after) {
+    return last(after, read -> read.asked.question() == question);
+  }
+
+  /** The last after a number that has read, of some rows, the columns of a miss. */
+  @Nullable Reread lastOf(Miss miss, Map<String, Set<Object>> rows, long after) {
+    return rows.isEmpty() ? null : last(after, read -> covers(read, miss, rows));
+  }
+
+  private @Nullable Reread last(long after, Predicate<Reread> fits) {
+    return newestFirst.stream()
+        .takeWhile(read -> read.number > after)
+        .filter(fits)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean covers(Reread read, Miss miss, Map<String, Set<Object>> rows) {
+    Layout table = miss.table();
+    Operands operands = read.asked.operands(routing);
+    Reading reading =
+        read.readings
+            .computeIfAbsent(
+                table, _ -> Optional.ofNullable(Reading.of(read.asked.words(), table, operands)))
+            .orElse(null);
+    if (reading == null
+        || !miss.columns().stream()
+            .allMatch(column -> reading.named().contains(column) || table.key().contains(column))) {
+      return false;
+    }
+    Map<String, Set<Object>> selected = reading.selected();
+    if (!selected.isEmpty() && Conditions.isWithin(rows, selected)) {
+      // A page of a list may lack the row.
+      if (read.given == null || !reading.isLimited() || table.isKeyedBy(selected)) {
+        return true;
+      }
+    }
+    Given given = read.given;
+    return given != null
+        && read.keys
+            .computeIfAbsent(table, _ -> keysIn(given.answer(), reading, operands))
+            .contains(table.keysIn(rows));
+  }
+
+  private static Set<Map<String, Set<Object>>> keysIn(
+      Answer answer, Reading reading, Operands operands) {
+    return Set.copyOf(new Misses(reading, answer.fields(), operands).keysIn(answer));
+  }
+}

@@ -1,0 +1,164 @@
+package tidemark.frontend.routing.overwrite;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import tidemark.core.Scheduler;
+
+/**
+ * What a client may still hold of a {@link Miss}, and which writes that forbids. In the read's own
+ * transaction, a write is forbidden unless it is proved independent.
+ *
+ * <p>Later the connection may serve other requests, and a retry has to succeed. But ORMs keep their
+ * first copy, so neither a refusal nor a second read alone lets the stale value be written back.
+ */
+final class StaleCopy {
+  /** For so long after a refusal, a write with no read before it counts as the same one again. */
+  private static final long RESENDING_NANOS = 10 * Scheduler.SECONDS;
+
+  /** For so long a first copy is taken to outlive a second read. */
+  private static final long OUTLIVING_NANOS = 60 * Scheduler.SECONDS;
+
+  private enum Stage {
+    HELD,
+    REFUSED,
+    READ_AGAIN,
+    GONE
+  }
+
+  final Miss miss;
+  private Stage stage = Stage.HELD;
+  private Stage afterRead = Stage.READ_AGAIN;
+  private long stageNanos;
+
+  /** Only a read of a higher number moves it on. */
+  private long lastRead;
+
+  StaleCopy(Miss miss, long number) {
+    this.miss = miss;
+    lastRead = number;
+  }
+
+  /**
+   * False only for other tables, other rows by their keys, sums, and writes that check themselves.
+   *
+   * @param isSpared whether the log shows that no missed commit has touched some rows
+   */
+  boolean mayDecide(
+      Overwrite write, boolean isOfItsTransaction, Predicate<Map<String, Set<Object>>> isSpared) {
+    Layout table = miss.table();
+    Map<String, Set<Object>> rows = write.rows();
+    if (!write.mayBeOf(table)
+        || (!isOfItsTransaction
+            && (write.kind() == Overwrite.Kind.DEFINE || miss.reading().onlyCounts()))) {
+      return false;
+    } else if (write.kind() == Overwrite.Kind.INSERT) {
+      boolean mayRestoreKey =
+          (miss.kind() == Miss.Kind.OUTDATED || miss.kind() == Miss.Kind.VANISHED)
+              && table.hasKey()
+              && !rows.containsValue(Set.of())
+              && Conditions.mayMeet(rows, miss.keys());
+      return (decidesInserts(isOfItsTransaction)
+              && Conditions.mayMeet(rows, miss.reading().selected()))
+          || (mayRestoreKey && !isSpared.test(rows));
+    }
+    boolean isOfUnreadRow =
+        miss.kind() == Miss.Kind.APPEARED
+            && write.kind() != Overwrite.Kind.UPSERT
+            && table.isKeyedBy(rows);
+    return ((isOfItsTransaction && miss.kind() != Miss.Kind.CHANGED)
+            ? Conditions.mayMeet(rows, miss.keys())
+            : (Conditions.mayMeet(rows, miss.rows()) && !isOfUnreadRow))
+        && (!write.onlyAdds() || write.putsBack(miss))
+        && !write.checks(miss)
+        && !isSpared.test(rows)
+        && !isSpared.test(miss.keys());
+  }
+
+  private boolean decidesInserts(boolean isOfItsTransaction) {
+    return isOfItsTransaction
+        ? miss.inserts() != Miss.Inserts.NONE
+        : miss.inserts() == Miss.Inserts.ALL;
+  }
+
+  /** For a write of a later transaction that it {@link #mayDecide}. */
+  boolean stillForbids(Overwrite write, Load load, Rereads rereads, long nowNanos) {
+    follow(load.question(), rereads);
+    Stage now = stage;
+    long sinceNanos = stageNanos;
+    Rereads.Reread ofWritten = rereads.lastOf(miss, write.rows(), lastRead);
+    if (ofWritten != null && stage != Stage.GONE && stage != Stage.READ_AGAIN) {
+      now = afterRead;
+      sinceNanos = ofWritten.nanos;
+    }
+    // Most values of a row that has left a result are still right.
+    boolean knowsStaleValues =
+        miss.kind() != Miss.Kind.VANISHED
+            || !load.isSettled()
+            || write.kind() == Overwrite.Kind.INSERT;
+    return switch (now) {
+      case HELD -> true;
+      case REFUSED ->
+          nowNanos - sinceNanos < RESENDING_NANOS ? mayBeResent(write) : isResent(write);
+      case READ_AGAIN ->
+          nowNanos - sinceNanos < OUTLIVING_NANOS && knowsStaleValues && write.mayPutBack(miss);
+      case GONE -> false;
+    };
+  }
+
+  private boolean mayBeResent(Overwrite write) {
+    return write.putsBack(miss)
+        || write.columns().stream()
+            .anyMatch(column -> !miss.stale().getOrDefault(column, Set.of()).isEmpty());
+  }
+
+  private boolean isResent(Overwrite write) {
+    return miss.kind() == Miss.Kind.CHANGED && write.putsBack(miss);
+  }
+
+  /** Moves on if all of it has been read again. */
+  void follow(int question, Rereads rereads) {
+    if (stage == Stage.HELD || stage == Stage.REFUSED) {
+      Rereads.Reread same = rereads.lastOf(question, lastRead);
+      Rereads.Reread again = same != null ? same : rereads.lastOf(miss, miss.rows(), lastRead);
+      if (again != null) {
+        stage = afterRead;
+        stageNanos = again.nanos;
+      }
+    }
+  }
+
+  /**
+   * @param writes those of the refused transaction that it may have decided
+   * @param number that of the session's last read
+   */
+  void onRefused(List<Overwrite> writes, Rereads rereads, long number, long nowNanos) {
+    if (stage == Stage.GONE) {
+      return;
+    }
+    boolean wasReadAgain =
+        stage == Stage.READ_AGAIN
+            || writes.stream().anyMatch(it -> rereads.lastOf(miss, it.rows(), lastRead) != null);
+    boolean sentCopy = writes.stream().anyMatch(write -> write.putsBack(miss));
+    afterRead =
+        sentCopy && !wasReadAgain && miss.kind() == Miss.Kind.CHANGED ? afterRead : Stage.GONE;
+    stageNanos = stage == Stage.REFUSED ? stageNanos : nowNanos;
+    stage = Stage.REFUSED;
+    lastRead = number;
+  }
+
+  boolean isHeld() {
+    return stage == Stage.HELD && !miss.reading().onlyCounts();
+  }
+
+  /** Whether it forbids nothing any more, now that its transaction is over. */
+  boolean isGone(long nowNanos) {
+    return switch (stage) {
+      case HELD -> !isHeld();
+      case REFUSED -> miss.kind() != Miss.Kind.CHANGED && nowNanos - stageNanos >= RESENDING_NANOS;
+      case READ_AGAIN -> nowNanos - stageNanos >= OUTLIVING_NANOS;
+      case GONE -> true;
+    };
+  }
+}
