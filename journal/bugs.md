@@ -337,3 +337,4 @@ among [the known issues](../docs/known-issues.md).
 - [After a clock had been wrong for 2 s, `now()` stayed wrong for hours](bug-now-stayed-ahead.md)
 - [Two serializable transactions took the same seat](bug-seat-booked-twice.md)
 - [New sessions ran a statement that was parsed before a migration](bug-statement-of-a-dead-session.md)
+- [Forwarding and the site's standby stayed with a home that was gone](bug-left-at-the-first-home.md)

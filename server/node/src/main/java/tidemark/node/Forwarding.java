@@ -56,7 +56,7 @@ final class Forwarding implements AutoCloseable {
         new ForwardServer(
             address,
             wiring.network()::on,
-            wiring.homeNodes(),
+            wiring.links().inUse(),
             (token, then) -> thread.execute(() -> floors.raise(token, then)),
             security == null ? null : security::newTlsHandler,
             wiring.metrics());

@@ -24,7 +24,7 @@ final class StandbyWiring {
                     new GatewayLoop(thread),
                     wiring.network(),
                     wiring.scheduler(),
-                    wiring.homeNodes(),
+                    wiring.links().inUse(),
                     role.backend(),
                     url,
                     () -> 1 + neighbours.get().size(),

@@ -18,6 +18,7 @@ record Wiring(
     ClusterNetwork network,
     PrometheusMetrics metrics,
     RandomGenerator random) {
+  /** For a home node. A cache may move to another home, so it asks {@link HomeLinks#inUse}. */
   HomeNodes homeNodes() {
     return links.first;
   }

@@ -88,8 +88,16 @@ final class Machines implements AutoCloseable {
     return basePort + 5 * machine;
   }
 
-  void startHome(int machine, String name, Postgres server, String db) throws IOException {
-    start("db", machine, name, "postgres = " + url(server), "db = " + db, disk(machine));
+  void startHome(int machine, String name, Postgres server, String db, String... more)
+      throws IOException {
+    start(
+        "db",
+        machine,
+        name,
+        "postgres = " + url(server),
+        "db = " + db,
+        disk(machine),
+        String.join("\n", more));
   }
 
   void startCache(int machine, String name, String... settings) throws IOException {
@@ -144,10 +152,14 @@ final class Machines implements AutoCloseable {
 
   /** The status code, a space and the body. */
   String get(int machine, String path) throws Exception {
+    return getAt(sqlPort(machine) + 1, path);
+  }
+
+  String getAt(int port, String path) throws Exception {
     byte[] login = ("tidemark:" + statusPassword).getBytes(StandardCharsets.UTF_8);
     HttpResponse<String> response =
         http.send(
-            HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + (sqlPort(machine) + 1) + path))
+            HttpRequest.newBuilder(URI.create("https://127.0.0.1:" + port + path))
                 .header("Authorization", "Basic " + Base64.getEncoder().encodeToString(login))
                 .build(),
             HttpResponse.BodyHandlers.ofString());

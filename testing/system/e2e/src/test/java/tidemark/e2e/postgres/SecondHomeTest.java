@@ -1,10 +1,16 @@
 package tidemark.e2e.postgres;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
+import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -84,6 +90,54 @@ class SecondHomeTest {
           awaitLocal(app, "7");
         }
       }
+    }
+  }
+
+  @Test
+  void forwardedRequestsAndTheSitesStandbyMoveToo(@TempDir Path dir) throws Exception {
+    HttpServer application =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    application.createContext("/", HttpHandlers.of(200, Headers.of(), "at home"));
+    application.start();
+    String app = "app = http://127.0.0.1:" + application.getAddress().getPort();
+    try (Postgres primary = Postgres.startLogical(Postgres.versions().getLast());
+        Machines machines = new Machines(dir, "db-1", "db-4", "eu-1")) {
+      Machines.prepare(primary);
+      try (Postgres promoted = primary.startStandby()) {
+        primary.crash();
+        promoted.promote();
+        try (Postgres ofSite = promoted.startStandby()) {
+          try (Session direct = Machines.direct(ofSite)) {
+            direct.jdbc().createStatement().execute("ALTER SYSTEM SET hot_standby_feedback = on");
+            direct.read("SELECT pg_reload_conf()");
+          }
+          String second = "db-4=" + machines.address(SECOND);
+          machines.startHome(SECOND, "db-4", promoted, second, app);
+          machines.startCache(
+              CACHE,
+              "eu-1",
+              "db = db-1=" + machines.address(FIRST),
+              "second-home = " + second,
+              "forward-port = " + machines.sparePort(CACHE),
+              "standby = " + Machines.url(ofSite));
+          machines.awaitReady(CACHE);
+          assertAll(
+              () ->
+                  Eventually.expect(
+                      "the application to answer",
+                      () -> machines.getAt(machines.sparePort(CACHE), "/").equals("200 at home")),
+              () -> Eventually.expect("the standby to answer", () -> usesStandby(machines)));
+        }
+      }
+    } finally {
+      application.stop(0);
+    }
+  }
+
+  private static boolean usesStandby(Machines machines) throws SQLException {
+    try (Session app = machines.connect(CACHE)) {
+      assertEquals("1", app.read(READ + " AND random() < 2"));
+      return app.source().equals("standby");
     }
   }
 
