@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
@@ -16,17 +17,25 @@ import tidemark.passthrough.wire.SettingSql;
  * What brings a connection to a session's state. PostgreSQL holds a session's role by its id, and
  * sets one only by its name. So the name is looked up first, and the id is checked afterwards.
  *
- * @param sql all but the roles, which may take away the right to set the rest
+ * @param plain all but the roles, which may take away the right to set it, and the next
+ * @param lookedUp sets those that name an object, which may instead need the role's rights
  * @param roles those of {@link SessionSql#ROLES} that are to be set, and the id of the one that
  *     acts
  */
-public record Restoration(String sql, Map<String, String> roles) {
+public record Restoration(String plain, String lookedUp, Map<String, String> roles) {
   /** A connection, on which no transaction is open. */
   public interface Target {
     void ask(String sql, Reply<?> reply, Consumer<List<List<@Nullable String>>> then);
   }
 
-  static final Restoration NONE = new Restoration("", Map.of());
+  static final Restoration NONE = new Restoration("", "", Map.of());
+
+  private static final Set<String> NAMING_OBJECTS =
+      Set.of(
+          "default_table_access_method",
+          "default_tablespace",
+          "default_text_search_config",
+          "temp_tablespaces");
 
   /**
    * Changes a connection's settings from some to others, with the rights of its login.
@@ -47,13 +56,15 @@ public record Restoration(String sql, Map<String, String> roles) {
         sql.append(setting(name, null));
       }
     }
+    StringBuilder lookedUp = new StringBuilder();
     to.forEach(
         (name, value) -> {
           if (!value.equals(from.get(name)) && !isOfRoles(name)) {
-            sql.append(setting(name, value.equals(Profile.AS_RESET) ? null : value));
+            (NAMING_OBJECTS.contains(name) ? lookedUp : sql)
+                .append(setting(name, value.equals(Profile.AS_RESET) ? null : value));
           }
         });
-    return new Restoration(sql + (startsInRole ? "RESET ROLE;" : ""), roles);
+    return new Restoration(sql + (startsInRole ? "RESET ROLE;" : ""), lookedUp.toString(), roles);
   }
 
   /**
@@ -76,12 +87,17 @@ public record Restoration(String sql, Map<String, String> roles) {
     return SettingSql.set(name, value, false) + ";";
   }
 
+  /** All but the roles. */
+  public String sql() {
+    return plain + lookedUp;
+  }
+
   public boolean isEmpty() {
-    return sql.isEmpty();
+    return sql().isEmpty();
   }
 
   Restoration and(String more) {
-    return new Restoration(sql + more, roles);
+    return new Restoration(plain + more, lookedUp, roles);
   }
 
   /**
@@ -90,13 +106,41 @@ public record Restoration(String sql, Map<String, String> roles) {
    * @param last a query to run with it, whose rows end the reply; or empty
    */
   public void run(Target connection, String last, Reply<List<List<@Nullable String>>> reply) {
+    if (lookedUp.isEmpty()) {
+      runAllButLookedUp(connection, last, reply);
+      return;
+    }
+    Reply<List<List<@Nullable String>>> underRole =
+        Reply.of(
+            rows ->
+                connection.ask(
+                    lookedUp,
+                    Reply.of(reply::succeed, error -> reply.fail(objectIsLost(error))),
+                    _ -> reply.succeed(rows)),
+            reply::fail);
+    connection.ask(
+        "SET LOCAL ROLE NONE;" + lookedUp,
+        Reply.of(reply::succeed, _ -> runAllButLookedUp(connection, last, underRole)),
+        _ -> runAllButLookedUp(connection, last, reply));
+  }
+
+  /** This ends the session, which otherwise could not even reset the setting. */
+  private static SqlException objectIsLost(SqlException error) {
+    return error.state().matches("22023|3F000|42501")
+        ? new SqlException(
+            "28000", "it can no longer use what a setting names: " + error.getMessage())
+        : error;
+  }
+
+  private void runAllButLookedUp(
+      Target connection, String last, Reply<List<List<@Nullable String>>> reply) {
     String id = roles.get(Profile.ROLE_ID);
     if (id == null) {
-      connection.ask(sql + taking(roles) + last, reply, reply::succeed);
+      connection.ask(plain + taking(roles) + last, reply, reply::succeed);
       return;
     }
     connection.ask(
-        sql + SessionSql.nameOfRole(id),
+        plain + SessionSql.nameOfRole(id),
         reply,
         found -> {
           Map<String, String> named = new HashMap<>(roles);

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
@@ -114,6 +115,32 @@ class CarriedStateTest {
       runEach(client, "SELECT set_config('shop.region', '', false)" + ELSEWHERE);
       takeConnection();
       assertEquals("t", ask(client, "SELECT current_setting('shop.region') = ''" + ELSEWHERE));
+    }
+  }
+
+  /** Only the role may use the first schema, and only the login the second. */
+  @ParameterizedTest
+  @CsvSource({"tenant, SET ROLE tenant; %s", "app, %s; SET ROLE tenant"})
+  void aSettingThatNamesAnObjectFollowsItsSessionWhileThatLasts(String owner, String steps)
+      throws Exception {
+    fronted.direct(
+        """
+        CREATE ROLE tenant; CREATE ROLE between_them NOINHERIT IN ROLE tenant ROLE app;
+        CREATE SCHEMA own AUTHORIZATION %s; CREATE TEXT SEARCH CONFIGURATION own.words (COPY = simple)
+        """
+            .formatted(owner));
+    String show = "SELECT current_setting('default_text_search_config')" + ELSEWHERE;
+    try (RawClient client = connect()) {
+      runEach(client, steps.formatted("SET default_text_search_config = 'own.words'"));
+      takeConnection();
+      assertEquals("own.words", ask(client, show));
+      takeConnection();
+      fronted.direct("DROP TEXT SEARCH CONFIGURATION own.words");
+      client.send(RawClient.query(show));
+      String end = client.until("E").getLast();
+      assertTrue(end.contains("28000"), end);
+    } finally {
+      fronted.direct("DROP SCHEMA own CASCADE; DROP ROLE tenant, between_them");
     }
   }
 
