@@ -76,7 +76,7 @@ between the two commits by a lock, one gave `pg_is_in_recovery()` as true.
 | **Ask the backend which relations it has locked**, in the query's own transaction (`Witness`) | Chosen. It goes in the same write, and adds no round trip. Straight on PostgreSQL it took a read from 24 µs to between 76 and 91, in three runs of each on a busy machine. |
 
 So simple queries now go by the extended protocol too. An error releases the locks, so its connection is closed, in
-case unjudged code has left a setting there. A transaction's later query shows its error, so it has a witness after its `Bind` too. That still misses a view which only a routine's body reads.
+case unjudged code has left a setting there. A transaction's later query shows its error, so it had a witness after its `Bind` too. That [missed a view](bug-error-of-a-brief-view.md) which only a routine's body reads.
 
 ### A backend that is paused
 
@@ -86,6 +86,7 @@ ordinary role whether a backend still runs. Sending every slow query home too wo
 So `Paces` gives up only a text that it has seen end, after a second and four times its longest run.
 We also thought of cancelling a new text after 3 s, to see whether its backend answers, and of running it on a second backend too.
 Each would have every new report pay for a fault that needs a `SIGSTOP`, and a paused backend of the primary is waited for as well.
+The first was [later built](bug-paused-backend-of-a-standby.md) after all, since every wait needs a bound.
 
 ## Settings
 
@@ -96,7 +97,7 @@ libraries that are not loaded yet. An ordinary role cannot read a dictionary's f
 sample: every word of up to three letters, English's longer stop words, and every letter for `unaccent`. That finds another
 edition of the rules, an emptied list of stop words and most abbreviations. It misses one synonym of a longer word, which stays
 among the assumptions. Sending all searches home beside a dictionary of the user's would still miss an edit of a stock file.
-Words from the tables' statistics would differ around each `ANALYZE`.
+Words from the tables' statistics would differ around each `ANALYZE`. Searches by the user's own files [now go home](bug-standby-with-other-synonyms.md).
 
 ## Connections
 
