@@ -10,11 +10,11 @@ import tidemark.postgres.connect.Link;
  * has them read again before the next query.
  *
  * @param faults each finishes "The standby does not answer, as ..."
- * @param slot its slot on the server that it follows, or nothing
+ * @param sender how the primary may know it: by its slot, or else by its default name in quotes
  */
-record Fitness(List<String> faults, String slot) {
+record Fitness(List<String> faults, String sender) {
   /** A key of what home says of the primary, whose value is {@link #synchronousByChance}. */
-  static final String SYNCHRONOUS_SLOTS = "synchronous slots";
+  static final String SYNCHRONOUS_SENDERS = "synchronous senders";
 
   /**
    * Without feedback the primary reuses what a query still needs, and some kinds of index log no
@@ -28,9 +28,17 @@ record Fitness(List<String> faults, String slot) {
       WHERE current_setting(name) <> needed
       """;
 
+  /** An ordinary role cannot read the name in {@code primary_conninfo}. */
+  private static final String SENDER =
+      """
+      SELECT coalesce(nullif(current_setting('primary_slot_name'), ''),
+        quote_literal(coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver')))
+      """;
+
   private static final String BY_CHANCE =
       """
-      SELECT slot_name FROM pg_replication_slots JOIN pg_stat_activity ON pid = active_pid
+      SELECT coalesce(slot_name::text, quote_literal(application_name))
+      FROM pg_stat_replication LEFT JOIN pg_replication_slots ON pid = active_pid AND NOT temporary
       WHERE application_name IN ('walreceiver', current_setting('cluster_name'))
         AND lower(application_name) IN (SELECT lower(btrim(name[1], '"')) FROM regexp_matches(
           current_setting('synchronous_standby_names'), '"[^"]*"|[^[:space:],()]+', 'g') AS name)
@@ -38,15 +46,16 @@ record Fitness(List<String> faults, String slot) {
 
   static Fitness of(Link standby) throws SQLException {
     return new Fitness(
-        standby.list(FAULTS, row -> row.getString(1)), standby.setting("primary_slot_name"));
+        standby.list(FAULTS, row -> row.getString(1)),
+        standby.one(SENDER, row -> row.getString(1)));
   }
 
   /**
-   * The slots of the standbys that may confirm commits under a name that every copy of the primary
-   * has. A site's would confirm them in the place of the one that a failover promotes.
+   * The senders of the standbys that may confirm commits under a name that every copy of the
+   * primary has. A site's would confirm them in the place of the one that a failover promotes.
    */
   static String synchronousByChance(Link primary) throws SQLException {
-    return String.join(" ", primary.list(BY_CHANCE, row -> row.getString(1)));
+    return String.join("\n", primary.list(BY_CHANCE, row -> row.getString(1)));
   }
 
   /** Throws the first fault. */
@@ -54,11 +63,10 @@ record Fitness(List<String> faults, String slot) {
     if (!faults.isEmpty()) {
       throw Refusals.because(faults.getFirst());
     }
-    if (!slot.isEmpty()
-        && List.of(primary.getOrDefault(SYNCHRONOUS_SLOTS, "").split(" ")).contains(slot)) {
+    if (primary.getOrDefault(SYNCHRONOUS_SENDERS, "").lines().anyMatch(sender::equals)) {
       throw Refusals.because(
-          "synchronous_standby_names has its default name, so it confirms the primary's commits;"
-              + " give it an application_name of its own in primary_conninfo");
+          "synchronous_standby_names has its default name, so it may confirm the primary's commits;"
+              + " give it a slot, and an application_name of its own in primary_conninfo");
     }
   }
 }

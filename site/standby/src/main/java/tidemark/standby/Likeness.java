@@ -102,7 +102,7 @@ final class Likeness {
   static void requireEqual(Map<String, String> standby, Map<String, String> primary) {
     TreeSet<String> names = new TreeSet<>(standby.keySet());
     names.addAll(primary.keySet());
-    names.removeAll(List.of(START, Fitness.SYNCHRONOUS_SLOTS));
+    names.removeAll(List.of(START, Fitness.SYNCHRONOUS_SENDERS));
     for (String name : names) {
       String own = standby.getOrDefault(name, "none");
       String wanted = primary.getOrDefault(name, "none");

@@ -67,7 +67,7 @@ public final class LikenessServer {
     try (Link link = Link.open(url)) {
       Map<String, String> found = likeness.read(link);
       found.put(Likeness.TIMELINE, link.startAndTimeline().getValue().toString());
-      found.put(Fitness.SYNCHRONOUS_SLOTS, Fitness.synchronousByChance(link));
+      found.put(Fitness.SYNCHRONOUS_SENDERS, Fitness.synchronousByChance(link));
       link.hangUp();
       return found;
     } catch (SQLException e) {

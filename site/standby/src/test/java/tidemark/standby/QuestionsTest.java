@@ -93,6 +93,11 @@ class QuestionsTest {
       followAs("walreceiver", "");
       String reason = assertThrows(SqlException.class, QuestionsTest::requireFit).getMessage();
       assertTrue(reason.contains("synchronous_standby_names"), reason);
+      configure(standby, "primary_slot_name = ''");
+      await(
+          primary,
+          "NOT active AND EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'quorum') FROM pg_replication_slots");
+      assertThrows(SqlException.class, QuestionsTest::requireFit);
     } finally {
       configure(primary, "synchronous_standby_names = ''");
     }
@@ -114,7 +119,7 @@ class QuestionsTest {
 
   private static void requireFit() throws SQLException {
     Fitness.of(standby)
-        .require(Map.of(Fitness.SYNCHRONOUS_SLOTS, Fitness.synchronousByChance(primary)));
+        .require(Map.of(Fitness.SYNCHRONOUS_SENDERS, Fitness.synchronousByChance(primary)));
   }
 
   private static void begin() throws Exception {
