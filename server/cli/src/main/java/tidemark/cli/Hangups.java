@@ -2,7 +2,6 @@ package tidemark.cli;
 
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
-import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandleProxies;
@@ -39,7 +38,10 @@ final class Hangups {
     }
   }
 
-  /** The JVM installs no handler for a signal that is ignored, as it is under {@code nohup}. */
+  /**
+   * The launcher ignores the signal, and the JVM installs no handler for such a one. By default it
+   * would kill the node, so a harmless function takes it in between.
+   */
   @SuppressWarnings("restricted")
   private static void stopIgnoring() throws Throwable {
     Linker linker = Linker.nativeLinker();
@@ -47,6 +49,6 @@ final class Hangups {
         .downcallHandle(
             linker.defaultLookup().findOrThrow("signal"),
             FunctionDescriptor.of(ValueLayout.ADDRESS, ValueLayout.JAVA_INT, ValueLayout.ADDRESS))
-        .invoke(SIGHUP, MemorySegment.NULL);
+        .invoke(SIGHUP, linker.defaultLookup().findOrThrow("getpid"));
   }
 }

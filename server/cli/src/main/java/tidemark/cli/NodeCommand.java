@@ -198,6 +198,7 @@ abstract class NodeCommand implements Callable<Integer> {
     started.complete(node);
     Runtime.getRuntime()
         .addShutdownHook(new Thread(name == null ? node::leave : node::stop, "drain"));
+    reload.runIfChanged(node);
     Thread.currentThread().join();
     return 0;
   }

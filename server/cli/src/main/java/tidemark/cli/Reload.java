@@ -57,6 +57,24 @@ final class Reload {
     }
   }
 
+  /**
+   * A signal is lost if it comes after the settings were first read, and before it has a handler.
+   */
+  void runIfChanged(Node node) {
+    if (hasChanged()) {
+      run(node);
+    }
+  }
+
+  private boolean hasChanged() {
+    try {
+      CommandSpec fresh = read().spec();
+      return started.options().stream().anyMatch(option -> differs(option, fresh));
+    } catch (UserError _) {
+      return true;
+    }
+  }
+
   private static boolean differs(OptionSpec option, CommandSpec other) {
     return !Objects.equals(option.getValue(), other.findOption(option.longestName()).getValue());
   }

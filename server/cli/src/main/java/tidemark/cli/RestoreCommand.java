@@ -1,8 +1,11 @@
 package tidemark.cli;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,9 +37,19 @@ final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    makeReachable(dataDir.toAbsolutePath().normalize().getParent());
     DiskDatabase.restore(backup, dataDir, history.aboveTs);
     System.out.printf(
         "restored into %s; new commits start above timestamp %d%n", dataDir, history.aboveTs);
     return 0;
+  }
+
+  /** Root may restore for another user, who has to pass through the folders that this makes. */
+  private static void makeReachable(@Nullable Path folder) throws IOException {
+    if (folder != null && Files.notExists(folder)) {
+      makeReachable(folder.getParent());
+      Files.setPosixFilePermissions(
+          Files.createDirectory(folder), PosixFilePermissions.fromString("rwxr-xr-x"));
+    }
   }
 }

@@ -251,7 +251,11 @@ public final class Node {
 
   /** Takes up a changed list of home nodes, on any thread. False if that needs a restart. */
   public boolean relist(List<Peer> listed) {
-    return !role.hasFixedReplicas() && !wiring.isAlone() && wiring.links().relist(listed);
+    boolean isTakenUp = !role.hasFixedReplicas() && wiring.links().relist(listed);
+    if (isTakenUp && listed.size() > 1) {
+      wiring.network().listing().stopGuarding();
+    }
+    return isTakenUp;
   }
 
   private InetSocketAddress address(int port) {

@@ -59,6 +59,11 @@ public final class Listing {
     onStray = stray;
   }
 
+  /** The node has been told of others, so it is no longer taken for a stray. */
+  public void stopGuarding() {
+    onStray = null;
+  }
+
   /** Why a caller was refused just now; null if none was. */
   public @Nullable String recentObjection() {
     Objection last = latest;

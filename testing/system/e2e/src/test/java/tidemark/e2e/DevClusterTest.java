@@ -8,6 +8,7 @@ import static tidemark.e2e.SharedCluster.warm;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -135,6 +136,14 @@ class DevClusterTest {
       assertEquals(1, Programs.run(restore).exitCode(), "a restore must not overwrite data");
       Files.move(data, backups.resolve("damaged"));
       Programs.run(restore).requireSuccess();
+      Path elsewhere = backups.resolve("new/db-1");
+      Programs.run(Programs.tidemark("restore", "--from=" + backup, "--data-dir=" + elsewhere))
+          .requireSuccess();
+      assertEquals(
+          PosixFilePermissions.fromString("rwxr-xr-x"),
+          Files.getPosixFilePermissions(elsewhere.getParent()));
+      assertEquals(
+          PosixFilePermissions.fromString("rwx------"), Files.getPosixFilePermissions(elsewhere));
       cluster.fault("start", "db-1");
 
       Eventually.expect(

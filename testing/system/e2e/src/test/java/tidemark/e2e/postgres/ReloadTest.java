@@ -8,10 +8,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,6 +24,7 @@ import tidemark.testkit.FreePorts;
 import tidemark.testkit.Postgres;
 
 /** A home node's file is changed while it runs. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class ReloadTest {
   @TempDir static Path dir;
 
@@ -42,8 +45,12 @@ class ReloadTest {
     port = FreePorts.block();
     configure("");
     ProcessBuilder command = Programs.tidemark("db", "--config=" + dir.resolve("conf"));
-    command.command(Stream.concat(Stream.of("nohup"), command.command().stream()).toList());
     node = Programs.start(command, dir.resolve("log"));
+    Eventually.expect(
+        "the launcher to run",
+        () -> node.children().findAny().isPresent() || Files.size(dir.resolve("log")) > 0);
+    // A reload while it starts must not stop it.
+    hangUp();
     awaitPublished("kept,log");
   }
 
@@ -64,7 +71,7 @@ class ReloadTest {
     execute("INSERT INTO log VALUES (1)");
     reload("", "Reloaded the settings\n");
     awaitPublished("kept,log");
-    assertEquals("1", awaitLocal("SELECT count(*) FROM log"));
+    assertEquals("1", awaitLocal(port, "SELECT count(*) FROM log"));
   }
 
   @ParameterizedTest
@@ -75,7 +82,7 @@ class ReloadTest {
   })
   void aBadFileChangesNothing(String line, String complaint) throws Exception {
     reload("exclude = kept\n" + line, complaint);
-    assertEquals("0", awaitLocal("SELECT count(*) FROM kept"));
+    assertEquals("0", awaitLocal(port, "SELECT count(*) FROM kept"));
   }
 
   @Test
@@ -91,6 +98,30 @@ class ReloadTest {
     awaitPublished("kept,later,log");
     execute("DROP TABLE later");
     assertFalse(Files.readString(dir.resolve("log")).contains(":second"));
+  }
+
+  @Test
+  @Order(Integer.MAX_VALUE) // The node is no longer alone afterwards.
+  void aSecondNodeJoinsOnceTheFirstListsIt() throws Exception {
+    int own = FreePorts.block();
+    reload(
+        "db = db-1=127.0.0.1:%d,db-2=127.0.0.1:%d".formatted(port + 2, own + 2),
+        "Reloaded the settings\n");
+    ProcessBuilder command =
+        Programs.tidemark(
+            "db",
+            "--config=" + dir.resolve("conf"),
+            "--name=db-2",
+            "--sql-port=" + own,
+            "--http-port=" + (own + 1),
+            "--node-port=" + (own + 2),
+            "--data-dir=" + dir.resolve("second"));
+    Process second = Programs.start(command, dir.resolve("second.log"));
+    try {
+      assertEquals("0", awaitLocal(own, "SELECT count(*) FROM kept"));
+    } finally {
+      Programs.kill(second);
+    }
   }
 
   private static void configure(String more) throws IOException {
@@ -113,9 +144,13 @@ class ReloadTest {
   private static void reload(String settings, String logged) throws Exception {
     int before = Files.readString(dir.resolve("log")).length();
     configure(settings);
-    Programs.run(new ProcessBuilder("sh", "-c", "kill -HUP " + node.pid())).requireSuccess();
+    hangUp();
     Eventually.expect(
         logged, () -> Files.readString(dir.resolve("log")).indexOf(logged, before) >= 0);
+  }
+
+  private static void hangUp() throws Exception {
+    Programs.run(new ProcessBuilder("sh", "-c", "kill -HUP " + node.pid())).requireSuccess();
   }
 
   private static void awaitPublished(String tables) throws Exception {
@@ -125,12 +160,13 @@ class ReloadTest {
     }
   }
 
-  private static String awaitLocal(String sql) throws Exception {
+  private static String awaitLocal(int sqlPort, String sql) throws Exception {
     AtomicReference<String> rows = new AtomicReference<>();
     Eventually.expect(
         "the node to answer " + sql,
         () -> {
-          try (Session session = new Session(Fronted.connect(port, "postgres", "app", password))) {
+          try (Session session =
+              new Session(Fronted.connect(sqlPort, "postgres", "app", password))) {
             rows.set(session.read(sql));
             return !session.source().equals("postgres");
           }
