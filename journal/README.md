@@ -44,6 +44,7 @@ model, which had not written the code in question.
 - [Keeping PostgreSQL's answers](kept-answers.md)
 - [Ending a kept answer only by writes to what it read](narrowing-kept-answers.md)
 - [A standby in the site](standby-in-the-site.md)
+- [One era for a transaction on a standby](one-era-for-a-transaction.md)
 - [Collations](collations.md)
 - [Whose rules of time zones](time-zones.md)
 - [Times that a zone skips](skipped-times.md)

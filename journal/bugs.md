@@ -31,7 +31,19 @@ among [the known issues](../docs/known-issues.md).
 - [A burst of silent connections stopped a home node](bug-connections-took-every-file.md)
 - [A cache that had been stopped was no witness of set-back folders](bug-stopped-cache-no-witness.md)
 - [A cache that started while the mirror could not follow passed nothing through](bug-cache-that-cannot-join.md)
+- [A change to the catalog could be announced only before the standby had it](bug-change-told-before-its-place.md)
+- [A column named `update` got `25006` on every retry](bug-column-named-update.md)
+- [A function's `SET TRANSACTION` ran on the standby and was lost](bug-standby-lost-set-transaction.md)
+- [A lone home node did not take up `db` at a reload](bug-lone-node-ignored-db.md)
 - [A multirange over an enum cost the slot](bug-ranges-of-labels.md)
+- [A read waited for as long as a standby's process was paused](bug-paused-backend-of-a-standby.md)
+- [A restore on a new machine left a folder that the node could not reach](bug-restore-left-a-closed-parent.md)
+- [A standby was used whatever its own settings were](bug-standby-with-unsafe-settings.md)
+- [A standby with other dictionary files gave other search results](bug-standby-with-other-synonyms.md)
+- [A transaction on a lagging standby kept a right that had been withdrawn](bug-standby-kept-a-withdrawn-right.md)
+- [A transaction on a standby showed states that never existed](bug-standby-snapshot-outlived-a-migration.md)
+- [A transaction showed the error of a view that no survey had judged](bug-error-of-a-brief-view.md)
+- [Installing `hstore` turned the standby off, with no reason in `status`](bug-hstore-turned-the-standby-off.md)
 - [One commit killed every home node, and again at each restart](bug-commit-outgrew-the-heap.md)
 - [One long statement within the limit killed a cache](bug-long-text-killed-a-cache.md)
 - [Such a cache failed every statement that also asked for the token, and its write committed](bug-token-at-an-unjoined-cache.md)
@@ -257,7 +269,9 @@ among [the known issues](../docs/known-issues.md).
 - [Sessions that logged in together shared one run of a login trigger](bug-one-run-of-a-login-trigger-for-many.md)
 - [Sessions whose tokens had expired were starved, or ended without need](bug-expired-tokens-starve-sessions.md)
 - [Setting a password to what it already was refused logins, and ends sessions](bug-same-password-new-salt.md)
+- [SIGHUP killed a node that was starting](bug-early-reload-killed-a-node.md)
 - [Sites misread two kinds of view](bug-misread-views.md)
+- [Sites missed an `UPDATE` of `pg_aggregate`](bug-catalog-edited-by-hand.md)
 - [Six corners in which a site's value differed from PostgreSQL's](bug-corners-of-values.md)
 - [Small gaps in tokens](bug-tokens-of-held-sessions.md)
 - [State that unread code had made was lost in silence](bug-hidden-setting-lost-in-silence.md)
