@@ -75,8 +75,12 @@ class AuditTest {
   @Test
   void aQueryThatDiffersIsPassedThrough() throws Exception {
     String sql = "SELECT sum(n) FROM item WHERE id = 2";
+    // Home takes all that is no newer than the initial rights for initdb's own work.
     fronted.direct(
-        "UPDATE pg_aggregate SET agginitval = '44' WHERE aggfnoid = 'sum(int)'::regprocedure");
+        """
+        UPDATE pg_aggregate SET agginitval = '44' WHERE aggfnoid = 'sum(int)'::regprocedure;
+        UPDATE pg_init_privs SET objoid = objoid
+        """);
     double before = audits("different");
     try (Session far = fronted.far()) {
       Eventually.expect(
