@@ -222,12 +222,9 @@ class RepairTest extends MirrorTest {
     assertEquals(0, home.count("postgres_wrong_rows"));
   }
 
-  private boolean churn(Client client, Random random, AtomicBoolean isOver) throws SQLException {
-    for (int writes = 1; !isOver.get(); writes++) {
-      if (writes % 2_000 == 0) {
-        // They can outrun a mirror that is short of cores, which would then never seal again.
-        home.prove();
-      }
+  private static boolean churn(Client client, Random random, AtomicBoolean isOver)
+      throws SQLException {
+    while (!isOver.get()) {
       int id = 2 * random.nextInt(3_000);
       String change = random.nextBoolean() ? "n = n + 1" : "id = id # 1";
       try {
