@@ -41,7 +41,6 @@ final class Copier implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Copier.class);
   private static final long LOCKED_PAUSE_NANOS = 500 * Scheduler.MILLIS;
 
-  private static final Duration STALL_PAUSE = Duration.ofMillis(100);
   private static final Duration BACKLOG_PAUSE = Duration.ofMillis(10);
   private static final int IDLE_SECONDS = 2;
 
@@ -117,30 +116,29 @@ final class Copier implements AutoCloseable {
   }
 
   /** Returns once the stream has passed this moment. It does not wait long with a table locked. */
-  void awaitSeal(Reading reading, boolean isUrgent, boolean isLocked)
-      throws SQLException, InterruptedException {
-    while (true) {
-      CompletableFuture<Boolean> outcome = new CompletableFuture<>();
-      demands.add(isUrgent, Reply.of(_ -> outcome.complete(true), _ -> outcome.complete(false)));
-      url.machine().await(outcome, ChronoUnit.FOREVER.getDuration());
-      if (outcome.join()) {
-        return;
-      }
-      if (isLocked || reading.isAbandoned()) {
-        throw new SQLException("the stream is behind", Link.LOCKED);
-      }
-      url.machine().sleep(STALL_PAUSE);
+  void awaitSeal(boolean isUrgent, boolean isLocked) throws SQLException, InterruptedException {
+    CompletableFuture<Boolean> outcome = new CompletableFuture<>();
+    demands.add(
+        isUrgent,
+        /* isPatient= */ !isLocked,
+        Reply.of(_ -> outcome.complete(true), _ -> outcome.complete(false)));
+    url.machine().await(outcome, ChronoUnit.FOREVER.getDuration());
+    if (!outcome.join()) {
+      throw new SQLException("the stream is behind", Link.LOCKED);
     }
   }
 
   /** Likewise, but it holds no thread meanwhile. */
   void afterSeal(Reading reading, boolean isUrgent, Runnable next) {
     if (!reading.isAbandoned()) {
-      demands.add(
-          isUrgent,
-          Reply.of(
-              _ -> later(0, next),
-              _ -> later(STALL_PAUSE.toNanos(), () -> afterSeal(reading, isUrgent, next))));
+      demands.add(isUrgent, /* isPatient= */ true, Reply.of(_ -> unlessClosed(next), _ -> {}));
+    }
+  }
+
+  /** A demand outlasts its stream, and the next one's first seal answers it. */
+  private synchronized void unlessClosed(Runnable task) {
+    if (!isClosed) {
+      later(0, task);
     }
   }
 

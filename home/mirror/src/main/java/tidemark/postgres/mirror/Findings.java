@@ -89,7 +89,7 @@ final class Findings implements AutoCloseable {
       if (draft != null) {
         draft.add(rows);
       }
-      copier.awaitSeal(comparison, isUrgent, isLocked);
+      copier.awaitSeal(isUrgent, isLocked);
       if (draft != null) {
         draft.catchUp();
       }

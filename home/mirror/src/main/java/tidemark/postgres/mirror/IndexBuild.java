@@ -34,7 +34,7 @@ final class IndexBuild extends Reading {
         this,
         0,
         _ -> {
-          copier.awaitSeal(this, /* isUrgent= */ false, /* isLocked= */ false);
+          copier.awaitSeal(/* isUrgent= */ false, /* isLocked= */ false);
           extend(null);
         });
   }

@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.postgres.stream.Change;
 import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.Intake;
@@ -28,7 +30,9 @@ import tidemark.store.intake.RowSorter;
  * watermarks: Andreakis and Papapanagiotou, 2019.)
  *
  * <p>An update leaves out the large values that it did not change. If its row has not been read
- * yet, it waits here until a later snapshot supplies them.
+ * yet, it waits here until a later snapshot supplies them. If there is no room it is forgotten,
+ * which leaves its row unread, and the pages are read once more. A stored row never lacks anything
+ * again, so those passes end.
  */
 final class Merge extends Reading {
   private static final int BYTES_PER_PARTIAL = 1_000;
@@ -52,7 +56,7 @@ final class Merge extends Reading {
     /** Whether the stream's changes take more than its memory, divided by this. */
     boolean isFullBy(int divisor) {
       synchronized (Merge.this) {
-        return touched.size() > maxTouched / divisor || partials.size() > maxPartials / 2 / divisor;
+        return touched.size() > maxTouched / divisor || partialBytes > maxBytes / 2 / divisor;
       }
     }
 
@@ -73,22 +77,24 @@ final class Merge extends Reading {
   }
 
   /** A row that has lacked the same values at this key since before seal {@code nextSeal}. */
-  private record Partial(@Nullable Object[] values, long nextSeal) {}
+  private record Partial(@Nullable Object[] values, long nextSeal, long bytes) {}
 
   private final Intake intake;
-  private final long maxPartials;
+  private final long maxBytes;
   private final long maxTouched;
   private final long runBytes;
   private final List<Window> windows = new ArrayList<>();
   private final Map<RowKey, Partial> partials = new LinkedHashMap<>();
   private Set<RowKey> sinceSeal = new HashSet<>();
   private long seals;
+  private long partialBytes;
+  private boolean hasForgotten;
   private boolean isRead;
   private volatile boolean hasBegun;
 
   Merge(Intake intake, long maxBytes) {
     this.intake = intake;
-    maxPartials = maxBytes / BYTES_PER_PARTIAL;
+    this.maxBytes = maxBytes;
     maxTouched = maxBytes / BYTES_PER_TOUCHED_KEY;
     runBytes = maxBytes / 8;
   }
@@ -113,15 +119,32 @@ final class Merge extends Reading {
   /** The stream has given the key's whole row, or deleted it. */
   synchronized void onWhole(RowKey key) {
     touch(key);
-    partials.remove(key);
+    removePartial(key);
   }
 
   synchronized void putPartial(RowKey key, @Nullable Object[] values) {
     touch(key);
-    partials.merge(key, new Partial(values, seals), (old, _) -> new Partial(values, old.nextSeal));
-    if (partials.size() > maxPartials) {
-      throw new SqlException(SqlState.OVERLOADED, "it changes too fast to be copied");
+    Partial old = partials.get(key);
+    Partial partial = new Partial(values, old == null ? seals : old.nextSeal, bytesOf(values));
+    partials.put(key, partial);
+    partialBytes += partial.bytes - (old == null ? 0 : old.bytes);
+    if (partialBytes > maxBytes && !isRead) {
+      removePartial(key);
+      hasForgotten = true;
+    } else if (partialBytes > 2 * maxBytes) {
+      throw new SqlException(SqlState.OVERLOADED, "its rows grow too fast to be copied");
     }
+  }
+
+  private static long bytesOf(@Nullable Object[] values) {
+    Object[] given =
+        Arrays.stream(values).filter(value -> !Change.UNCHANGED.equals(value)).toArray();
+    return BYTES_PER_PARTIAL + 2L * Rows.encode(given).length;
+  }
+
+  private void removePartial(RowKey key) {
+    Partial removed = partials.remove(key);
+    partialBytes -= removed == null ? 0 : removed.bytes;
   }
 
   synchronized @Nullable Object @Nullable [] partial(RowKey key) {
@@ -194,7 +217,7 @@ final class Merge extends Reading {
         MirroredTable.fill(
             partial.values, Rows.decode(Objects.requireNonNull(rows.row(key))), false);
         completed.put(key, MirroredTable.encode(partial.values));
-        partials.remove(key);
+        removePartial(key);
       }
     }
     rows.forgetAll(window.touched);
@@ -214,12 +237,14 @@ final class Merge extends Reading {
 
   /** Whether so many rows lack values that they had better not wait for the last page. */
   synchronized boolean hasBacklog() {
-    return partials.size() > maxPartials / 8;
+    return partialBytes > maxBytes / 8;
   }
 
-  /** Every page has been read and stored. */
-  synchronized void onRead() {
-    isRead = true;
+  /** Every page has been read and stored. False if they must all be read again. */
+  synchronized boolean endPass() {
+    isRead = !hasForgotten;
+    hasForgotten = false;
+    return isRead;
   }
 
   @Override

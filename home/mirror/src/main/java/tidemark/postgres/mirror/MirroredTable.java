@@ -477,7 +477,7 @@ final class MirroredTable {
 
   /** It then joins the catalog with no rows, and in doubt. */
   void skipCopy() {
-    merge().onRead();
+    var _ = merge().endPass();
   }
 
   /** Throws {@code SqlException} if it cannot be followed. */

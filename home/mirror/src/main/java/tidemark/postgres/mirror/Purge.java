@@ -46,7 +46,7 @@ final class Purge extends Reading {
         this,
         0,
         _ -> {
-          copier.awaitSeal(this, /* isUrgent= */ false, /* isLocked= */ false);
+          copier.awaitSeal(/* isUrgent= */ false, /* isLocked= */ false);
           step();
         });
   }

@@ -74,7 +74,7 @@ final class TableCopy {
       copier.schedule(merge, EarlierWriters.POLL_NANOS, this::awaitWriters);
       return;
     }
-    copier.afterSeal(merge, /* isUrgent= */ true, () -> copier.schedule(merge, 0, this::begin));
+    afterSeal(() -> copier.schedule(merge, 0, this::begin));
   }
 
   private void begin(Link link) throws SQLException, InterruptedException {
@@ -94,6 +94,8 @@ final class TableCopy {
     synchronized (this) {
       unread.addAll(all);
       ranges = all.size();
+      readRanges = 0;
+      rows = 0;
     }
     onRead(0, 0);
     watchBacklog();
@@ -195,7 +197,7 @@ final class TableCopy {
     rows += rowCount;
     showProgress(readRanges, rows);
     if (hasReadAllPages()) {
-      copier.schedule(merge, 0, _ -> complete());
+      copier.schedule(merge, 0, _ -> endPass());
     }
   }
 
@@ -217,8 +219,21 @@ final class TableCopy {
     }
   }
 
+  private void endPass() {
+    if (merge.endPass()) {
+      complete();
+      return;
+    }
+    Copier.Step again = link -> readInTurn(Selection.pages(link, leaves, Selection.RANGE_BYTES));
+    // By the second seal, no new window counts the forgotten updates as touching their rows.
+    afterSeal(() -> afterSeal(() -> copier.schedule(merge, 0, again)));
+  }
+
+  private void afterSeal(Runnable next) {
+    copier.afterSeal(merge, /* isUrgent= */ true, next);
+  }
+
   private void complete() {
-    merge.onRead();
     var _ = tryToReadLacking(this::complete);
   }
 
@@ -300,7 +315,7 @@ final class TableCopy {
    */
   private void store(Merge.Window window, List<Delta> pieces, boolean isLocked)
       throws SQLException, InterruptedException {
-    copier.awaitSeal(merge, /* isUrgent= */ true, isLocked);
+    copier.awaitSeal(/* isUrgent= */ true, isLocked);
     for (Delta piece : pieces) {
       copier.awaitRoom();
       merge.store(window, piece, CopiedRows::new);

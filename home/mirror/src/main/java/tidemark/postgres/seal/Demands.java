@@ -20,7 +20,8 @@ public final class Demands {
   /** After a stall this long no site has a proof left, and a read is better refused at once. */
   private static final long HOPELESS_NANOS = 2 * Scheduler.SECONDS;
 
-  private record Demand(long number, long askedNanos, boolean isUrgent, Reply<Long> reply) {}
+  private record Demand(
+      long number, long askedNanos, boolean isUrgent, boolean isPatient, Reply<Long> reply) {}
 
   private final LongSupplier clock;
   private final ArrayDeque<Demand> waiting = new ArrayDeque<>();
@@ -38,11 +39,16 @@ public final class Demands {
 
   /** One that is not urgent waits for the next seal that comes anyway. */
   public void add(boolean isUrgent, Reply<Long> reply) {
+    add(isUrgent, /* isPatient= */ false, reply);
+  }
+
+  /** One that is patient waits through any lag, and fails only when the tenure ends. */
+  public void add(boolean isUrgent, boolean isPatient, Reply<Long> reply) {
     SqlException refusal;
     synchronized (this) {
-      refusal = ending != null ? ending : isStalled() ? stalled() : null;
+      refusal = ending != null ? ending : isStalled() && !isPatient ? stalled() : null;
       if (refusal == null) {
-        waiting.add(new Demand(++lastNumber, clock.getAsLong(), isUrgent, reply));
+        waiting.add(new Demand(++lastNumber, clock.getAsLong(), isUrgent, isPatient, reply));
         if (isUrgent) {
           hurry();
         }
@@ -112,7 +118,7 @@ public final class Demands {
       if (waitedNanos <= PATIENCE_NANOS) {
         break;
       }
-      if (demand.isUrgent || waitedNanos > HOPELESS_NANOS || isStalled()) {
+      if (!demand.isPatient && (demand.isUrgent || waitedNanos > HOPELESS_NANOS || isStalled())) {
         overdue.add(demand.reply);
         each.remove();
       }

@@ -194,17 +194,17 @@ public final class Assembler {
     UnfinishedChanges transaction = finish(xid);
     layouts.putAll(transaction.layouts);
     in.get();
-    transaction.forEachTable(this::onCommitted);
+    transaction.forEachTable((table, rows) -> onCommitted(table, rows, transaction.weight(table)));
     StreamedCommit commit = transaction.commit(in.getLong(), in.getLong(), in.getLong());
     backlog.onCommit(commit.anchor().micros());
     return commit;
   }
 
-  private void onCommitted(long table, int rows) {
+  private void onCommitted(long table, int rows, int weight) {
     if (rows >= Floods.BATCH_ROWS) {
-      floods.onBatch(table, rows);
+      floods.onBatch(table, rows, weight);
     } else {
-      surges.onRows(table, rows);
+      surges.onRows(table, weight);
     }
   }
 

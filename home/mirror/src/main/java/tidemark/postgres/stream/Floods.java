@@ -55,15 +55,15 @@ final class Floods {
     this.rowsWorthFollowing = rowsWorthFollowing;
   }
 
-  /** It has been committed. */
-  void onBatch(long table, int rows) {
+  /** It has been committed, and costs as much as {@code weight} short rows. */
+  void onBatch(long table, int rows, int weight) {
     Run run = runs.get(table);
     if (run == null) {
       run = new Run();
       runs.put(table, run);
     } else {
       run.rows += rows;
-      run.rowsInWindow += rows;
+      run.rowsInWindow += weight;
     }
     run.lastNanos = windowNanos;
   }

@@ -64,7 +64,7 @@ final class Surges {
     }
   }
 
-  /** They have been committed. */
+  /** They have been committed. A long row counts as several. */
   void onRows(long table, int rows) {
     rowsInWindow.merge(table, rows, Integer::sum);
   }

@@ -23,6 +23,8 @@ final class UnfinishedChanges {
   /** A smaller commit is stored in a few milliseconds, and may be listed for the sites. */
   private static final long PREVIEW_BYTES = 4 << 20;
 
+  private static final int SHORT_ROW_BYTES = 500;
+
   final int xid;
 
   /** Those sent for it alone, if it is streamed: others must not see its schema changes yet. */
@@ -120,6 +122,12 @@ final class UnfinishedChanges {
           }
         });
     return busy;
+  }
+
+  /** How many short rows would cost as much as its changes of a table. */
+  int weight(long table) {
+    Share share = shares.get(table);
+    return share == null ? 0 : (int) Math.max(share.rows, share.bytes / SHORT_ROW_BYTES);
   }
 
   void forEachTable(ObjIntConsumer<Long> withRows) {

@@ -3,9 +3,11 @@ package tidemark.postgres.mirror;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -187,6 +189,17 @@ class RepairTest extends MirrorTest {
     held.catchUpAndCompare();
     assertFalse(held.hasDropped());
     assertEquals(0, home.count("postgres_wrong_rows"));
+  }
+
+  /** No reader would wait so long for a seal, but a comparison must. */
+  @Test
+  void aComparisonEndsThoughTheStreamStaysBehind() throws Exception {
+    serveSmallTable();
+    home.beforeStreamCall = call -> Thread.sleep(call.equals("nextBeat") ? 125 : 0);
+    Wait.until("a lag", () -> home.status().lagMillis() > 1_200);
+
+    assertEquals(
+        List.of("public.t:0"), assertTimeoutPreemptively(Duration.ofSeconds(90), home::verify));
   }
 
   /** Large values are left out of updates, which also move rows between keys and partitions. */

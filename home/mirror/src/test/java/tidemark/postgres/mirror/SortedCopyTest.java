@@ -16,10 +16,15 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.stream.StreamLimits;
+import tidemark.sql.catalog.Table;
+import tidemark.store.intake.CopiedRows;
+import tidemark.store.intake.Delta;
+import tidemark.store.intake.RowKey;
 
 /** With little memory, a table of a few megabytes is sorted on the disk, in several rounds. */
 class SortedCopyTest extends MirrorTest {
   private static final int ROWS = 60_000;
+  private static final int LAST_PART = 2 * Copier.LANES;
 
   private static final List<String> CHANGES =
       List.of(
@@ -98,16 +103,42 @@ class SortedCopyTest extends MirrorTest {
   /** Otherwise they would pile up through a long copy, until it was given up. */
   @Test
   void rowsThatLackTheirLongValuesAreReadAheadOfTheirPages() throws Exception {
-    int last = 2 * Copier.LANES;
+    Client holder = holdUpACopyBefore(2_000, 150);
+    String update = "UPDATE t%d SET a = a + id".formatted(LAST_PART);
+    app.run(update);
+    Wait.until("the rows to be read", () -> home.count("postgres_copied_rows") > 2_000);
+    app.run(update + " WHERE id % 2 = 0");
+    holder.run("COMMIT");
+
+    assertMirrored("SELECT count(*), sum(a), sum(length(body)) FROM t WHERE a > 1000");
+    assertEquals(List.of("public.t:0"), home.verify());
+  }
+
+  @Test
+  void aCopyGoesOnThoughMoreRowsLackTheirLongValuesThanMemoryHolds() throws Exception {
+    Client holder = holdUpACopyBefore(12_000, 70);
+    int laterIndex = home.intake.newIndexId();
+    // Most of them move to pages that the copy did not plan to read.
+    app.run("UPDATE t%d SET a = id, id = id * (id %% 2 * 2 - 1)".formatted(LAST_PART));
+    home.prove();
+    holder.run("COMMIT");
+
+    assertMirrored("SELECT part, id, a, left(body, 8) FROM t ORDER BY part, id");
+    assertTrue(indexOf("t") < laterIndex, "the copy began again");
+    assertEquals(List.of("public.t:0"), home.verify());
+  }
+
+  /** Gives the transaction that keeps it from the last partition, which has these rows. */
+  private Client holdUpACopyBefore(int rows, int hashesPerRow) throws Exception {
     app.run(
         "CREATE TABLE t (part int, id int, a int, body text, PRIMARY KEY (part, id)) PARTITION BY LIST (part)",
         "ALTER TABLE t ALTER body SET STORAGE EXTERNAL",
         "CREATE INDEX ON t (a)");
-    for (int part = 0; part <= last; part++) {
+    for (int part = 0; part <= LAST_PART; part++) {
       app.run(
           "CREATE TABLE t%1$d PARTITION OF t FOR VALUES IN (%1$d)".formatted(part),
-          "INSERT INTO t SELECT %d, g, 0, repeat(md5(g::text), 150) FROM generate_series(1, %d) g"
-              .formatted(part, part == last ? 2_000 : 1));
+          "INSERT INTO t SELECT %d, g, 0, repeat(md5(g::text), %d) FROM generate_series(1, %d) g"
+              .formatted(part, hashesPerRow, part == LAST_PART ? rows : 1));
     }
     Client holder = connect("app");
     Client earlierWriter = connect("app");
@@ -119,7 +150,7 @@ class SortedCopyTest extends MirrorTest {
         _ -> {
           if (!isHeld.get() && home.count("postgres_copied_rows") > 0) {
             holder.run("BEGIN");
-            for (int part = Copier.LANES; part < last; part++) {
+            for (int part = Copier.LANES; part < LAST_PART; part++) {
               holder.run("LOCK t" + part);
             }
             isHeld.set(true);
@@ -127,15 +158,26 @@ class SortedCopyTest extends MirrorTest {
         };
     earlierWriter.run("COMMIT");
     Wait.until("the copy to be held up", isHeld::get);
-    String update = "UPDATE t%d SET a = a + id".formatted(last);
+    return holder;
+  }
 
-    app.run(update);
+  @Test
+  void aReadingThatOutlastsItsCopyStoresNothing() throws Exception {
+    serveSmallTable();
+    Table table = home.catalog().requireTable("t");
+    Merge merge = new Merge(home.intake, 1 << 20);
+    merge.begin();
+    Merge.Window window = merge.open();
+    Object[] old = {1L, 10L};
+    Delta read = new Delta(table);
+    read.put(new RowKey(table.key(table.primaryKey(), old)), MirroredTable.encode(old));
 
-    Wait.until("the rows to be read", () -> home.count("postgres_copied_rows") > 2_000);
-    app.run(update + " WHERE id % 2 = 0");
-    holder.run("COMMIT");
-    assertMirrored("SELECT count(*), sum(a), sum(length(body)) FROM t WHERE a > 1000");
-    assertEquals(List.of("public.t:0"), home.verify());
+    assertTrue(merge.endPass());
+    app.run("UPDATE t SET n = 11 WHERE id = 1");
+    home.prove();
+    merge.store(window, read, CopiedRows::new);
+
+    assertEquals("11", home.select("SELECT n FROM t WHERE id = 1"));
   }
 
   private void startWithLittleMemory() throws Exception {

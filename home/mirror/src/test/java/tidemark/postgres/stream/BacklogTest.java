@@ -27,6 +27,7 @@ class BacklogTest {
   private long read;
   private long written;
   private int bytesPerRow = 1;
+  private int insertBytes = 32;
   private final TreeMap<Long, Long> writtenNanos = new TreeMap<>();
 
   @Test
@@ -129,6 +130,15 @@ class BacklogTest {
   }
 
   @Test
+  void soDoAFewRowsWithLongValues() {
+    keepUp(100, 3_000);
+    insertBytes = 100_000;
+    bytesPerRow = ROWS_PER_TICK / 10;
+    smallCommits(4, 10, 1_000);
+    assertEquals(Set.of(TABLE), resting);
+  }
+
+  @Test
   void aBusyTableIsNotBlamedWhenSomethingElseSlowsTheStream() {
     keepUp(ROWS_PER_TICK, 3_000);
     smallCommits(1, ROWS_PER_TICK / 2, 10_000);
@@ -200,7 +210,7 @@ class BacklogTest {
   private void commit(int rows) {
     send(message('B').putLong(0).putLong(0).putInt(XID));
     send(describe(message('R')));
-    rows(message('I').putInt((int) TABLE), rows);
+    rows(ByteBuffer.allocate(insertBytes).put((byte) 'I').putInt((int) TABLE), rows);
     send(
         message('C')
             .put((byte) 0)
