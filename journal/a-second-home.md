@@ -22,7 +22,7 @@ A cache drops all messages to and from the home that it does not use, except tho
 We began with "the higher timeline wins". But a failover tool in the old region may promote twice when the power returns, and would draw the caches to a server that lacks all their writes. So a home that has been *left* counts again only after an [adoption](adopting-a-primary.md).
 The runbook adopts the standby too. That covers one that had missed a timeline, and puts the decision into PostgreSQL, where no restart loses it.
 
-A cache may have no disk, so caches also tell the unused home which primary they use, and it repeats that. A starting cache waits for both homes, or 3 s for the slower. It can be misled only if it has no disk, the home in use is out of reach, and the fence has failed on a home that no other cache has told.
+A cache may have no disk, so caches also tell the unused home which primary they use, and it repeats that. A starting cache waits for both homes, or 3 s for the slower. It can be misled only if it has no disk, the home in use is out of reach, and the fence has failed on a home that no other cache has told. [Such a cache now waits](bug-new-cache-chose-the-abandoned-home.md).
 As with the failovers that caches hand on, a stolen cache's key could tell lies here.
 
 ## What was measured

@@ -44,7 +44,7 @@ Home sometimes makes the publication anew, and an upgrade does too, which loses 
 
 - A shared disk that moves to another listed host needs the command. Behind one address that moves with it, it does not.
 - So does a server that both restarts and changes its listed name, unless its old name still leads there. That is byte for byte a copy.
-- A standby that has not replayed an adoption is not followed when it is promoted, just like one that has missed a timeline. It lacks what was written since.
-- A copy from before home first wrote the seat can fool only a node that knows nothing.
+- A standby that has not replayed an adoption is not followed when it is promoted, just like one that has missed a timeline. It lacks what was written since. That lost writes, and [was changed](bug-standby-without-the-adoption.md).
+- A copy from before home first wrote the seat can fool only a node that knows nothing. [Setup now writes one](bug-copy-from-before-the-first-seat.md).
 
 **Tests.** `PrimaryChoiceTest`, in which two expected failures now pass, and `FailoverTest.aCopyOfTheDiskIsUsedOnlyOnceItIsAdopted` on real processes. The class was called `Succession` in the earlier entries.

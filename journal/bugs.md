@@ -31,11 +31,15 @@ among [the known issues](../docs/known-issues.md).
 - [A burst of silent connections stopped a home node](bug-connections-took-every-file.md)
 - [A cache that had been stopped was no witness of set-back folders](bug-stopped-cache-no-witness.md)
 - [A cache that started while the mirror could not follow passed nothing through](bug-cache-that-cannot-join.md)
+- [A cache with no disk chose the abandoned home](bug-new-cache-chose-the-abandoned-home.md)
 - [A change to the catalog could be announced only before the standby had it](bug-change-told-before-its-place.md)
 - [A column named `update` got `25006` on every retry](bug-column-named-update.md)
+- [A copy of the disk from before home first ran fooled a new home node](bug-copy-from-before-the-first-seat.md)
 - [A function's `SET TRANSACTION` ran on the standby and was lost](bug-standby-lost-set-transaction.md)
 - [A lone home node did not take up `db` at a reload](bug-lone-node-ignored-db.md)
 - [A multirange over an enum cost the slot](bug-ranges-of-labels.md)
+- [A paused home node kept its transactions' locks](bug-locks-of-a-paused-home-node.md)
+- [A promoted standby was ignored if it had not replayed an adoption](bug-standby-without-the-adoption.md)
 - [A read waited for as long as a standby's process was paused](bug-paused-backend-of-a-standby.md)
 - [A restore on a new machine left a folder that the node could not reach](bug-restore-left-a-closed-parent.md)
 - [A standby was used whatever its own settings were](bug-standby-with-unsafe-settings.md)
