@@ -2,6 +2,7 @@ package tidemark.origin;
 
 import java.util.List;
 import java.util.UUID;
+import tidemark.core.KeyRange;
 import tidemark.log.LogPoint;
 import tidemark.log.Touch;
 import tidemark.sql.catalog.Catalog;
@@ -32,6 +33,10 @@ public record LogSight(
       }
     }
     return point.isUntouchedSince(tables, ts);
+  }
+
+  public boolean isUntouchedBetween(KeyRange range, long afterTs, long throughTs) {
+    return point.isUntouchedBetween(range, afterTs, throughTs);
   }
 
   public boolean isUntouchedSince(TablePart part, long ts) {

@@ -54,7 +54,7 @@ record Gap(UUID history, long afterTs, long throughTs) {
     return !prefixes.getFirst().isEmpty()
         && prefixes.stream()
             .map(prefix -> KeyRange.prefix(table.id(), Keys.of(prefix.toArray())))
-            .allMatch(range -> sight.point().isUntouchedBetween(range, afterTs, throughTs));
+            .allMatch(range -> sight.isUntouchedBetween(range, afterTs, throughTs));
   }
 
   private static List<List<Object>> extended(List<List<Object>> prefixes, Set<Object> values) {
