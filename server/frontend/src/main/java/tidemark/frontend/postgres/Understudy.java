@@ -50,9 +50,11 @@ public final class Understudy {
     Sessions sessions = new Sessions(backend, System::nanoTime, () -> 1, new SplittableRandom(0));
     port = new SqlPort(sessions, new Clients(1, Long.MAX_VALUE, Metrics.NONE), null);
     if (Objects.requireNonNull(backend.catalogAt(0)).origin() != null) {
-      port.routeWith(
+      Routing routing =
           Routing.rehearsalUplink(
-              LOOP, backend, RehearsalUplink.uplink(() -> Uplink.Mode.POSTGRES)));
+              LOOP, backend, RehearsalUplink.uplink(() -> Uplink.Mode.POSTGRES));
+      routing.checksReads = false;
+      port.routeWith(routing);
     }
     session = logIn();
     prepare();

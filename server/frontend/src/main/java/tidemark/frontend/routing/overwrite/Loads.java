@@ -95,7 +95,7 @@ final class Loads {
     if (!waiting.isEmpty() || !doubted.isEmpty()) {
       rereads.add(number, given.asked(), given);
     }
-    if (given.isFresh()) {
+    if (given.isFresh() || !routing.checksReads) {
       onAwaited(given);
       return;
     }

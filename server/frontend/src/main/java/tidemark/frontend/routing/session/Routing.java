@@ -54,6 +54,9 @@ public final class Routing extends LoopShare {
 
   public long staleBytes;
 
+  /** False for a rehearsal that has no timers, and never writes. */
+  public boolean checksReads = true;
+
   /** The least time in which PostgreSQL has answered a group. */
   public long leastTripNanos = Long.MAX_VALUE;
 
