@@ -23,6 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.forward.home.AppAddress;
 import tidemark.forward.home.AppSockets;
+import tidemark.forward.link.BodyRoom;
 import tidemark.transport.loop.EventLoopScheduler;
 
 /** Real connections to the application, at whichever address of its name takes them. */
@@ -78,6 +79,7 @@ final class AppDialler implements AppSockets {
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.SO_KEEPALIVE, true)
+            .option(ChannelOption.SO_SNDBUF, BodyRoom.SOCKET_BYTES)
             // An application may refuse an upload and hang up. Its response is still to be read.
             .option(ChannelOption.AUTO_CLOSE, false)
             .handler(new Opening(tls))

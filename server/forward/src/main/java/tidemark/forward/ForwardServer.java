@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Metrics;
+import tidemark.forward.link.BodyRoom;
 import tidemark.forward.site.ForwardPort;
 import tidemark.net.Network;
 import tidemark.net.Peer;
@@ -64,6 +65,7 @@ public final class ForwardServer implements AutoCloseable {
             .option(ChannelOption.SO_BACKLOG, ACCEPT_BACKLOG)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.SO_SNDBUF, BodyRoom.SOCKET_BYTES)
             .childHandler(
                 new ChannelInitializer<Channel>() {
                   @Override

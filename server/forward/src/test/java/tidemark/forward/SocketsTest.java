@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -14,6 +16,7 @@ import io.netty.pkitesting.X509Bundle;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -76,6 +79,23 @@ class SocketsTest {
     assertThat(forwardTo(certificateOf("127.0.0.2")).get().body())
         .contains(Failure.NO_APPLICATION.message);
     assertThat(call).isNotDone();
+  }
+
+  @Test
+  void theKernelHoldsLittleForAReaderThatIsSlow() throws Exception {
+    ServerSocket application = open(new ServerSocket());
+    application.setReceiveBufferSize(16 << 10);
+    application.bind(new InetSocketAddress(LOOPBACK, FreePorts.one()));
+    EventLoopScheduler thread = open(new EventLoopScheduler("forward"));
+    CompletableFuture<Channel> dialled = new CompletableFuture<>();
+    new AppDialler(thread, AppAddress.parse("http://127.0.0.1:" + application.getLocalPort(), null))
+        .connect(dialled::complete);
+    Channel channel = dialled.get(1, TimeUnit.MINUTES);
+
+    int writes = 0;
+    while (channel.writeAndFlush(Unpooled.wrappedBuffer(new byte[32 << 10])).await(500)) {
+      assertThat(++writes).isLessThan(10);
+    }
   }
 
   @ParameterizedTest

@@ -219,6 +219,7 @@ final class AppCall implements Conduit.Owner {
   }
 
   void tick() {
+    conduit.reportRest();
     if (conduit.isClogged()) {
       onClogged();
     } else if (conduit.silentNanos() > longestSilenceNanos()) {

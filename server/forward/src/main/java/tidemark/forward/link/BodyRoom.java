@@ -1,9 +1,18 @@
 package tidemark.forward.link;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
 /** The memory that the bodies of one node's forwarded requests share. */
 public final class BodyRoom {
   /** About what a header or a chunk takes as objects, however short it is. */
   public static final int PART_BYTES = 256;
+
+  /**
+   * The send buffer of a socket to a client or the application. Linux wakes a writer only once a
+   * third of it is free, so with its usual 4 MB a slow reader would pass for a stalled one.
+   */
+  public static final int SOCKET_BYTES = 64 << 10;
 
   static final int LEAST_WINDOW_BYTES = 32 << 10;
 
@@ -16,6 +25,9 @@ public final class BodyRoom {
 
   /** Received, and not yet taken by a socket. */
   long receivedBytes;
+
+  /** Those that hold much of that, with the one whose socket has been still for longest first. */
+  final SequencedSet<Conduit> holders = new LinkedHashSet<>();
 
   /**
    * How far one body may run ahead of its reader. It is a share of what is free, so readers that

@@ -118,13 +118,25 @@ public final class Conduit implements Stream.Listener {
   }
 
   public void onTaken(int bytes) {
+    room.holders.remove(this);
     account(0, -bytes);
     takenNanos = scheduler.nowNanos();
     unreportedBytes += bytes;
     if (unreportedBytes >= REPORT_BYTES) {
-      send(new Piece.Taken(unreportedBytes));
-      unreportedBytes = 0;
+      report();
     }
+  }
+
+  /** Call it every second, or a quiet stream's last bytes would keep their room at the sender. */
+  public void reportRest() {
+    if (unreportedBytes > 0 && stage == Stage.OPEN) {
+      report();
+    }
+  }
+
+  private void report() {
+    send(new Piece.Taken(unreportedBytes));
+    unreportedBytes = 0;
   }
 
   /** For how long nothing has passed either way. */
@@ -157,6 +169,11 @@ public final class Conduit implements Stream.Listener {
     if (stage == Stage.OPEN) {
       receivedBytes += received;
       room.receivedBytes += received;
+      if (receivedBytes > REPORT_BYTES) {
+        room.holders.add(this);
+      } else {
+        room.holders.remove(this);
+      }
     }
   }
 
@@ -176,12 +193,13 @@ public final class Conduit implements Stream.Listener {
     if (piece instanceof Piece.Taken taken) {
       account(-taken.count(), 0);
       owner.onRoom();
-    } else if (room.isOverfull() && receivedBytes > REPORT_BYTES && piece instanceof Piece.Body) {
-      owner.onClogged();
     } else {
       takenNanos = receivedBytes == 0 ? activeNanos : takenNanos;
       account(0, piece.weight());
       owner.onPiece(piece);
+      while (room.isOverfull() && !room.holders.isEmpty()) {
+        room.holders.removeFirst().owner.onClogged();
+      }
     }
   }
 

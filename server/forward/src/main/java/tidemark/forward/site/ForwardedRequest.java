@@ -196,6 +196,7 @@ final class ForwardedRequest implements Conduit.Owner {
   }
 
   void tick() {
+    conduit.reportRest();
     if (conduit.isClogged()) {
       onClogged();
     }

@@ -22,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -112,6 +113,12 @@ class ForwardingTest {
           BROKEN_RUNS.incrementAndGet();
           restartTheCacheThatWaits();
           reply(exchange, "too late");
+        }
+        case "/cookie" -> {
+          exchange
+              .getResponseHeaders()
+              .add("Set-Cookie", exchange.getRequestHeaders().getFirst("Cookie"));
+          reply(exchange, exchange.getRequestMethod());
         }
         default -> reply(exchange, "home" + body);
       }
@@ -238,15 +245,41 @@ class ForwardingTest {
       assertEquals("home", send(port, "DELETE", "/", "").body());
       assertEquals("home", send(port, "GET", "/oauth/back", "").body());
       assertEquals("site", send(port, "POST", "/search", "").body());
+      HttpRequest longHead =
+          HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + "/cookie"))
+              .header("Cookie", "a=" + "b".repeat(60_000))
+              .DELETE()
+              .build();
+      assertEquals("DELETE", http.send(longHead, BodyHandlers.ofString()).body());
 
       BROKEN_RUNS.set(0);
       assertEquals(502, send(port, "DELETE", "/broken", "").statusCode());
       // The application has one thread, so this waits for the restart and for any second run.
       send(home.getAddress().getPort(), "GET", "/", "");
       assertEquals(1, BROKEN_RUNS.get());
+      expectADeadCacheToBePassedBy(port);
     } finally {
       balancer.destroy();
       balancer.waitFor();
+    }
+  }
+
+  private void expectADeadCacheToBePassedBy(int port) throws Exception {
+    fronted.cluster().fault("kill", "eu-2");
+    try {
+      // The other may have been restarted just now, and not have passed its checks yet.
+      List<Integer> statuses = new ArrayList<>();
+      Eventually.expect(
+          "four answers",
+          () -> {
+            statuses.add(send(port, "PUT", "/", "!").statusCode());
+            statuses.removeIf(status -> status == 503);
+            return statuses.size() == 4;
+          });
+      assertEquals(List.of(200, 200, 200, 200), statuses);
+    } finally {
+      fronted.cluster().fault("start", "eu-2");
+      fronted.cluster().awaitReady("eu-2");
     }
   }
 
@@ -273,6 +306,7 @@ class ForwardingTest {
     String rules =
         Files.readString(Path.of("../../../deploy", file))
             .replace("abns@", "abns@" + port)
+            .replace(":7491", ":" + FreePorts.one())
             .replace("10.1.0.8:80", "127.0.0.1:" + port)
             .replace("10.1.0.9:8080", "127.0.0.1:" + far.getAddress().getPort());
     for (int i = 0; i < CACHES.size(); i++) {

@@ -1,0 +1,13 @@
+# Paused downloads made a fast client's requests fail
+
+**Found by** a tester of forwarding.
+
+**How it showed.** Beside 1,500 paused downloads through one cache, a fifth of another client's requests got 502.
+
+**Cause.** Once a node held 128 MB of bodies, it ended whichever stream next got a piece while it had over 16 KB. A response that only waits for its token has that.
+
+**Fix.** It ends the body whose socket has been still for longest, until the rest fit. Each sender knows only its own part, so windows alone cannot keep the bound.
+
+**Cost.** In a full node a paused reader is still ended before its minute.
+
+**Test.** `CrowdsTest.aFullCacheEndsTheDownloadThatHasBeenPausedForLongest`.
