@@ -8,6 +8,6 @@
 
 **Fix.** It ends the body whose socket has been still for longest, until the rest fit. Each sender knows only its own part, so windows alone cannot keep the bound.
 
-**Cost.** In a full node a paused reader is still ended before its minute.
+**Cost.** In a full node a paused reader is still ended before its minute. More of the crowd now stays and keeps its room, so two fast clients got 40 whole responses in 45 s, where they had 155 among their failures. That is one run on a busy machine.
 
 **Test.** `CrowdsTest.aFullCacheEndsTheDownloadThatHasBeenPausedForLongest`.
