@@ -1,4 +1,6 @@
 package tidemark.frontend.queries;
+import java.util.HashSet;
+import java.util.Set;
 
 import java.util.Arrays;
 import java.util.Collection;
@@ -36,6 +38,10 @@ public final class Figures {
 
   private static final double SHARE_WORTH_EXPLAINING = 0.01;
 
+  /** Further roles do not see the shape. */
+  private static final int MAX_SENDERS = 16;
+
+  private final Set<String> senders = new HashSet<>(2);
   private final String query;
   private final Kind kind;
   private final long[] calls = new long[Place.ALL.length];
@@ -81,6 +87,16 @@ public final class Figures {
   /** Its text, without values. */
   public String query() {
     return query;
+  }
+
+  public boolean wasSentBy(String role) {
+    return kind == Kind.LOGIN || senders.contains(role);
+  }
+
+  static void addSender(String role, Set<String> senders) {
+    if (senders.size() < MAX_SENDERS) {
+      senders.add(role);
+    }
   }
 
   public Kind kind() {
@@ -155,6 +171,7 @@ public final class Figures {
       }
     }
     waits.add(tally);
+    tally.senders.forEach(role -> addSender(role, senders));
     callsPerSecond += tally.calls / RATE_SECONDS;
     whyNotLocal = tally.whyNotLocal.isEmpty() ? whyNotLocal : tally.whyNotLocal;
   }
@@ -168,6 +185,7 @@ public final class Figures {
     callsPerSecond += other.callsPerSecond;
     Weights.add(recentCalls, other.recentCalls);
     waits.add(other.waits);
+    other.senders.forEach(role -> addSender(role, senders));
     return this;
   }
 
@@ -188,6 +206,7 @@ public final class Figures {
     Weights.write(recentCalls, out);
     Weights.write(latencies, out);
     waits.writeTo(out);
+    out.list(List.copyOf(senders), (role, to) -> to.string(role));
   }
 
   public static Figures readFrom(ByteReader in) {
@@ -198,6 +217,7 @@ public final class Figures {
     Weights.read(in, figures.recentCalls);
     Weights.read(in, figures.latencies);
     figures.waits.add(Waits.readFrom(in));
+    figures.senders.addAll(in.list(ByteReader::string));
     return figures;
   }
 }

@@ -1,4 +1,6 @@
 package tidemark.frontend.queries;
+import java.util.HashSet;
+import java.util.Set;
 
 import java.util.Arrays;
 
@@ -28,6 +30,7 @@ public final class Tally {
   final long[] waitedNanos = new long[Cause.ALL.length];
   final int[] trips = new int[Cause.ALL.length];
 
+  final Set<String> senders = new HashSet<>(2);
   int calls;
   String whyNotLocal = "";
 
@@ -38,6 +41,12 @@ public final class Tally {
   Tally(String query, Kind kind) {
     this.query = query;
     this.kind = kind;
+  }
+
+  /** Notes the role that the caller's session has logged in as, which may then see the shape. */
+  public Tally sentBy(String role) {
+    Figures.addSender(role, senders);
+    return this;
   }
 
   /** Whether the next call has to be timed even if it does not wait. */

@@ -1,4 +1,5 @@
 package tidemark.frontend.routing.local;
+import tidemark.frontend.routing.proofs.ActingRole;
 
 import static tidemark.frontend.routing.text.Reasons.because;
 
@@ -73,7 +74,7 @@ final class LocalQueries {
       return figures == null
           ? null
           : new QueriesView(verdict.shape, verdict.query)
-              .run(figures, arguments, verdict.view.zoneName);
+              .run(visibleAmong(figures), arguments, verdict.view.zoneName);
     }
     if (!verdict.query.readsTables()) {
       Call call = new Call(verdict.shape, arguments, verdict.view.zoneName, 0);
@@ -256,12 +257,19 @@ final class LocalQueries {
     }
     int trips = farthest.isLocal() ? 0 : 1;
     for (Answered read : answered) {
-      Tally tally = routing.tallies.of(read.sql, Kind.READ);
+      Tally tally = routing.tallies.of(read.sql, Kind.READ).sentBy(ActingRole.userOf(state.settings));
       tally.add(read.place, elapsedNanos);
       if (read.place == farthest) {
         tally.addWait(Cause.ofReadFrom(farthest), elapsedNanos / sharers, trips);
         trips = 0;
       }
     }
+  }
+
+  private List<Figures> visibleAmong(List<Figures> all) {
+    String user = ActingRole.userOf(state.settings);
+    return ActingRole.seesAllStatements(state.settings, routing.origin())
+        ? all
+        : all.stream().filter(shape -> shape.wasSentBy(user)).toList();
   }
 }

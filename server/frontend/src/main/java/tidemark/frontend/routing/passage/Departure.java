@@ -18,14 +18,21 @@ import tidemark.sql.catalog.Definitions;
  * @param isReadable whether a site can tell the values in the session's texts from the rest
  * @param startNanos when the group's turn came
  * @param leftNanos when the site gave it up
+ * @param user its session's
  */
 public record Departure(
     @Nullable SqlException cause,
     @Nullable Text culprit,
     boolean isReadable,
     long startNanos,
-    long leftNanos) {
+    long leftNanos,
+    String user) {
   private static final String UNREADABLE = "(statements whose values a site cannot pick out)";
+
+  /** For a group that has no statement of the client's. */
+  static Departure ofSite(long nowNanos) {
+    return new Departure(null, null, true, nowNanos, nowNanos, "");
+  }
 
   boolean awaitsCopy() {
     return cause != null && cause.getMessage().contains(Definitions.PassedThrough.FOR_NOW);
@@ -49,7 +56,7 @@ public record Departure(
   }
 
   Tally tallyOf(Text text, Tallies tallies) {
-    return tallies.ofShown(shown(text), isReadable ? text.kind() : Kind.OTHER);
+    return tallies.ofShown(shown(text), isReadable ? text.kind() : Kind.OTHER).sentBy(user);
   }
 
   private String shown(Text text) {

@@ -17,10 +17,24 @@ import tidemark.sql.catalog.Origin;
  * @param id null only where no PostgreSQL has admitted the login, as in a rehearsal
  */
 public record ActingRole(String name, String user, @Nullable String id) {
+  private static final long READ_ALL_STATS = 3375;
+
   static ActingRole of(PostgresSettings settings) {
-    String user = String.valueOf(settings.get("session_authorization"));
+    String user = userOf(settings);
     String role = Objects.requireNonNullElse(settings.get("role"), "none");
     return new ActingRole(role.equals("none") ? user : role, user, settings.get(Profile.ROLE_ID));
+  }
+
+  public static String userOf(PostgresSettings settings) {
+    return String.valueOf(settings.get("session_authorization"));
+  }
+
+  /** Whether {@code pg_stat_statements} would show the session other roles' statements. */
+  public static boolean seesAllStatements(PostgresSettings settings, @Nullable Origin origin) {
+    ActingRole acting = of(settings);
+    Role role = origin == null ? null : origin.definitions().roles().get(acting.name);
+    return "on".equals(settings.get("is_superuser"))
+        || (role != null && acting.isSameAs(role) && role.holds().contains(READ_ALL_STATS));
   }
 
   /** Throws the reason if the catalog may know another role by this one's name. */

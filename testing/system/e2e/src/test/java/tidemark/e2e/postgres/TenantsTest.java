@@ -338,7 +338,27 @@ class TenantsTest {
   }
 
   @Test
-  void otherRolesSeeNoValueOfAStatement() throws Exception {
+  void aRoleSeesOnlyItsOwnStatementsUnlessItMayReadAllStatistics() throws Exception {
+    fronted.direct("CREATE ROLE watcher LOGIN IN ROLE pg_monitor");
+    try (RawClient client = far()) {
+      awaitLocal(client, "SELECT count(*) AS merger_here FROM visit");
+      ask(client, "SELECT random() AS merger_at_home");
+    }
+    for (String role : List.of("guest", "watcher", "tidemark")) {
+      Eventually.expect(role + " to see both", () -> mergersSeenBy(role).equals("2"));
+    }
+    assertEquals("0", mergersSeenBy("app"));
+  }
+
+  private static String mergersSeenBy(String role) throws IOException {
+    try (RawClient client = new RawClient(fronted.port(Fronted.FAR), role)) {
+      return RawClient.valuesIn(
+          client.run("SELECT count(*) FROM tidemark.queries WHERE query LIKE '%merger%'"));
+    }
+  }
+
+  @Test
+  void nobodySeesAValueOfAStatement() throws Exception {
     try (RawClient client = far()) {
       ask(
           client,

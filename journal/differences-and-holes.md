@@ -1,0 +1,31 @@
+# Which of the admitted differences are bugs
+
+The manual of release 0.3.0 admitted several wrong answers and holes. We held each against the promises. Nothing here was built, unless it says so.
+
+## Bugs with a fix left to try
+
+| Bug | What would mend it |
+|---|---|
+| A removed node's key reads all data for good | A list of withdrawn certificates, spread as the `users` file is. Today only a new authority shuts a key out. |
+| Each home pod of the chart mounts all three keys | A mount by `subPathExpr` would pick one, but such a mount never sees a renewed certificate. One StatefulSet for each node would do, and changes the pods' names. |
+| A cache's key can lie about failovers | Home nodes would have to sign what caches pass on for them. |
+| A table that was taken out comes back when it is renamed | Keeping the ids that a pattern has matched. |
+| A function that lives for less than a transaction can lose a seed of `random()`, and a stable C function is believed to leave nothing | Pinning in both cases. That would pin every session beside a migration, or that uses an unknown extension. |
+| A login trigger that sets the default's own staleness loses to a start-up option | Taking the lower of the two wherever a login trigger names the setting. |
+
+## Bugs that conflict with another promise
+
+**A transaction's `now()` is that of its first statement in PostgreSQL.** PostgreSQL takes the time as it receives `BEGIN`, and nothing can set it. To have it earlier than the reply to `BEGIN`, that reply must wait for PostgreSQL. A site does not know at `BEGIN` whether a write will follow, so every transaction would take a round trip, and one that only reads is promised none.
+
+**`application_name` is empty after `RESET`.** [A mend was built and taken back](bug-reset-blanked-the-name.md), since it cost a server process for each statement.
+
+**An edited locale, new `tzdata` and rows written without WAL** leave no trace in the WAL or the catalog. Home can only sample for them, and a sample can always miss. The one sure way is to pass through every ordering of text, every use of a zone, and every table of a database with an extension.
+
+## Not bugs
+
+| What | Why |
+|---|---|
+| The forward port asks for no password | It stands where the application's own port would, and the application checks its users. |
+| `login_staleness` lets a session read under old defaults | It is off by default, and its bound is the 2 s that any read has. |
+| A withdrawn role keeps its sessions for 10 s | PostgreSQL lets it keep them for ever. |
+| `--stateless` is taken on trust | It is the operator's word about code that nobody else can read, and the default pins. |
