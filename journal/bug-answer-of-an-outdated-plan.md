@@ -10,6 +10,8 @@
 
 **Fix.** A connection notes the catalog under which its routines first made plans. Under any other, its routines' answers are not kept, and the plans are discarded after the next read, as they already were after a change of settings.
 
+A tester of that fix found that it missed a routine behind an operator, which no verdict names. In a database that has one, every statement now counts as running routines for this.
+
 **Cost.** After a migration, each connection's first answer from a routine is not kept.
 
-**Test.** `KeptAnswersTest.aRoutinesOutdatedPlanGivesNoAnswerToOthers`. Both cases failed before.
+**Test.** `KeptAnswersTest.aRoutinesOutdatedPlanGivesNoAnswerToOthers`. Each of its three cases failed before.

@@ -8,6 +8,8 @@
 
 **Fix.** The check is always on, and the built-in database refuses such a query with `42P08`. Two kinds of integer, or `text` and `varchar`, are still accepted, since a key that is `integer` in one table and `bigint` in another is common, and either choice gives the same value.
 
-**Cost.** The check errs wide, so a query whose types we happened to get right can now be refused too. Declaring the parameter's type always avoids it.
+**A wrong turn.** We first turned the check on as it was. It erred wide, which had cost sites only a round trip. Within minutes a tester had seven ordinary queries that PostgreSQL and the last release answered and we refused, such as two queries of `WITH` that use `$1` and `$1 - interval '1 day'`. One even overflowed, as its `bigint` was cast down. Now a type counts as settled once the whole construct around it has been bound, a query of `WITH` hands its types to those after it, and rows matter only if the left one has a parameter.
 
-**Test.** `PlanTest.aParameterWhoseTypeDependsOnTheOrderOfItsUsesIsRefused`, with a case for each of the five parts. All were planned without complaint before.
+**Cost.** A query whose types we happened to get right can still be refused, as when `FROM` names two such queries of `WITH` in the opposite order. Declaring the parameter's type always avoids it.
+
+**Test.** `PlanTest.aParameterWhoseTypeDependsOnTheOrderOfItsUsesIsRefused`, with a case for each of the five parts. All were planned without complaint before. `parameterTypesAreInferred` has the queries that must not be refused.

@@ -38,12 +38,20 @@ public record Write(
    * @param digest of the rows that the client was given
    */
   public record EarlierRead(Call call, long label, UUID digest) {
+    private static final UUID UNKNOWN_ROWS = new UUID(0, 0);
+
     public EarlierRead(Call call, long label, ResultRows rows) {
       this(call, label, digestOf(rows));
     }
 
-    public boolean gave(ResultRows rows) {
-      return digest.equals(digestOf(rows));
+    /** One whose rows were too many to be held at once. */
+    public static EarlierRead inPages(Call call, long label) {
+      return new EarlierRead(call, label, UNKNOWN_ROWS);
+    }
+
+    /** Pages come from the plan that home follows too, so only chance can make them differ. */
+    public boolean gave(ResultRows rows, boolean isVolatile) {
+      return digest.equals(UNKNOWN_ROWS) ? !isVolatile : digest.equals(digestOf(rows));
     }
 
     private static UUID digestOf(ResultRows rows) {

@@ -214,6 +214,14 @@ class TransactionsTest {
         "40001", writeAfter(readOf(query, rowTwo), "UPDATE t SET note = 'taken' WHERE id = 2"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, ok", "gen_random_uuid() IS NOT NULL, 40001"})
+  void aReadInPagesDependsOnRowsBeyondItsLimitOnlyByChance(String condition, String outcome) {
+    Call call = Sql.call("SELECT id FROM t WHERE %s ORDER BY id LIMIT 1".formatted(condition));
+    Write.EarlierRead read = Write.EarlierRead.inPages(call, db.database().closedTs());
+    assertEquals(outcome, writeAfter(read, "INSERT INTO t VALUES (7, 0, 'later')"));
+  }
+
   private Write.EarlierRead readOf(String query) {
     return readOf(query, query);
   }

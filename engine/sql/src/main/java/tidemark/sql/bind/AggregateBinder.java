@@ -30,7 +30,10 @@ record AggregateBinder(
     Node.FunctionCall call = node.call();
     Collector collector = Collector.named(call.name());
     if (collector != null) {
-      return unplaced(Aggregate.Kind.COLLECT, false, collected(collector));
+      return unplaced(
+          Aggregate.Kind.COLLECT,
+          false,
+          compilation.parameterOrder.whole(() -> collected(collector)));
     }
     if (!node.order().isEmpty()) {
       throw Errors.unsupported("ORDER BY in " + call.name());

@@ -240,7 +240,7 @@ public final class Binder {
       case Node.Signed node -> signed(node);
       case Node.Infix node -> infix(node);
       case Node.Compare node -> strict(compare(node));
-      case Node.Quantified node -> quantified(node);
+      case Node.Quantified node -> compilation.parameterOrder.whole(() -> quantified(node));
       case Node.InList node -> inList(node);
       case Node.Junction node -> junction(node);
       case Node.Not node -> new Condition.Not(condition(node.operand(), "NOT"));

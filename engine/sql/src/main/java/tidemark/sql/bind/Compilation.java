@@ -110,7 +110,7 @@ public final class Compilation implements JoinContext {
   public Compilation(Catalog catalog, Shape shape) {
     this.catalog = catalog;
     this.shape = shape;
-    parameterOrder = new ParameterOrder(shape.sql());
+    parameterOrder = new ParameterOrder(shape.sql(), catalog.origin() != null);
     parameterTypes = new ArrayList<>(shape.parameterTypes());
     maxExpressions =
         Math.min(

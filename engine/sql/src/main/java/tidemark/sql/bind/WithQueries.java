@@ -31,9 +31,11 @@ final class WithQueries {
   private static final class Definition {
     private final Scope scope;
     private final BitSet parameters;
+    private final List<Command.CommonTable> later;
     private int uses;
 
-    Definition(Scope scope, BitSet parameters) {
+    Definition(Scope scope, BitSet parameters, List<Command.CommonTable> later) {
+      this.later = later;
       this.parameters = parameters;
       this.scope = scope;
     }
@@ -51,8 +53,11 @@ final class WithQueries {
   }
 
   void define(List<Command.CommonTable> tables, Scope scope) {
-    tables.forEach(
-        table -> definitions.put(table, new Definition(scope, compilation.parameterOrder.mark())));
+    for (int i = 0; i < tables.size(); i++) {
+      List<Command.CommonTable> later = tables.subList(i + 1, tables.size());
+      definitions.put(
+          tables.get(i), new Definition(scope, compilation.parameterOrder.mark(), later));
+    }
   }
 
   /** A query that nothing uses must still be valid, and may give parameters their types. */
@@ -70,12 +75,15 @@ final class WithQueries {
     Definition definition = definition(table);
     int chances = compilation.chances;
     Scope inner = definition.scope.detached();
-    compilation.parameterOrder.returnTo(definition.parameters);
     DerivedQuery query =
-        new DerivedQuery(
-            compilation,
-            new SelectPlanner(compilation, inner, table.select()).bind(List.of()),
-            alias);
+        compilation.parameterOrder.at(
+            definition.parameters,
+            () ->
+                new DerivedQuery(
+                    compilation,
+                    new SelectPlanner(compilation, inner, table.select()).bind(List.of()),
+                    alias));
+    definition.later.forEach(next -> definition(next).parameters.or(definition.parameters));
     user.useThrough(definition.scope, inner.outerReferences());
     boolean runsAgain = ++definition.uses > 1 || !user.isSiblingOf(definition.scope);
     if (runsAgain && compilation.chances > chances) {

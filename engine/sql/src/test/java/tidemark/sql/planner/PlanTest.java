@@ -38,6 +38,12 @@ class PlanTest {
           UPDATE nights SET price = price * $1 WHERE $2 AND hotel_id IN ($3, $4) | numeric bool int4 int4
           SELECT id FROM hotels WHERE (id, stars) > ($1, $2) OR $1 IS NULL OR id = $2::int2 | int4 int2
           SELECT id FROM hotels WHERE id + $1 IN (SELECT $1::bigint) | int4
+          WITH x AS (SELECT 1 FROM nights WHERE price > $1), y AS (SELECT $1 * 2) SELECT 1 FROM x, y | numeric
+          WITH x AS (SELECT $1::timestamptz), y AS (SELECT $1::date) SELECT 1 FROM x, y | timestamptz
+          WITH x AS (SELECT 1) SELECT 1 FROM nights WHERE price > $1 AND EXISTS (SELECT 1 FROM x) AND $1 > 0 | numeric
+          SELECT 1 FROM nights WHERE (price, hotel_id) > ($1, $2) AND price < $1 + 5 | numeric int4
+          SELECT 1 FROM nights WHERE price + $1 IN (SELECT 1) AND price < $1 + 5 | numeric
+          SELECT array_agg(hotel_id ORDER BY price - $1), $1 + 5 FROM nights | numeric
           """)
   void parameterTypesAreInferred(String sql, String types) {
     assertEquals(

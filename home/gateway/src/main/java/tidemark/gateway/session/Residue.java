@@ -174,8 +174,8 @@ public final class Residue {
   }
 
   /** PostgreSQL does not plan again when a newer object hides one that a plan names. */
-  public void doubtPlansOlderThan(CatalogGraph now) {
-    plans = plannedBy != null && !plannedBy.equals(now) ? Plans.OWN : plans;
+  public boolean hasPlansOlderThan(CatalogGraph now) {
+    return plannedBy != null && !plannedBy.equals(now);
   }
 
   /** The higher, the fewer other sessions could use it instead. Negative if this one cannot. */
@@ -285,11 +285,13 @@ public final class Residue {
     if (typesFixedBy == null && consequences.has(Effect.FIXES_TYPES)) {
       typesFixedBy = graphBefore;
     }
+    if (plannedBy == null && (mayAlwaysPlan || consequences.has(Effect.RUNS_ROUTINES))) {
+      plannedBy = graphBefore;
+    }
     // The next session could change its path or its role in the middle of a transaction.
     hasOwnRoutines |= consequences.has(Effect.FIXES_TYPES_BY_PATH);
     if (consequences.has(Effect.RUNS_ROUTINES)) {
       routines = Routines.COMPILED;
-      plannedBy = plannedBy == null ? graphBefore : plannedBy;
       hasOwnRoutines |=
           compilesOtherwise(settings)
               || consequences.has(Effect.CHANGES_SYNTAX)

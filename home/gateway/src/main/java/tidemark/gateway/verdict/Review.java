@@ -57,6 +57,7 @@ public final class Review {
   private long token;
 
   private boolean isSuspected;
+  private boolean ranOldPlans;
 
   /** If the connection ends first, there is no reply. */
   public Review(
@@ -130,7 +131,9 @@ public final class Review {
       consequences.add(transcript.graphBefore.consequencesOf(code));
       consequences.widen(graph, code);
     }
-    residue.doubtPlansOlderThan(graph);
+    ranOldPlans =
+        residue.hasPlansOlderThan(graph)
+            && (consequences.has(Effect.RUNS_ROUTINES) || graph.hasRoutinesAnywhere());
     boolean hadOwnPlans = residue.hasOwnPlans() || consequences.has(Effect.CHANGES_MEANINGS);
     residue.expectRoutines(graph);
     residue.note(consequences, transcript.graphBefore);
@@ -160,6 +163,7 @@ public final class Review {
                 : List.of(),
             isProved
                 && !mayShowHiddenSetting
+                && !ranOldPlans
                 && !(routinesMayDiffer && consequences.has(Effect.RUNS_ROUTINES)));
   }
 
@@ -362,8 +366,7 @@ public final class Review {
         !pool.isMirrored(connection.login)
             && (residue.isPrivate || pool.external.has(connection.login));
     Finding finding = new Finding(state.settled(token, doings, newSettings), consequences);
-    if (residue.hasOwnPlans()
-        && consequences.has(Effect.RUNS_ROUTINES)
+    if ((ranOldPlans || (residue.hasOwnPlans() && consequences.has(Effect.RUNS_ROUTINES)))
         && !doings.mayHaveWritten()
         && !state.hasPrepared) {
       // Otherwise no later answer of a routine's could be kept from this connection. PostgreSQL

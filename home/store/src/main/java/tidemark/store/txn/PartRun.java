@@ -149,7 +149,7 @@ public final class PartRun implements Workspace {
     Query query;
     try {
       query = Queries.asQuery(transaction.plan(read.call().shape()));
-      if (!read.gave(query.execute(read.call(), rows, scanned))) {
+      if (!read.gave(query.execute(read.call(), rows, scanned), query.isVolatile())) {
         scanned = query.allRangesOf(read.call());
       }
     } catch (SqlException e) {

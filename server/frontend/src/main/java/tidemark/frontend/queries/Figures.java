@@ -1,13 +1,13 @@
 package tidemark.frontend.queries;
-import java.util.HashSet;
-import java.util.Set;
 
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;

@@ -1,8 +1,8 @@
 package tidemark.frontend.queries;
-import java.util.HashSet;
-import java.util.Set;
 
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * One loop's calls of one shape since its last hand-over.

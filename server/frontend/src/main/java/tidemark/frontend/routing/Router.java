@@ -13,6 +13,7 @@ import tidemark.frontend.routing.local.SessionStatements;
 import tidemark.frontend.routing.local.StandbyRoute;
 import tidemark.frontend.routing.passage.Departure;
 import tidemark.frontend.routing.passage.Passage;
+import tidemark.frontend.routing.proofs.ActingRole;
 import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.Repeats;
@@ -554,7 +555,13 @@ public final class Router extends RoutedSession {
       @Nullable Text culprit,
       boolean isFallback) {
     Departure why =
-        new Departure(cause, culprit, state.settings.readsAsWeDo, turnNanos(), routing.nowNanos());
+        new Departure(
+            cause,
+            culprit,
+            state.settings.readsAsWeDo,
+            turnNanos(),
+            routing.nowNanos(),
+            ActingRole.userOf(state.settings));
     long leftNanos =
         PATIENCE_NANOS - earlierNanos - waitedNanos() - passage.overwrites.waitedNanos();
     passage.send(group, why, isFallback, overdue > 0 ? Pipe.NO_WAIT_NANOS : leftNanos);

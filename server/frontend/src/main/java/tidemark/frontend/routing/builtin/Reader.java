@@ -268,7 +268,10 @@ final class Reader {
     if (!execution.noWriteFollows && !parameters.isReadOnly()) {
       rememberedBytes += HomeTransaction.sizeOf(call.shape(), call.arguments());
       if (rememberedBytes <= MAX_REMEMBERED_BYTES) {
-        remembered.add(new Write.EarlierRead(call, result.label(), result.rows()));
+        remembered.add(
+            result.rest() == null
+                ? new Write.EarlierRead(call, result.label(), result.rows())
+                : Write.EarlierRead.inPages(call, result.label()));
       }
     }
   }

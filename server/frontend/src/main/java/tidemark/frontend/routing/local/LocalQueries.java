@@ -1,5 +1,4 @@
 package tidemark.frontend.routing.local;
-import tidemark.frontend.routing.proofs.ActingRole;
 
 import static tidemark.frontend.routing.text.Reasons.because;
 
@@ -14,6 +13,7 @@ import tidemark.frontend.queries.Place;
 import tidemark.frontend.queries.QueriesView;
 import tidemark.frontend.queries.Tally;
 import tidemark.frontend.routing.passage.Passage;
+import tidemark.frontend.routing.proofs.ActingRole;
 import tidemark.frontend.routing.proofs.Verdict;
 import tidemark.frontend.routing.requests.Portals;
 import tidemark.frontend.routing.requests.Step;
@@ -257,7 +257,8 @@ final class LocalQueries {
     }
     int trips = farthest.isLocal() ? 0 : 1;
     for (Answered read : answered) {
-      Tally tally = routing.tallies.of(read.sql, Kind.READ).sentBy(ActingRole.userOf(state.settings));
+      Tally tally =
+          routing.tallies.of(read.sql, Kind.READ).sentBy(ActingRole.userOf(state.settings));
       tally.add(read.place, elapsedNanos);
       if (read.place == farthest) {
         tally.addWait(Cause.ofReadFrom(farthest), elapsedNanos / sharers, trips);

@@ -30,8 +30,13 @@ public record Departure(
   private static final String UNREADABLE = "(statements whose values a site cannot pick out)";
 
   /** For a group that has no statement of the client's. */
-  static Departure ofSite(long nowNanos) {
-    return new Departure(null, null, true, nowNanos, nowNanos, "");
+  Departure(
+      @Nullable SqlException cause,
+      @Nullable Text culprit,
+      boolean isReadable,
+      long startNanos,
+      long leftNanos) {
+    this(cause, culprit, isReadable, startNanos, leftNanos, "");
   }
 
   boolean awaitsCopy() {

@@ -33,7 +33,7 @@ public record ActingRole(String name, String user, @Nullable String id) {
   public static boolean seesAllStatements(PostgresSettings settings, @Nullable Origin origin) {
     ActingRole acting = of(settings);
     Role role = origin == null ? null : origin.definitions().roles().get(acting.name);
-    return "on".equals(settings.get("is_superuser"))
+    return "on".equals(settings.profile.reported().get("is_superuser"))
         || (role != null && acting.isSameAs(role) && role.holds().contains(READ_ALL_STATS));
   }
 

@@ -376,11 +376,12 @@ class KeptAnswersTest {
       delimiter = '|',
       textBlock =
           """
-          by_call | rate() | FUNCTION %s.rate() RETURNS int STABLE LANGUAGE sql AS $$ SELECT %d $$
-          by_view | n FROM rates | VIEW %s.rates AS SELECT %d AS n
+          by_call | by_call | rate() | FUNCTION %s.rate() RETURNS int STABLE LANGUAGE sql AS $$ SELECT %d $$
+          by_view | by_view | n FROM rates | VIEW %s.rates AS SELECT %d AS n
+          by_sign | ^^^ | n FROM fees | VIEW %s.fees AS SELECT %d AS n
           """)
-  void aRoutinesOutdatedPlanGivesNoAnswerToOthers(String routine, String query, String object)
-      throws Exception {
+  void aRoutinesOutdatedPlanGivesNoAnswerToOthers(
+      String routine, String call, String query, String object) throws Exception {
     String path = "SET search_path = ahead, public";
     try (RawClient early = far();
         RawClient late = far();
@@ -392,13 +393,16 @@ class KeptAnswersTest {
           AS 'BEGIN RETURN (SELECT %s); END'
           """
               .formatted(routine, query));
+      if (!call.equals(routine)) {
+        direct.run("CREATE OPERATOR %s (RIGHTARG = int, FUNCTION = %s)".formatted(call, routine));
+      }
       for (RawClient client : List.of(early, late, direct)) {
         client.run(path);
       }
       Eventually.expect(
           "an answer of the routine to be kept",
           () -> {
-            early.run("SELECT %s(0)".formatted(routine));
+            early.run("SELECT %s(0)".formatted(call));
             return early.parameters.get("tidemark.source").equals("node");
           });
       direct.run("CREATE " + object.formatted("ahead", 2));
@@ -406,15 +410,17 @@ class KeptAnswersTest {
       // second.
       Thread.sleep(1_500);
       for (int round = 1; round < 5; round++) {
-        String sql = "SELECT %s(%d)".formatted(routine, round);
+        String sql = "SELECT %s(%d)".formatted(call, round);
         catchUp(early);
         early.run(sql);
       }
       for (int round = 1; round < 5; round++) {
-        String sql = "SELECT %s(%d)".formatted(routine, round);
+        String sql = "SELECT %s(%d)".formatted(call, round);
         catchUp(late);
         assertEquals(direct.run(sql), late.run(sql));
       }
+    } finally {
+      fronted.direct("DROP FUNCTION IF EXISTS %s CASCADE".formatted(routine));
     }
   }
 
