@@ -190,6 +190,7 @@ model, which had not written the code in question.
 - [Judging a real cluster from the outside](fault-checks.md)
 - [Faults under TLS, HTTP, COPY, LISTEN and power cuts](faults-around-the-core.md)
 - [The promises, held against a recorded load](promises-under-faults.md)
+- [Which of the admitted differences are bugs](differences-and-holes.md)
 - [Comparing answers with PostgreSQL](comparing-with-postgresql.md)
 - [Generated sessions](generated-sessions.md)
 - [Values against PostgreSQL's regression SQL](values-against-postgresql.md)

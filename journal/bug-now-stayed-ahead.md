@@ -8,6 +8,6 @@
 
 **Fix.** `now()` goes by the leader's wall clock whenever timestamps are over 2 s ahead of it. We kept timestamps below that, since they stop `now()` from going back when a leader with a slightly slower clock takes over. `HomeTime` has the rule once, for caches and home nodes.
 
-**Cost.** If the leader's clock is set back by over 2 s, `now()` goes back with it, as PostgreSQL's does.
+**Cost.** If the leader's clock is set back by over 2 s, `now()` goes back with it, as PostgreSQL's does. A tester of the fix also saw it waver while timestamps stay ahead: by up to 18 ms, and by 1.35 s beside a pause of the leader.
 
 **Test.** `NowTest.itComesBackWithAClockThatWasAnHourAhead`.

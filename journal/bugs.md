@@ -357,3 +357,4 @@ among [the known issues](../docs/known-issues.md).
 - [New sessions ran a statement that was parsed before a migration](bug-statement-of-a-dead-session.md)
 - [Forwarding and the site's standby stayed with a home that was gone](bug-left-at-the-first-home.md)
 - [A setting that names an object broke its session for good](bug-setting-that-needs-a-role.md)
+- [Every role saw every other role's statements](bug-statements-of-other-roles.md)
