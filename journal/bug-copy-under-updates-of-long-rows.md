@@ -12,6 +12,18 @@ Most waited until the last page had been read, and a copy that collects too many
 It was served after 10 s, against 39 s before. Each is one run on a busy machine, and the old code ran at a lower priority, so they show little.
 With up to 40,000 updates a second, that bound is a fifth of a second's worth, and the copy still does not end.
 
-**A trap.** A reading by keys can now outlast the copy, and its window then hears no more of the stream. Its rows would have overwritten newer ones, so a copy that is whole stores nothing more. We found that by reading, and it has no test.
+**A trap.** A reading by keys can now outlast the copy, and its window then hears no more of the stream. Its rows would have overwritten newer ones, so a copy that is whole stores nothing more. We found that by reading.
 
 **Test.** `SortedCopyTest.rowsThatLackTheirLongValuesAreReadAheadOfTheirPages` holds the copy up with locks.
+
+## Forgetting instead of failing
+
+Any bound on the waiting rows can be outrun, so a copy is no longer given up at that bound. An update that finds no room is forgotten, which leaves its row as one that has not been read. If any was, all pages are read once more, after two seals,
+so that no window still counts it as touching its row. A row that has been stored never lacks a value again, so each pass keeps what the last one gained. The bound now counts the values that an update does bring, too.
+
+**Cost.** Each further pass reads the whole table.
+
+**What failed.** Our first test also gave a ninth of the rows a new key at every other seal, with room for 1,000 waiting rows and 1 MB for a seal. It did not end in 90 s, and we did not prove why. Two causes fit.
+A row whose key moves between every snapshot and its seal is never completed. And during a copy an update of a stored row is written whole, so a seal with more of those than its memory holds starts the copy again. Both remain.
+
+**Tests.** `SortedCopyTest.aCopyGoesOnThoughMoreRowsLackTheirLongValuesThanMemoryHolds`, and `aReadingThatOutlastsItsCopyStoresNothing` for the trap.

@@ -12,6 +12,8 @@ import static tidemark.store.Sql.whole;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardWatchEventKinds;
+import java.nio.file.WatchService;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -19,6 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.apache.ratis.util.FileUtils;
@@ -34,6 +37,7 @@ import tidemark.origin.History;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
 import tidemark.store.files.DataDirectory;
+import tidemark.testkit.KnownBug;
 
 /** Three real replicas. */
 class ReplicationTest {
@@ -206,8 +210,34 @@ class ReplicationTest {
   @Test
   void aCopyThatIsCutOffEndsOnceTheCutHasHealed() throws IOException {
     String lost = cluster.follower();
+    long label = fillWithout(lost);
+    cutOffCopyTo(lost);
+    cluster.running.get(lost).setUnreachable(Set.of());
+    assertEquals("4000", cluster.select(lost, label, "SELECT count(*) FROM t"));
+  }
+
+  @Test
+  @KnownBug(failsWith = "the copy began again")
+  void andGoesOnWhereItStopped() throws Exception {
+    String lost = cluster.follower();
+    long label = fillWithout(lost);
+    Path incoming = cutOffCopyTo(lost);
+    while (!new DataDirectory(cluster.directory(lost)).listSnapshots().isEmpty()) {
+      // It had ended before the cut.
+      cluster.stop(lost);
+      incoming = cutOffCopyTo(lost);
+    }
+    try (WatchService transfers = incoming.getFileSystem().newWatchService()) {
+      incoming.register(transfers, StandardWatchEventKinds.ENTRY_CREATE);
+      cluster.running.get(lost).setUnreachable(Set.of());
+      assertEquals("4000", cluster.select(lost, label, "SELECT count(*) FROM t"));
+      assertNull(transfers.poll(10, TimeUnit.SECONDS), "the copy began again");
+    }
+  }
+
+  /** Stops a replica, and leaves the others with rows that are no longer in their logs. */
+  private long fillWithout(String lost) throws IOException {
     cluster.stop(lost);
-    FileUtils.deleteFully(cluster.directory(lost));
     Random random = new Random(1);
     byte[] noise = new byte[5_000];
     long label = 0;
@@ -224,14 +254,18 @@ class ReplicationTest {
       label = cluster.run("DELETE FROM t WHERE id = -1");
     }
     snapshotAndPurge(label);
+    return label;
+  }
 
+  /** Starts it empty, cuts it off for 4 s as its copy begins, and gives where that arrives. */
+  private Path cutOffCopyTo(String lost) throws IOException {
+    FileUtils.deleteFully(cluster.directory(lost));
     cluster.start(lost);
     Path incoming = cluster.directory(lost).resolve("raft/" + DataDirectory.GROUP + "/tmp");
     DiskCluster.eventually(() -> Files.exists(incoming) ? true : null);
     cluster.running.get(lost).setUnreachable(cluster.running.keySet());
     LockSupport.parkNanos(4 * Scheduler.SECONDS);
-    cluster.running.get(lost).setUnreachable(Set.of());
-    assertEquals("4000", cluster.select(lost, label, "SELECT count(*) FROM t"));
+    return incoming;
   }
 
   private void snapshotAndPurge(long label) throws IOException {

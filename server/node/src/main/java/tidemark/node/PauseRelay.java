@@ -48,6 +48,7 @@ final class PauseRelay {
   private final NavigableSet<Long> overruled = new TreeSet<>();
 
   private long ownNotice;
+  private long ownNoticeNanos;
 
   /** The last for which this node has had statements wait; 0 if there was none. */
   private long obeyedNotice;
@@ -79,6 +80,11 @@ final class PauseRelay {
     ByteReader in = new ByteReader(message);
     int kind = in.int8();
     long notice = in.varLong();
+    // Ages need no common clock, and a delay on the way only makes the other's seem later.
+    boolean isEarlier = in.varLong() > ownNoticeAgeNanos();
+    if (kind == WAIT && isEarlier && ownNotice != 0 && notice != ownNotice) {
+      overrule(notice);
+    }
     in.list(ByteReader::varLong).forEach(this::overrule);
     if (kind == ASK) {
       askedNanos.put(from, scheduler.nowNanos());
@@ -104,6 +110,7 @@ final class PauseRelay {
   private void spread(PlannedStop stop, long nowNanos) {
     if (stop.noticeId() != ownNotice) {
       ownNotice = stop.noticeId();
+      ownNoticeNanos = nowNanos;
       plannedNanos = nowNanos;
       if (obeyedNotice != 0 && obeyedNotice != ownNotice) {
         overrule(obeyedNotice);
@@ -115,6 +122,10 @@ final class PauseRelay {
     if (nowNanos - plannedNanos < LEASE_NANOS) {
       askedNanos.keySet().forEach(node -> send(node, isPlanned ? WAIT : GO_ON));
     }
+  }
+
+  private long ownNoticeAgeNanos() {
+    return ownNotice == 0 ? 0 : scheduler.nowNanos() - ownNoticeNanos;
   }
 
   private void overrule(long notice) {
@@ -132,7 +143,7 @@ final class PauseRelay {
   }
 
   private void send(Peer to, byte kind) {
-    ByteWriter out = new ByteWriter().int8(kind).varLong(ownNotice);
+    ByteWriter out = new ByteWriter().int8(kind).varLong(ownNotice).varLong(ownNoticeAgeNanos());
     out.list(List.copyOf(overruled), (notice, into) -> into.varLong(notice));
     network.send(
         to,

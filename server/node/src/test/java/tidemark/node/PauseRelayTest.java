@@ -58,6 +58,31 @@ class PauseRelayTest {
   }
 
   @Test
+  void aLeaderThatNeverHeardOfItEndsItToo() {
+    formerLeader.pause();
+    leader.kill();
+    world.runFor(5 * SECONDS);
+    PlannedStop restarted = new PlannedStop();
+    startHome(HOMES.getLast(), restarted);
+    restarted.obey(new StopNotice(10, Duration.ZERO, /* dropsSlot= */ false), "run");
+    world.runFor(SECONDS);
+    formerLeader.resume();
+    world.runFor(6 * SECONDS);
+
+    assertFalse(former.isOn());
+    assertFalse(changes.getLast());
+  }
+
+  @Test
+  void anEarlierResumeEndsNoLaterPause() {
+    announce(30, Duration.ZERO);
+    former.obey(new StopNotice(25, StopNotice.LONGEST, /* dropsSlot= */ false), "run");
+    world.runFor(6 * SECONDS);
+
+    assertEquals(true, former.isOn() && changes.getLast());
+  }
+
+  @Test
   void aSecondPauseTakesItsPlaceWithoutAGap() {
     announce(30, StopNotice.LONGEST);
     world.runFor(5 * SECONDS);

@@ -17,6 +17,9 @@ public final class Splitter {
   /** Home reads a text of up to this length before it runs. */
   private static final int WHOLE_QUERY_BYTES = 1 << 20;
 
+  /** An error can quote a value of any length, and every connection may get one at once. */
+  private static final int MAX_REPORT_BYTES = 1 << 20;
+
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
@@ -33,6 +36,11 @@ public final class Splitter {
 
   private long restBytes;
 
+  private boolean cutsReports;
+
+  /** What is yet to be thrown away of a report that was cut. */
+  private long unwantedBytes;
+
   /**
    * Starts between messages.
    *
@@ -42,6 +50,12 @@ public final class Splitter {
   public Splitter(String streamedTypes, int maxBytes) {
     this.streamedTypes = streamedTypes;
     this.maxBytes = maxBytes;
+  }
+
+  /** For a server's messages: only the start of a very long error or notice is kept. */
+  public Splitter cuttingLongReports() {
+    cutsReports = true;
+    return this;
   }
 
   public void add(byte[] bytes) {
@@ -64,7 +78,7 @@ public final class Splitter {
 
   /** Whether it has given out all that it was given, and that ended with a whole message. */
   public boolean isBetweenMessages() {
-    return queuedBytes == 0 && restBytes == 0;
+    return queuedBytes == 0 && restBytes == 0 && unwantedBytes == 0;
   }
 
   /** A copy of the bytes that have not been given out. */
@@ -85,6 +99,11 @@ public final class Splitter {
   }
 
   private @Nullable FramedMessage nextMessage() {
+    if (unwantedBytes > 0) {
+      int skipped = (int) Math.min(unwantedBytes, queuedBytes);
+      unwantedBytes -= skipped;
+      skip(skipped);
+    }
     if (queuedBytes < FramedMessage.HEADER_BYTES) {
       return null;
     }
@@ -105,6 +124,9 @@ public final class Splitter {
     if (length < FramedMessage.HEADER_BYTES) {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message length");
     }
+    if (length > MAX_REPORT_BYTES && cutsReports && (type == 'E' || type == 'N')) {
+      return queuedBytes < MAX_REPORT_BYTES ? null : cutReport(length);
+    }
     if (length > (type == 'Q' ? WHOLE_QUERY_BYTES : PIECE_BYTES)
         && streamedTypes.indexOf(type) >= 0) {
       if (queuedBytes < PIECE_BYTES) {
@@ -120,6 +142,20 @@ public final class Splitter {
           "a message of %d bytes is over the limit of %d MiB".formatted(length, maxBytes >> 20));
     }
     return queuedBytes < length ? null : new FramedMessage(type, take((int) length), true, true);
+  }
+
+  /** Its severity and its code come first. */
+  private FramedMessage cutReport(long length) {
+    byte[] start = take(MAX_REPORT_BYTES);
+    unwantedBytes = length - MAX_REPORT_BYTES;
+    // Neither a field's terminator nor a part of a character in UTF-8 may come last.
+    int end = start.length - 1;
+    while (end > start.length - 8 && (start[end - 1] == 0 || (start[end] & 0xC0) == 0x80)) {
+      end--;
+    }
+    int kept = end - FramedMessage.HEADER_BYTES;
+    return FramedMessage.of(
+        type, out -> out.raw(start, FramedMessage.HEADER_BYTES, kept).int8(0).int8(0));
   }
 
   /** These make up three quarters of what most clients send, and need no copy. */

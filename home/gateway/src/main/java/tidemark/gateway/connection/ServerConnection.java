@@ -93,7 +93,7 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
   public long reservedNanos;
 
   private final GatewayThread scheduler;
-  private final Splitter splitter = new Splitter("DdV", MAX_WHOLE_BYTES);
+  private final Splitter splitter = new Splitter("DdV", MAX_WHOLE_BYTES).cuttingLongReports();
   private final PausedReader pausedReader;
   private Listener listener;
   private byte[] key = {};

@@ -84,8 +84,8 @@ final class TextScan {
     giveUpIf(!isReadable);
     // Only a backslash can make the lexer lose track of the quotes.
     Consumer<SqlException> onMalformed = _ -> giveUpIf(text.indexOf('\\') >= 0);
-    tokens = Lexemes.of(isReadable ? text : "", onMalformed);
-    tokens.all().replaceAll(TextScan::withoutUnicodeEscapes);
+    List<Lexeme> written = Lexemes.of(isReadable ? text : "", onMalformed).all();
+    tokens = new Lexemes(written.stream().map(TextScan::withoutUnicodeEscapes).toList());
   }
 
   /** Such a name may be any, and such a string is as obscure as one with a backslash. */

@@ -235,16 +235,31 @@ class HarmTest extends MirrorTest {
         "0", app.select("SELECT count(*) FROM pg_replication_slots"), "the slot is still there");
   }
 
-  private void unpublishWithAnOvergrownSlotAndNoRight() throws Exception {
+  @Test
+  @KnownBug(failsWith = "part of a publication")
+  void aTableMayBecomeUnloggedOverADirectConnection() throws Exception {
+    serveSmallTable();
+    app.run("ALTER TABLE t SET UNLOGGED");
+  }
+
+  private void serveWithoutALimitOnSlots() throws Exception {
     discardServerAfterwards();
     configure("max_slot_wal_keep_size", "-1");
     configure("max_wal_size", "32MB");
     serveSmallTable();
-    home.stop("db-1");
-    administer("ALTER ROLE app NOREPLICATION");
+  }
+
+  private void overgrowSlot() throws SQLException {
     for (int i = 0; i < 18; i++) {
       administer("SELECT pg_logical_emit_message(false, 'filler', '')", "SELECT pg_switch_wal()");
     }
+  }
+
+  private void unpublishWithAnOvergrownSlotAndNoRight() throws Exception {
+    serveWithoutALimitOnSlots();
+    home.stop("db-1");
+    administer("ALTER ROLE app NOREPLICATION");
+    overgrowSlot();
     app.run("ALTER TABLE t DROP CONSTRAINT t_pkey");
     home.start("db-1");
     Wait.until("the table to be unpublished", () -> published().isEmpty());

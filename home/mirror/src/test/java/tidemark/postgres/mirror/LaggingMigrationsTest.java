@@ -45,9 +45,20 @@ class LaggingMigrationsTest extends MirrorTest {
   @Test
   @KnownBug(failsWith = "its rows were decoded")
   void aRewriteCostsTheStreamNothing() throws Exception {
+    assertNotDecoded("ALTER TABLE big ALTER n TYPE bigint");
+  }
+
+  /** So giving a table up does not keep the others in the sites, if it is written fast enough. */
+  @Test
+  @KnownBug(failsWith = "its rows were decoded")
+  void norDoTheRowsOfAnUnpublishedTable() throws Exception {
+    assertNotDecoded("INSERT INTO big TABLE big");
+  }
+
+  private void assertNotDecoded(String change) throws Exception {
     app.run("CREATE TABLE big AS SELECT generate_series(1, 50000) AS n");
     serveSmallTable();
-    app.run("ALTER TABLE big ALTER n TYPE bigint");
+    app.run(change);
     home.prove();
     long bytes =
         Long.parseLong(

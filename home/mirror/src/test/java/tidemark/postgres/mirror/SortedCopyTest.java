@@ -11,15 +11,18 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.stream.Change;
 import tidemark.postgres.stream.StreamLimits;
 import tidemark.sql.catalog.Table;
 import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.RowKey;
+import tidemark.testkit.KnownBug;
 
 /** With little memory, a table of a few megabytes is sorted on the disk, in several rounds. */
 class SortedCopyTest extends MirrorTest {
@@ -126,6 +129,30 @@ class SortedCopyTest extends MirrorTest {
     assertMirrored("SELECT part, id, a, left(body, 8) FROM t ORDER BY part, id");
     assertTrue(indexOf("t") < laterIndex, "the copy began again");
     assertEquals(List.of("public.t:0"), home.verify());
+  }
+
+  @Test
+  @KnownBug(failsWith = "it is still being copied")
+  void aCopyEndsThoughALongRowGetsANewKeyBeforeEverySeal() throws Exception {
+    serveSmallTable();
+    Table table = home.catalog().requireTable("t");
+    LongFunction<RowKey> keyOf =
+        id -> new RowKey(table.key(table.primaryKey(), new Object[] {id, null}));
+    Merge merge = new Merge(home.intake, 1 << 20);
+    merge.begin();
+    merge.putPartial(keyOf.apply(10), new Object[] {10L, Change.UNCHANGED});
+    assertTrue(merge.endPass());
+    for (long id = 10; id < 110 && !merge.isWhole(); id++) {
+      try (Merge.Window window = merge.open()) {
+        Delta read = new Delta(table);
+        read.put(keyOf.apply(id), MirroredTable.encode(new Object[] {id, 7L}));
+        merge.onWhole(keyOf.apply(id));
+        merge.putPartial(keyOf.apply(id + 1), new Object[] {id + 1, Change.UNCHANGED});
+        merge.onSealed();
+        merge.store(window, read, CopiedRows::new);
+      }
+    }
+    assertTrue(merge.isWhole(), "it is still being copied");
   }
 
   /** Gives the transaction that keeps it from the last partition, which has these rows. */

@@ -62,6 +62,14 @@ class CrampedNodesTest {
   }
 
   @Test
+  void andOneThatIsJustShortEnoughForHomeToRead() throws Exception {
+    try (Connection far = connectForSimpleQueries();
+        Statement sql = far.createStatement()) {
+      assertEquals(1, sql.executeUpdate("INSERT INTO doc VALUES ('" + "x".repeat(900_000) + "')"));
+    }
+  }
+
+  @Test
   void silentConnectionsLeaveHomeItsOwnFiles() throws Exception {
     var home = fronted.cluster().node("db-1");
     List<SocketChannel> silent = new ArrayList<>();
