@@ -1,5 +1,9 @@
 // Carries a user's token through a node-postgres pool.
+import { randomInt } from 'node:crypto';
 import pg from 'pg';
+
+/** A position on a server that no cache knows asks for all that has been saved until now. */
+const UNKNOWN_SERVER = '0/0@0.';
 
 /**
  * Runs `work` on a connection that has the user's token, and raises that token to what it saw.
@@ -25,15 +29,25 @@ export async function withToken(pool, user, work) {
   };
   client.on('error', onError);
   const given = user.token;
+  /** @param {string} seen */
+  const note = (seen) => {
+    if (seen === '0') return;
+    if (/^\d*$/.test(user.token)) {
+      if (BigInt(seen) > BigInt(user.token)) user.token = seen;
+    } else {
+      // A position is covered only by what a connection has seen since it was given that position.
+      user.token = user.token === given ? seen : UNKNOWN_SERVER + randomInt(100_000, 1_000_000);
+    }
+  };
   /** @param {{parameterName: string, parameterValue: string}} status */
-  const onStatus = ({ parameterName, parameterValue: seen }) => {
-    if (parameterName !== 'tidemark.token' || seen === '0') return;
-    // A position is covered by whatever a connection has seen since it was given that position.
-    const covers = /^\d*$/.test(user.token) ? BigInt(seen) > BigInt(user.token) : user.token === given;
-    if (covers) user.token = seen;
+  const onStatus = ({ parameterName, parameterValue }) => {
+    if (parameterName === 'tidemark.token') note(parameterValue);
   };
   try {
     await client.query('SELECT tidemark.use_token($1)', [given]);
+    // That may have raised the token to the label of the first read, which would report no change.
+    const { rows } = await client.query("SELECT current_setting('tidemark.token', true) AS token");
+    note(rows[0].token || '0');
     client.connection.on('parameterStatus', onStatus);
     return await work(client);
   } catch (error) {

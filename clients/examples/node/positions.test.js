@@ -25,8 +25,24 @@ for (const [n, ask] of helpers.entries()) {
     await ask(user, 'SHOW tidemark.source', true);
     assert.deepEqual(await ask(user, READ), [{ name }]);
   }
+  // Home makes a timestamp of the position, and the read may have that for its label.
+  const fresh = { token: '0/0@0.000000' };
+  await ask(fresh, READ, true);
+  assert.match(fresh.token, /^[1-9]\d*$/);
   await ask({ token: '0/0' }, READ);
   await assert.rejects(ask({ token: 'junk' }, READ), { code: '22023' });
 }
+
+// A position that the user gets during a call does not cover what that call writes later.
+const WRITE = "UPDATE item SET name = gen_random_uuid() WHERE id = 1 RETURNING name";
+const early = await near.query(
+  "SELECT pg_current_wal_insert_lsn() || '@' || extract(epoch FROM pg_postmaster_start_time()) AS token",
+);
+const [one, other] = [{ token: '' }, { token: '' }];
+const first = await pgToken.withToken(near, one, (db) => (Object.assign(one, early.rows[0]), db.query(WRITE)));
+assert.deepEqual(await helpers[0](one, READ), first.rows);
+const second = await postgresToken.withToken(nearSql, other, (db) => (Object.assign(other, early.rows[0]), db.unsafe(WRITE)));
+assert.deepEqual(await helpers[0](other, READ), [...second]);
+
 await Promise.all([near.end(), far.end(), nearSql.end(), farSql.end()]);
 console.log('passed');

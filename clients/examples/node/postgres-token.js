@@ -40,10 +40,12 @@ export async function withToken(pool, user, work) {
       const after = isClosed
         ? null
         : await sql`SELECT current_setting('tidemark.token') AS token`.then(sighting, () => null);
-      if (after?.login !== before.login) {
+      const isPosition = !/^\d*$/.test(user.token ?? '');
+      // A position is covered only by what a connection has seen since it was given that position.
+      if (after?.login !== before.login || (isPosition && user.token !== given)) {
         // Unlike one that was given earlier, which a call beside this one may be about to replace.
         user.token = UNKNOWN_SERVER + randomInt(100_000, 1_000_000);
-      } else if (after.token !== before.token && covers(after.token, user.token, given)) {
+      } else if (BigInt(after.token) > BigInt(isPosition ? 0 : (user.token ?? 0))) {
         user.token = after.token;
       }
     }
@@ -58,15 +60,4 @@ export async function withToken(pool, user, work) {
  */
 function sighting(rows) {
   return { token: rows[0].token, login: `${rows.state.pid} ${rows.state.secret}` };
-}
-
-/**
- * A position is covered by whatever a connection has seen since it was given that position.
- *
- * @param {string} seen
- * @param {string} token
- * @param {string} given
- */
-function covers(seen, token, given) {
-  return /^\d*$/.test(token) ? BigInt(seen) > BigInt(token) : token === given && seen !== '0';
 }

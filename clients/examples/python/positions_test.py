@@ -24,6 +24,16 @@ with (
     with connection_for(far, user := User("1")) as db:
         db.execute("SELECT name FROM item WHERE id = 1")
     assert isinstance(user.token, int) and user.token > 1, user
+    # Home makes a timestamp of the position, and the read may have that for its label.
+    with connection_for(nearby, user := User("0/0@0.000000")) as db:
+        db.execute("SELECT name FROM item WHERE id = 1")
+    assert isinstance(user.token, int), user
+    # A position that the user gets during a call does not cover what that call writes later.
+    with connection_for(nearby, user := User()) as db:
+        user.token = position
+        db.execute("UPDATE item SET name = 'later' WHERE id = 1")
+    with connection_for(far, user) as db:
+        assert db.execute("SELECT name FROM item WHERE id = 1").fetchall() == [("later",)]
     for _ in range(10):
         # Such a write counts for every table, so any statement raises a connection's token to it.
         near.execute("DO $$BEGIN EXECUTE format('UPDATE %I SET name = name', 'item'); END$$")

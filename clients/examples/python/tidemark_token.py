@@ -3,10 +3,14 @@
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from random import randrange
 
 from psycopg import Connection
 from psycopg.rows import TupleRow
 from psycopg_pool import ConnectionPool
+
+# A position on a server that no cache knows asks for all that has been saved until now.
+UNKNOWN_SERVER = "0/0@0."
 
 
 @dataclass
@@ -24,26 +28,28 @@ def connection_for(pool: ConnectionPool, user: User) -> Iterator[Connection[Tupl
     """
     with pool.connection() as connection:
         given = str(user.token)
-        # A COMMIT could raise the token to the next read's, which would then go unnoticed.
+        # The borrower must get no open transaction, or it could not choose its isolation.
         autocommit, connection.autocommit = connection.autocommit, True
         try:
             connection.execute("SELECT tidemark.use_token(%s)", [given])
         finally:
             if not connection.closed:
                 connection.autocommit = autocommit
-        before = connection.pgconn.parameter_status(b"tidemark.token")
         closed = False
 
         def note_token() -> None:
             # A broken connection still knows its token.
             seen = None if closed else connection.pgconn.parameter_status(b"tidemark.token")
-            if seen is None or seen in (before, b"0"):
+            if seen is None or seen == b"0":
                 return
             if str(user.token).isdecimal():
                 user.token = max(int(user.token), int(seen))
             elif user.token == given:
                 # A position is covered by whatever a connection has seen since it was given it.
                 user.token = int(seen)
+            else:
+                # Unlike one that was given earlier, which a call beside this one may be about to replace.
+                user.token = f"{UNKNOWN_SERVER}{randrange(100_000, 1_000_000)}"
 
         def close() -> None:
             nonlocal closed

@@ -86,7 +86,9 @@ public class TidemarkTokens extends OncePerRequestFilter {
       Runnable save =
           () -> {
             String value = token.value();
-            if (own.equals(Thread.currentThread()) && !value.equals("0") && !saved.contains(value)) {
+            // Any other value stands only for cookies that the visitor already has.
+            boolean isNew = value.matches("[1-9]\\d*") && !saved.contains(value);
+            if (isNew && own.equals(Thread.currentThread())) {
               replaceCookies(given, value, response);
             }
           };
@@ -110,10 +112,12 @@ public class TidemarkTokens extends OncePerRequestFilter {
   private static void replaceCookies(
       List<Cookie> given, String token, HttpServletResponse response) {
     List<String> others = new ArrayList<>(response.getHeaders(HttpHeaders.SET_COOKIE));
-    others.removeIf(header -> header.startsWith(PREFIX));
+    others.removeIf(header -> header.matches(PREFIX + "_\\d+=.*"));
     String name = PREFIX + "_" + token;
     response.setHeader(HttpHeaders.SET_COOKIE, header(name, token, LIFETIME_SECONDS));
+    // Under any other name, such as a forwarded write's, the browser may have a newer token by now.
     given.stream()
+        .filter(old -> old.getName().equals(PREFIX + "_" + old.getValue()))
         .filter(old -> !old.getName().equals(name))
         .limit(MAX_DELETED)
         .forEach(old -> others.add(header(old.getName(), "", 0)));

@@ -81,7 +81,12 @@ class Carrier:
 
     def connect(self) -> None:
         type(self.database).connect(self.database)
-        self.hand_over()
+        try:
+            self.hand_over()
+        except Error:
+            # A view that tries again must not find it open, with no token.
+            self.database.close()
+            raise
 
     def close(self) -> None:
         self.note_token()

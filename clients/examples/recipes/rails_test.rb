@@ -186,6 +186,24 @@ end
   raise "a POST read #{seen} after other #{n}" unless seen == "other #{n}"
 end
 
+# A request whose token the cache has no room for fails before its work.
+module Refusing
+  class << self
+    attr_accessor :on #: bool?
+  end
+
+  #: (String, *untyped) -> PG::Result
+  def exec_params(sql, *) = Refusing.on && sql.include?('set_config') ? exec('SELECT 1 / 0') : super
+end
+PG::Connection.prepend(Refusing)
+Refusing.on = true
+begin
+  Visitor.new.ask(:writing, '/write/plain', name: 'refused')
+ensure
+  Refusing.on = false
+end
+raise 'a write ran without its token' if Visitor.new.ask(:writing, '/read').body == 'refused'
+
 statuses = Array.new(POOL_SIZE) { Thread.new { Visitor.new.ask(:writing, '/crowd').status } }.map(&:value)
 raise "live actions at once gave #{statuses}" unless statuses.all?(200)
 

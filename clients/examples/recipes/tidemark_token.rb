@@ -130,18 +130,17 @@ module TidemarkToken
       @handed[driver] = driver.parameter_status('tidemark.token').to_i
       @logins[driver] = driver.backend_pid
     rescue PG::Error
-      # The connection is lost, which the application's own statement will find and report.
+      # The application's own statement will report a lost connection, or end a failed transaction.
+      raise unless driver.status == PG::CONNECTION_BAD || driver.transaction_status == PG::PQTRANS_INERROR
     end
 
     # Asking with a statement could fail, and so turn a saved write into an error.
     #: (PG::Connection) -> void
     def note_token(driver)
-      return unless @logins.key?(driver)
-
       seen = driver.parameter_status('tidemark.token').to_i
       @token = [token, seen].max
       # What a connection has seen since it was asked to be fresh is fresh enough for the others.
-      @fresh = false if seen > @handed.fetch(driver)
+      @fresh = false if seen > @handed.fetch(driver, seen)
     end
 
     private

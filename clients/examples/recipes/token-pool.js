@@ -37,7 +37,7 @@ export class TokenPool extends pg.Pool {
         }
       });
       client.connection.on('errorMessage', ({ code, message }) => {
-        if (code === '22023' && message.includes(`token ${this.#token} `)) {
+        if (code === '22023' && new RegExp(`^(the )?token ${this.#token} `).test(message)) {
           [this.#disowned, this.#token] = [this.#token, 0n];
         }
       });
@@ -65,13 +65,9 @@ export class TokenPool extends pg.Pool {
    * it before a request that may write what it reads.
    */
   async refresh() {
-    try {
-      await this.query('SELECT pg_current_wal_insert_lsn()');
-    } catch (error) {
-      // The built-in database has no such function.
-      if (!(error instanceof pg.DatabaseError) || !['0A000', '42883'].includes(error.code ?? '')) throw error;
-      this.raiseToken(EVERYTHING);
-    }
+    const { rows } = await this.query("SELECT set_config('tidemark.token', $1, false) AS token", [EVERYTHING]);
+    // The built-in database gives its old token, and raises it only at that connection's next read.
+    if (rows[0].token !== EVERYTHING) this.raiseToken(EVERYTHING);
   }
 
   /**

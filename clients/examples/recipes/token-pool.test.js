@@ -28,6 +28,11 @@ for (const server of ["''", "'@' || extract(epoch FROM pg_postmaster_start_time(
   for (const { rows } of await Promise.all(reads)) assert.deepEqual(rows, [{ name: server }]);
 }
 
+// A visitor's input may be quoted in an error.
+const held = far.token;
+await assert.rejects(far.query("SELECT set_config('tidemark.max_staleness', $1, true)", [`token ${held} x`]), { code: '22023' });
+assert.ok(BigInt(far.token) >= BigInt(held));
+
 // A token that the database does not know, as after a restore, fails reads only until it is found out.
 assert.throws(() => far.raiseToken("1'; SELECT '"), TypeError);
 far.raiseToken('999999999999999999');

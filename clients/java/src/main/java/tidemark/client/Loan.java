@@ -12,6 +12,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Wrapper;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,10 +45,17 @@ final class Loan {
   /** The connection's token when it was last handed one, or looked at. */
   private long noted;
 
+  /** What it was handed at first, outside any transaction, and so what its token comes to cover. */
+  private final UserToken.Demand handed;
+
+  private volatile long handedRefreshes;
+
   private Loan(Connection pooled, UserToken token) throws SQLException {
     this.pooled = pooled;
     driver = pooled.unwrap(BaseConnection.class);
     this.token = token;
+    handed = token.demand();
+    handedRefreshes = handed.refreshes();
     lent = (Connection) new Handle(pooled, Connection.class, null).proxy;
   }
 
@@ -63,13 +71,16 @@ final class Loan {
         requireStandIn(pooled);
         return pooled;
       }
-      loan.handOver(token.positions(), token.timestamp());
+      loan.handOver(loan.handed.positions(), loan.handed.timestamp());
     } finally {
       if (!loan.driver.isClosed()) {
         pooled.setAutoCommit(autoCommit);
       }
     }
-    loan.noted = loan.held();
+    // In front of PostgreSQL, positions raise the token at once, and perhaps to the label of the
+    // next read. The built-in database raises it only at that read.
+    long seen = loan.takeAsNoted();
+    token.raise(seen, seen > loan.handed.timestamp() ? loan.handed : null);
     token.add(loan);
     return loan.lent;
   }
@@ -83,10 +94,6 @@ final class Loan {
     }
   }
 
-  /**
-   * In one statement. Any later one, even a {@code COMMIT}, could raise the token to that of the
-   * user's first read, which would then go unnoticed.
-   */
   private void handOver(List<String> positions, long wanted) throws SQLException {
     if (held() == wanted && positions.isEmpty()) {
       return;
@@ -102,14 +109,33 @@ final class Loan {
     }
   }
 
-  /** Hands on what the user has seen on other connections. */
+  private synchronized long takeAsNoted() {
+    noted = held();
+    return noted;
+  }
+
+  /** Hands on what the user has seen on other connections, or has asked for since. */
   private void catchUp() throws SQLException {
-    long wanted = token.timestamp();
-    if (isOut() && wanted > held() && takesNewSnapshots()) {
+    UserToken.Demand demand = token.demand();
+    if (!isOut()) {
+      return;
+    }
+    List<String> missing = new ArrayList<>();
+    if (demand.timestamp() > held()) {
+      missing.add(Long.toString(demand.timestamp()));
+    }
+    if (demand.refreshes() > handedRefreshes) {
+      missing.addAll(demand.positions());
+    }
+    if (!missing.isEmpty() && takesNewSnapshots()) {
       try (Statement statement = pooled.createStatement()) {
-        // Unlike a query, this leaves a new transaction free to choose its isolation.
-        statement.execute("SET " + TOKEN + " = '" + wanted + "'");
+        for (String each : missing) {
+          // Unlike a query, this leaves a new transaction free to choose its isolation.
+          statement.execute("SET " + TOKEN + " = '" + each + "'");
+        }
       }
+      handedRefreshes = demand.refreshes();
+      token.raise(takeAsNoted(), null);
     }
   }
 
@@ -143,15 +169,13 @@ final class Loan {
   void noteToken() {
     long seen = takeRise();
     if (seen != 0) {
-      token.raise(seen);
+      token.raise(seen, handed);
     }
   }
 
   /** The connection's token if that has changed, or else 0. */
   private synchronized long takeRise() {
-    long before = noted;
-    noted = isReturned ? before : held();
-    return noted == before ? 0 : noted;
+    return isReturned || held() == noted ? 0 : takeAsNoted();
   }
 
   /** A connection that the pool has evicted still has its last token. */

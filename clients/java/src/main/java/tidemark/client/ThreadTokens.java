@@ -18,7 +18,7 @@ final class ThreadTokens {
     }
 
     boolean hasExpired() {
-      return token.timestamp() != 0 && System.nanoTime() - roseNanos > LIFETIME_NANOS;
+      return token.demand().timestamp() != 0 && System.nanoTime() - roseNanos > LIFETIME_NANOS;
     }
   }
 

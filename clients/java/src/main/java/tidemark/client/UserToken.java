@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -28,28 +27,36 @@ public final class UserToken implements AutoCloseable {
   /** A position on a server that no cache knows, which asks for all that is saved by now. */
   private static final String FRESH = "0/0@0.000000";
 
-  private final AtomicLong timestamp;
+  /**
+   * What a connection has to be handed.
+   *
+   * @param positions direct writers' tokens, which only a cache can compare
+   * @param refreshes how often {@link #refresh} has been called
+   */
+  record Demand(long timestamp, List<String> positions, long refreshes) {}
+
   private final Set<Loan> loans = ConcurrentHashMap.newKeySet();
   private final @Nullable UserToken enclosing = CURRENT.get();
+  private long timestamp;
 
-  /** Direct writers' tokens, which only a cache can compare, until a timestamp covers them. */
-  private volatile List<String> positions;
+  /** Those that it was opened with, until the timestamp covers them. */
+  private List<String> positions;
 
-  private volatile boolean wantsFresh;
+  private long refreshes;
+  private long coveredRefreshes;
   private volatile Runnable onRise = () -> {};
 
   UserToken(Collection<String> saved) {
     if (!saved.stream().allMatch(UserToken::isToken)) {
       throw new IllegalArgumentException("a Tidemark token is a decimal integer or a WAL position");
     }
-    positions = saved.stream().filter(POSITION.asMatchPredicate()).toList();
+    positions = saved.stream().filter(POSITION.asMatchPredicate()).distinct().toList();
     timestamp =
-        new AtomicLong(
-            saved.stream()
-                .filter(TIMESTAMP.asMatchPredicate())
-                .mapToLong(Long::parseLong)
-                .max()
-                .orElse(0));
+        saved.stream()
+            .filter(TIMESTAMP.asMatchPredicate())
+            .mapToLong(Long::parseLong)
+            .max()
+            .orElse(0);
   }
 
   /**
@@ -78,19 +85,26 @@ public final class UserToken implements AutoCloseable {
     return CURRENT.get();
   }
 
-  /** What to save for the user's next request. It covers every statement that has ended. */
+  /**
+   * What to save for the user's next request. It covers all that the token was opened with, and
+   * every statement that has ended.
+   */
   public String value() {
-    long seen = timestamp();
-    List<String> left = positions;
-    return left.isEmpty() ? Long.toString(seen) : left.get(0);
+    loans.forEach(Loan::noteToken);
+    synchronized (this) {
+      if (positions.isEmpty()) {
+        return Long.toString(timestamp);
+      }
+      return positions.size() == 1 && timestamp == 0 ? positions.get(0) : FRESH;
+    }
   }
 
   /**
-   * Has the connections that are borrowed from now on see all that anyone has saved until now. Call
-   * it before work that may write what it reads.
+   * Has the user's statements from now on see all that anyone has saved until now. Call it before
+   * work that may write what it reads.
    */
-  public void refresh() {
-    wantsFresh = true;
+  public synchronized void refresh() {
+    refreshes++;
   }
 
   /** Runs a task whenever a statement has raised it, on that statement's thread. */
@@ -99,13 +113,12 @@ public final class UserToken implements AutoCloseable {
   }
 
   /** A statement may have gone round the wrappers, as one of the driver's {@code COPY} does. */
-  long timestamp() {
+  Demand demand() {
     loans.forEach(Loan::noteToken);
-    return timestamp.get();
-  }
-
-  List<String> positions() {
-    return wantsFresh ? List.of(FRESH) : positions;
+    synchronized (this) {
+      return new Demand(
+          timestamp, coveredRefreshes < refreshes ? List.of(FRESH) : positions, refreshes);
+    }
   }
 
   void add(Loan loan) {
@@ -117,12 +130,19 @@ public final class UserToken implements AutoCloseable {
   }
 
   /**
-   * @param seen what a statement has left on a connection that had been handed this token
+   * @param seen a connection's token
+   * @param covered a demand that it is known to cover
    */
-  void raise(long seen) {
-    boolean rises = timestamp.getAndAccumulate(seen, Math::max) < seen || !positions.isEmpty();
-    wantsFresh = false;
-    positions = List.of();
+  void raise(long seen, @Nullable Demand covered) {
+    boolean rises;
+    synchronized (this) {
+      rises = timestamp < seen || (covered != null && !positions.isEmpty());
+      timestamp = Math.max(timestamp, seen);
+      if (covered != null) {
+        positions = List.of();
+        coveredRefreshes = Math.max(coveredRefreshes, covered.refreshes());
+      }
+    }
     if (rises) {
       onRise.run();
     }

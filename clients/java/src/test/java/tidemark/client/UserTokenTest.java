@@ -5,14 +5,15 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class UserTokenTest {
   @Test
   void aTokenOnlyRises() {
     try (UserToken token = UserToken.open("20")) {
-      token.raise(30);
-      token.raise(10);
+      token.raise(30, null);
+      token.raise(10, null);
       assertEquals("30", token.value());
     }
   }
@@ -32,8 +33,30 @@ class UserTokenTest {
   void aDirectWritersPositionStandsUntilATimestampCoversIt() {
     try (UserToken token = UserToken.open("16/B374D848@1767225600.123456")) {
       assertEquals("16/B374D848@1767225600.123456", token.value());
-      token.raise(30);
+      token.raise(30, token.demand());
       assertEquals("30", token.value());
+    }
+  }
+
+  @Test
+  void tokensThatCannotBeComparedAreSavedAsEverything() {
+    for (String other : List.of("16/A", "20")) {
+      try (UserToken token = UserToken.openAll(List.of("16/B", other))) {
+        assertEquals("0/0@0.000000", token.value());
+      }
+    }
+  }
+
+  @Test
+  void aRefreshStandsUntilAConnectionThatWasHandedItHasRisen() {
+    try (UserToken token = UserToken.open(null)) {
+      token.refresh();
+      UserToken.Demand earlier = token.demand();
+      token.refresh();
+      token.raise(30, earlier);
+      assertEquals(List.of("0/0@0.000000"), token.demand().positions());
+      token.raise(40, token.demand());
+      assertEquals(List.of(), token.demand().positions());
     }
   }
 

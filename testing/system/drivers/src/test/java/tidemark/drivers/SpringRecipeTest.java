@@ -315,10 +315,13 @@ class SpringRecipeTest {
     }
   }
 
-  @Test
-  void itsTokenReplacesADirectWritersPosition() throws Exception {
-    cookies.put("tidemark_token_direct", "0/1");
+  @ParameterizedTest
+  @CsvSource({"tidemark_token_direct, 0/1", "tidemark_token, 1"})
+  void itDeletesNoCookieThatAnotherResponseMayHaveSetAgain(String name, String value)
+      throws Exception {
+    cookies.put(name, value);
     receive(send("/covering"));
+    assertEquals(value, cookies.remove(name));
     assertTrue(cookies.toString().matches("\\{tidemark_token_\\d+=\\d+}"), cookies::toString);
     assertReadsItsWrite();
   }

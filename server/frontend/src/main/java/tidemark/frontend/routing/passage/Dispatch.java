@@ -113,11 +113,18 @@ final class Dispatch {
     return WaitingMessage.textsOf(requests, outbound::textOf).stream().map(Text::traits).toList();
   }
 
-  /** A transaction that has fallen back has done nothing but read so far. */
+  /**
+   * A transaction that has fallen back has done nothing but read so far. A token is handed over
+   * ahead of a write, and so has the same place in the queue.
+   */
   Note.Need needOf(List<WaitingMessage> requests, boolean isFallback) {
     List<Traits> all = traitsOf(requests);
     if (isFallback && all.stream().noneMatch(traits -> traits.writes)) {
       return Note.Need.FALLBACK;
+    }
+    if (all.stream().allMatch(traits -> traits.namesOurs && traits.isPlainHandOver)
+        && !all.isEmpty()) {
+      return Note.Need.WRITE;
     }
     return client.state.status == 'I' && all.stream().allMatch(traits -> traits.onlyReads)
         ? Note.Need.READ

@@ -54,6 +54,8 @@ public final class Traits {
   private static final Set<String> OF_SET_CONFIG =
       words("select pg_catalog set_config true false as text ( ) , . : ::");
 
+  private static final Set<String> OF_USE_TOKEN = words("tidemark use_token");
+
   private static final Set<String> OF_PING = words("select as true null ,");
 
   private static final Pattern SESSION_FUNCTIONS =
@@ -128,6 +130,9 @@ public final class Traits {
 
   /** Whether it has no operator, and no word but those of a plain call of {@code set_config}. */
   public boolean isPlainSetConfig = true;
+
+  /** The same, but it may also call {@code tidemark.use_token}. */
+  public boolean isPlainHandOver = true;
 
   /** Whether it is empty or selects only constants, as a client does to try its connection. */
   public boolean isPing = true;
@@ -319,9 +324,9 @@ public final class Traits {
       if (leading.size() < LEADING_WORDS) {
         leading.add(token);
       }
-      traits.isPlainSetConfig =
-          traits.isPlainSetConfig
-              && (token.isEmpty() || OF_SET_CONFIG.contains(token) || last.equals("as"));
+      boolean isOfSetConfig = token.isEmpty() || OF_SET_CONFIG.contains(token) || last.equals("as");
+      traits.isPlainSetConfig &= isOfSetConfig;
+      traits.isPlainHandOver &= isOfSetConfig || OF_USE_TOKEN.contains(token);
       traits.isPing =
           traits.isPing
               && (token.isEmpty() || OF_PING.contains(token) || last.equals("as"))
