@@ -19,6 +19,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import tidemark.postgres.connect.Machine;
 import tidemark.sql.catalog.Origin;
+import tidemark.testkit.KnownBug;
 
 /**
  * Three nodes with wrong clocks are paused, cut off from each other and from the board, and started
@@ -165,6 +166,23 @@ class OffsetsTest {
     nowNanos += 9 * SECONDS;
     sleeper.wallClock = sleeper.wallClock.plusSeconds(9);
     assertTrue(sleeper.offsets.propose(server(), 0) >= before + 2 * Origin.LEAP);
+  }
+
+  @Test
+  @KnownBug(failsWith = "a valid token is ahead of the log")
+  void aNodeThatHasLostItsDiskOutdoesTheTokensOfQuickRestarts() {
+    Node first = new Node("a", Claim.NONE);
+    nodes.put("a", first);
+    for (; run < 5; run++) {
+      board.clear();
+      stepFor(2_500 * MILLIS, "restarting");
+    }
+    long token = first.offsets.used().offset();
+    board.clear();
+    Node empty = new Node("a", Claim.NONE);
+    empty.wallClock = first.wallClock.plusNanos(nowNanos);
+    empty.attend();
+    assertTrue(empty.offsets.latest().offset() > token, "a valid token is ahead of the log");
   }
 
   private String server() {
