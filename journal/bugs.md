@@ -358,3 +358,7 @@ among [the known issues](../docs/known-issues.md).
 - [Forwarding and the site's standby stayed with a home that was gone](bug-left-at-the-first-home.md)
 - [A setting that names an object broke its session for good](bug-setting-that-needs-a-role.md)
 - [Every role saw every other role's statements](bug-statements-of-other-roles.md)
+- [A pool's next connection missed what its own write had seen](bug-read-passed-a-write.md)
+- [The clients and recipes lost tokens](bug-clients-lost-tokens.md)
+- [Under an overload of reads, Rails confirmed a write and set no cookie](bug-hand-over-shed.md)
+- [With over 32 schemas, a transaction that had written read nothing in the site](bug-many-schemas.md)

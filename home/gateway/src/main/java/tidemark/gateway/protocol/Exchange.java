@@ -34,8 +34,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** That there is no row is as much of a finding as a row. */
   private static final Set<String> FINDS_NONE = Set.of("SELECT 0", "FETCH 0", "COPY 0");
 
-  private static final Pattern COUNTS_ROWS =
-      Pattern.compile("INSERT|UPDATE|DELETE|MERGE|COPY|MOVE");
+  /** A count tells of rows, and a lock that its last holder has finished. */
+  private static final Pattern TELLS_OF_OTHERS =
+      Pattern.compile("INSERT|UPDATE|DELETE|MERGE|COPY|MOVE|LOCK|TRUNCATE");
 
   private static final Note LOST_STATE =
       new Note.Ended(
@@ -539,9 +540,12 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
           transaction.transcript().wasUndone = true;
         }
         transaction.transcript().onCompleted(tag);
+        boolean isTelling = TELLS_OF_OTHERS.matcher(tag).lookingAt();
         if (FINDS_NONE.contains(tag)
-            || (COUNTS_ROWS.matcher(tag).lookingAt() && transaction.mayCollide())) {
+            || (isTelling && (!group.holdsCompletion() || transaction.mayCollide()))) {
           owner.expectRows();
+        } else {
+          group.owesToken |= isTelling;
         }
         if (group.holdsCompletion()) {
           held.add(message);
@@ -605,6 +609,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       if (soFar != null && pool.watchOf(connection).blindSpots() == transaction.blindSpotsAtStart) {
         proving.hasLookedSinceRun = true;
         owner.tell(soFar.message());
+        group.owesToken = false;
         pool.seals.askFor(site);
       }
       finishGroup(ready);
@@ -659,6 +664,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private void finishGroup(FramedMessage ready) {
+    if (group.owesToken && ready.status() != 'I') {
+      owner.expectRows();
+    }
     releaseCompletion();
     owner.tell(ready);
     preparations.endGroup();

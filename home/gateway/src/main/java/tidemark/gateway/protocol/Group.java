@@ -47,6 +47,9 @@ final class Group {
   private Phase phase = Phase.TAKING;
   private Portals portals = Portals.NONE;
 
+  /** Whether it has given a count or a lock that no token covers yet. */
+  boolean owesToken;
+
   /** Whether the site has asked what the transaction has done by the end of it. */
   boolean isAskedSoFar;
 

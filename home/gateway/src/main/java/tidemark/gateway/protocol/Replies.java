@@ -202,6 +202,8 @@ final class Replies {
         collisionFinder == null ? Collisions.NONE : collisionFinder.collisions();
     if (collisions.arePossible()) {
       pool.timeline.hurryTo(site, token);
+    } else {
+      pool.seals.askFor(site);
     }
     return new Note.Seen(token, floorTs, collisions);
   }

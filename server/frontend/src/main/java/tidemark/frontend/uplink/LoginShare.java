@@ -85,9 +85,9 @@ public final class LoginShare {
     return new Start(profile(), known.run);
   }
 
-  /** Whether its shared token has a write, which the bound on staleness may not cover yet. */
+  /** Whether its shared token has seen a write, which the bound on staleness may not cover yet. */
   public boolean hasRoleJustWritten(long nowNanos) {
-    return sharedToken.forAny(nowNanos) != 0;
+    return sharedToken.forReads(nowNanos) != 0;
   }
 
   /** What a login trigger sets anew each time, such as a visit's id, takes a try of its own. */

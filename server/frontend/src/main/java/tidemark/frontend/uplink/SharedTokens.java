@@ -88,7 +88,7 @@ public final class SharedTokens {
     tokens
         .entrySet()
         .removeIf(
-            token -> !roles.contains(token.getKey()) && token.getValue().forAny(nowNanos) == 0);
+            token -> !roles.contains(token.getKey()) && token.getValue().forReads(nowNanos) == 0);
   }
 
   /**

@@ -8,6 +8,7 @@ import static tidemark.core.Scheduler.SECONDS;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 
@@ -44,6 +45,14 @@ class SharedTokensTest {
   void aNeighbourHasHeardBeforeTheReplyLeavesEvenIfTheRoleIsNewToIt() {
     write(7);
     assertEquals(7, tokenThere());
+  }
+
+  @Test
+  @KnownBug(failsWith = "a read there may miss the write")
+  void aNeighbourThatIsCutOffShowsTheWriteOrNothing() {
+    var _ = world.links().cut((_, _) -> true);
+    write(7);
+    assertEquals(7, tokenThere(), "a read there may miss the write");
   }
 
   @Test

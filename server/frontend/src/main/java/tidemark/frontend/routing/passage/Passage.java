@@ -430,6 +430,7 @@ public final class Passage implements OverwriteGuard.Way {
       case Note.Piece(FramedMessage piece) when piece.isFirst() -> inbound.take(piece, out);
       case Note.Piece(FramedMessage piece) -> inbound.forward(piece, out);
       case Note.SoFar soFar -> {
+        settlement.shareHere(soFar.token());
         // The site reads nothing in a transaction that has one snapshot.
         if (!outbound.snapshot.isSurelyOne()) {
           settlement.ownChanges.onIssued(soFar.token());

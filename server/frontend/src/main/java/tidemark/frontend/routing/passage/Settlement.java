@@ -147,9 +147,15 @@ final class Settlement {
   }
 
   void onSeen(Note.Seen seen) {
+    shareHere(seen.token());
     if (seen.collisions().arePossible()) {
       share(writes.met(seen.token(), seen.collisions(), client.routing));
     }
+  }
+
+  /** Even a count, or the end of a wait for a lock, tells the application of others' commits. */
+  void shareHere(long token) {
+    client.admission.sharedToken().onSeen(token, client.routing.nowNanos());
   }
 
   /** Before each reply, in case a {@link Note.Covered} has come for it. */
@@ -189,6 +195,7 @@ final class Settlement {
 
   void share(long token, Doings doings) {
     client.state.mayHaveWritten |= doings.mayHaveWritten();
+    shareHere(token);
     if (token != 0 && doings.mayHaveWritten()) {
       share(writes.committed(token, doings, client.routing));
     }

@@ -10,19 +10,13 @@ import tidemark.sql.catalog.Origin;
 
 /** Finds the site's tables among those that a transaction may have changed. It errs wide. */
 final class WrittenTables {
-  /** A name is looked for in every schema. */
-  private static final int MAX_SCHEMAS = 32;
-
   private WrittenTables() {}
 
   /** Null stands for any. */
   static @Nullable Set<Integer> idsOf(
       @Nullable Collection<String> names, @Nullable Catalog catalog) {
     Origin origin = catalog == null ? null : catalog.origin();
-    if (names == null
-        || catalog == null
-        || origin == null
-        || origin.definitions().schemas().size() > MAX_SCHEMAS) {
+    if (names == null || catalog == null || origin == null) {
       return null;
     }
     Set<Integer> tables = new HashSet<>();

@@ -25,8 +25,8 @@ import tidemark.harness.Eventually;
 import tidemark.passthrough.wire.FramedMessage;
 
 /**
- * A role's other connections see the row that a write has run into, and need not wait for others.
- * The log is held up meanwhile, so only the shared token keeps the site from missing that row.
+ * A role's other connections see the row that a write has run into, or that any reply tells of. The
+ * log is held up meanwhile, so only the shared token keeps the site from missing that row.
  */
 class CollisionsTest {
   private static final String BY_KEY = "SELECT count(*) FROM person WHERE id = #";
@@ -68,6 +68,7 @@ class CollisionsTest {
             END $$;
             CREATE TRIGGER refuse BEFORE INSERT ON watched FOR EACH ROW EXECUTE FUNCTION refuse();
             CREATE TABLE calm (id int PRIMARY KEY);
+            DO $$ BEGIN FOR n IN 1..40 LOOP EXECUTE 'CREATE SCHEMA s' || n; END LOOP; END $$;
             CREATE TABLE visit (id int PRIMARY KEY);
             CREATE FUNCTION enrol() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
               INSERT INTO person VALUES (NEW.id) ON CONFLICT DO NOTHING; RETURN NEW;
@@ -270,20 +271,53 @@ class CollisionsTest {
       quoteCharacter = '"',
       textBlock =
           """
-          BEGIN | INSERT INTO person VALUES (#000) RETURNING id; person WHERE id = #
-          BEGIN | UPDATE person SET team = 1 WHERE id = 0 | SELECT random(); person WHERE id = #
-          BEGIN | INSERT INTO person VALUES (#000) ON CONFLICT DO NOTHING; person WHERE id = #
-          BEGIN | INSERT INTO person VALUES (0) ON CONFLICT (id) DO NOTHING; person WHERE team = #
-          BEGIN | SELECT attempt(#); calm
-          INSERT INTO person VALUES (#); calm
-          BEGIN | INSERT INTO pet VALUES (#, -1) | ROLLBACK; calm
-          INSERT INTO calm VALUES (1 / 0); person WHERE id = #
+          UPDATE person SET name = 'y#' WHERE id = #; person WHERE team = # AND name = 'y#'
+          INSERT INTO pet VALUES (#, #); person p JOIN pet ON pet.id = p.id WHERE team = #
+          UPDATE person SET name = 'y#' WHERE team = # RETURNING id; calm WHERE id = #
+          DELETE FROM person WHERE id = #; calm WHERE id = #
+          INSERT INTO person VALUES (#); calm WHERE id = #
+          SELECT random() FROM person WHERE id = #; calm WHERE id = #
+          BEGIN | UPDATE person SET name = 'y#' WHERE id = #; calm WHERE id = #
+          BEGIN | SELECT attempt(#); calm WHERE id = #
+          BEGIN | SELECT id FROM person WHERE id = 0 FOR UPDATE; calm WHERE id = #
+          BEGIN | SELECT pg_advisory_xact_lock(1); calm WHERE id = #
+          BEGIN | LOCK pet; calm WHERE id = #
+          BEGIN ISOLATION LEVEL REPEATABLE READ | DELETE FROM person WHERE id = #; calm WHERE id = #
           """)
-  void otherReadsDoNotWait(String groups, String rows) throws Exception {
-    stallAndInsert();
-    write(groups, true);
-    assertEquals("0", last(reader, filled("SELECT count(*) FROM " + rows)));
-    assertEquals("node", reader.parameters.get("tidemark.source"));
+  void soIsAllThatWasCommittedBeforeAnyOtherReply(String groups, String rows) throws Exception {
+    String read = "SELECT count(*) FROM " + rows;
+    Eventually.expect("the site to answer " + read, () -> isAnsweredAtOnce(read));
+    stallAnd("INSERT INTO person VALUES (#, 'p#', #, #); INSERT INTO calm VALUES (#)");
+    write(groups, key % 2 == 0);
+    assertEquals("1", readAsTheLogResumes(read));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aWriteIsFoundWhereAnotherHasJustMovedItsRow(boolean isOwnTransaction) throws Exception {
+    String read = "SELECT count(*) FROM person WHERE team = # AND name = 'y#'";
+    fronted.direct(filled(INSERT));
+    catchUp();
+    Eventually.expect("the site to answer " + read, () -> isAnsweredAtOnce(read));
+    stallAnd("UPDATE person SET team = # WHERE id = #");
+    if (isOwnTransaction) {
+      last(reader, "BEGIN");
+    }
+    last(isOwnTransaction ? reader : writer, filled("UPDATE person SET name = 'y#' WHERE id = #"));
+    assertEquals("1", readAsTheLogResumes(read));
+  }
+
+  @Test
+  void aTransactionThatHasWrittenReadsOtherRowsInTheSiteAmongManySchemas() throws Exception {
+    Eventually.expect(
+        "the site to answer after a write",
+        () -> {
+          last(reader, "BEGIN");
+          last(reader, "UPDATE person SET team = 0 WHERE id = 0");
+          boolean isLocal = isAnsweredAtOnce(BY_KEY);
+          last(reader, "ROLLBACK");
+          return isLocal;
+        });
   }
 
   @Test

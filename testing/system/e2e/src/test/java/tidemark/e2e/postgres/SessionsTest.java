@@ -435,7 +435,7 @@ class SessionsTest {
       long token = writer.write("UPDATE item SET name = 'unheard' WHERE id = 1");
       assertEquals("0", apart.read("SHOW tidemark.token"));
       reader.read("SELECT count(*) FROM child");
-      assertTrue(reader.token() < token || reader.source().equals("postgres"));
+      assertTrue(reader.token() >= token);
       assertEquals("unheard", reader.read(NAME));
       assertTrue(reader.token() >= token);
     }

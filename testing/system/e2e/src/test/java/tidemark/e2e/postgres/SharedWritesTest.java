@@ -21,7 +21,7 @@ import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.testkit.Postgres;
 
-/** Connections that carry no token read each other's writes, and wait for no others. */
+/** Connections that carry no token read each other's writes. */
 class SharedWritesTest {
   private static final List<String> WRITES =
       List.of(
@@ -117,45 +117,16 @@ class SharedWritesTest {
   }
 
   @Test
-  void aReadOfOtherRowsDoesNotWaitForTheLog() throws Exception {
-    for (String read :
-        List.of(
-            "SELECT count FROM stock WHERE id = 2", "SELECT count FROM stock WHERE shelf = 2")) {
-      try (Session writer = fronted.far();
-          Session reader = fronted.far()) {
-        Eventually.expect(
-            "an answer from before the write to " + read,
-            () -> {
-              run(writer, "UPDATE stock SET count = count + 1 WHERE id = ?", List.of(1), true);
-              assertEquals("0", reader.read(read));
-              return reader.source().equals("node") && reader.snapshot() < writer.token();
-            });
-      }
-    }
-  }
-
-  @Test
-  void norDoesItWaitForAMigrationThatTheSiteLacks() throws Exception {
-    String read = "SELECT count FROM stock WHERE id = 2";
-    try (Session postgres = fronted.admin()) {
+  void aReadOfOtherRowsWaitsForTheLogAndStaysInTheSite() throws Exception {
+    try (Session writer = fronted.far();
+        Session reader = fronted.far()) {
       Eventually.expect(
-          "an answer from before the migration",
+          "the site's own answer",
           () -> {
-            fronted.awaitLocal(read);
-            try (Session writer = fronted.far();
-                Session reader = fronted.far()) {
-              assertEquals("0", reader.read(read));
-              fronted.cluster().fault("stall", "eu");
-              postgres
-                  .jdbc()
-                  .createStatement()
-                  .execute("ALTER TABLE stock DROP IF EXISTS note, ADD note text");
-              writer.write("UPDATE stock SET count = count + 1, note = 'new' WHERE id = 1");
-              assertEquals("0", reader.read(read));
-              return reader.source().equals("node") && reader.snapshot() < writer.token();
-            } finally {
-              fronted.cluster().fault("heal");
-            }
+            long written = writer.write("UPDATE stock SET count = count + 1 WHERE id = 1");
+            assertEquals("0", reader.read("SELECT count FROM stock WHERE id = 2"));
+            assertTrue(reader.token() >= written);
+            return reader.source().equals("node");
           });
     }
   }
