@@ -8,6 +8,8 @@
 
 **Fix.** A new text gets 3 s, and then goes home, since no row has left. Slow texts are also remembered without their values, so a report with other literals does not start from 3 s again. A later query gets at least 30 s, because giving it up costs a `40001`.
 
+A tester of this fix found that a `statement_timeout` of 3.5 s then took 6.8 s, since home began it again. So a session's own timeout now takes the place of the deadline (`StandbyTest.aQueryWithItsOwnTimeoutIsNotBegunAgainAtHome`).
+
 **Cost.** On each cache a healthy report of 10 s goes home once, and one of a minute three times, after 3, 13 and 53 s.
 
 **Test.** `StandbyTest.soDoesOneThatIsPausedInANewQuery`, which was an expected failure, and `PacesTest`.

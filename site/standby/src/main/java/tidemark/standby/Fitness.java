@@ -26,6 +26,8 @@ record Fitness(List<String> faults, String sender) {
       FROM (VALUES ('hot_standby_feedback', 'on'), ('ignore_checksum_failure', 'off'),
         ('ignore_invalid_pages', 'off'), ('zero_damaged_pages', 'off')) AS needs (name, needed)
       WHERE current_setting(name) <> needed
+      UNION ALL SELECT 'its wal_receiver_status_interval is 0, so it sends no feedback'
+      WHERE current_setting('wal_receiver_status_interval') = '0'
       """;
 
   /** An ordinary role cannot read the name in {@code primary_conninfo}. */

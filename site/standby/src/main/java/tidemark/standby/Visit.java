@@ -81,11 +81,22 @@ final class Visit {
       // The others may have stopped too, and each would cost a read this wait.
       visits.seats.discardIdle();
       fail(because("its backend has not taken the query"));
-    } else if ((first == null || ranNanos > LATER_QUERY_NANOS)
+    } else if (!hasOwnTimeout()
+        && (first == null || ranNanos > LATER_QUERY_NANOS)
         && visits.paces.isOverdue(inquiry.sql(), ranNanos)) {
       visits.paces.note(inquiry.sql(), ranNanos);
       fail(because("the query takes longer there than it was given"));
     }
+  }
+
+  /** The site then bounds the wait, and going home would begin that time again. */
+  private boolean hasOwnTimeout() {
+    String changed = inquiry.changed().get("statement_timeout");
+    String timeout =
+        changed == null || Guise.isReset(changed)
+            ? inquiry.profile().settings().getOrDefault("statement_timeout", "0")
+            : changed;
+    return timeout.matches(".*[1-9].*");
   }
 
   private <T> Reply<T> then(Consumer<T> next) {

@@ -388,6 +388,18 @@ class StandbyTest {
     fail("no query was paused as it ran");
   }
 
+  @Test
+  void aQueryWithItsOwnTimeoutIsNotBegunAgainAtHome() throws Exception {
+    AtomicInteger tries = new AtomicInteger();
+    ours.run("SET statement_timeout = '1min'");
+    Eventually.expect(
+        "a new slow query to end there",
+        () -> {
+          ours.run("SELECT pg_sleep(4) AS " + "x".repeat(tries.incrementAndGet()));
+          return source().equals("standby");
+        });
+  }
+
   private void expectAnswerWithin(Duration pause, String sql) {
     assertTimeoutPreemptively(
         pause,
