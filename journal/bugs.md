@@ -362,3 +362,7 @@ among [the known issues](../docs/known-issues.md).
 - [The clients and recipes lost tokens](bug-clients-lost-tokens.md)
 - [Under an overload of reads, Rails confirmed a write and set no cookie](bug-hand-over-shed.md)
 - [With over 32 schemas, a transaction that had written read nothing in the site](bug-many-schemas.md)
+- [Paused downloads made a fast client's requests fail](bug-paused-downloads-failed-a-fast-one.md)
+- [Quiet streams used up the windows of forwarded bodies](bug-quiet-streams-kept-their-room.md)
+- [A slow but steady reader was cut off as a stalled one](bug-slow-reader-taken-for-stalled.md)
+- [With the nginx rules, one visitor stopped all of a site's writes](bug-long-head-stopped-nginx.md)
