@@ -169,7 +169,16 @@ public final class PrimaryChoice {
 
   private boolean isNews(Host host, Reign reign) {
     Reign own = reigns.get(host);
-    return own == null || reign.follows(own);
+    if (own == null || reign.follows(own)) {
+      return true;
+    }
+    // A reign from before an upgrade says nothing of one that has replaced the upgraded server.
+    return own.system() != reign.system()
+        && !own.follows(reign)
+        && reigns.keySet().stream()
+            .filter(this::isIncumbent)
+            .map(this::reign)
+            .anyMatch(reign::follows);
   }
 
   synchronized Map<Host, Past> pasts() {

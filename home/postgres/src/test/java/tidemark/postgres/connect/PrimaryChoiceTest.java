@@ -318,6 +318,25 @@ class PrimaryChoiceTest {
     assertUsed(B);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1", "2", "5"})
+  void soDoesOneThatKnewTheSuccessorBeforeAnUpgrade(long oldTimeline) throws IOException {
+    see(B, "b", 1, oldTimeline);
+    see(A, "a", 1, oldTimeline + 1);
+    choice.onLook(B, Role.STANDBY);
+    see(A, "upgraded", 7, 1);
+    String stale = file.text();
+    see(B, "promoted", 7, 2);
+    String known = file.text();
+    Files.writeString(folder.resolve("TIMELINES"), stale);
+    restart();
+    see(A, "upgraded", 7, 1);
+    file.learn(known);
+    file.learn(stale);
+    see(A, "upgraded", 7, 1);
+    assertUsed(B);
+  }
+
   @Test
   void aRunningHomeNodeLearnsOfASuccessorOnTheSameTimeline() throws IOException {
     see(A, "a", 1, 2);
