@@ -44,6 +44,9 @@ public final class SiteEnd implements Network.Receiver {
   /** A gateway that wakes answers many old pings, though its link is no slower. */
   private static final long TRIP_GROWTH_NANOS = 50 * Scheduler.MILLIS;
 
+  /** With so long between two ticks, it is this node that has failed to ping and to listen. */
+  private static final long STALL_NANOS = 4 * Stream.TICK_NANOS;
+
   /** One whose answers trail another's by this much is avoided. A lost packet delays them less. */
   private static final long TRAILING_NANOS = 500 * Scheduler.MILLIS;
 
@@ -82,6 +85,7 @@ public final class SiteEnd implements Network.Receiver {
 
   private final LongAccumulator highestTs = new LongAccumulator(Math::max, 0);
   private final Runnable onReachable;
+  private long tickNanos;
   private long nextStream;
   private int lastRoute;
 
@@ -116,6 +120,10 @@ public final class SiteEnd implements Network.Receiver {
   }
 
   private void tick() {
+    if (scheduler.nowNanos() - tickNanos > STALL_NANOS) {
+      links.values().forEach(Link::onOwnStall);
+    }
+    tickNanos = scheduler.nowNanos();
     List<String> givenUpBefore = givenUp();
     links.values().forEach(Link::tick);
     if (!givenUpBefore.containsAll(givenUp())) {
@@ -304,6 +312,10 @@ public final class SiteEnd implements Network.Receiver {
     private long heardNanos;
     private long joinedNanos;
     private long gaveUpNanos;
+
+    /** When this node last woke from a stall, after which the gateway gets time to answer. */
+    private long wokeNanos;
+
     private long tripNanos = GIVE_UP_NANOS;
 
     /** What the gateway's clock had shown by the time that it was last heard. */
@@ -346,6 +358,11 @@ public final class SiteEnd implements Network.Receiver {
 
     private boolean isSilent() {
       return scheduler.nowNanos() - heardNanos >= DOUBT_NANOS;
+    }
+
+    /** Only once for each silence, so that a node which keeps stalling still gives up. */
+    void onOwnStall() {
+      wokeNanos = heardNanos >= wokeNanos ? scheduler.nowNanos() : wokeNanos;
     }
 
     boolean isGivenUp() {
@@ -419,8 +436,10 @@ public final class SiteEnd implements Network.Receiver {
         long nowNanos = scheduler.nowNanos();
         List<Stream> overdue =
             streams.values().stream().filter(it -> it.isOverdueAt(nowNanos)).toList();
-        overdue.forEach(
-            stream -> stream.endIfHopeless(nowNanos, answeredPingNanos, isOutOfPatience()));
+        if (nowNanos - wokeNanos > tripNanos + STALL_NANOS) {
+          overdue.forEach(
+              stream -> stream.endIfHopeless(nowNanos, answeredPingNanos, isOutOfPatience()));
+        }
         if (!overdue.isEmpty()) {
           overdue.forEach(Stream::hurry);
           ping(List.of());

@@ -195,6 +195,21 @@ class TunnelTest {
     }
   }
 
+  @Test
+  void aSiteDoesNotTakeAStallOfItsOwnForHomesSilence() {
+    for (long startNanos = 2 * SECONDS; startNanos < 5 * SECONDS; startNanos += 70 * MILLIS) {
+      Rig rig = new Rig(startNanos, Weather.CALM);
+      End far = rig.open(new byte[1]);
+      far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
+      rig.world.runFor(startNanos);
+      rig.node.pause();
+      rig.world.runFor(1_500 * MILLIS);
+      rig.node.resume();
+      rig.world.runFor(5 * SECONDS);
+      assertFalse(far.hasEnded, "stalled at " + startNanos);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {250, 900, 2_500})
   void aSlowLinkKeepsItsPermits(long roundTripMillis) {
