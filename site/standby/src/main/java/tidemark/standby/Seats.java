@@ -94,9 +94,7 @@ final class Seats {
 
   /** For one whose query may still be running. */
   void abort(Seat seat) {
-    if (seat.connection.isOpen()) {
-      dialler.cancel(seat.connection, () -> {});
-    }
+    dialler.cancelUntilClosed(seat.connection);
     seat.connection.close(this::onGone);
   }
 

@@ -284,6 +284,23 @@ class DiallerTest {
     }
   }
 
+  @Test
+  void aClosingConnectionIsCancelledUntilItsProcessHasGone() throws Exception {
+    String missesOneCancel =
+        "DO 'BEGIN PERFORM pg_sleep(60); EXCEPTION WHEN query_canceled THEN PERFORM pg_sleep(60); END'";
+    Dialler dialler = dialler("127.0.0.1", server.port(), "sslmode=disable");
+    CompletableFuture<Boolean> closed = new CompletableFuture<>();
+    Consumer<ServerConnection> sleepAndLeave =
+        connection -> {
+          connection.query(missesOneCancel, _ -> connection.leave(() -> closed.complete(true)));
+          scheduler.schedule(Scheduler.SECONDS / 2, () -> dialler.cancelUntilClosed(connection));
+        };
+    PostgresLogin login = new PostgresLogin("salted", "postgres", "sécret", Map.of());
+    scheduler.execute(
+        () -> dialler.dial(login, Reply.of(sleepAndLeave, closed::completeExceptionally)));
+    assertEquals(true, closed.get(30, TimeUnit.SECONDS));
+  }
+
   private static void relayTwo(ServerSocket relay, List<Integer> openingCodes) {
     try {
       for (int i = 0; i < 2; i++) {
