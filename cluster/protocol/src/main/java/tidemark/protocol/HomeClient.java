@@ -28,6 +28,7 @@ import tidemark.origin.Layout;
 import tidemark.origin.ReadResult;
 import tidemark.origin.Write;
 import tidemark.origin.WriteOutcome;
+import tidemark.origin.Writes;
 import tidemark.results.Source;
 import tidemark.sql.catalog.Catalog;
 
@@ -37,7 +38,7 @@ import tidemark.sql.catalog.Catalog;
  */
 public final class HomeClient {
   /** How long a statement may wait, leaving a margin within the promised five seconds. */
-  public static final long PATIENCE_NANOS = 4 * Scheduler.SECONDS;
+  public static final long PATIENCE_NANOS = Writes.START_WITHIN_MICROS * 1_000;
 
   private static final long SWEEP_NANOS = PendingRequests.SWEEP_NANOS;
   private static final long RESEND_MARGIN_NANOS = 400 * Scheduler.MILLIS;
@@ -224,11 +225,14 @@ public final class HomeClient {
       reply.fail(tooManyWaiting());
       return;
     }
+    long sinceNanos = scheduler.nowNanos() - waitedNanos;
     submit(
         HomeProtocol.WRITE,
-        out -> write.writeTo(out.varLong(route.homeMicros())),
+        out ->
+            write.writeTo(
+                out.varLong(route.homeMicros() - (scheduler.nowNanos() - sinceNanos) / 1_000)),
         WriteOutcome::readFrom,
-        defaultDeadline() - waitedNanos,
+        sinceNanos + PATIENCE_NANOS,
         reply);
   }
 

@@ -156,6 +156,16 @@ class TransactionsTest {
   }
 
   @Test
+  void aWriteThatArrivesAfterItsSiteHasGivenItUpDoesNotUndoTheNext() {
+    Write late = whole(step("UPDATE t SET n = 1 WHERE id = 1"));
+    long issuedTs = db.database().closedTs();
+    db.world.runFor(4_100 * Scheduler.MILLIS);
+    db.run("UPDATE t SET n = 2 WHERE id = 1");
+    db.<WriteOutcome>await(reply -> db.database().write(late, issuedTs, reply));
+    assertEquals("2", db.select("SELECT n FROM t WHERE id = 1"));
+  }
+
+  @Test
   void aTokenThatWasNeverIssuedIsRefused() {
     long token = db.database().closedTs() + 60_000_000;
     Write write = new Write(id, 0, token, List.of(), List.of(step("DELETE FROM t")), COMMIT);

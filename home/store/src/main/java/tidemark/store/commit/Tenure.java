@@ -95,7 +95,7 @@ final class Tenure implements Leadership, Speculator.Decider {
   void submit(Request request, @Nullable SqlException refusal, Reply<WriteOutcome> reply) {
     long ageMicros = pipeline.timestamps().now() - request.issuedTs;
     OpenTransaction known = ledger.transaction(request.write.transaction());
-    if (ageMicros > Database.WRITE_LIFETIME_MICROS || predatesRestore(request)) {
+    if (ageMicros > Database.START_WITHIN_MICROS || predatesRestore(request)) {
       reply.fail(
           new SqlException(
               SqlState.OUTCOME_UNKNOWN, "the write is too old for its outcome to be known"));
