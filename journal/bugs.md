@@ -205,6 +205,7 @@ among [the known issues](../docs/known-issues.md).
 - [A zero byte in an HTTP request added parameters to home's login](bug-zero-bytes-in-a-login.md)
 - [Access outlived its revocation](bug-access-outlives-revocation.md)
 - [After 100,000 refusals, a full disk gave 08007](bug-refusals-of-a-full-disk.md)
+- [After `pg_upgrade`, a home node that had missed a failover used the former primary](bug-failover-missed-after-an-upgrade.md)
 - [After a failover, a token did not cover its write](bug-position-of-another-server.md)
 - [After a restore, the mirror waited until somebody wrote](bug-idle-restore.md)
 - [After an adoption and a removal, a promoted standby was ignored](bug-erased-adoption.md)
@@ -366,3 +367,5 @@ among [the known issues](../docs/known-issues.md).
 - [Quiet streams used up the windows of forwarded bodies](bug-quiet-streams-kept-their-room.md)
 - [A slow but steady reader was cut off as a stalled one](bug-slow-reader-taken-for-stalled.md)
 - [With the nginx rules, one visitor stopped all of a site's writes](bug-long-head-stopped-nginx.md)
+- [The built-in database started writes that their sites had given up](bug-late-write-in-the-built-in-database.md)
+- [Queued writes got `08006` after 5 s, with no fault](bug-queued-writes-and-a-stalled-cache.md)

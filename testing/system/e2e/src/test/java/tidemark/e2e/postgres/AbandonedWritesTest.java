@@ -1,5 +1,6 @@
 package tidemark.e2e.postgres;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -22,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
 import tidemark.passthrough.wire.FramedMessage;
+import tidemark.testkit.KnownBug;
 
 /** A write that has been given up does not start, and stops if it has. */
 class AbandonedWritesTest {
@@ -141,6 +143,20 @@ class AbandonedWritesTest {
         assertTrue(waiters <= POOL_SIZE, waiters + " processes");
       }
       holder.jdbc().commit();
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "lock timeout")
+  void aLoneHomeNodeThatIsPausedLosesItsLocks() throws Exception {
+    try (RawClient client = connect()) {
+      client.run("BEGIN; UPDATE t SET v = 'old' WHERE id = 1");
+      signalHome("-STOP");
+      try {
+        assertDoesNotThrow(() -> fronted.direct("SET lock_timeout = '10s'; UPDATE t SET v = ''"));
+      } finally {
+        signalHome("-CONT");
+      }
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** The other home nodes end the server processes of one that has stalled. */
@@ -26,13 +27,7 @@ class StalledGatewayTest {
   @Test
   void aPausedNodeLosesItsLocksAndOneThatIsOnlyCutOffKeepsThem(@TempDir Path dir) throws Exception {
     List<RawClient> clients = new ArrayList<>();
-    String schema = "CREATE TABLE t (id int PRIMARY KEY)";
-    try (Fronted fronted =
-        Fronted.start(dir, Postgres.versions().getLast(), "", 20, 30, schema, "--db-nodes=3")) {
-      fronted.direct("CREATE ROLE clerk LOGIN");
-      fronted.trustEveryone();
-      // Its own clients then have no other gateway.
-      fronted.cluster().fault("cut", NODE);
+    try (Fronted fronted = start(dir)) {
       for (String role : ROLES) {
         hold(fronted, role, "BEGIN; SELECT 1 FROM pg_advisory_xact_lock_shared(7)", clients);
         hold(fronted, role, "SELECT 1 FROM pg_advisory_lock_shared(7)", clients);
@@ -44,17 +39,50 @@ class StalledGatewayTest {
       fronted.direct("SELECT pg_sleep(6)");
       assertEquals("4", fronted.direct(LOCKS));
 
-      fronted.cluster().fault("pause", NODE);
-      try {
-        Eventually.within(
-            Duration.ofSeconds(20), "the locks to go", () -> fronted.direct(LOCKS).equals("0"));
-      } finally {
-        fronted.cluster().fault("resume", NODE);
-      }
+      pauseUntilLocksGo(fronted, Duration.ofSeconds(20));
     } finally {
-      for (RawClient client : clients) {
-        client.close();
-      }
+      closeAll(clients);
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "for the locks to go")
+  void aPausedNodeThatHoldsAllOfARolesConnectionsLosesItsLocks(@TempDir Path dir) throws Exception {
+    List<RawClient> clients = new ArrayList<>();
+    try (Fronted fronted = start(dir)) {
+      hold(fronted, "clerk", "SELECT 1 FROM pg_advisory_lock_shared(7)", clients);
+      fronted.cluster().fault("heal");
+      fronted.direct("SELECT pg_sleep(2)");
+      fronted.direct("ALTER ROLE clerk CONNECTION LIMIT 1");
+      pauseUntilLocksGo(fronted, Duration.ofSeconds(10));
+    } finally {
+      closeAll(clients);
+    }
+  }
+
+  /** It leaves the node cut off, so that its own clients have no other gateway. */
+  private static Fronted start(Path dir) throws Exception {
+    String schema = "CREATE TABLE t (id int PRIMARY KEY)";
+    Fronted fronted =
+        Fronted.start(dir, Postgres.versions().getLast(), "", 20, 30, schema, "--db-nodes=3");
+    fronted.direct("CREATE ROLE clerk LOGIN");
+    fronted.trustEveryone();
+    fronted.cluster().fault("cut", NODE);
+    return fronted;
+  }
+
+  private static void pauseUntilLocksGo(Fronted fronted, Duration limit) throws Exception {
+    fronted.cluster().fault("pause", NODE);
+    try {
+      Eventually.within(limit, "the locks to go", () -> fronted.direct(LOCKS).equals("0"));
+    } finally {
+      fronted.cluster().fault("resume", NODE);
+    }
+  }
+
+  private static void closeAll(List<RawClient> clients) throws IOException {
+    for (RawClient client : clients) {
+      client.close();
     }
   }
 
