@@ -369,3 +369,6 @@ among [the known issues](../docs/known-issues.md).
 - [With the nginx rules, one visitor stopped all of a site's writes](bug-long-head-stopped-nginx.md)
 - [The built-in database started writes that their sites had given up](bug-late-write-in-the-built-in-database.md)
 - [Queued writes got `08006` after 5 s, with no fault](bug-queued-writes-and-a-stalled-cache.md)
+- [A row that was loaded outside a transaction undid a commit](bug-read-outside-a-transaction.md)
+- [The check of overwrites let through what it did not recognise](bug-writes-that-were-not-recognised.md)
+- [A stale read made an ORM drop a save, or make a duplicate](bug-stale-read-decided-a-write.md)

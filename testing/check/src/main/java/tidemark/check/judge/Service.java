@@ -37,7 +37,9 @@ final class Service {
       if (error != null) {
         findings.check(
             Promise.ERRORS,
-            isDocumented(request, error) || (isPostgres && isOfPostgres(request, error)),
+            isDocumented(request, error)
+                || (isPostgres && isOfPostgres(request, error))
+                || (isPostgres && error.equals("40001") && mayFollowStaleRead(request, history)),
             request::toString);
       }
       if (faults.stream()
@@ -79,6 +81,17 @@ final class Service {
           stranding.stream().anyMatch(fault -> endUs <= fault.beganUs() + LOCK_LIMIT_US + SLACK_US),
           evidence);
     }
+  }
+
+  /** In front of PostgreSQL, the reads of a session's earlier transactions count too. */
+  private static boolean mayFollowStaleRead(Request request, History history) {
+    return request instanceof Write
+        && history.all(Request.class).stream()
+            .filter(
+                earlier ->
+                    earlier.node().equals(request.node())
+                        && earlier.answeredUs() <= request.sentUs())
+            .anyMatch(earlier -> !(earlier instanceof Write write) || !write.whole());
   }
 
   private static boolean isDocumented(Request request, String error) {

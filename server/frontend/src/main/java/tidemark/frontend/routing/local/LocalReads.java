@@ -175,8 +175,9 @@ public final class LocalReads {
 
   /** Whether too many transactions have failed for overwriting a stale answer to such a query. */
   boolean mustBeFresh(String shape) {
-    return mayFeedWrite()
-        && routing.loadShapes.mustBeFresh(client.admission, shape, client.triedNanos);
+    return client.retries(shape)
+        || (mayFeedWrite()
+            && routing.loadShapes.mustBeFresh(client.admission, shape, client.triedNanos));
   }
 
   private long stalenessNanosOf(String shape) {

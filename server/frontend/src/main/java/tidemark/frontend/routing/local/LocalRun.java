@@ -504,6 +504,9 @@ public final class LocalRun extends Run<WaitingMessage> {
             history,
             state.snapshot,
             isFresh,
+            (state.status == 'T' && state.isReadOnly && !passage.isOpen())
+                ? -1
+                : state.transactionsEnded,
             rows));
   }
 

@@ -194,7 +194,7 @@ public final class Recall {
         footprint.tables(),
         answer.history(),
         state.stalenessNanos() == 0,
-        new Given.Kept(answer));
+        new Given.Kept(answer, List.of()));
     if (request.type == 'E' && answer.rows() >= request.maxRows) {
       throw missing();
     }

@@ -28,13 +28,18 @@ final class StandbyLoads {
   static void note(Finding finding, Asked asked, LocalRun run, boolean mayWrite) {
     String shape = asked.text().shown();
     boolean isLarge = finding.replies().bytes() > Aside.MAX_BYTES / 2;
-    if (mayWrite && (run.reads.mustBeFresh(shape) || isLarge)) {
+    if (mayWrite
+        ? (run.reads.mustBeFresh(shape) || isLarge)
+        : (!run.reads.mayFeedWrite() && run.reads.mustBeFresh(shape))) {
       throw because("its transaction may write back what it reads");
     }
     List<Integer> tables = new ArrayList<>();
-    finding
-        .tables()
-        .forEach(name -> tables.addAll(idsOf(name, run.reads.requireCatalog(), mayWrite)));
+    List<String> unmirrored = new ArrayList<>(0);
+    for (String name : finding.tables()) {
+      if (!tables.addAll(idsOf(name, run.reads.requireCatalog(), mayWrite))) {
+        unmirrored.add(name);
+      }
+    }
     if (mayWrite
         && run.commands.isInPostgres()
         && !run.queries.requireSnapshotFor(tables).isEmpty()) {
@@ -47,18 +52,17 @@ final class StandbyLoads {
         tables,
         finding.history(),
         false,
-        isLarge ? new Given.Large() : kept(finding, tables));
+        isLarge ? new Given.Large() : new Given.Kept(answerOf(finding, tables), unmirrored));
   }
 
-  private static Given.Kept kept(Finding finding, List<Integer> tables) {
-    return new Given.Kept(
-        new KeptAnswers.Answer(
-            StandbyKeeping.joined(finding.replies().result(), finding.replies().columns()),
-            0,
-            Dependencies.on(tables),
-            finding.history(),
-            finding.sinceTs(),
-            finding.tokenTs()));
+  private static KeptAnswers.Answer answerOf(Finding finding, List<Integer> tables) {
+    return new KeptAnswers.Answer(
+        StandbyKeeping.joined(finding.replies().result(), finding.replies().columns()),
+        0,
+        Dependencies.on(tables),
+        finding.history(),
+        finding.sinceTs(),
+        finding.tokenTs());
   }
 
   private static List<Integer> idsOf(String name, Catalog catalog, boolean mayWrite) {

@@ -81,6 +81,14 @@ record Answer(List<Field> fields, List<List<@Nullable ByteBuffer>> rows) {
         && count(all).equals(other.count(all));
   }
 
+  boolean isProperPartOf(Answer larger) {
+    List<Integer> all = IntStream.range(0, larger.fields.size()).boxed().toList();
+    var theirs = larger.count(all);
+    return rows.size() < larger.rows.size()
+        && count(all).entrySet().stream()
+            .allMatch(row -> row.getValue() <= theirs.getOrDefault(row.getKey(), 0L));
+  }
+
   boolean hasWidth(int width) {
     return rows.stream().allMatch(row -> row.size() == width);
   }

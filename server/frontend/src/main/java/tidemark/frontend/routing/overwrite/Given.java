@@ -18,6 +18,7 @@ import tidemark.sql.imprint.Targets;
  * @param targets of the catalog that it was answered under
  * @param label the snapshot that it reflects, in that history
  * @param isFresh whether it has waited for all that a read sent home would have seen
+ * @param transaction how many its session had ended before; -1 if it is of one that cannot write
  */
 public record Given(
     Asked asked,
@@ -27,6 +28,7 @@ public record Given(
     UUID history,
     long label,
     boolean isFresh,
+    long transaction,
     Rows rows) {
   public sealed interface Rows {}
 
@@ -34,8 +36,12 @@ public record Given(
   public record Run(long catalogVersion, Call call, ResultRows rows, RowFormat format)
       implements Rows {}
 
-  /** It had PostgreSQL's own messages. */
-  public record Kept(KeptAnswers.Answer answer) implements Rows {}
+  /**
+   * It had PostgreSQL's own messages.
+   *
+   * @param unmirrored the names of the other tables that a standby has read for them
+   */
+  public record Kept(KeptAnswers.Answer answer, List<String> unmirrored) implements Rows {}
 
   /** It is too large to keep. */
   public record Large() implements Rows {}

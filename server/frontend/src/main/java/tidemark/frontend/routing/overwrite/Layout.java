@@ -99,6 +99,11 @@ record Layout(int id, String name, Map<String, Field> columns, List<String> key)
             it -> it.source.number() == earlier.source.number() && !it.name.equals(earlier.name));
   }
 
+  /** One of which sites know only the name. */
+  static Layout unmirrored(String name) {
+    return new Layout(0, name, Map.of(), List.of(""));
+  }
+
   /** By the ids of their primary indexes. It leaves out those that the catalog has lost. */
   static List<Layout> allOf(List<Integer> ids, Targets targets) {
     var known = BY_ID.get(targets.catalog(), _ -> new ConcurrentHashMap<>());

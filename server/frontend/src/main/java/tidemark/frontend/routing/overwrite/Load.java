@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,9 @@ final class Load {
   private static final long RETRY_NANOS = 250 * Scheduler.MILLIS;
   private static final int ENTRY_BYTES = 512;
 
+  /** How long before a commit a second look has to leave, if it is not to see that commit. */
+  static final long HEAD_START_NANOS = 20 * Scheduler.MILLIS;
+
   /** How many reads its session had made before it. */
   final long number;
 
@@ -40,6 +44,15 @@ final class Load {
   /** Covers all that it has missed, once it is settled; 0 if that is not known. */
   long token;
 
+  /** Whether it was made in a transaction, which is then likely to write. */
+  boolean wasInTransaction;
+
+  /** Its client has just said how fresh it had to be, so only its very values are forbidden. */
+  boolean hadNewToken;
+
+  PoolMates.@Nullable Sighting sighting;
+
+  private final List<Runnable> onSettled = new ArrayList<>(1);
   private final RoutedSession client;
   private final Routing routing;
   private List<Integer> tables;
@@ -91,7 +104,7 @@ final class Load {
     Map<Layout, List<Miss>> byTable =
         all.stream()
             .flatMap(load -> load.copies().stream())
-            .filter(StaleCopy::isHeld)
+            .filter(StaleCopy::belongsInSummary)
             .map(copy -> copy.miss)
             .collect(Collectors.groupingBy(Miss::table, LinkedHashMap::new, Collectors.toList()));
     List<Miss> misses = new ArrayList<>();
@@ -99,6 +112,8 @@ final class Load {
         (table, each) ->
             misses.add(
                 Miss.covering(each, Miss.Kind.OUTDATED, Reading.anyOf(table), Miss.Inserts.NONE)));
+    // It no longer knows which row had which value.
+    misses.forEach(miss -> miss.stale().clear());
     Load summary = new Load(last.client, "", List.of(), gap, last.number);
     summary.layouts = List.copyOf(byTable.keySet());
     summary.settle(misses, all.stream().mapToLong(load -> load.token).max().orElse(0));
@@ -124,6 +139,10 @@ final class Load {
 
   boolean isFresh() {
     return isSettled && copies().isEmpty();
+  }
+
+  boolean hasPostgresAnswered() {
+    return hasPostgresAnswered;
   }
 
   boolean isAskingPostgres() {
@@ -159,9 +178,14 @@ final class Load {
   }
 
   private List<StaleCopy> copiesOf(List<Miss> misses) {
-    return misses.isEmpty()
-        ? List.of()
-        : misses.stream().map(miss -> new StaleCopy(miss, number)).toList();
+    if (misses.isEmpty()) {
+      return List.of();
+    }
+    List<StaleCopy> made = misses.stream().map(miss -> new StaleCopy(miss, number)).toList();
+    if (hadNewToken) {
+      made.forEach(copy -> copy.onReadAgain(readNanos));
+    }
+    return made;
   }
 
   /** Those from which a write is not proved independent. */
@@ -175,6 +199,40 @@ final class Load {
             copy ->
                 copy.mayDecide(
                     write, isOfItsTransaction, rows -> gap.spares(copy.miss.table(), rows, sight)));
+  }
+
+  boolean mayBePutBackBy(Overwrite write) {
+    return copiesBehind(write, false)
+        .anyMatch(
+            copy ->
+                (!isSettled || copy.miss.kind() == Miss.Kind.CHANGED) && write.putsBack(copy.miss));
+  }
+
+  /** Whether a second look after a write's commit would take that for one which it has missed. */
+  boolean wouldMistake(Overwrite write) {
+    return !isSettled
+        && layouts().stream().anyMatch(write::mayBeOf)
+        && copies().stream().anyMatch(copy -> write.mayChange(copy.miss));
+  }
+
+  /** Gives its second look a head start on another session's write, if it needs one. */
+  void lookAheadOf(Overwrite write, Runnable then) {
+    if (wasInTransaction && wouldMistake(write)) {
+      maybeAskPostgres();
+      var _ = routing.loop.schedule(then, HEAD_START_NANOS, TimeUnit.NANOSECONDS);
+    } else {
+      then.run();
+    }
+  }
+
+  /** It asks PostgreSQL, so that this is soon. */
+  void whenSettled(Runnable then) {
+    afterVerdict(then);
+    maybeAskPostgres();
+  }
+
+  void afterVerdict(Runnable then) {
+    onSettled.add(then);
   }
 
   /** Its transaction is over, and it is settled. */
@@ -212,9 +270,17 @@ final class Load {
     return Reading.of(asked.words(), layouts(), asked.operands(routing), of.targets());
   }
 
+  private List<String> unmirrored() {
+    return given != null && given.rows() instanceof Given.Kept kept ? kept.unmirrored() : List.of();
+  }
+
   List<Layout> layouts() {
     if (layouts == null) {
-      layouts = Layout.allOf(tables, Objects.requireNonNull(targets));
+      layouts =
+          Stream.concat(
+                  Layout.allOf(tables, Objects.requireNonNull(targets)).stream(),
+                  unmirrored().stream().map(Layout::unmirrored))
+              .toList();
     }
     return layouts;
   }
@@ -260,6 +326,7 @@ final class Load {
     gap = gap.through(Math.max(sight.floorTs(), gap.afterTs()));
     token = Math.max(token, sight.closedTs());
     if (sight.history().equals(gap.history())
+        && unmirrored().isEmpty()
         && (sight.isUntouchedSince(tables, gap.afterTs())
             || (given != null && given.holdsIn(sight)))) {
       settle(List.of(), 0);
@@ -354,10 +421,20 @@ final class Load {
     close();
   }
 
+  /** It is too late to ask PostgreSQL, so only the rows count of which the log can tell. */
+  void expire() {
+    copies =
+        copies().stream()
+            .filter(
+                copy -> copy.miss.isOfShownRow() && copy.miss.table().isKeyedBy(copy.miss.rows()))
+            .toList();
+    close();
+  }
+
   /** It looks no further, and counts as having missed all that it may have. */
-  void close() {
+  private void close() {
     question = copies().isEmpty() ? 0 : question();
-    abandon();
+    stopLooking();
     if (isWanted) {
       client.wake.run();
     }
@@ -365,11 +442,21 @@ final class Load {
 
   /** Nobody will ask for its verdict. */
   void abandon() {
+    copies = List.of();
+    stopLooking();
+  }
+
+  private void stopLooking() {
     isSettled = true;
     given = null;
     if (aside != null) {
       aside.close();
       aside = null;
     }
+    if (sighting != null && isFresh()) {
+      sighting.load = null;
+    }
+    onSettled.forEach(Runnable::run);
+    onSettled.clear();
   }
 }

@@ -39,6 +39,7 @@ final class Loads {
   private final RoutedSession client;
   private final Routing routing;
   private final Rereads rereads;
+  private final PoolMates mates;
 
   /** Those for which the log has yet to come, and then the others. Both are in order. */
   private final ArrayDeque<Load> waiting = new ArrayDeque<>(0);
@@ -55,9 +56,12 @@ final class Loads {
 
   private long answerBytes;
   private long staleBytes;
+  private long lastGivenToken;
   private boolean willPoll;
+  private long headStartNanos;
 
-  Loads(RoutedSession client) {
+  Loads(RoutedSession client, PoolMates mates) {
+    this.mates = mates;
     this.client = client;
     routing = client.routing;
     rereads = new Rereads(routing);
@@ -92,10 +96,11 @@ final class Loads {
 
   void add(Given given, boolean isInTransaction) {
     long number = count++;
-    if (!waiting.isEmpty() || !doubted.isEmpty()) {
-      rereads.add(number, given.asked(), given);
-    }
+    boolean hasNewToken = client.state.givenToken > lastGivenToken;
+    lastGivenToken = Math.max(lastGivenToken, client.state.givenToken);
     if (given.isFresh() || !routing.checksReads) {
+      maybeNoteReread(given, number);
+      var _ = mates.onRead(given, null);
       onAwaited(given);
       return;
     }
@@ -111,8 +116,14 @@ final class Loads {
         || last == null
         || (isInTransaction && !isOfTransaction(last))
         || !last.absorbs(given)) {
+      maybeNoteReread(given, number);
       Load load = new Load(client, given, number, hasRoom);
       waiting.add(load);
+      load.wasInTransaction = isInTransaction;
+      load.hadNewToken = hasNewToken && !isInTransaction;
+      if (hasRoom) {
+        showToMates(given, load);
+      }
       charge(answerBytes + load.heldBytes(), staleBytes);
       if (isInTransaction
           && routing.loadShapes.expectsWrite(client.admission, given.shape())
@@ -121,6 +132,25 @@ final class Loads {
       }
     }
     pollLater(isInTransaction ? POLL_NANOS : IDLE_POLL_NANOS);
+  }
+
+  private void maybeNoteReread(Given given, long number) {
+    if (!waiting.isEmpty() || !doubted.isEmpty()) {
+      rereads.add(number, given.asked(), given);
+    }
+  }
+
+  private void showToMates(Given given, Load load) {
+    PoolMates.Sighting sighting = mates.onRead(given, load);
+    load.sighting = sighting;
+    load.afterVerdict(
+        () -> {
+          for (StaleCopy copy : load.copies()) {
+            if (copy.miss.kind() == Miss.Kind.CHANGED) {
+              mates.onStale(sighting, copy.miss);
+            }
+          }
+        });
   }
 
   private void onAwaited(Given given) {
@@ -165,7 +195,21 @@ final class Loads {
       }
       load.isWanted = true;
     }
+    all()
+        .filter(load -> !load.isWanted && load.wouldMistake(write))
+        .forEach(
+            load -> {
+              load.isWanted = true;
+              headStartNanos = routing.nowNanos() | 1;
+            });
     return !wanted.isEmpty();
+  }
+
+  /** Whether a commit that left now might overtake a second look, and be taken for a missed one. */
+  boolean needsHeadStart() {
+    return headStartNanos != 0
+        && routing.nowNanos() - headStartNanos < Load.HEAD_START_NANOS
+        && countAsides() > 0;
   }
 
   /** The client is about to hear that these writes are refused. */
@@ -204,7 +248,9 @@ final class Loads {
 
   /** A write may have shown that some have been read again. */
   void tidySoon() {
-    pollLater(IDLE_POLL_NANOS);
+    if (!doubted.isEmpty()) {
+      pollLater(IDLE_POLL_NANOS);
+    }
   }
 
   private void pollLater(long nanos) {
@@ -232,12 +278,13 @@ final class Loads {
     for (Load load : doubted) {
       if (!isOfTransaction(load) && (load.isSettled() || load.ageNanos() > ASKING_NANOS)) {
         if (!load.isSettled()) {
-          load.close();
+          load.expire();
         }
         load.forgetWhatIsGone();
         stale.add(load);
       }
     }
+    doubted.stream().filter(Load::isFresh).forEach(Load::abandon);
     doubted.removeIf(Load::isFresh);
     stale.removeIf(Load::isFresh);
     boolean isShort = routing.staleBytes > MAX_LOOP_BYTES;
@@ -259,6 +306,7 @@ final class Loads {
     oldest.forEach(load -> load.copies().forEach(copy -> copy.follow(load.question(), rereads)));
     doubted.removeAll(new HashSet<>(oldest));
     Load summary = Load.summaryOf(oldest);
+    oldest.forEach(Load::abandon);
     if (!summary.isFresh()) {
       doubted.addFirst(summary);
     }

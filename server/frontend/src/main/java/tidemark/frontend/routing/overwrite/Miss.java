@@ -33,6 +33,8 @@ record Miss(
     OUTDATED,
     /** The same, and nothing is known of what values they have now. */
     VANISHED,
+    /** It stands for more of these than are worth keeping apart. */
+    MANY,
     /** Rows may have come that were not read. */
     APPEARED
   }
@@ -77,6 +79,12 @@ record Miss(
     rows.values().removeIf(values -> values.size() > MAX_VALUES);
     stale.values().removeIf(prints -> prints.size() > 2 * MAX_VALUES);
     return new Miss(kind, reading, rows, columns, stale, Map.of(), inserts);
+  }
+
+  /** Whether it is of something that the client was shown, and not just of a list's extent. */
+  boolean isOfShownRow() {
+    return kind != Kind.APPEARED
+        && (kind != Kind.VANISHED || inserts != Inserts.OF_ITS_TRANSACTION);
   }
 
   Layout table() {

@@ -56,18 +56,18 @@ final class Misses {
 
   /** For answers that are not the same. */
   List<Miss> between(Answer old, Answer newer) {
-    // A row leaves a full page whenever another comes.
-    boolean mayHaveLostRow = newer.rows().size() < old.rows().size() || !reading.isLimited();
+    // A row leaves a full page, and a total changes, whenever another row comes.
+    boolean mayHaveLostRow = newer.rows().size() < old.rows().size() || !reading.isAbridged();
     Miss.Inserts ofGone = mayHaveLostRow ? Miss.Inserts.ALL : Miss.Inserts.OF_ITS_TRANSACTION;
     var before = byKey(old);
     var after = byKey(newer);
     List<Miss> found = new ArrayList<>();
     if (before == null || after == null || hasMoved(before.keySet(), after.keySet())) {
       found.add(appeared(reading.selected(), old));
-      if (!old.rows().isEmpty()) {
+      if (!old.rows().isEmpty() && !old.isProperPartOf(newer)) {
         Miss any =
             outdated(
-                newer.rows().size() < old.rows().size() || reading.isLimited()
+                newer.rows().size() < old.rows().size() || reading.isAbridged()
                     ? Miss.Kind.VANISHED
                     : Miss.Kind.OUTDATED,
                 old.rows(),
@@ -94,7 +94,7 @@ final class Misses {
     after.values().forEach(rows -> found.add(appeared(valuesOf(rows.rows().getFirst()), old)));
     return found.size() <= MAX_ROWS
         ? found
-        : List.of(Miss.covering(found, Miss.Kind.VANISHED, reading, mostInserts(found)));
+        : List.of(Miss.covering(found, Miss.Kind.MANY, reading, mostInserts(found)));
   }
 
   private static Miss.Inserts mostInserts(List<Miss> all) {
@@ -143,13 +143,19 @@ final class Misses {
     Miss.Inserts inserts =
         table.isKeyedBy(reading.selected())
             ? Miss.Inserts.NONE
-            : old.rows().isEmpty() ? Miss.Inserts.ALL : Miss.Inserts.OF_ITS_TRANSACTION;
+            : (old.rows().isEmpty() && !reading.selected().isEmpty())
+                ? Miss.Inserts.ALL
+                : Miss.Inserts.OF_ITS_TRANSACTION;
     return new Miss(
         Miss.Kind.APPEARED, reading, rows, reading.named(), Map.of(), Map.of(), inserts);
   }
 
   private Miss outdated(
       Miss.Kind kind, List<List<@Nullable ByteBuffer>> rows, Miss.Inserts inserts) {
+    // A page of a whole table says nothing of which row an insert would bring back.
+    if (inserts == Miss.Inserts.ALL && reading.isAbridged() && reading.selected().isEmpty()) {
+      return outdated(kind, rows, Miss.Inserts.OF_ITS_TRANSACTION);
+    }
     List<Miss> each = new ArrayList<>();
     for (List<@Nullable ByteBuffer> row : rows) {
       Map<String, Set<Integer>> stale = new HashMap<>();

@@ -167,11 +167,9 @@ final class Mutations {
             isReadAgain(table),
             operands,
             proposed);
-    if (set.mayOverwrite()) {
-      Lexemes sources = Words.clause(mutation, "from", Set.of("where"));
-      set.values.put(Overwrite.ANY_COLUMN, operands.printsIn(sources, null));
-      overwrites.add(new Overwrite(kind, table.name(), rows, set.overwritten, set.values));
-    }
+    Lexemes sources = Words.clause(mutation, "from", Set.of("where"));
+    set.values.put(Overwrite.ANY_COLUMN, operands.printsIn(sources, null));
+    overwrites.add(new Overwrite(kind, table.name(), rows, set.overwritten, set.values));
     if (table.hasKey() && table.isIdentifiedByAny(set.all)) {
       overwrites.add(Overwrite.wholeRows(Overwrite.Kind.INSERT, table.name(), set.keys));
     }

@@ -2,7 +2,9 @@ package tidemark.frontend.routing.overwrite;
 
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -26,7 +28,7 @@ record Overwrite(
   static final String ANY_COLUMN = "";
 
   /** What code does that the site cannot read. */
-  static final Overwrite ANYTHING = wholeRows(Kind.REPLACE, ANY_TABLE, Map.of());
+  static final Overwrite ANYTHING = anythingWith(Set.of());
 
   enum Kind {
     UPDATE,
@@ -57,6 +59,14 @@ record Overwrite(
     return table.equals(ANY_TABLE);
   }
 
+  boolean isUnreadable() {
+    return isOfAnyTable() || (kind == Kind.REPLACE && values.containsKey(ANY_COLUMN));
+  }
+
+  boolean deletes() {
+    return kind == Kind.REPLACE && !isUnreadable();
+  }
+
   boolean mayBeOf(Layout read) {
     return isOfAnyTable() || table.equals(read.name());
   }
@@ -64,6 +74,13 @@ record Overwrite(
   /** Whether it does nothing but add to numbers, and stamp its rows. */
   boolean onlyAdds() {
     return (kind == Kind.UPDATE || kind == Kind.UPSERT) && columns.isEmpty();
+  }
+
+  boolean mayChange(Miss read) {
+    return mayBeOf(read.table())
+        && !read.reading().onlyCounts()
+        && (kind == Kind.INSERT) == (read.kind() == Miss.Kind.APPEARED)
+        && Conditions.mayMeet(rows, read.rows());
   }
 
   /** Whether it writes the very value, or the very row, that was read stale. */
@@ -74,6 +91,19 @@ record Overwrite(
             && miss.table().isKeyedBy(miss.rows())
             && Conditions.mayMeet(rows, miss.keys())
         : values.keySet().stream().anyMatch(column -> gives(column, miss.stale().get(column)));
+  }
+
+  /** Whether it sets only columns that were not read, or that it finds as read, as a claim does. */
+  boolean claims(Miss miss) {
+    List<String> read = columns.stream().filter(miss.columns()::contains).toList();
+    return kind == Kind.UPDATE
+        && miss.kind() == Miss.Kind.VANISHED
+        && !read.isEmpty()
+        && read.stream()
+            .allMatch(
+                column ->
+                    rows.getOrDefault(column, Set.of()).size() == 1
+                        && Objects.equals(rows.get(column), miss.rows().get(column)));
   }
 
   boolean mayPutBack(Miss miss) {

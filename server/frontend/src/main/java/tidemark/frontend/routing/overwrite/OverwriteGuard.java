@@ -106,6 +106,7 @@ public final class OverwriteGuard {
   private final RoutedSession client;
   private final Way way;
   private final Loads loads;
+  private final PoolMates mates;
   private final Acts reader = new Acts();
   private final Ledger ledger = new Ledger();
   private final List<Sent> underWay = new ArrayList<>(0);
@@ -130,6 +131,11 @@ public final class OverwriteGuard {
   /** What the writes count as, in the tables that home names with a doubt. */
   private Overwrite unplaced = Overwrite.ANYTHING;
 
+  /**
+   * Whether the last refusal was only for want of a second look at an earlier transaction's read.
+   */
+  private boolean isUndecided;
+
   /** When home doubted that catalog; 0 unless it awaits a {@link Ruling}. */
   private long doubtedNanos;
 
@@ -139,7 +145,8 @@ public final class OverwriteGuard {
   public OverwriteGuard(RoutedSession client, Way way) {
     this.client = client;
     this.way = way;
-    loads = new Loads(client);
+    mates = new PoolMates(client);
+    loads = new Loads(client, mates);
   }
 
   public long heldBytes() {
@@ -150,9 +157,12 @@ public final class OverwriteGuard {
   public void onAnswered(List<Given> reads, State state) {
     follow(state);
     boolean isInTransaction = !state.isBetweenTransactions();
-    reads.forEach(read -> loads.add(read, isInTransaction));
-    if (!isInTransaction) {
-      loads.onTransactionEnd();
+    for (Given read : reads) {
+      boolean isOwn = isInTransaction && read.transaction() == transaction;
+      loads.add(read, isOwn);
+      if (!isOwn) {
+        loads.onTransactionEnd();
+      }
     }
   }
 
@@ -175,6 +185,7 @@ public final class OverwriteGuard {
             result.history(),
             result.label(),
             false,
+            -1,
             new Given.Run(query.catalogVersion(), call, result.rows(), format));
     onAnswered(List.of(given), client.state);
   }
@@ -189,7 +200,7 @@ public final class OverwriteGuard {
   }
 
   private void takeAnswered(Act act) {
-    if (!loads.isEmpty()) {
+    if (!loads.isEmpty() || !mates.isEmpty()) {
       ledger.take(act, loads.count());
     }
   }
@@ -203,6 +214,7 @@ public final class OverwriteGuard {
 
   private void forgetTransaction() {
     loads.onTransactionEnd();
+    mates.onTransactionEnd();
     ledger.clear();
     reader.onTransactionEnd();
     written = null;
@@ -219,14 +231,18 @@ public final class OverwriteGuard {
   /** Whether a group has to wait before it commits. The session is woken to ask again. */
   public boolean holdsBack(List<WaitingMessage> group) {
     follow(client.state);
-    if (loads.isEmpty() || !mayCommit(group)) {
+    if (!mayCommit(group) || ignores(group)) {
       return false;
     }
     foresee(group);
     loads.look();
     Suspicion suspicion = suspect();
-    if (suspicion.loads.isEmpty()) {
-      return false;
+    if (suspicion.refusal == null) {
+      boolean waits = loads.needsHeadStart();
+      if (waits) {
+        client.wakeSoon();
+      }
+      return waits;
     }
     // A write may yet prove to have matched no row, however long it waits for a lock.
     if (way.owesReady() && group.stream().noneMatch(WaitingMessage::isOfCopy)) {
@@ -235,7 +251,9 @@ public final class OverwriteGuard {
     if (waitingSinceNanos == 0 || (client.routing.pause.isOn() && !isInBlock())) {
       waitingSinceNanos = client.routing.nowNanos() | 1;
     }
-    if (suspicion.loads.stream().anyMatch(Load::isSettled) || waitedNanos() > MAX_WAIT_NANOS) {
+    if (suspicion.loads.stream().anyMatch(Load::isSettled)
+        || !mates.objectionsTo(suspicion.writes).isEmpty()
+        || waitedNanos() > MAX_WAIT_NANOS) {
       return false;
     }
     client.wakeSoon();
@@ -252,6 +270,14 @@ public final class OverwriteGuard {
     foreseen.clear();
     refusal = null;
     waitingSinceNanos = 0;
+  }
+
+  /** A session that has read nothing may still put back what another has. */
+  private boolean ignores(List<WaitingMessage> group) {
+    return loads.isEmpty()
+        && mates.isEmpty()
+        && Runs.in(group, client.namespace, way::statementOf).stream()
+            .noneMatch(run -> run.text() != null && Acts.mayUpdate(run.text()));
   }
 
   private boolean mayCommit(List<WaitingMessage> group) {
@@ -304,7 +330,8 @@ public final class OverwriteGuard {
         loadsBeforeWrite = loads.count();
       }
       foreseen.put(
-          run.request(), acts.stream().map(act -> narrow(widen(act, text, targets))).toList());
+          run.request(),
+          acts.stream().map(act -> narrow(widen(act, text, targets), targets)).toList());
     }
     written = foreseesUnreadable() ? null : written;
   }
@@ -332,11 +359,18 @@ public final class OverwriteGuard {
   }
 
   /** Leaves out what can undo nothing, and marks the loads that the rest depends on. */
-  private Act narrow(Act act) {
+  private Act narrow(Act act, @Nullable Targets targets) {
     if (act == Act.Plain.ANYTHING) {
       loads.want(Overwrite.ANYTHING);
     }
-    return act instanceof Act.Write write ? write.keeping(loads::want) : act;
+    return act instanceof Act.Write write
+        ? write.keeping(each -> isInQuestion(each, targets))
+        : act;
+  }
+
+  private boolean isInQuestion(Overwrite write, @Nullable Targets targets) {
+    boolean hasAskedMates = targets != null && mates.ask(write, targets);
+    return loads.want(write) || hasAskedMates;
   }
 
   /**
@@ -396,9 +430,10 @@ public final class OverwriteGuard {
             .all()
             .filter(load -> draft.entries().anyMatch(entry -> undoes(draft, entry, load)))
             .toList();
-    return undone.isEmpty()
+    List<Overwrite> writes = draft.entries().map(Ledger.Entry::overwrite).toList();
+    return undone.isEmpty() && writes.stream().noneMatch(mates::doubts)
         ? Suspicion.NONE
-        : new Suspicion(undone, draft.entries().map(Ledger.Entry::overwrite).toList(), at);
+        : new Suspicion(undone, writes, at);
   }
 
   private boolean undoes(Ledger draft, Ledger.Entry write, Load load) {
@@ -416,7 +451,7 @@ public final class OverwriteGuard {
     if (!way.isBusy()) {
       underWay.clear();
     }
-    if (loads.isEmpty()) {
+    if (ignores(group)) {
       foreseen.clear();
       return;
     }
@@ -450,17 +485,27 @@ public final class OverwriteGuard {
 
   private void prepareRetry(List<Load> stale, List<Overwrite> writes) {
     loads.onRefused(writes);
-    client.routing.loadShapes.onRefused(
-        client.admission,
-        stale.stream().map(load -> load.shape).collect(Collectors.toSet()),
-        client.routing.nowNanos());
+    List<PoolMates.Objection> causes = new ArrayList<>(mates.objectionsTo(writes));
+    isUndecided =
+        causes.isEmpty()
+            && stale.stream()
+                .noneMatch(
+                    load ->
+                        load.isSettled()
+                            || load.hasPostgresAnswered()
+                            || loads.isOfTransaction(load));
+    stale.forEach(load -> causes.add(new PoolMates.Objection(load.shape, load.token)));
+    Set<String> shapes =
+        causes.stream().map(PoolMates.Objection::shape).collect(Collectors.toSet());
+    client.expectRetryOf(shapes);
+    client.routing.loadShapes.onRefused(client.admission, shapes, client.routing.nowNanos());
     staleTables =
         loads
             .all()
             .flatMap(load -> load.layouts().stream())
             .map(Layout::name)
             .collect(Collectors.toSet());
-    share(stale.stream().mapToLong(load -> load.token).max().orElse(0));
+    share(causes.stream().mapToLong(PoolMates.Objection::token).max().orElse(0));
   }
 
   /**
@@ -550,6 +595,10 @@ public final class OverwriteGuard {
     if (news != null && !foreseesUnreadable()) {
       written = news.doings().written();
     }
+  }
+
+  public boolean isUndecided() {
+    return isUndecided;
   }
 
   /** The client is about to hear of a refusal, whose token is later than any second look's. */

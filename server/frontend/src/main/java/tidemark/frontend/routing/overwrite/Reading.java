@@ -1,5 +1,6 @@
 package tidemark.frontend.routing.overwrite;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,7 +21,7 @@ import tidemark.sql.syntax.Lexemes;
  *
  * @param tellsRows whether the table's columns in one row of the result are all of the same row
  * @param isSorted whether the order of the result's rows means something
- * @param isLimited whether it may give only the first of its rows
+ * @param isAbridged whether it may give only the first of its rows, or totals of them
  * @param onlyCounts whether it gives a number of rows, and so nothing that could be written back
  * @param selected the values to which its {@code WHERE} confines the table's rows
  * @param named the columns that it may read
@@ -29,12 +30,13 @@ record Reading(
     Layout table,
     boolean tellsRows,
     boolean isSorted,
-    boolean isLimited,
+    boolean isAbridged,
     boolean onlyCounts,
     Map<String, Set<Object>> selected,
     Set<String> named) {
 
   private static final Set<String> BEFORE_RELATION = Set.of("from", "join", "only", ",", "(");
+  private static final Set<String> TOTALS = Set.of("count", "sum", "avg", "min", "max");
   private static final Set<String> AFTER_WHERE =
       Set.of("group", "having", "window", "order", "limit", "offset", "fetch", "for");
 
@@ -53,7 +55,7 @@ record Reading(
         table,
         false,
         /* isSorted= */ true,
-        /* isLimited= */ false,
+        /* isAbridged= */ false,
         /* onlyCounts= */ false,
         Map.of(),
         table.columns().keySet());
@@ -87,12 +89,15 @@ record Reading(
                 operands)
             : Map.of();
     Set<String> named = renames ? all : columnsIn(query, table, aliases);
-    boolean isLimited = query.has("limit") || query.has("fetch");
+    boolean isAbridged =
+        query.has("limit")
+            || query.has("fetch")
+            || !Collections.disjoint(query.routineNames(), TOTALS);
     boolean onlyCounts =
         isSingle
             && query.until(1, Set.of("from", "as")).isCallOf(Set.of("count"))
             && query.until(1, Set.of("from")).splitAt(",").size() == 1;
-    return new Reading(table, tellsRows, isSorted, isLimited, onlyCounts, selected, named);
+    return new Reading(table, tellsRows, isSorted, isAbridged, onlyCounts, selected, named);
   }
 
   /** A view or a function may read any column of any row. */

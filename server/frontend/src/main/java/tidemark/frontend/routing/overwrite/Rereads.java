@@ -1,6 +1,8 @@
 package tidemark.frontend.routing.overwrite;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -8,6 +10,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.session.Routing;
+import tidemark.sql.syntax.Lexeme;
+import tidemark.sql.syntax.Lexemes;
 
 /** A session's last reads that may have replaced a {@link StaleCopy}, whoever answered them. */
 final class Rereads {
@@ -76,6 +80,27 @@ final class Rereads {
     return rows.isEmpty() ? null : last(after, read -> covers(read, miss, rows));
   }
 
+  /**
+   * Most values of a row that has left a result are still right. All may be, if PostgreSQL
+   * answered.
+   */
+  Miss withoutCurrentValues(Miss miss, Reread read) {
+    Map<String, Set<Integer>> stale = new HashMap<>();
+    Reading reading = read.readings.getOrDefault(miss.table(), Optional.empty()).orElse(null);
+    if (read.given != null && reading != null) {
+      Answer answer = read.given.answer();
+      Miss shown =
+          new Misses(reading, answer.fields(), read.asked.operands(routing))
+              .possibleIn(answer)
+              .getLast();
+      miss.stale().forEach((column, prints) -> stale.put(column, new HashSet<>(prints)));
+      stale.forEach(
+          (column, prints) -> prints.removeAll(shown.stale().getOrDefault(column, Set.of())));
+    }
+    return new Miss(
+        miss.kind(), miss.reading(), miss.rows(), miss.columns(), stale, Map.of(), miss.inserts());
+  }
+
   private @Nullable Reread last(long after, Predicate<Reread> fits) {
     return newestFirst.stream()
         .takeWhile(read -> read.number > after)
@@ -93,14 +118,20 @@ final class Rereads {
                 table, _ -> Optional.ofNullable(Reading.of(read.asked.words(), table, operands)))
             .orElse(null);
     if (reading == null
+        || reading.onlyCounts()
         || !miss.columns().stream()
             .allMatch(column -> reading.named().contains(column) || table.key().contains(column))) {
+      return false;
+    }
+    Lexemes items = read.asked.words().until(0, Set.of("from"));
+    if (!items.has("*")
+        && !items.all().stream().map(Lexeme::text).toList().containsAll(miss.replaced().keySet())) {
       return false;
     }
     Map<String, Set<Object>> selected = reading.selected();
     if (!selected.isEmpty() && Conditions.isWithin(rows, selected)) {
       // A page of a list may lack the row.
-      if (read.given == null || !reading.isLimited() || table.isKeyedBy(selected)) {
+      if (read.given == null || !reading.isAbridged() || table.isKeyedBy(selected)) {
         return true;
       }
     }

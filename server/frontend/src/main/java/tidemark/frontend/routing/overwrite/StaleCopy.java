@@ -1,7 +1,9 @@
 package tidemark.frontend.routing.overwrite;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import tidemark.core.Scheduler;
@@ -20,6 +22,8 @@ final class StaleCopy {
   /** For so long a first copy is taken to outlive a second read. */
   private static final long OUTLIVING_NANOS = 60 * Scheduler.SECONDS;
 
+  private static final int MAX_REFUSED_ROWS = 256;
+
   private enum Stage {
     HELD,
     REFUSED,
@@ -34,6 +38,9 @@ final class StaleCopy {
 
   /** Only a read of a higher number moves it on. */
   private long lastRead;
+
+  /** Of many rows, a refusal tells the client only of those that it wrote. */
+  private final Map<Map<String, Set<Object>>, Long> refusedRows = new LinkedHashMap<>(0);
 
   StaleCopy(Miss miss, long number) {
     this.miss = miss;
@@ -51,11 +58,14 @@ final class StaleCopy {
     Map<String, Set<Object>> rows = write.rows();
     if (!write.mayBeOf(table)
         || (!isOfItsTransaction
-            && (write.kind() == Overwrite.Kind.DEFINE || miss.reading().onlyCounts()))) {
+            && (write.kind() == Overwrite.Kind.DEFINE
+                || (write.isUnreadable() && !miss.isOfShownRow())
+                || (miss.reading().onlyCounts() && !write.deletes())))) {
       return false;
     } else if (write.kind() == Overwrite.Kind.INSERT) {
       boolean mayRestoreKey =
-          (miss.kind() == Miss.Kind.OUTDATED || miss.kind() == Miss.Kind.VANISHED)
+          miss.kind() != Miss.Kind.CHANGED
+              && miss.kind() != Miss.Kind.APPEARED
               && table.hasKey()
               && !rows.containsValue(Set.of())
               && Conditions.mayMeet(rows, miss.keys());
@@ -65,6 +75,7 @@ final class StaleCopy {
     }
     boolean isOfUnreadRow =
         miss.kind() == Miss.Kind.APPEARED
+            && miss.inserts() == Miss.Inserts.OF_ITS_TRANSACTION
             && write.kind() != Overwrite.Kind.UPSERT
             && table.isKeyedBy(rows);
     return ((isOfItsTransaction && miss.kind() != Miss.Kind.CHANGED)
@@ -72,6 +83,7 @@ final class StaleCopy {
             : (Conditions.mayMeet(rows, miss.rows()) && !isOfUnreadRow))
         && (!write.onlyAdds() || write.putsBack(miss))
         && !write.checks(miss)
+        && (isOfItsTransaction || !write.claims(miss))
         && !isSpared.test(rows)
         && !isSpared.test(miss.keys());
   }
@@ -85,24 +97,27 @@ final class StaleCopy {
   /** For a write of a later transaction that it {@link #mayDecide}. */
   boolean stillForbids(Overwrite write, Load load, Rereads rereads, long nowNanos) {
     follow(load.question(), rereads);
-    Stage now = stage;
-    long sinceNanos = stageNanos;
+    Long rowRefusedNanos = refusedRows.get(miss.table().keysIn(write.rows()));
+    Stage now = rowRefusedNanos != null && stage == Stage.HELD ? Stage.REFUSED : stage;
+    long sinceNanos = now == stage ? stageNanos : Objects.requireNonNull(rowRefusedNanos);
     Rereads.Reread ofWritten = rereads.lastOf(miss, write.rows(), lastRead);
     if (ofWritten != null && stage != Stage.GONE && stage != Stage.READ_AGAIN) {
-      now = afterRead;
+      now = rowRefusedNanos == null ? afterRead : Stage.GONE;
       sinceNanos = ofWritten.nanos;
     }
-    // Most values of a row that has left a result are still right.
-    boolean knowsStaleValues =
-        miss.kind() != Miss.Kind.VANISHED
-            || !load.isSettled()
-            || write.kind() == Overwrite.Kind.INSERT;
+    long ageNanos = nowNanos - sinceNanos;
     return switch (now) {
       case HELD -> true;
       case REFUSED ->
-          nowNanos - sinceNanos < RESENDING_NANOS ? mayBeResent(write) : isResent(write);
+          ageNanos < RESENDING_NANOS
+              ? mayBeResent(write)
+              : (ageNanos < OUTLIVING_NANOS && isResent(write));
       case READ_AGAIN ->
-          nowNanos - sinceNanos < OUTLIVING_NANOS && knowsStaleValues && write.mayPutBack(miss);
+          ageNanos < OUTLIVING_NANOS
+              && write.mayPutBack(
+                  ofWritten == null || miss.kind() == Miss.Kind.CHANGED || !load.isSettled()
+                      ? miss
+                      : rereads.withoutCurrentValues(miss, ofWritten));
       case GONE -> false;
     };
   }
@@ -123,10 +138,14 @@ final class StaleCopy {
       Rereads.Reread same = rereads.lastOf(question, lastRead);
       Rereads.Reread again = same != null ? same : rereads.lastOf(miss, miss.rows(), lastRead);
       if (again != null) {
-        stage = afterRead;
-        stageNanos = again.nanos;
+        onReadAgain(again.nanos);
       }
     }
+  }
+
+  void onReadAgain(long nanos) {
+    stage = afterRead;
+    stageNanos = nanos;
   }
 
   /**
@@ -135,6 +154,14 @@ final class StaleCopy {
    */
   void onRefused(List<Overwrite> writes, Rereads rereads, long number, long nowNanos) {
     if (stage == Stage.GONE) {
+      return;
+    } else if (stage == Stage.HELD
+        && miss.kind() == Miss.Kind.MANY
+        && writes.stream().allMatch(write -> miss.table().isKeyedBy(write.rows()))) {
+      if (refusedRows.size() > MAX_REFUSED_ROWS) {
+        refusedRows.clear();
+      }
+      writes.forEach(write -> refusedRows.putIfAbsent(miss.table().keysIn(write.rows()), nowNanos));
       return;
     }
     boolean wasReadAgain =
@@ -148,16 +175,16 @@ final class StaleCopy {
     lastRead = number;
   }
 
-  boolean isHeld() {
-    return stage == Stage.HELD && !miss.reading().onlyCounts();
+  /** A count would only make a summary wide. */
+  boolean belongsInSummary() {
+    return stage == Stage.HELD && miss.isOfShownRow() && !miss.reading().onlyCounts();
   }
 
   /** Whether it forbids nothing any more, now that its transaction is over. */
   boolean isGone(long nowNanos) {
     return switch (stage) {
-      case HELD -> !isHeld();
-      case REFUSED -> miss.kind() != Miss.Kind.CHANGED && nowNanos - stageNanos >= RESENDING_NANOS;
-      case READ_AGAIN -> nowNanos - stageNanos >= OUTLIVING_NANOS;
+      case HELD -> false;
+      case REFUSED, READ_AGAIN -> nowNanos - stageNanos >= OUTLIVING_NANOS;
       case GONE -> true;
     };
   }

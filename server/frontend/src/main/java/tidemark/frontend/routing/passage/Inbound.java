@@ -101,7 +101,7 @@ final class Inbound {
         }
         answering.fail();
         client.reporter.reportLabels(client.state, out);
-        forward(Veto.translate(reply), out);
+        forward(Veto.translate(reply, passage.overwrites.isUndecided()), out);
         return;
       }
       default -> {}

@@ -56,7 +56,14 @@ OPERATOR(pg_catalog.~~) 'read %%' THEN 'transaction_isolation' ELSE '%s' END) IS
   }
 
   /** The error that the client gets for one of PostgreSQL's. */
-  static FramedMessage translate(FramedMessage error) {
+  static FramedMessage translate(FramedMessage error, boolean isOverwriteUndecided) {
+    if (isOverwriteUndecided && STALE_OVERWRITE.isCauseOf(error)) {
+      return FramedMessage.error(
+          "ERROR",
+          new SqlException(
+              SqlState.OVERLOADED,
+              "the site could not check in time whether the write rests on a stale read"));
+    }
     for (Veto veto : values()) {
       if (veto.isCauseOf(error)) {
         return FramedMessage.error("ERROR", new SqlException(veto.state, veto.message));

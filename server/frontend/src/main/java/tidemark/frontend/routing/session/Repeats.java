@@ -258,9 +258,10 @@ public final class Repeats {
   }
 
   private boolean mustWait(PlainQuery query) {
-    return admission != null
-        && loop instanceof Routing routing
-        && routing.loadShapes.isWorthAwaiting(admission, query.shape().sql(), routing.nowNanos());
+    String shape = query.shape().sql();
+    return client instanceof RoutedSession routed
+        && (routed.retries(shape)
+            || routed.routing.loadShapes.isWorthAwaiting(routed.admission, shape, loop.nowNanos()));
   }
 
   private void tellWitness(List<Repeat> group, byte[] bytes, Catalog catalog) {

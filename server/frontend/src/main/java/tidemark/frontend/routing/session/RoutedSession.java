@@ -1,5 +1,6 @@
 package tidemark.frontend.routing.session;
 
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import tidemark.core.Scheduler;
@@ -16,12 +17,16 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
 
   private static final long POLL_NANOS = 2 * Scheduler.MILLIS;
 
+  private static final long RETRY_NANOS = 3 * Scheduler.SECONDS;
+
   public final Routing routing;
   public final LoginShare admission;
 
   /** When the turn came of the group that is being tried in the site. */
   public long triedNanos;
 
+  private Set<String> refusedShapes = Set.of();
+  private long refusedNanos;
   private boolean willWake;
   private long fetchedBytes;
   public final LongConsumer onFetchedBytes = bytes -> fetchedBytes += bytes;
@@ -40,6 +45,19 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
   /** Of the results that queued requests have fetched. */
   protected final long fetchedBytes() {
     return fetchedBytes;
+  }
+
+  /** A commit has been refused for stale reads of these shapes. */
+  public final void expectRetryOf(Set<String> shapes) {
+    refusedShapes = shapes;
+    refusedNanos = routing.nowNanos();
+  }
+
+  /** Whether a read is likely to be the retry's, which on a busy row would be stale again. */
+  public final boolean retries(String shape) {
+    return !refusedShapes.isEmpty()
+        && routing.nowNanos() - refusedNanos < RETRY_NANOS
+        && refusedShapes.contains(shape);
   }
 
   /** For a wait on the log, which tells nobody when it has moved. */

@@ -464,7 +464,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN, HARMLESS_BY_LOG).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 66;
+  private static final int TABLES = STORIES.size() + 76;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -681,6 +681,131 @@ class LostUpdatesTest {
               "COMMIT")) {
         assertEquals("", shop.errorsOf(write), write);
       }
+    }
+  }
+
+  @Test
+  void anotherConnectionOfThePoolCannotPutTheStaleValueBack() throws Exception {
+    String save = "UPDATE @ SET total = %d, note = 'mine' WHERE id = 1";
+    try (Shop shop = new Shop();
+        RawClient other = far()) {
+      for (int pauseMillis : List.of(0, 1_000)) {
+        shop.readStaleAlone(ROW, ADD, pauseMillis == 0 ? Form.QUERIES : Form.PREPARED);
+        Thread.sleep(pauseMillis);
+        assertEquals("40001", errorsIn(other.run(shop.sql(save.formatted(0)))));
+        assertEquals("", errorsIn(other.run(shop.sql(save.formatted(10)))));
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void norCanItWriteWhatWasComputedFromThat() throws Exception {
+    try (Shop shop = new Shop();
+        RawClient other = far()) {
+      shop.readStaleAlone(ROW, ADD, Form.QUERIES);
+      assertEquals("40001", errorsIn(other.run(shop.sql(SAVE))));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void itHoldsForWhatWasComputedFromTheFirstOfTwoCopies() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone(ROW, ADD, Form.QUERIES);
+      shop.far.run(shop.sql(ROW + " FOR SHARE"));
+      assertEquals("40001", shop.errorsOf(SAVE));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void itHoldsForAStampThatServesAsAClaim() throws Exception {
+    String claim = "UPDATE @ SET updated_at = now() WHERE id = 1";
+    try (Shop shop = new Shop()) {
+      shop.readStale(ROW, claim, Form.QUERIES);
+      assertEquals("40001", errorsIn(shop.finish(List.of(claim), Form.QUERIES)));
+    }
+  }
+
+  @Test
+  void aSessionsOwnLaterCommitIsNoneThatItMissed() throws Exception {
+    try (Shop shop = new Shop()) {
+      // On a busy machine the commit can overtake the second look.
+      Eventually.expect(
+          "both writes to be let through",
+          () -> {
+            shop.far.run(shop.prepare(ROW, Form.QUERIES));
+            return shop.isLocal()
+                && shop.errorsOf("UPDATE @ SET total = total + 1 WHERE id = 1").isEmpty()
+                && shop.errorsOf("UPDATE @ SET note = 'seen' WHERE id = 1").isEmpty();
+          });
+    }
+  }
+
+  @Test
+  void itHoldsForAPartitionThatIsDetachedAfterTheRead() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.home.run(
+          shop.sql(
+              """
+              CREATE TABLE @_whole (id int PRIMARY KEY, total int) PARTITION BY RANGE (id);
+              CREATE TABLE @_part PARTITION OF @_whole FOR VALUES FROM (0) TO (9);
+              CREATE TABLE @_rest PARTITION OF @_whole DEFAULT;
+              INSERT INTO @_whole VALUES (1, 0)"""));
+      shop.readStale(
+          "SELECT * FROM @_whole", "UPDATE @_whole SET total = total + 10", Form.QUERIES);
+      shop.home.run(shop.sql("ALTER TABLE @_whole DETACH PARTITION @_part"));
+      shop.awaitLocal(shop.sql("SELECT * FROM @_part, @_whole"), Form.QUERIES);
+      assertEquals(
+          "40001", errorsIn(shop.finish(List.of("UPDATE @_part SET total = 1"), Form.QUERIES)));
+    }
+  }
+
+  @Test
+  void itHoldsOutsideATransactionForRowsThatCameOrWent() throws Exception {
+    String putBack = "UPDATE @ SET total = 0, note = 'mine' WHERE id = 1";
+    for (Story story :
+        List.of(
+            story(MISSING, ADD_ROW, "UPDATE @ SET total = 1 WHERE id = 9"),
+            story("SELECT count(*) FROM @_line", ADD_LINE, "DELETE FROM @_line"),
+            story("SELECT * FROM @ WHERE total = 0", ADD, ROW, putBack),
+            story(TOTAL, ADD, "SELECT 1 FROM @ WHERE id = 1 AND total >= 0", SAVE))) {
+      try (Shop shop = new Shop()) {
+        shop.readStaleAlone(story.read, story.change, Form.QUERIES);
+        shop.far.run(shop.sql("UPDATE @_lot SET net = 1"));
+        assertEquals("40001", shop.errorsOf(story.writes, Form.QUERIES), story.toString());
+      }
+    }
+  }
+
+  @Test
+  void aRefusalForOneOfManyRowsExcusesNoOther() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.home.run(
+          shop.sql(
+              "CREATE TABLE @_many (id int PRIMARY KEY, n int); INSERT INTO @_many SELECT generate_series(1, 600), 0"));
+      shop.readStaleAlone(
+          "SELECT * FROM @_many ORDER BY id", "UPDATE @_many SET n = n + id", Form.QUERIES);
+      for (int id = 1; id < 3; id++) {
+        String save = "DELETE FROM @_many WHERE id = " + id;
+        assertEquals("40001", shop.errorsOf(save));
+        assertEquals(
+            "",
+            shop.errorsOf(List.of("SELECT * FROM @_many WHERE id = " + id, save), Form.QUERIES));
+      }
+    }
+  }
+
+  @Test
+  void aLostClaimAndAnInsertAfterAStaleSumAreLeftAlone() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone(
+          "SELECT id FROM @ WHERE note = '' ORDER BY id LIMIT 1", TAKE, Form.QUERIES);
+      assertEquals(
+          "", shop.errorsOf("UPDATE @ SET note = 'mine', owner = 'me' WHERE id = 1 AND note = ''"));
+      shop.readStaleAlone("SELECT sum(total) FROM @_line", ADD_LINE, Form.QUERIES);
+      assertEquals("", shop.errorsOf("INSERT INTO @_line VALUES (nextval('ids'), 1, 5)"));
     }
   }
 
@@ -1061,7 +1186,8 @@ class LostUpdatesTest {
           shop.far.run("BEGIN");
           boolean isStale =
               !RawClient.valuesIn(shop.far.run(sql)).equals(RawClient.valuesIn(shop.home.run(sql)));
-          assertEquals(isStale ? "40001" : "", errorsIn(shop.finish(List.of(SAVE), Form.QUERIES)));
+          String save = "UPDATE @ SET total = %d WHERE id = 1".formatted(turn + 1);
+          assertEquals(isStale ? "40001" : "", errorsIn(shop.finish(List.of(save), Form.QUERIES)));
           failures += isStale ? 1 : 0;
         }
         assertTrue(failures <= 3, failures + " failures after " + read);
@@ -1140,7 +1266,7 @@ class LostUpdatesTest {
   private static final class Shop implements AutoCloseable {
     final RawClient home = new RawClient(fronted.server().port(), "app");
     final RawClient far = far();
-    private final RawClient scout = far();
+
     private final String table;
     private final String reset;
     private int reads;
@@ -1184,12 +1310,14 @@ class LostUpdatesTest {
 
     /** It asks on another connection, since {@link #far} would remember the stale answers. */
     void awaitLocal(String sql, Form form) throws Exception {
-      Eventually.expect(
-          "the site to answer " + sql,
-          () ->
-              RawClient.valuesIn(send(scout, List.of(sql), form))
-                      .equals(RawClient.valuesIn(home.run(sql)))
-                  && isLocal(scout));
+      try (RawClient scout = far()) {
+        Eventually.expect(
+            "the site to answer " + sql,
+            () ->
+                RawClient.valuesIn(send(scout, List.of(sql), form))
+                        .equals(RawClient.valuesIn(home.run(sql)))
+                    && isLocal(scout));
+      }
     }
 
     /** Has home look at the catalog, and the site reach what it saw. */
@@ -1273,7 +1401,6 @@ class LostUpdatesTest {
     public void close() throws IOException {
       home.close();
       far.close();
-      scout.close();
     }
   }
 }
