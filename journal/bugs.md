@@ -372,3 +372,7 @@ among [the known issues](../docs/known-issues.md).
 - [A row that was loaded outside a transaction undid a commit](bug-read-outside-a-transaction.md)
 - [The check of overwrites let through what it did not recognise](bug-writes-that-were-not-recognised.md)
 - [A stale read made an ORM drop a save, or make a duplicate](bug-stale-read-decided-a-write.md)
+- [A steady lag of over a second stopped every copy and repair](bug-lag-stopped-repairs.md)
+- [A fix for long texts stopped home at any statement of 256 KB to 1 MB](bug-lexemes-that-could-not-change.md)
+- [Long errors ran home out of heap](bug-long-errors-killed-home.md)
+- [`postgres resume` did not end a pause that the leader had never heard of](bug-resume-at-a-new-leader.md)
