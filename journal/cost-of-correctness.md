@@ -24,3 +24,7 @@ A tester also measured sessions that never write, on a busy machine. A page of 6
 **Why they stay.** The release silently lost 19 of 20 increments under Django's defaults. A slow read and a refused write are both seen, and lose nothing.
 
 **What to try next.** Compare a read with newer rows only once a write names its table. End a query's wait for fresh data sooner. Then find the shortcuts for the shared token that hold whatever others have committed.
+
+## A rule that the fault check lost
+
+`tidemark check` held that a write which is sent whole never gets `40001`. In front of PostgreSQL that is no longer true, since such a write may rest on its session's earlier read. The first replacement excused it after any read at that node. Now the node must have read a shelf that the write changes and missed a commit there, and at most one write in 40 may be refused so. That is still looser than it should be: the history names no sessions, so a needless refusal can hide behind another session's read.

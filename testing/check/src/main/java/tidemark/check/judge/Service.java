@@ -39,7 +39,9 @@ final class Service {
             Promise.ERRORS,
             isDocumented(request, error)
                 || (isPostgres && isOfPostgres(request, error))
-                || (isPostgres && error.equals("40001") && mayFollowStaleRead(request, history)),
+                || (isPostgres
+                    && error.equals("40001")
+                    && Refusals.mayRestOnStaleRead(request, history)),
             request::toString);
       }
       if (faults.stream()
@@ -52,6 +54,7 @@ final class Service {
     }
     judgeHomeWrites(history, faults, findings);
     judgeShares(history, findings);
+    Refusals.judgeShare(history, findings);
     judgeEnding(history, findings);
   }
 
@@ -81,17 +84,6 @@ final class Service {
           stranding.stream().anyMatch(fault -> endUs <= fault.beganUs() + LOCK_LIMIT_US + SLACK_US),
           evidence);
     }
-  }
-
-  /** In front of PostgreSQL, the reads of a session's earlier transactions count too. */
-  private static boolean mayFollowStaleRead(Request request, History history) {
-    return request instanceof Write
-        && history.all(Request.class).stream()
-            .filter(
-                earlier ->
-                    earlier.node().equals(request.node())
-                        && earlier.answeredUs() <= request.sentUs())
-            .anyMatch(earlier -> !(earlier instanceof Write write) || !write.whole());
   }
 
   private static boolean isDocumented(Request request, String error) {
