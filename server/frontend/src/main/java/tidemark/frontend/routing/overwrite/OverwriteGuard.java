@@ -132,9 +132,13 @@ public final class OverwriteGuard {
   private Overwrite unplaced = Overwrite.ANYTHING;
 
   /**
-   * Whether the last refusal was only for want of a second look at an earlier transaction's read.
+   * Whether the last refusal was only for want of a catalog, or of a second look at an earlier
+   * transaction's read.
    */
   private boolean isUndecided;
+
+  /** Whether it has had to read a statement of the transaction without a fresh catalog. */
+  private boolean lackedCatalog;
 
   /** When home doubted that catalog; 0 unless it awaits a {@link Ruling}. */
   private long doubtedNanos;
@@ -219,6 +223,7 @@ public final class OverwriteGuard {
     reader.onTransactionEnd();
     written = null;
     catalogTs = 0;
+    lackedCatalog = false;
     unplaced = Overwrite.ANYTHING;
     doubtedNanos = 0;
   }
@@ -314,6 +319,7 @@ public final class OverwriteGuard {
     group.forEach(request -> foreseen.put(request, List.of()));
     LogSight sight = client.routing.backend.sight(0, Read.MAX_STALENESS_NANOS);
     Targets targets = sight == null ? null : client.routing.targetsOf(sight.catalog());
+    lackedCatalog |= targets == null;
     boolean hasOwnLoads = loads.hasAnyOfTransaction();
     for (Runs.Run run : Runs.in(group, client.namespace, way::statementOf)) {
       Text text = run.text();
@@ -491,8 +497,7 @@ public final class OverwriteGuard {
             && stale.stream()
                 .noneMatch(
                     load ->
-                        load.isSettled()
-                            || load.hasPostgresAnswered()
+                        (!lackedCatalog && (load.isSettled() || load.hasPostgresAnswered()))
                             || loads.isOfTransaction(load));
     stale.forEach(load -> causes.add(new PoolMates.Objection(load.shape, load.token)));
     Set<String> shapes =
