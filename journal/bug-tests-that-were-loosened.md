@@ -4,7 +4,7 @@
 
 | Test | What had been given up | Now |
 |---|---|---|
-| `RoutedRunTest` | Seeds 2140 and 2816 found a hang, and were deleted with its fix. | They are back, as an ordinary test. A change of timing can take a seed down another path, so they prove less than they did. |
+| `RoutedRunTest` | Seeds 2140 and 2816 found a hang, and were deleted with its fix. | They are back. Later fixes changed the timing, and 2816 then found [another late read](bug-late-read-after-failovers.md). |
 | `WarmRestartTest` | A read could leave the node any number of times before it was answered from the disk. | The first try must be the node's, as it once had to be. |
 | The simulator's `ERROR_HAS_CAUSE` | A lone home node's pause of 3 s excused `72000` for 8 s. | It does so for 2 s: from 1.5 s into the pause, when the oldest proof may run out, until 0.5 s after it. |
 | `SessionsTest`, round trips | A `Flush` was taken out, for fear of a pause between two parts. | It is back. Both parts leave in one write. |
@@ -21,3 +21,13 @@ These were left as they are:
 `tidemark check` was thought to allow a read 10 s and a write 66 s. Those were the limits of [an outside checker](promises-under-faults.md). Ours allows 5.25 s, or 10 s from a fault that strands a lock.
 
 Ten tests of release 0.2.0 have no namesake in 0.3.0. We traced eight of them, and each went with a design that a commit replaced. One of those took a promise with it: a mirror no longer keeps the room to start again, so a node that restarts on a nearly full disk discards its copy.
+
+## Those that this release's fixes loosened
+
+A reviewer who had written none of the changes found these, and they are still to be restored:
+
+- `StandbyTest.soDoesOneThatIsPausedInANewQuery` ends at its first pause, where it had up to 20.
+- `LostUpdatesTest` gives the stories that need the log a second try, and no longer plays harmless stories beside a migration.
+- In the simulator's `Loaded`, an earlier read explains a refusal for ever.
+- `FailoverTokensTest` connects again after any lost connection, and not only after `08007`.
+- The fault check [excuses some `40001`s](cost-of-correctness.md#a-rule-that-the-fault-check-lost).

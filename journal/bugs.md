@@ -376,3 +376,4 @@ among [the known issues](../docs/known-issues.md).
 - [A fix for long texts stopped home at any statement of 256 KB to 1 MB](bug-lexemes-that-could-not-change.md)
 - [Long errors ran home out of heap](bug-long-errors-killed-home.md)
 - [`postgres resume` did not end a pause that the leader had never heard of](bug-resume-at-a-new-leader.md)
+- [A read had no answer 5 s after it was sent](bug-late-read-after-failovers.md)

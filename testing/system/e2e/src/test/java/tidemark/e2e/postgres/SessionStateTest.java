@@ -269,7 +269,8 @@ class SessionStateTest {
 
         fronted.cluster().fault("kill", "db-1");
         fronted.cluster().fault("start", "db-1");
-        assertEquals(sql.endsWith("unlogged") ? "72000" : "08007", valuesIn(client.until("E")));
+        boolean goesOn = sql.endsWith("unlogged");
+        assertEquals(goesOn ? "72000" : "08007", valuesIn(client.until(goesOn ? "Z" : "E")));
       }
       Eventually.expect(
           "home to be back", () -> askOnce("app", "SELECT 1" + ELSEWHERE).equals("1"));
