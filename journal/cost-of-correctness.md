@@ -19,6 +19,8 @@ POSTGRES=1 SCALE=0.05 SITES=eu=80 NODES=1 bench/scripts/standard --no-tokens --w
 
 No answer was wrong. We did not time either fix by itself. The median and the local p99 are close to what [the plain rule for the shared token](shared-token.md) cost when it was first tried. The reads that leave are probably those of queries that have caused a `40001`, which then wait for fresh data.
 
+The second version, which refuses fewer writes, had medians of 122, 7.0 and 7.2 ms, a p99 of 2,023, 115 and 105 ms, and 48, 31 and 30 refusals. The release then had 0.45, 0.27 and 0.23 ms, and 5.9, 3.0 and 2.3 ms. In the first run of each, the machine's processors were kept waiting by its host. That version still asked a pool's other connections, which was taken out afterwards and not timed again.
+
 A tester also measured sessions that never write, on a busy machine. A page of 60 rows took 41, 62 and 63 µs of the cache's processor on 0.3.0, with 0, 20 and 2,000 of its table's rows changing each second. It now took 73, 564 and 2,508 µs.
 
 **Why they stay.** The release silently lost 19 of 20 increments under Django's defaults. A slow read and a refused write are both seen, and lose nothing.
@@ -27,4 +29,4 @@ A tester also measured sessions that never write, on a busy machine. A page of 6
 
 ## A rule that the fault check lost
 
-`tidemark check` held that a write which is sent whole never gets `40001`. In front of PostgreSQL that is no longer true, since such a write may rest on its session's earlier read. The first replacement excused it after any read at that node. Now the node must have read a shelf that the write changes and missed a commit there, and at most one write in 40 may be refused so. The stricter rule failed one run of six at once: a home node that had just woken refused `amount = amount + 4` with `40001`. We took it to have had no fresh catalog to read the statement by, and such a refusal is now `53000`, like any other for want of an answer. The rule is still looser than it should be: the history names no sessions, so a needless refusal can hide behind another session's read.
+`tidemark check` held that a write which is sent whole never gets `40001`. In front of PostgreSQL that is no longer true, since such a write may rest on its session's earlier read. The first replacement excused it after any read at that node. Now the node must have read a shelf that the write changes and missed a commit there, and at most one write in 40 may be refused so. The stricter rule failed one run of six at once: a home node that had just woken refused `amount = amount + 4` with `40001`. We took it to have had no fresh catalog to read the statement by, and such a refusal is now `53000`, like any other for want of an answer. The rule is still looser than it should be: the history names no sessions, so a needless refusal can hide behind another session's read. A reviewer judged that mostly the bound of one in 40 binds.

@@ -45,6 +45,8 @@ What we got wrong on the way:
 
 ### Other connections of the pool
 
+**What follows was built, and then taken out.** It refused a table's only writer, which had read nothing, in one run of `SharedWritesTest`, and a tester saw such a connection refused 16 times running. Probably a second look had met a later commit, so that a fresh read passed for stale, and the writer happened to store that value again. `LostUpdatesTest.anotherConnectionOfThePoolCannotPutTheStaleValueBack` is now expected to fail. The code is in a0fa66b2.
+
 Node's pools read on one connection and write on another. Asking every session of the role would cost each write a pass over all reads in doubt. Instead a node has a fixed table
 of the last read for each role, table and first value of the query. An update looks up its own values there, and asks those sessions on their own loops. Only the very value that was given stale is refused.
 Refusing more would fail every blind write to a row that somebody is watching. So `n + 1` that is computed in the client still passes there.

@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,15 +43,9 @@ final class Load {
   /** Covers all that it has missed, once it is settled; 0 if that is not known. */
   long token;
 
-  /** Whether it was made in a transaction, which is then likely to write. */
-  boolean wasInTransaction;
-
   /** Its client has just said how fresh it had to be, so only its very values are forbidden. */
   boolean hadNewToken;
 
-  PoolMates.@Nullable Sighting sighting;
-
-  private final List<Runnable> onSettled = new ArrayList<>(1);
   private final RoutedSession client;
   private final Routing routing;
   private List<Integer> tables;
@@ -201,38 +194,11 @@ final class Load {
                     write, isOfItsTransaction, rows -> gap.spares(copy.miss.table(), rows, sight)));
   }
 
-  boolean mayBePutBackBy(Overwrite write) {
-    return copiesBehind(write, false)
-        .anyMatch(
-            copy ->
-                (!isSettled || copy.miss.kind() == Miss.Kind.CHANGED) && write.putsBack(copy.miss));
-  }
-
   /** Whether a second look after a write's commit would take that for one which it has missed. */
   boolean wouldMistake(Overwrite write) {
     return !isSettled
         && layouts().stream().anyMatch(write::mayBeOf)
         && copies().stream().anyMatch(copy -> write.mayChange(copy.miss));
-  }
-
-  /** Gives its second look a head start on another session's write, if it needs one. */
-  void lookAheadOf(Overwrite write, Runnable then) {
-    if (wasInTransaction && wouldMistake(write)) {
-      maybeAskPostgres();
-      var _ = routing.loop.schedule(then, HEAD_START_NANOS, TimeUnit.NANOSECONDS);
-    } else {
-      then.run();
-    }
-  }
-
-  /** It asks PostgreSQL, so that this is soon. */
-  void whenSettled(Runnable then) {
-    afterVerdict(then);
-    maybeAskPostgres();
-  }
-
-  void afterVerdict(Runnable then) {
-    onSettled.add(then);
   }
 
   /** Its transaction is over, and it is settled. */
@@ -453,10 +419,5 @@ final class Load {
       aside.close();
       aside = null;
     }
-    if (sighting != null && isFresh()) {
-      sighting.load = null;
-    }
-    onSettled.forEach(Runnable::run);
-    onSettled.clear();
   }
 }

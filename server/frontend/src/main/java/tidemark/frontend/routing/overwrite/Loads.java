@@ -39,7 +39,6 @@ final class Loads {
   private final RoutedSession client;
   private final Routing routing;
   private final Rereads rereads;
-  private final PoolMates mates;
 
   /** Those for which the log has yet to come, and then the others. Both are in order. */
   private final ArrayDeque<Load> waiting = new ArrayDeque<>(0);
@@ -60,8 +59,7 @@ final class Loads {
   private boolean willPoll;
   private long headStartNanos;
 
-  Loads(RoutedSession client, PoolMates mates) {
-    this.mates = mates;
+  Loads(RoutedSession client) {
     this.client = client;
     routing = client.routing;
     rereads = new Rereads(routing);
@@ -100,7 +98,6 @@ final class Loads {
     lastGivenToken = Math.max(lastGivenToken, client.state.givenToken);
     if (given.isFresh() || !routing.checksReads) {
       maybeNoteReread(given, number);
-      var _ = mates.onRead(given, null);
       onAwaited(given);
       return;
     }
@@ -119,11 +116,7 @@ final class Loads {
       maybeNoteReread(given, number);
       Load load = new Load(client, given, number, hasRoom);
       waiting.add(load);
-      load.wasInTransaction = isInTransaction;
       load.hadNewToken = hasNewToken && !isInTransaction;
-      if (hasRoom) {
-        showToMates(given, load);
-      }
       charge(answerBytes + load.heldBytes(), staleBytes);
       if (isInTransaction
           && routing.loadShapes.expectsWrite(client.admission, given.shape())
@@ -138,19 +131,6 @@ final class Loads {
     if (!waiting.isEmpty() || !doubted.isEmpty()) {
       rereads.add(number, given.asked(), given);
     }
-  }
-
-  private void showToMates(Given given, Load load) {
-    PoolMates.Sighting sighting = mates.onRead(given, load);
-    load.sighting = sighting;
-    load.afterVerdict(
-        () -> {
-          for (StaleCopy copy : load.copies()) {
-            if (copy.miss.kind() == Miss.Kind.CHANGED) {
-              mates.onStale(sighting, copy.miss);
-            }
-          }
-        });
   }
 
   private void onAwaited(Given given) {

@@ -106,7 +106,6 @@ public final class OverwriteGuard {
   private final RoutedSession client;
   private final Way way;
   private final Loads loads;
-  private final PoolMates mates;
   private final Acts reader = new Acts();
   private final Ledger ledger = new Ledger();
   private final List<Sent> underWay = new ArrayList<>(0);
@@ -149,8 +148,7 @@ public final class OverwriteGuard {
   public OverwriteGuard(RoutedSession client, Way way) {
     this.client = client;
     this.way = way;
-    mates = new PoolMates(client);
-    loads = new Loads(client, mates);
+    loads = new Loads(client);
   }
 
   public long heldBytes() {
@@ -204,7 +202,7 @@ public final class OverwriteGuard {
   }
 
   private void takeAnswered(Act act) {
-    if (!loads.isEmpty() || !mates.isEmpty()) {
+    if (!loads.isEmpty()) {
       ledger.take(act, loads.count());
     }
   }
@@ -218,7 +216,6 @@ public final class OverwriteGuard {
 
   private void forgetTransaction() {
     loads.onTransactionEnd();
-    mates.onTransactionEnd();
     ledger.clear();
     reader.onTransactionEnd();
     written = null;
@@ -236,7 +233,7 @@ public final class OverwriteGuard {
   /** Whether a group has to wait before it commits. The session is woken to ask again. */
   public boolean holdsBack(List<WaitingMessage> group) {
     follow(client.state);
-    if (!mayCommit(group) || ignores(group)) {
+    if (!mayCommit(group) || loads.isEmpty()) {
       return false;
     }
     foresee(group);
@@ -256,9 +253,7 @@ public final class OverwriteGuard {
     if (waitingSinceNanos == 0 || (client.routing.pause.isOn() && !isInBlock())) {
       waitingSinceNanos = client.routing.nowNanos() | 1;
     }
-    if (suspicion.loads.stream().anyMatch(Load::isSettled)
-        || !mates.objectionsTo(suspicion.writes).isEmpty()
-        || waitedNanos() > MAX_WAIT_NANOS) {
+    if (suspicion.loads.stream().anyMatch(Load::isSettled) || waitedNanos() > MAX_WAIT_NANOS) {
       return false;
     }
     client.wakeSoon();
@@ -275,14 +270,6 @@ public final class OverwriteGuard {
     foreseen.clear();
     refusal = null;
     waitingSinceNanos = 0;
-  }
-
-  /** A session that has read nothing may still put back what another has. */
-  private boolean ignores(List<WaitingMessage> group) {
-    return loads.isEmpty()
-        && mates.isEmpty()
-        && Runs.in(group, client.namespace, way::statementOf).stream()
-            .noneMatch(run -> run.text() != null && Acts.mayUpdate(run.text()));
   }
 
   private boolean mayCommit(List<WaitingMessage> group) {
@@ -336,8 +323,7 @@ public final class OverwriteGuard {
         loadsBeforeWrite = loads.count();
       }
       foreseen.put(
-          run.request(),
-          acts.stream().map(act -> narrow(widen(act, text, targets), targets)).toList());
+          run.request(), acts.stream().map(act -> narrow(widen(act, text, targets))).toList());
     }
     written = foreseesUnreadable() ? null : written;
   }
@@ -365,18 +351,11 @@ public final class OverwriteGuard {
   }
 
   /** Leaves out what can undo nothing, and marks the loads that the rest depends on. */
-  private Act narrow(Act act, @Nullable Targets targets) {
+  private Act narrow(Act act) {
     if (act == Act.Plain.ANYTHING) {
       loads.want(Overwrite.ANYTHING);
     }
-    return act instanceof Act.Write write
-        ? write.keeping(each -> isInQuestion(each, targets))
-        : act;
-  }
-
-  private boolean isInQuestion(Overwrite write, @Nullable Targets targets) {
-    boolean hasAskedMates = targets != null && mates.ask(write, targets);
-    return loads.want(write) || hasAskedMates;
+    return act instanceof Act.Write write ? write.keeping(loads::want) : act;
   }
 
   /**
@@ -437,9 +416,7 @@ public final class OverwriteGuard {
             .filter(load -> draft.entries().anyMatch(entry -> undoes(draft, entry, load)))
             .toList();
     List<Overwrite> writes = draft.entries().map(Ledger.Entry::overwrite).toList();
-    return undone.isEmpty() && writes.stream().noneMatch(mates::doubts)
-        ? Suspicion.NONE
-        : new Suspicion(undone, writes, at);
+    return undone.isEmpty() ? Suspicion.NONE : new Suspicion(undone, writes, at);
   }
 
   private boolean undoes(Ledger draft, Ledger.Entry write, Load load) {
@@ -457,7 +434,7 @@ public final class OverwriteGuard {
     if (!way.isBusy()) {
       underWay.clear();
     }
-    if (ignores(group)) {
+    if (loads.isEmpty()) {
       foreseen.clear();
       return;
     }
@@ -491,17 +468,13 @@ public final class OverwriteGuard {
 
   private void prepareRetry(List<Load> stale, List<Overwrite> writes) {
     loads.onRefused(writes);
-    List<PoolMates.Objection> causes = new ArrayList<>(mates.objectionsTo(writes));
     isUndecided =
-        causes.isEmpty()
-            && stale.stream()
-                .noneMatch(
-                    load ->
-                        (!lackedCatalog && (load.isSettled() || load.hasPostgresAnswered()))
-                            || loads.isOfTransaction(load));
-    stale.forEach(load -> causes.add(new PoolMates.Objection(load.shape, load.token)));
-    Set<String> shapes =
-        causes.stream().map(PoolMates.Objection::shape).collect(Collectors.toSet());
+        stale.stream()
+            .noneMatch(
+                load ->
+                    (!lackedCatalog && (load.isSettled() || load.hasPostgresAnswered()))
+                        || loads.isOfTransaction(load));
+    Set<String> shapes = stale.stream().map(load -> load.shape).collect(Collectors.toSet());
     client.expectRetryOf(shapes);
     client.routing.loadShapes.onRefused(client.admission, shapes, client.routing.nowNanos());
     staleTables =
@@ -510,7 +483,7 @@ public final class OverwriteGuard {
             .flatMap(load -> load.layouts().stream())
             .map(Layout::name)
             .collect(Collectors.toSet());
-    share(causes.stream().mapToLong(PoolMates.Objection::token).max().orElse(0));
+    share(stale.stream().mapToLong(load -> load.token).max().orElse(0));
   }
 
   /**

@@ -685,6 +685,7 @@ class LostUpdatesTest {
   }
 
   @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
   void anotherConnectionOfThePoolCannotPutTheStaleValueBack() throws Exception {
     String save = "UPDATE @ SET total = %d, note = 'mine' WHERE id = 1";
     try (Shop shop = new Shop();
