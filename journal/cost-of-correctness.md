@@ -30,3 +30,7 @@ A tester also measured sessions that never write, on a busy machine. A page of 6
 ## A rule that the fault check lost
 
 `tidemark check` held that a write which is sent whole never gets `40001`. In front of PostgreSQL that is no longer true, since such a write may rest on its session's earlier read. The first replacement excused it after any read at that node. Now the node must have read a shelf that the write changes and missed a commit there, and at most one write in 40 may be refused so. The stricter rule failed one run of six at once: a home node that had just woken refused `amount = amount + 4` with `40001`. We took it to have had no fresh catalog to read the statement by, and such a refusal is now `53000`, like any other for want of an answer. The rule is still looser than it should be: the history names no sessions, so a needless refusal can hide behind another session's read. A reviewer judged that mostly the bound of one in 40 binds.
+
+## A retry that was refused again
+
+`GeneratedSavesTest` failed in one of five runs, while the machine was overloaded. Seed 64 reads, in a transaction, a row that home has just deleted, and then upserts it. It got `40001` as it should, and then again on its one retry. We have not found the cause. Our guess is that the second look at the row ran out of time. The test still allows one retry, since more would hide a needless refusal.
