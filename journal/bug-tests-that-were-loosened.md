@@ -31,3 +31,5 @@ A reviewer who had written none of the changes found these, and they are still t
 - In the simulator's `Loaded`, an earlier read explains a refusal for ever.
 - `FailoverTokensTest` connects again after any lost connection, and not only after `08007`.
 - The fault check [excuses some `40001`s](cost-of-correctness.md#a-rule-that-the-fault-check-lost).
+
+Three tests went with the shortcut that [let a read pass a write](no-read-passes-a-write.md), so nothing demands any more that such a read is answered without waiting. They were `CollisionsTest.otherReadsDoNotWait`, and `aReadOfOtherRowsDoesNotWaitForTheLog` and `norDoesItWaitForAMigrationThatTheSiteLacks` in `SharedWritesTest`.
