@@ -53,8 +53,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <errorprone>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF</errorprone>
-    <!-- Where tests start servers and mostly wait for them, one class runs for every five cores. -->
-    <slowTestForks>0.2C</slowTestForks>
+    <!-- Where tests start servers and mostly wait for them, one class runs for every four cores. -->
+    <slowTestForks>0.25C</slowTestForks>
   </properties>
 
   <dependencyManagement>

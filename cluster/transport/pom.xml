@@ -10,6 +10,10 @@
   </parent>
   <artifactId>tidemark-transport</artifactId>
 
+  <properties>
+    <forkCount>${slowTestForks}</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>tidemark</groupId>

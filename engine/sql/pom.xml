@@ -12,6 +12,8 @@
 
   <properties>
     <antlr.version>4.13.2</antlr.version>
+    <!-- Every later module waits for these tests. -->
+    <forkCount>${slowTestForks}</forkCount>
   </properties>
 
   <dependencies>
