@@ -104,12 +104,12 @@ class FailoverTokensTest {
     Eventually.expect(
         "a write",
         () -> {
-          try {
-            return last(client.get(), "UPDATE t SET n = " + n).equals("UPDATE 1");
-          } catch (IOException _) {
-            client.set(kept(new RawClient(first.port(), "tidemark")));
-            return false;
+          String outcome = last(client.get(), "UPDATE t SET n = " + n);
+          if (outcome.equals("08007")) {
+            String token = tokenOf(client.get());
+            client.set(kept(new RawClient(first.port(), "tidemark", "tidemark.token", token)));
           }
+          return outcome.equals("UPDATE 1");
         });
     return client.get();
   }

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Assertions.fail;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static tidemark.e2e.postgres.RawClient.bind;
 import static tidemark.e2e.postgres.RawClient.execute;
@@ -371,6 +370,7 @@ class StandbyTest {
   @Test
   void soDoesOneThatIsPausedInANewQuery() throws Exception {
     String sleepers = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    int pausedAsTheyRan = 0;
     // On a busy machine, any one try may go home, or be paused before or after its sleep.
     for (int i = 0; i < 20; i++) {
       awaitStandby();
@@ -380,12 +380,13 @@ class StandbyTest {
       try (AutoCloseable _ = pauseBackends()) {
         if (run(standby, sleepers + " AND query ~ 'new " + i + ",'").equals("1")) {
           expectAnswerWithin(Duration.ofSeconds(5), sql);
-          return;
+          pausedAsTheyRan++;
+          continue;
         }
       }
       ours.until("Z");
     }
-    fail("no query was paused as it ran");
+    assertTrue(pausedAsTheyRan > 0, "no query was paused as it ran");
   }
 
   @Test
