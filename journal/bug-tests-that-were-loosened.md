@@ -26,10 +26,10 @@ Ten tests of release 0.2.0 have no namesake in 0.3.0. We traced eight of them, a
 
 A reviewer who had written none of the changes found these, and they are still to be restored:
 
-- `StandbyTest.soDoesOneThatIsPausedInANewQuery` ends at its first pause, where it had up to 20.
 - `LostUpdatesTest` gives the stories that need the log a second try, and no longer plays harmless stories beside a migration.
 - In the simulator's `Loaded`, an earlier read explains a refusal for ever.
-- `FailoverTokensTest` connects again after any lost connection, and not only after `08007`.
 - The fault check [excuses some `40001`s](cost-of-correctness.md#a-rule-that-the-fault-check-lost).
+
+Two more are restored. `FailoverTokensTest` connects again only after `08007`, and with its token. `StandbyTest` has its 20 pauses again, and [failed at the second](bug-second-pause-of-a-standby.md).
 
 Three tests went with the shortcut that [let a read pass a write](no-read-passes-a-write.md), so nothing demands any more that such a read is answered without waiting. They were `CollisionsTest.otherReadsDoNotWait`, and `aReadOfOtherRowsDoesNotWaitForTheLog` and `norDoesItWaitForAMigrationThatTheSiteLacks` in `SharedWritesTest`.

@@ -377,3 +377,4 @@ among [the known issues](../docs/known-issues.md).
 - [Long errors ran home out of heap](bug-long-errors-killed-home.md)
 - [`postgres resume` did not end a pause that the leader had never heard of](bug-resume-at-a-new-leader.md)
 - [A read had no answer 5 s after it was sent](bug-late-read-after-failovers.md)
+- [Each pause of a standby made the next read wait four times as long](bug-second-pause-of-a-standby.md)

@@ -93,9 +93,13 @@ final class Seats {
   }
 
   /** For one whose query may still be running. */
-  void abort(Seat seat) {
+  void abort(Seat seat, Runnable onClosed) {
     dialler.cancelUntilClosed(seat.connection);
-    seat.connection.close(this::onGone);
+    seat.connection.close(
+        () -> {
+          onClosed.run();
+          onGone();
+        });
   }
 
   /** Listens to a connection on which no query of a client's is running. */

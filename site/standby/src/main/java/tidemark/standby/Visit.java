@@ -24,6 +24,9 @@ final class Visit {
   /** The least that a transaction's later query is given, since that cannot go home alone. */
   private static final long LATER_QUERY_NANOS = 30 * Scheduler.SECONDS;
 
+  /** Well short of when a connection closes without its backend's word. */
+  private static final long OBEYING_NANOS = 500 * Scheduler.MILLIS;
+
   private final Visits visits;
   private final Inquiry inquiry;
   private final Guise guise;
@@ -84,9 +87,22 @@ final class Visit {
     } else if (!hasOwnTimeout()
         && (first == null || ranNanos > LATER_QUERY_NANOS)
         && visits.paces.isOverdue(inquiry.sql(), ranNanos)) {
-      visits.paces.note(inquiry.sql(), ranNanos);
-      fail(because("the query takes longer there than it was given"));
+      giveUp(running);
     }
+  }
+
+  /** Only a backend that obeys the cancel was working, and so earns the next query more time. */
+  private void giveUp(Seat seat) {
+    long cancelledNanos = visits.scheduler.nowNanos();
+    running = null;
+    visits.seats.abort(
+        seat,
+        () -> {
+          if (visits.scheduler.nowNanos() - cancelledNanos < OBEYING_NANOS) {
+            visits.paces.note(inquiry.sql(), ranNanos);
+          }
+        });
+    fail(because("the query takes longer there than it was given"));
   }
 
   /** The site then bounds the wait, and going home would begin that time again. */
@@ -215,7 +231,7 @@ final class Visit {
 
   private void fail(SqlException reason) {
     if (running != null) {
-      visits.seats.abort(running);
+      visits.seats.abort(running, () -> {});
       running = null;
     }
     if (!isOver) {

@@ -390,6 +390,16 @@ class StandbyTest {
   }
 
   @Test
+  void aReportThatOutranItsFirstDeadlineGetsToEndThere() throws Exception {
+    Eventually.expect(
+        "a slow report to end there",
+        () -> {
+          ours.run("SELECT pg_sleep(4) AS report");
+          return source().equals("standby");
+        });
+  }
+
+  @Test
   void aQueryWithItsOwnTimeoutIsNotBegunAgainAtHome() throws Exception {
     AtomicInteger tries = new AtomicInteger();
     ours.run("SET statement_timeout = '1min'");
