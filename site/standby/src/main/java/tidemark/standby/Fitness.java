@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.SynchronousNames;
 
 /**
  * What a standby's own settings must be, whatever the primary's are. A reload begins an era, and so
@@ -37,15 +38,6 @@ record Fitness(List<String> faults, String sender) {
         quote_literal(coalesce(nullif(current_setting('cluster_name'), ''), 'walreceiver')))
       """;
 
-  private static final String BY_CHANCE =
-      """
-      SELECT coalesce(slot_name::text, quote_literal(application_name))
-      FROM pg_stat_replication LEFT JOIN pg_replication_slots ON pid = active_pid AND NOT temporary
-      WHERE application_name IN ('walreceiver', current_setting('cluster_name'))
-        AND lower(application_name) IN (SELECT lower(btrim(name[1], '"')) FROM regexp_matches(
-          current_setting('synchronous_standby_names'), '"[^"]*"|[^[:space:],()]+', 'g') AS name)
-      """;
-
   static Fitness of(Link standby) throws SQLException {
     return new Fitness(
         standby.list(FAULTS, row -> row.getString(1)),
@@ -57,7 +49,7 @@ record Fitness(List<String> faults, String sender) {
    * primary has. A site's would confirm them in the place of the one that a failover promotes.
    */
   static String synchronousByChance(Link primary) throws SQLException {
-    return String.join("\n", primary.list(BY_CHANCE, row -> row.getString(1)));
+    return String.join("\n", SynchronousNames.sendersByDefault(primary));
   }
 
   /** Throws the first fault. */

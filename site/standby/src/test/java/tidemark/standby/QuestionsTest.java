@@ -1,5 +1,6 @@
 package tidemark.standby;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -13,8 +14,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.SqlException;
+import tidemark.postgres.admin.Requirements;
+import tidemark.postgres.catalog.CatalogReader;
+import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** What a site asks a real standby and its primary, with no log to tell it anything. */
@@ -103,11 +108,54 @@ class QuestionsTest {
     }
   }
 
-  private static void followAs(String name, String option) throws Exception {
+  @Test
+  void checkWarnsOfADefaultNameBeforeAnyStandbyHasIt() throws Exception {
+    try {
+      for (String name : List.of("meant", "walreceiver")) {
+        listAsSynchronous(name);
+        List<String> notes =
+            Requirements.restrictions(
+                primary, CatalogReader.read(primary, TableFilter.ALL), List.of());
+        assertEquals(
+            name.equals("walreceiver"),
+            notes.stream().anyMatch(note -> note.startsWith("synchronous_standby_names has")));
+      }
+    } finally {
+      listAsSynchronous("");
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "PostgreSQL still counts it")
+  void aStandbyThatIsUnfitForItsNameConfirmsNoCommit() throws Exception {
+    connectWith("");
+    listAsSynchronous("walreceiver");
+    try {
+      String counts = "EXISTS (SELECT FROM pg_stat_replication WHERE sync_state = 'sync')";
+      await(primary, counts);
+      assertThrows(SqlException.class, QuestionsTest::requireFit);
+      assertFalse(
+          primary.<Boolean>one("SELECT " + counts, row -> row.getBoolean(1)),
+          "PostgreSQL still counts it");
+    } finally {
+      listAsSynchronous("");
+    }
+  }
+
+  private static void listAsSynchronous(String name) throws Exception {
+    configure(primary, "synchronous_standby_names = '%s'".formatted(name));
+    await(primary, "current_setting('synchronous_standby_names') = '%s'".formatted(name));
+  }
+
+  private static void connectWith(String option) throws SQLException {
     configure(
         standby,
         "primary_conninfo = 'host=127.0.0.1 user=tidemark port=%d %s'"
             .formatted(primaryServer.port(), option));
+  }
+
+  private static void followAs(String name, String option) throws Exception {
+    connectWith(option);
     await(
         primary,
         """

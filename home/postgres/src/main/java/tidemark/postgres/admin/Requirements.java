@@ -21,6 +21,7 @@ import tidemark.postgres.catalog.TableVerdict;
 import tidemark.postgres.connect.ClusterName;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.postgres.connect.SynchronousNames;
 
 /** What the server and the role must provide. Checking changes nothing. */
 public final class Requirements {
@@ -160,6 +161,7 @@ public final class Requirements {
               .formatted(server.database().serverVersion() / 10_000));
     }
     Optional.ofNullable(new Holdups(link).risk()).ifPresent(restrictions::add);
+    restrictions.addAll(SynchronousNames.risks(link));
     return restrictions;
   }
 
