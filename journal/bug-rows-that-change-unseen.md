@@ -39,5 +39,14 @@ Comparing after every new file would be simplest, but a `VACUUM FULL` or a `TRUN
 `TRUNCATE` that is not its transaction's first write and is at once followed by a large load or by other writers. Once the server's ids have wrapped around, any `VACUUM FULL` may cost that.
 
 **What is still taken on trust.** An extension that leaves no tie and writes to a table's present file without WAL is found only by the comparison that runs all the time.
+We reproduced that with `heap_force_kill` of pg_surgery, which comes with PostgreSQL, and then looked for any sign that home could watch. On PostgreSQL 18, a table went from three rows to two, and all of these stayed as they were:
+
+- the slot's output, which was empty;
+- the current snapshot, since the call takes no transaction id;
+- the table's file, its size and its row of `pg_class`;
+- its counts of inserted, updated, deleted, live and dead rows, even after a forced flush.
+
+Its lock can come and go between two heartbeats. So only the rows or the physical WAL show it. The first means reading every table every 2 s. The second means a second stream of the whole server's WAL, and still misses an extension that logs nothing.
+Mirroring nothing while pg_surgery is installed would close this one case, at the price of every local read for those who have once repaired a table. `postgres verify` puts the mirror right at once. The expected failure is `PlainTablesTest.aRowThatAnExtensionRemovesFromItsPageIsGone`.
 
 **Tests.** `PlainTablesTest`, in which a superuser does by hand what the extensions do. All but the one for ordinary ties failed before. The simulator has the migration `EXCHANGE_FILE`. The first four rows above were also run on the extensions themselves, with PostgreSQL 18.

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import tidemark.postgres.admin.Installation;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.connect.Link;
+import tidemark.testkit.KnownBug;
 
 /** Extensions can change a table's rows unseen. A superuser does here by hand what they do. */
 class PlainTablesTest extends MirrorTest {
@@ -113,6 +114,19 @@ class PlainTablesTest extends MirrorTest {
     superuser.run("TRUNCATE t; INSERT INTO t VALUES (6), (7);" + OTHER_ROWS + SWAP);
     assertMirrored(ALL);
     assertEquals(0, home.count("postgres_wrong_rows"));
+  }
+
+  @Test
+  @KnownBug(failsWith = "the mirror still has the row")
+  void aRowThatAnExtensionRemovesFromItsPageIsGone() throws Exception {
+    Client superuser = connect("tidemark");
+    superuser.run("CREATE EXTENSION pg_surgery");
+    serveSmallTable();
+    // The background comparison may chance to find one of them in time, but not each.
+    for (int row = 1; row <= 3; row++) {
+      superuser.run("SELECT heap_force_kill('t'::regclass, ARRAY['(0,%d)'::tid])".formatted(row));
+      assertEquals(app.select(ALL), home.awaitServed(ALL), "the mirror still has the row");
+    }
   }
 
   @Test
