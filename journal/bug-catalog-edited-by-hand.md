@@ -6,8 +6,8 @@
 
 **Cause.** No list of watched catalogs had `pg_aggregate`, and the check on built-in functions went only by their rows in `pg_proc`.
 
-**Fix.** [One list](one-era-for-a-transaction.md) now has every catalog, and the small ones are hashed at each heartbeat. An edit of a large one that PostgreSQL announces to nobody, such as `pg_policy`, is still seen only at the next full look. That takes 70 ms with 5,000 tables, so no heartbeat can afford it. It stays a known issue.
+**Fix.** [One list](one-era-for-a-transaction.md) now has every catalog, and the small ones are hashed at each heartbeat. An edit of a large one that PostgreSQL announces to nobody, such as `pg_policy`, was [taken up later](bug-policy-edited-by-hand.md).
 
 **Cost.** About 0.1 ms of PostgreSQL's time for each heartbeat.
 
-**Test.** `AlteredBuiltInsTest.anAggregateThatIsEditedByHandIsObeyed`, and the expected failure `aPolicyThatIsEditedByHandIsObeyed`.
+**Test.** `AlteredBuiltInsTest.anAggregateThatIsEditedByHandIsObeyed`.

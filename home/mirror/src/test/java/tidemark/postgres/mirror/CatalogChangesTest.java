@@ -34,18 +34,21 @@ class CatalogChangesTest extends MirrorTest {
       GRANT SELECT ON s.a TO PUBLIC
       CREATE POLICY p ON s.a USING (id > 0)
       ALTER POLICY p ON s.a TO app
+      UPDATE pg_policy SET polpermissive = false
       DROP POLICY p ON s.a
       ALTER SCHEMA s RENAME TO r
       INSERT INTO r.a SELECT g, '' FROM generate_series(1, 60000) g; ANALYZE r.a
       TRUNCATE r.a
       CREATE TABLE whole (LIKE r.a) PARTITION BY RANGE (id)
       ALTER TABLE whole ATTACH PARTITION r.a DEFAULT
+      UPDATE pg_inherits SET inhseqno = 1
       ALTER TABLE whole DETACH PARTITION r.a
       CREATE PUBLICATION tidemark
       ALTER PUBLICATION tidemark ADD TABLE r.a
       ALTER PUBLICATION tidemark DROP TABLE r.a
       CREATE VIEW v AS SELECT 1 AS n
       CREATE OR REPLACE VIEW v AS SELECT 2 AS n
+      UPDATE pg_rewrite SET ev_action = ev_action WHERE ev_class = 'v'::regclass
       CREATE MATERIALIZED VIEW m AS SELECT 1 AS n
       GRANT SELECT (n) ON m TO app
       ALTER TABLE r.a ADD CONSTRAINT positive CHECK (id > 0) NOT VALID
@@ -105,10 +108,29 @@ class CatalogChangesTest extends MirrorTest {
   }
 
   @Test
+  void anEditOfALargeCatalogThatNothingAnnouncesIsFoundAllTheSame() throws Exception {
+    // An analysis would trip a wire.
+    discardServerAfterwards();
+    configure("autovacuum", "off");
+    app.run("CREATE TABLE t (id int PRIMARY KEY, n int DEFAULT 1)");
+    Link link = closing(Link.open(url()));
+    CatalogReader reader = CatalogReader.withoutZones(link, TableFilter.ALL);
+    Tripwires tripwires = new Tripwires(reader, () -> {});
+    Fingerprint quiet = reader.read().fingerprint();
+    assertEquals(quiet.hash(), tripwires.look(quiet).hash());
+
+    connect("tidemark").run("UPDATE pg_attrdef SET adbin = adbin");
+
+    Wait.until("the edit to be found", () -> !tripwires.look(quiet).hash().equals(quiet.hash()));
+  }
+
+  @Test
   void aTemporaryTableCostsNothingForEachRoleOrGuardedTable() throws Exception {
     for (int i = 0; i < 50; i++) {
       app.run("CREATE TABLE t%d (); ALTER TABLE t%1$d ENABLE ROW LEVEL SECURITY".formatted(i));
     }
+    // Its scans would otherwise be counted with its next statement.
+    app.run("SELECT pg_stat_force_next_flush()");
     Link link = closing(Link.open(url()));
     LongAdder fullLooks = new LongAdder();
     CatalogReader reader = new CatalogReader(link, () -> TableFilter.ALL, Definitions.NONE);

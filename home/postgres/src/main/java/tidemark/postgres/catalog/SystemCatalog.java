@@ -96,6 +96,15 @@ public record SystemCatalog(String name, Group group, String relationColumn, Str
           some("pg_type", Group.SMALL, "oid < 16384"),
           whole("pg_auth_members", Group.MEMBERSHIPS));
 
+  /**
+   * Those that decide which rows a query gives, and whose changes PostgreSQL announces only if its
+   * own commands make them. Each glance hashes them whole, so as to see a superuser's UPDATE.
+   */
+  static final List<String> UNANNOUNCED_WRITERS =
+      Stream.of("pg_inherits", "pg_partitioned_table", "pg_policy", "pg_range", "pg_rewrite")
+          .map(name -> whole(name, Group.SMALL).writers())
+          .toList();
+
   /** A query for the writers of the rows of each catalog in some groups, without its SELECT. */
   static List<String> writersIn(Group... groups) {
     return in(groups).map(SystemCatalog::writers).toList();

@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
@@ -36,10 +37,19 @@ import tidemark.postgres.connect.Link;
  * transaction sends its word after it has become visible, but before it lets go of its locks, so a
  * first statement looks for one that is in between. It also looks for one that is altering a
  * publication, which the stream obeys before either.
+ *
+ * <p>A superuser can edit some large catalogs, such as {@code pg_trigger}, and trip nothing. So a
+ * <b>sweep</b> hashes them all now and then.
  */
 public final class Tripwires {
   /** No document promises any of this, so it is trusted only as far as the tests have run. */
   static final int FIRST_UNTRIED_VERSION = 19_0000;
+
+  private static final long LEAST_SWEEP_REST_NANOS = Scheduler.SECONDS;
+  private static final long MOST_SWEEP_REST_NANOS = 30 * Scheduler.SECONDS;
+
+  /** It keeps the sweeps of a large catalog under 2% of one of PostgreSQL's cores. */
+  private static final int REST_PER_SWEEP = 50;
 
   /** In the place of the id of a transaction that holds the locks of a migration. */
   private static final long ALTERS_PUBLICATION = 0;
@@ -74,11 +84,16 @@ public final class Tripwires {
         WHERE granted AND (locktype IN ('transactionid', 'object') OR mode = 'AccessExclusiveLock')
         GROUP BY virtualtransaction HAVING bool_or(locktype IN ('relation', 'object')));
       SELECT %s, %s,
-        concat(%s, ARRAY(SELECT xmin FROM pg_type WHERE typname = ANY (?::name[])),
+        concat(%s, %s, ARRAY(SELECT xmin FROM pg_type WHERE typname = ANY (?::name[])),
           (SELECT max(oid) FROM pg_type)), %s, %%s;
       EXECUTE tidemark_analysed
       """
-          .formatted(RELATION_WIRE, ROUTINE_WIRE, Fingerprint.SMALL_CATALOGS, TEXT_SEARCH_WIRE);
+          .formatted(
+              RELATION_WIRE,
+              ROUTINE_WIRE,
+              Fingerprint.SMALL_CATALOGS,
+              Fingerprint.hashOf(SystemCatalog.UNANNOUNCED_WRITERS),
+              TEXT_SEARCH_WIRE);
 
   /** A glance. It may follow other statements in one round trip. */
   public static final String QUERY = GLANCE.formatted(RoleTraces.WIRES);
@@ -133,6 +148,8 @@ public final class Tripwires {
   /** When they were last asked for. */
   private long rolesNanos = System.nanoTime();
 
+  private long nextSweepNanos = System.nanoTime() + LEAST_SWEEP_REST_NANOS;
+
   /** It shares the reader's link, which can have only one. */
   public Tripwires(CatalogReader reader, Runnable onFullLook) throws SQLException {
     this.reader = reader;
@@ -157,7 +174,7 @@ public final class Tripwires {
     }
     Snapshot snapshot = Objects.requireNonNull(glanced);
     glanced = null;
-    if (known.equals(current)) {
+    if (known.equals(current) && passesAnySweep(known)) {
       return new Fingerprint.Sighting(snapshot, known.hash());
     }
     onFullLook.run();
@@ -174,6 +191,18 @@ public final class Tripwires {
         roles.get() + TableTraces.between(tracesBefore, tracesAfter) + sighting.get().hash();
     current = hash.equals(known.hash()) ? known : null;
     return new Fingerprint.Sighting(snapshot, hash);
+  }
+
+  private boolean passesAnySweep(Fingerprint known) throws SQLException {
+    long startNanos = System.nanoTime();
+    if (startNanos - nextSweepNanos < 0) {
+      return true;
+    }
+    String withoutTraces = known.look(link).hash();
+    long restNanos = REST_PER_SWEEP * (System.nanoTime() - startNanos);
+    nextSweepNanos =
+        System.nanoTime() + Math.clamp(restNanos, LEAST_SWEEP_REST_NANOS, MOST_SWEEP_REST_NANOS);
+    return known.hash().endsWith(withoutTraces);
   }
 
   /** A reading of the catalog, begun since the last look, is current until something trips. */

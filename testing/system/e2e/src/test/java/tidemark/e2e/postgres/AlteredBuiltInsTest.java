@@ -142,7 +142,6 @@ class AlteredBuiltInsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the site has the old policy")
   void aPolicyThatIsEditedByHandIsObeyed() throws Exception {
     String sql = "SELECT count(*) FROM guarded";
     fronted.direct(
@@ -156,10 +155,31 @@ class AlteredBuiltInsTest {
     for (int i = 0; i < 4; i++) {
       fronted.direct("UPDATE pg_policy SET polpermissive = NOT polpermissive");
       Thread.sleep(2_500);
-      try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "web");
-          RawClient direct = new RawClient(fronted.server().port(), "web")) {
-        assertEquals(direct.run(sql), far.run(sql), "the site has the old policy");
-      }
+      assertSameInNewSessions("web", sql, "the site has the old policy");
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the pool has the old policy")
+  void soItIsByANewSessionsReadThatIsPassedThrough() throws Exception {
+    String sql = "SELECT count(*), random() < 2 FROM locked";
+    fronted.direct(
+        """
+        CREATE UNLOGGED TABLE locked AS SELECT 1; ALTER TABLE locked ENABLE ROW LEVEL SECURITY;
+        CREATE ROLE clerk LOGIN; GRANT SELECT ON locked TO clerk;
+        CREATE POLICY open ON locked USING (true)""");
+    for (int i = 0; i < 8; i++) {
+      fronted.direct(
+          "UPDATE pg_policy SET polpermissive = NOT polpermissive WHERE polname = 'open'");
+      assertSameInNewSessions("clerk", sql, "the pool has the old policy");
+    }
+  }
+
+  private static void assertSameInNewSessions(String role, String sql, String message)
+      throws Exception {
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), role);
+        RawClient direct = new RawClient(fronted.server().port(), role)) {
+      assertEquals(direct.run(sql), far.run(sql), message);
     }
   }
 
