@@ -8,7 +8,7 @@
 
 There is no default base. Sites order text by their own C library's locales, so the right one is whatever PostgreSQL's machine has.
 
-The chart is one for both roles, since they differ only in their flags and disks. Home nodes need lasting names, so they are a StatefulSet. A pod's template cannot choose a Secret by its ordinal, so each home pod mounts the keys of all three.
+The chart is one for both roles, since they differ only in their flags and disks. Home nodes need lasting names, so they were one StatefulSet. A pod's template cannot choose a Secret by its ordinal, so [each now has its own](bug-chart-shared-home-keys.md).
 Kubernetes's variables for Services are turned off, because a Service named `tidemark-sql` would set `TIDEMARK_SQL_PORT`.
 
 Certificates from another authority needed no code: a node's name is the common name, and its role the organizational unit. `CredentialsTest` now shows that with OpenSSL's, through an intermediate.

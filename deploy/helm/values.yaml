@@ -7,7 +7,8 @@ role: site
 # The same for home and all its sites. An upgrade installs them again under another name.
 cluster: ""
 
-# Home's nodes are RELEASE-0, RELEASE-1 and so on.
+# Home's nodes are RELEASE-0, RELEASE-1 and so on, each in the pod NODE-0. A change of these values
+# reaches a home node when you delete its pod, so delete one at a time.
 replicas: 3
 
 # A node's budget and threads follow these limits.
@@ -23,7 +24,7 @@ flags: []
 home:
   # Required: a Secret whose key `url` has PostgreSQL's URL. Its other keys appear in /etc/postgres/.
   postgresSecret: ""
-  # Every site must resolve and reach NODE.DOMAIN, on port 7400 by UDP and TCP.
+  # Every site must resolve and reach NODE-0.DOMAIN, on port 7400 by UDP and TCP.
   # Default: RELEASE-nodes.NAMESPACE.svc.cluster.local
   domain: ""
   storageClass: ""

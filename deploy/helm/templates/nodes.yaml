@@ -1,17 +1,23 @@
 {{- $isHome := eq .Values.role "home" }}
 {{- $holders := splitList " " (include "tidemark.holders" .) }}
+{{- /* The pods of one template mount the same Secrets, so each home node has a set of its own. */}}
+{{- range $holder := $holders }}
+{{- with $ }}
+---
 apiVersion: apps/v1
 kind: {{ ternary "StatefulSet" "Deployment" $isHome }}
 metadata:
-  name: {{ .Release.Name }}
+  name: {{ ternary $holder .Release.Name $isHome }}
   labels: {{- include "tidemark.labels" . | nindent 4 }}
 spec:
-  replicas: {{ .Values.replicas }}
+  replicas: {{ ternary 1 .Values.replicas $isHome }}
   selector:
     matchLabels: {{- include "tidemark.labels" . | nindent 6 }}
   {{- if $isHome }}
+      tidemark/node: {{ $holder }}
   serviceName: {{ .Release.Name }}-nodes
-  podManagementPolicy: Parallel
+  # The sets would otherwise restart all at once.
+  updateStrategy: {type: OnDelete}
   volumeClaimTemplates:
     - metadata: {name: data}
       spec:
@@ -29,6 +35,9 @@ spec:
   template:
     metadata:
       labels: {{- include "tidemark.labels" . | nindent 8 }}
+        {{- if $isHome }}
+        tidemark/node: {{ $holder }}
+        {{- end }}
     spec:
       # SIGTERM drains a node, which takes up to 35 s.
       terminationGracePeriodSeconds: 60
@@ -51,12 +60,12 @@ spec:
           args:
             {{- if $isHome }}
             - db
-            - --name=$(POD_NAME)
+            - --name={{ $holder }}
             - --host=$(POD_NAME).{{ include "tidemark.domain" . }}
             - --bind=$(POD_IP)
-            - --secrets=/etc/tidemark/$(POD_NAME)
+            - --secrets=/etc/tidemark/{{ $holder }}
             {{- range $holders }}
-            - --db={{ . }}={{ . }}.{{ include "tidemark.domain" $ }}:7400
+            - --db={{ . }}={{ . }}-0.{{ include "tidemark.domain" $ }}:7400
             {{- end }}
             {{- else }}
             - cache
@@ -124,7 +133,6 @@ spec:
         - name: secrets
           projected:
             sources:
-              {{- range $holder := $holders }}
               {{- if $.Values.certificates.issuer }}
               - secret:
                   name: {{ $.Values.certificates.usersSecret }}
@@ -148,4 +156,5 @@ spec:
                     - {key: {{ . }}, path: {{ $holder }}/{{ . }}}
                     {{- end }}
               {{- end }}
-              {{- end }}
+{{- end }}
+{{- end }}
