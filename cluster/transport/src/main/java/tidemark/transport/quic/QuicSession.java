@@ -76,7 +76,7 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
 
   /** Throws {@code SqlException} unless the other end's certificate is that node's. */
   void requirePeer(Peer peer) {
-    node.credentials().requirePeer(channel.sslEngine(), peer);
+    node.credentials().requirePeer(channel, channel.sslEngine(), peer);
     proven = true;
   }
 

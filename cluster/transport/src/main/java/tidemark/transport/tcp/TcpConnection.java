@@ -234,7 +234,7 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (closed) {
       var _ = channel.close();
     } else if (tlsEngine == null && peer != null) {
-      prove(peer);
+      prove(context.channel(), peer);
     }
   }
 
@@ -243,12 +243,12 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
     if (event instanceof SslHandshakeCompletionEvent handshake
         && handshake.isSuccess()
         && peer != null) {
-      prove(peer);
+      prove(context.channel(), peer);
     }
   }
 
-  private void prove(Peer claimed) {
-    node.credentials().requirePeer(tlsEngine, claimed);
+  private void prove(Channel socket, Peer claimed) {
+    node.credentials().requirePeer(socket, tlsEngine, claimed);
     proven = true;
     flush();
   }
@@ -286,7 +286,7 @@ public final class TcpConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private void onHello(Envelope hello, Channel socket) {
     Peer caller = Hello.read(hello, node.self(), node.listing());
-    prove(caller);
+    prove(socket, caller);
     claimName(caller);
     if (closed) {
       return;

@@ -1,5 +1,6 @@
 package tidemark.transport.tls;
 
+import io.netty.channel.Channel;
 import io.netty.handler.codec.quic.QuicSslContext;
 import io.netty.handler.codec.quic.QuicSslContextBuilder;
 import io.netty.handler.ssl.ClientAuth;
@@ -12,15 +13,19 @@ import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.CertPath;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -45,6 +50,7 @@ public final class Credentials {
       SslContext tcpServer,
       SslContext tcpClient) {}
 
+  private final ProvenChannels proven = new ProvenChannels();
   private volatile CertificateRoles roster;
   private volatile @Nullable Identity identity;
 
@@ -77,18 +83,26 @@ public final class Credentials {
   }
 
   /**
-   * Takes effect at the next handshake; open connections stay. Fails, and changes nothing, if peers
-   * would refuse the certificate.
+   * Takes effect at the next handshake. Open connections stay, unless their authority is dropped.
+   * Fails, and changes nothing, if peers would refuse the certificate.
    */
   public void replace(String self, String authority, Pem own) throws IOException {
     try {
       MemberTrust trust = new MemberTrust(Pem.parseCertificates(authority));
       trust.checkClientTrusted(own.chain(), own.key().getAlgorithm());
       roster.requireNode(own.chain()[0], self);
+      Identity earlier = identity;
       use(own, trust);
+      if (earlier != null && !keysOf(trust).containsAll(keysOf(earlier.trust()))) {
+        proven.closeUnlessTrustedBy(trust);
+      }
     } catch (GeneralSecurityException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  private static List<PublicKey> keysOf(X509TrustManager trust) {
+    return Stream.of(trust.getAcceptedIssuers()).map(X509Certificate::getPublicKey).toList();
   }
 
   private void use(Pem own, X509TrustManager trust) throws IOException {
@@ -125,7 +139,7 @@ public final class Credentials {
 
   /** The name of the replica whose certificate this is. Fails for any other certificate. */
   public String replicaOf(X509Certificate[] chain) throws CertificateException {
-    current().trust().checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+    requireMember(chain);
     return roster.requireReplica(chain[0]);
   }
 
@@ -171,7 +185,7 @@ public final class Credentials {
               .generateCertPath(new ByteArrayInputStream(in.bytes()))
               .getCertificates()
               .toArray(X509Certificate[]::new);
-      current().trust().checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
+      requireMember(chain);
       if (mustBeReplica) {
         roster.requireReplica(chain[0]);
       }
@@ -186,18 +200,25 @@ public final class Credentials {
   }
 
   /** Throws 28000 unless the other end of a finished handshake is this node. */
-  public void requirePeer(@Nullable SSLEngine tls, Peer peer) {
+  public void requirePeer(Channel channel, @Nullable SSLEngine tls, Peer peer) {
     if (!isSecure()) {
       return;
     }
     try {
-      X509Certificate shown =
-          (X509Certificate) Objects.requireNonNull(tls).getSession().getPeerCertificates()[0];
-      roster.requirePeer(shown, peer);
+      Certificate[] shown = Objects.requireNonNull(tls).getSession().getPeerCertificates();
+      X509Certificate[] chain = Arrays.copyOf(shown, shown.length, X509Certificate[].class);
+      roster.requirePeer(chain[0], peer);
+      proven.add(channel, chain);
+      // Its authority may have been dropped since the handshake began.
+      requireMember(chain);
 
     } catch (CertificateException | SSLPeerUnverifiedException e) {
       throw new SqlException("28000", String.valueOf(e.getMessage()).replaceAll("\\p{Cntrl}", "?"));
     }
+  }
+
+  private void requireMember(X509Certificate[] chain) throws CertificateException {
+    current().trust().checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
   }
 
   /** From now on these are the replicas. Any thread must be able to ask. */

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
@@ -96,6 +98,26 @@ class CredentialsTest {
     assertEquals(db.peer, TestNode.next(cache.unreachable));
     ofCache.replace("cache", next, THEIRS.issueNode("cache", NodeRole.CACHE));
     assertTalk(cache, db);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"home, db-1", "far, db-1", "home, cache", "far, cache"})
+  void aNodeThatDropsAnAuthorityEndsItsOpenConnections(String site, String dropper)
+      throws Exception {
+    Map<String, Credentials> all = Map.of("db-1", member("db-1"), "cache", member("cache"));
+    TestNode db = cluster.start("db-1", "home", Objects.requireNonNull(all.get("db-1")));
+    TestNode cache = cluster.start("cache", site, Objects.requireNonNull(all.get("cache")));
+    assertTalk(cache, db);
+    cache.unreachable.clear();
+
+    Objects.requireNonNull(all.get(dropper))
+        .replace(dropper, THEIRS.own().certificate(), THEIRS.issueNode(dropper, NodeRole.REPLICA));
+
+    TestNode.await(
+        () -> {
+          cache.send(db.peer, Lane.REQUEST, new byte[] {1});
+          return cache.unreachable.contains(db.peer);
+        });
   }
 
   @ParameterizedTest

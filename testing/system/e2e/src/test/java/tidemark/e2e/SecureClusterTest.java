@@ -14,6 +14,7 @@ import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
@@ -22,13 +23,17 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +46,7 @@ import tidemark.testkit.FreePorts;
 /**
  * Three replicas and a far cache started by hand, from config files, as docs/deployment.md has it.
  */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class SecureClusterTest {
   @TempDir private static Path dir;
   private static final List<Process> NODES = new ArrayList<>();
@@ -280,6 +286,67 @@ class SecureClusterTest {
         1,
         Programs.run(Programs.tidemark("init", "--dir=" + secrets, "eu-1=127.0.0.1")).exitCode());
     assertEquals(key, Files.readString(secrets.resolve("nodes/eu-1/node.key")));
+  }
+
+  /** It takes the steps of docs/operations.md, after which the others' secrets no longer work. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void aNewAuthorityShutsOutALostKeyThatIsInUse() throws Exception {
+    Programs.run(Programs.tidemark("init", "--dir=" + secrets, "ap-1=127.0.0.1")).requireSuccess();
+    start("cache", "ap-1", 90, secrets.resolve("nodes/ap-1"), "site = ap");
+    Eventually.within(
+        DevCluster.READY_TIMEOUT, "the lost node to read", () -> readsFresh(90, secrets));
+
+    Path next = dir.resolve("next");
+    Map<String, Integer> offsets = Map.of("db-1", 0, "db-2", 30, "db-3", 40, "eu-1", 10);
+    ProcessBuilder init = Programs.tidemark("init", "--dir=" + next);
+    offsets.keySet().forEach(name -> init.command().add(name + "=127.0.0.1"));
+    Programs.run(init).requireSuccess();
+    String authority = Files.readString(next.resolve("ca.crt"));
+    String both = Files.readString(secrets.resolve("ca.crt")) + authority;
+    for (var node : offsets.entrySet()) {
+      install(node, "node.crt", Map.of("ca.crt", both));
+    }
+    for (var node : offsets.entrySet()) {
+      Path issued = next.resolve("nodes").resolve(node.getKey());
+      for (String use : List.of("node", "server")) {
+        String certificate = Files.readString(issued.resolve(use + ".crt"));
+        String key = Files.readString(issued.resolve(use + ".key"));
+        install(node, use + ".crt", Map.of(use + ".crt", certificate, use + ".key", key));
+      }
+    }
+    for (var node : offsets.entrySet()) {
+      install(node, "node.crt", Map.of("ca.crt", authority));
+    }
+
+    Eventually.expect("the lost node to be shut out", () -> !readsFresh(90, secrets));
+    Eventually.expect("the others to go on", () -> readsFresh(10, next));
+    assertFalse(readsFresh(90, secrets));
+  }
+
+  /** Writes files into a running node's folder, and waits until it says that it uses them. */
+  private static void install(
+      Map.Entry<String, Integer> node, String logged, Map<String, String> files) throws Exception {
+    Path folder = secrets.resolve("nodes").resolve(node.getKey());
+    Path log = dir.resolve((basePort + node.getValue()) + ".log");
+    int before = Files.readString(log).length();
+    for (var file : files.entrySet()) {
+      Path draft = Files.writeString(folder.resolve("draft"), file.getValue());
+      Files.move(draft, folder.resolve(file.getKey()), StandardCopyOption.ATOMIC_MOVE);
+    }
+    String line = "Now using the new " + folder.resolve(logged);
+    Eventually.expect(line, () -> Files.readString(log).indexOf(line, before) >= 0);
+  }
+
+  private static boolean readsFresh(int offset, Path secretsDir) throws SQLException {
+    try (Session session = connect(offset, secretsDir, "tidemark", password)) {
+      session.write("SET tidemark.max_staleness = 0");
+      try {
+        return session.read("SELECT id FROM note").equals("1");
+      } catch (SQLException refused) {
+        return false;
+      }
+    }
   }
 
   private static String password(String... command) throws Exception {
