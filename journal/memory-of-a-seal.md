@@ -28,7 +28,7 @@ Work that can go in pieces takes a 32nd of the heap at a time: a draft's look-up
 | Watch the heap in use | Under ZGC that is mostly garbage. |
 | A mark on the dead node's own disk | Each peer would still die once. |
 | Every new leader takes its backlog with less room | An ordinary failover under load would cost tables. |
-| **A reserve of 64 MB that is only softly reachable** | The collector must free it before it fails. A seal that sees it gone gives its largest table up. If a quarter of the heap is not free after that, the slot goes. |
+| **A reserve of 64 MB that is only softly reachable** | The collector must free it before it fails. A large seal that sees it gone gives its largest table up. If three quarters of the heap [are still live](bug-garbage-cost-the-slot.md) after that, the slot goes. |
 | **A note in the replicated position** | A seal that passes a quarter of its room names its largest table there, and its own position erases that. A leader that finds a note copies the table again and never tries the change. |
 
 The note costs a needless copy if a leader is killed for another reason during a heavy seal. It is sent without waiting, since filling the heap takes far longer than replicating a few bytes.

@@ -1,17 +1,25 @@
 package tidemark.store.intake;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.lang.ref.SoftReference;
 import java.time.Duration;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Slack for when the counts of memory are wrong. The collector frees what is only softly reachable
- * before it fails an allocation. So the loss of this reserve shows that the heap has run out, and
- * leaves room to give the work up in. Any thread may use it.
+ * before it fails an allocation. So the loss of this reserve warns that the heap may have run out,
+ * and leaves room to give the work up in. It proves nothing, since ZGC also frees it when it has
+ * merely fallen behind. Any thread may use it.
  */
 public final class HeapReserve {
   private static final int BLOCK_BYTES = 64 << 10;
   private static final long BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 64 << 20);
+  private static final long FULL_BYTES = Runtime.getRuntime().maxMemory() / 4 * 3;
+
+  /** Work that is being given up may still be held during the first. */
+  private static final int COLLECTIONS = 3;
 
   /** One that lies unused is freed too. But one that is used during a collection outlives that. */
   private static final long USE_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
@@ -21,7 +29,7 @@ public final class HeapReserve {
 
   private HeapReserve() {}
 
-  /** Whether the heap has run out since {@link #tryToKeep}. It is cheap enough for every row. */
+  /** Whether it has been freed since {@link #tryToKeep}. It is cheap enough for every row. */
   public static boolean isSpent() {
     SoftReference<byte[][]> current = reserve;
     return current != null && current.refersTo(null);
@@ -39,16 +47,26 @@ public final class HeapReserve {
     if (current != null && current.get() != null) {
       return true;
     }
-    if (current != null && !isHeapAmple()) {
+    if (current != null && staysFull()) {
       return false;
     }
     reserve = new SoftReference<>(new byte[(int) (BYTES / BLOCK_BYTES)][BLOCK_BYTES]);
     return true;
   }
 
-  private static boolean isHeapAmple() {
+  private static boolean staysFull() {
+    return LongStream.generate(HeapReserve::survivingBytes)
+        .limit(COLLECTIONS)
+        .allMatch(bytes -> bytes > FULL_BYTES);
+  }
+
+  /** ZGC keeps whatever is allocated while it collects, though that is mostly garbage. */
+  private static long survivingBytes() {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     Runtime runtime = Runtime.getRuntime();
+    long allocatedBefore = threads.getTotalThreadAllocatedBytes();
     runtime.gc();
-    return runtime.totalMemory() - runtime.freeMemory() < runtime.maxMemory() / 4 * 3;
+    long usedBytes = runtime.totalMemory() - runtime.freeMemory();
+    return usedBytes - (threads.getTotalThreadAllocatedBytes() - allocatedBefore);
   }
 }

@@ -47,7 +47,7 @@ final class SealRoom {
         && !isAnnounced.getAndSet(true)) {
       onHeavy.accept(table);
     }
-    if (taken > maxBytes || HeapReserve.isSpent()) {
+    if (taken > maxBytes || (taken > Footprint.PIECE_BYTES && HeapReserve.isSpent())) {
       isFull = true;
     }
     return !isFull;

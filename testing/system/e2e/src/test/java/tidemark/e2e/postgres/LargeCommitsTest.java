@@ -66,8 +66,9 @@ class LargeCommitsTest {
 
     awaitEqualInSite(
         "SELECT count(*), sum(id), sum(c1) FROM %s WHERE id %% 1000 < 20".formatted(table));
-    assertEquals(0, fronted.cluster().metric("db-1", "tidemark_postgres_restarts_total"));
+    double restarts = fronted.cluster().metric("db-1", "tidemark_postgres_restarts_total");
     String log = Files.readString(fronted.cluster().dir().resolve("logs/db-1.log"));
+    assertEquals(0, restarts, log);
     assertEquals(1, log.lines().filter(line -> line.contains("public.cart")).count(), log);
     fronted.direct("DROP TABLE " + table);
   }
