@@ -378,3 +378,7 @@ among [the known issues](../docs/known-issues.md).
 - [`postgres resume` did not end a pause that the leader had never heard of](bug-resume-at-a-new-leader.md)
 - [A read had no answer 5 s after it was sent](bug-late-read-after-failovers.md)
 - [Each pause of a standby made the next read wait four times as long](bug-second-pause-of-a-standby.md)
+- [Each home pod of the chart had the keys of all three](bug-chart-shared-home-keys.md)
+- [Sites missed an `UPDATE` of `pg_policy`](bug-policy-edited-by-hand.md)
+- [A site's standby confirmed a commit that a failover then lost](bug-site-standby-confirms-commits.md)
+- [After one failed sync, the built-in database confirmed writes on a log with a hole](bug-sync-that-failed-once.md)

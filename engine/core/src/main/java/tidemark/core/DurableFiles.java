@@ -25,6 +25,14 @@ public final class DurableFiles {
     }
   }
 
+  /**
+   * For a small file whose last sync may have failed. Linux reports that only once, and then counts
+   * the pages as written, so they are written again. It needs no more room on the disk.
+   */
+  public static void syncAnew(Path file) throws IOException {
+    sync(Files.write(file, Files.readAllBytes(file), StandardOpenOption.WRITE));
+  }
+
   /** Renames, durably. */
   public static void move(Path from, Path to) throws IOException {
     Path parent = Files.createDirectories(Objects.requireNonNull(to.toAbsolutePath().getParent()));

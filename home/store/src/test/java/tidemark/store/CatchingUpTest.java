@@ -2,6 +2,7 @@ package tidemark.store;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.store.raft.LogGrowth.Follower.ABSENT;
 import static tidemark.store.raft.LogGrowth.Follower.CATCHING_UP;
@@ -43,6 +44,24 @@ class CatchingUpTest {
     assertTrue(new LogGrowth(10_000, 9 * GB, 0, GB).isSnapshotDue(CATCHING_UP, 100 * GB));
     assertFalse(new LogGrowth(10_000, 9 * GB, 0, 20 * GB).isSnapshotDue(CATCHING_UP, 100 * GB));
     assertTrue(new LogGrowth(3_000_000, GB, 0, GB).isSnapshotDue(CATCHING_UP, 100 * GB));
+  }
+
+  /** Linux reports a failed sync once, and the next succeeds without writing. */
+  @Test
+  void aTransferThatFailedToSyncIsNeverTakenForSynced() throws IOException {
+    Transfers transfers = new Transfers(new DataDirectory(root));
+    Path snapshot =
+        Files.createDirectories(new DataDirectory(root).group().resolve("tmp/snapshot-a/1_50"));
+    Files.createFile(snapshot.resolve("rows.md5"));
+    Path unopenable = Files.createSymbolicLink(snapshot.resolve("rows"), Path.of("rows"));
+    assertThrows(IOException.class, transfers::sync);
+
+    Files.delete(unopenable);
+    Files.createFile(unopenable);
+    assertThrows(IOException.class, transfers::sync);
+
+    transfers.sweep(50);
+    transfers.sync();
   }
 
   @Test

@@ -22,6 +22,7 @@ import tidemark.core.DurableFiles;
 public final class Transfers {
   private final DataDirectory directory;
   private final Set<Path> synced = new HashSet<>();
+  private final Set<Path> failed = new HashSet<>();
   private List<Path> known = List.of();
 
   public Transfers(DataDirectory directory) {
@@ -77,8 +78,7 @@ public final class Transfers {
         try {
           for (Path file : whole) {
             if (!synced.contains(file)) {
-              DurableFiles.sync(file);
-              synced.add(file);
+              syncOnce(file);
             }
           }
           DurableFiles.sync(snapshot);
@@ -90,6 +90,17 @@ public final class Transfers {
       }
     }
     synced.retainAll(whole);
+    failed.clear();
+  }
+
+  /** A second try would succeed without writing what the first had failed to. */
+  private void syncOnce(Path file) throws IOException {
+    if (!failed.add(file)) {
+      throw new IOException("an earlier sync of %s has failed".formatted(file));
+    }
+    DurableFiles.sync(file);
+    failed.remove(file);
+    synced.add(file);
   }
 
   private static Path incoming(DataDirectory directory) {

@@ -67,6 +67,10 @@ final class LogRepair {
 
   private void check() throws IOException {
     List<Segment> segments = segments();
+    if (!segments.isEmpty()) {
+      // Ratis stops at a failed sync. This comes first, so that what is checked is on the disk.
+      DurableFiles.syncAnew(segments.getLast().path);
+    }
     long next = 0;
     for (Segment segment : segments) {
       if (segment.first > Math.max(next, snapshotIndex + 1)) {

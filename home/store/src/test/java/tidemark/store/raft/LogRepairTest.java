@@ -2,6 +2,7 @@ package tidemark.store.raft;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -9,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -107,6 +109,20 @@ class LogRepairTest {
     byte[] bytes = whole.clone();
     Arrays.fill(bytes, from, Math.min(to, bytes.length), (byte) 0);
     return bytes;
+  }
+
+  /** After a failed sync, another succeeds without writing anything. */
+  @Test
+  void theLastFileIsWrittenAgainBeforeItIsTrusted() throws IOException {
+    write(open, 0, 3, 200);
+    byte[] before = Files.readAllBytes(open);
+    FileTime longAgo = FileTime.fromMillis(0);
+    Files.setLastModifiedTime(open, longAgo);
+
+    LogRepair.run(directory, hasOnlyCopy);
+
+    assertNotEquals(longAgo, Files.getLastModifiedTime(open));
+    assertArrayEquals(before, Files.readAllBytes(open));
   }
 
   @Test
