@@ -14,6 +14,6 @@ That tester also read, but did not show, that such a call is still shed as a rea
 
 **Cost.** The built-in database's home nodes count a new cache's first few pings as dropped.
 
-**Still open.** `/v1/query` gets `53000` at such a cache, since only the log tells it the database's name. The pool's answer could carry that. We had no time left to change that message and test it.
+**Mended later.** `/v1/query` still got `53000` at such a cache, since only the log told it the database's name. A gateway's answer to each ping now carries the name.
 
-**Tests.** `GatewayTest.oneThatCannotJoinLearnsItFromThePool`, which failed before, and `UnjoinedCacheTest`, whose `nothingWaitsForASiteThatHasNoCatalog` failed before too. Its `itAnswersOverHttpToo` is expected to fail.
+**Tests.** `GatewayTest.oneThatCannotJoinLearnsItFromThePool`, which failed before, and `UnjoinedCacheTest`, whose `nothingWaitsForASiteThatHasNoCatalog` failed before too. So did its `itAnswersOverHttpToo`.

@@ -78,7 +78,7 @@ public final class GatewayService {
         (peer, stream) -> new Lease(pool, profiles, convoys, checks, peer.site(), stream);
     tunnel = new HomeEnd(thread, network, url.machine().random(), pool.queue::grant, accept);
     Deputy deputy = new Deputy(pool, probe, network, accord);
-    tunnel.speakFor(new Hearsay(pool, accord.offsets, new Failovers(url), deputy));
+    tunnel.speakFor(new Hearsay(pool, accord.offsets, new Failovers(url), deputy, url.database()));
     directWrites = new DirectWrites(thread, pool, url);
     accord.talkOver(thread, network);
   }

@@ -12,7 +12,7 @@ import tidemark.postgres.connect.Failovers;
 /**
  * Learns from the caches what other gateways have told them, and tells them what this one knows.
  */
-record Hearsay(Pool pool, Offsets offsets, Failovers known, Deputy deputy)
+record Hearsay(Pool pool, Offsets offsets, Failovers known, Deputy deputy, String database)
     implements HomeEnd.Gateway {
 
   @Override
@@ -36,6 +36,7 @@ record Hearsay(Pool pool, Offsets offsets, Failovers known, Deputy deputy)
         claim.offset(),
         pool.tokens.highestKnown(),
         known.text(),
-        offsets.isShared());
+        offsets.isShared(),
+        database);
   }
 }

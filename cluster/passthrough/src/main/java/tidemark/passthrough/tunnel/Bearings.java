@@ -12,17 +12,25 @@ import tidemark.core.ByteWriter;
  * @param highestTs the highest timestamp that it knows to have been made
  * @param failovers which hosts have replaced which, as only a gateway can read it
  * @param isShared whether another cluster is set up in front of the database
+ * @param database the mirrored one's name, for a cache that cannot join the log
  */
 public record Bearings(
-    String server, long offset, long highestTs, String failovers, boolean isShared) {
+    String server,
+    long offset,
+    long highestTs,
+    String failovers,
+    boolean isShared,
+    String database) {
 
-  public static final Bearings NONE = new Bearings("", 0, 0, "", false);
+  public static final Bearings NONE = new Bearings("", 0, 0, "", false, "");
 
   void writeTo(ByteWriter out) {
     out.string(server).varLong(offset).varLong(highestTs).string(failovers).bool(isShared);
+    out.string(database);
   }
 
   static Bearings readFrom(ByteReader in) {
-    return new Bearings(in.string(), in.varLong(), in.varLong(), in.string(), in.bool());
+    return new Bearings(
+        in.string(), in.varLong(), in.varLong(), in.string(), in.bool(), in.string());
   }
 }

@@ -225,10 +225,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
             pathExists ? 405 : 404, new SqlException(SqlState.PROTOCOL_VIOLATION, problem), 0));
   }
 
+  /** A cache that cannot join the log has only a gateway's word for it. */
+  private static @Nullable String databaseOf(Routing routing) {
+    String told = routing.uplink.bearings().database();
+    return told.isEmpty() ? routing.database() : told;
+  }
+
   /** A node that has only just started does not know whose users may log in, and so waits. */
   private void chooseDatabase(Received request, int looksLeft) {
     Routing routing = port.routing;
-    String database = routing == null ? null : routing.database();
+    String database = routing == null ? null : databaseOf(routing);
     if (routing == null || routing.mode() == Uplink.Mode.BUILT_IN) {
       authenticate(
           request.head(),

@@ -14,7 +14,6 @@ import org.junit.jupiter.api.io.TempDir;
 import tidemark.core.Scheduler;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
-import tidemark.testkit.KnownBug;
 
 /** A cache that starts while the mirror cannot follow, and so cannot join the log. */
 class UnjoinedCacheTest {
@@ -95,7 +94,6 @@ class UnjoinedCacheTest {
   }
 
   @Test
-  @KnownBug(failsWith = "has not heard from home")
   void itAnswersOverHttpToo() throws Exception {
     var response = fronted.post("app:secret", "{\"sql\": \"SELECT 1\"}");
     assertEquals(200, response.statusCode(), response.body());
