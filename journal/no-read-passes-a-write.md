@@ -16,9 +16,9 @@ state. It ran the write on a later one, which others had changed, and [three bug
 | **Every read of the role waits for the log** | Each write stops its role's readers for a seal. Chosen, since it needs no proof. |
 
 The same argument holds for every other reply. A count in an open transaction, a lock that was got and a query that was passed through all tell the application of commits. So each token that home gives a session now raises its role's at that
-cache. Only commits, collisions and errors of writes are told to the neighbours as well, since a notice costs a message to each of them.
+cache, and so does the label of an answer from another node. Only commits, collisions and errors of writes are told to the neighbours as well, since a notice costs a message to each of them.
 
-`PendingCheck`, [the index of pending writes](pending-index.md), the imprints of collisions and the imprints in notices no longer decide anything.
+`PendingCheck`, [the index of pending writes](pending-index.md), the imprints of collisions and the imprints in notices are deleted.
 
 ## Why a transaction's own imprints stay
 

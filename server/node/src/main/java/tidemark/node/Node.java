@@ -128,11 +128,10 @@ public final class Node {
     EventLoopScheduler uplink = new EventLoopScheduler("uplink");
     Network beside = network.on(uplink);
     Supplier<List<Peer>> neighbours = sampled(role::neighbours);
-    SharedTokens sharedTokens =
-        uplink.call(
-            () -> new SharedTokens(uplink, beside, neighbours, () -> role.backend().catalogAt(0)));
+    SharedTokens sharedTokens = uplink.call(() -> new SharedTokens(uplink, beside, neighbours));
     uplink.call(
         () -> {
+          sharedTokens.keepGreeting();
           frontend.shareCancels(uplink, beside, neighbours);
           return true;
         });

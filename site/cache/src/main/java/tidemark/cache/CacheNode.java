@@ -36,7 +36,6 @@ import tidemark.origin.Backend;
 import tidemark.origin.History;
 import tidemark.origin.LogSight;
 import tidemark.origin.OwnWrites;
-import tidemark.origin.PendingWrites;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.origin.Write;
@@ -364,8 +363,7 @@ public final class CacheNode implements Backend {
       }
       long arrivalNanos = arrivals.arrivalNanosOf(read.call());
       LabellingSink sink = new LabellingSink(read, reply);
-      if (meetsOwnWrites(held, read, arrivalNanos, sink)
-          || passesPendingWrites(held, read, arrivalNanos, sink)) {
+      if (meetsOwnWrites(held, read, arrivalNanos, sink)) {
         return true;
       }
       Demand demand = entrance.admit(held, read, arrivalNanos, 0, sink, arrivals);
@@ -392,16 +390,6 @@ public final class CacheNode implements Backend {
         return true;
       }
       return demand == null;
-    }
-
-    private boolean passesPendingWrites(
-        Holdings held, Read read, long arrivalNanos, Demand.Sink sink) {
-      PendingWrites pending = read.pending();
-      if (pending == null) {
-        return false;
-      }
-      Demand demand = entrance.admit(held, read.withoutPending(), arrivalNanos, 0, sink, arrivals);
-      return demand == null || (demand.floor.proved() && reads.answerBefore(pending, held, demand));
     }
 
     @Override

@@ -12,7 +12,6 @@ import tidemark.cache.read.Demand;
 import tidemark.core.Metrics;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
-import tidemark.origin.PendingWrites;
 import tidemark.origin.Read;
 import tidemark.protocol.Feed;
 import tidemark.protocol.Floor;
@@ -50,14 +49,7 @@ final class Entrance {
   /** The read with its floor, or null if it has been failed at once. */
   @Nullable Demand admit(
       @Nullable Holdings held, Read read, long arrivalNanos, long waitedNanos, Demand.Sink sink) {
-    Demand demand = admit(held, read, arrivalNanos, waitedNanos, sink, feed);
-    PendingWrites pending = read.pending();
-    if (demand != null && pending != null && read.pinnedTs() == 0) {
-      long token = read.withoutPending().token();
-      Floor lower = floor(held, token, read.maxStalenessNanos(), arrivalNanos);
-      demand.mayPass(pending, lower.atLeast(read.schemaTs()));
-    }
-    return demand;
+    return admit(held, read, arrivalNanos, waitedNanos, sink, feed);
   }
 
   @Nullable Demand admit(

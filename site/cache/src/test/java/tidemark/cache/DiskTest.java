@@ -24,14 +24,8 @@ import tidemark.disk.DiskSettings;
 import tidemark.disk.memory.MemoryDisk;
 import tidemark.feed.FeedFault;
 import tidemark.home.HomeLimits;
-import tidemark.origin.PendingWrites;
-import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.results.Source;
-import tidemark.sql.imprint.Backlog;
-import tidemark.sql.imprint.Imprint;
-import tidemark.sql.imprint.Imprints;
-import tidemark.sql.imprint.Targets.Target;
 import tidemark.testkit.SimNode;
 
 /** Caches with disks. The hotels' nights take about 130 KB. */
@@ -163,27 +157,6 @@ class DiskTest {
 
     assertEquals(0, readAll(0, 41, 100));
     assertEquals("[[1]]", text(scene.read(0, price(77, 11), token)));
-  }
-
-  @ParameterizedTest
-  @CsvSource({"76, [[176]], false", "77, [[1]], true"})
-  void aReadFromTheDiskWaitsOnlyForAPendingWriteThatCanChangeIt(
-      int hotel, String rows, boolean waits) {
-    restartWithNoBlockInMemory();
-    String sql = "UPDATE nights SET price = 1 WHERE hotel = 77 AND night = 11";
-    Target nights =
-        new Target(scene.cache(0).catalogAt(0).table("nights"), List.of(1, 2, 3), List.of());
-    Imprint imprint = Imprints.of(Scene.call(sql).shape(), List.of(), nights, 0).getFirst();
-    long ts = scene.write(sql);
-    PendingWrites writes = new PendingWrites(0, List.of(new Backlog(ts, imprint)));
-    Read read = new Read(Scene.call(price(hotel, 11)), 0, Read.MAX_STALENESS_NANOS, 0);
-    double diskReads = metric("tidemark_disk_reads_total");
-
-    ReadResult result = scene.await(scene.ask(0, read.after(writes)));
-
-    assertEquals(rows, text(result));
-    assertEquals(waits, result.label() >= ts);
-    assertTrue(metric("tidemark_disk_reads_total") > diskReads);
   }
 
   @Test

@@ -4,8 +4,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteReader;
-import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
 import tidemark.core.Opaque;
@@ -80,22 +78,5 @@ sealed interface Bounds {
     byte[] both = Arrays.copyOf(first, first.length + second.length);
     System.arraycopy(second, 0, both, first.length, second.length);
     return both;
-  }
-
-  default void writeTo(ByteWriter out) {
-    switch (this) {
-      case Any _ -> out.int8(0);
-      case Among(var values) -> out.int8(1).list(values, (value, to) -> to.bytes(value));
-      case Between(long low, long high) -> out.int8(2).int64(low).int64(high);
-    }
-  }
-
-  static Bounds readFrom(ByteReader in) {
-    return switch (in.int8()) {
-      case 0 -> Any.VALUE;
-      case 1 -> new Among(in.list(ByteReader::bytes));
-      case 2 -> new Between(in.int64(), in.int64());
-      default -> throw ByteReader.malformed();
-    };
   }
 }

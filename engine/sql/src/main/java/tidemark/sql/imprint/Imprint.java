@@ -5,8 +5,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.ByteReader;
-import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Rows;
 import tidemark.sql.ScanFilters;
@@ -18,7 +16,7 @@ import tidemark.sql.catalog.Table;
 public final class Imprint {
   private final Table table;
 
-  /** As {@link Table#bit}s; all for an insert or a delete, and none for rows that were only met. */
+  /** As {@link Table#bit}s; all for an insert or a delete. */
   private final long changedColumns;
 
   /** One for each column. An insert has none before, and a delete none after. */
@@ -56,11 +54,6 @@ public final class Imprint {
     for (int i = 0; i < ranges.length; i++) {
       reorders[i] = reordered.contains(ranges[i].indexId());
     }
-  }
-
-  /** Of rows that a write has run into. Others may just have made or changed them. */
-  static Imprint ofMet(Table table, List<Bounds> rows) {
-    return new Imprint(table, 0, rows, List.of());
   }
 
   private static long bitsOf(List<Integer> columns) {
@@ -131,7 +124,7 @@ public final class Imprint {
   long columnsChangedIn(KeyRange row) {
     for (int i = 0; i < ranges.length && !before.isEmpty(); i++) {
       if (ranges[i].overlaps(row)) {
-        return reorders[i] && changedColumns != 0 ? Rows.ALL_COLUMNS : changedColumns;
+        return reorders[i] ? Rows.ALL_COLUMNS : changedColumns;
       }
     }
     return 0;
@@ -157,14 +150,5 @@ public final class Imprint {
       }
     }
     return new Imprint(table, changedColumns, knownBefore, knownAfter);
-  }
-
-  /** Leaves out its table, of which the reader has to know some definition. */
-  public void writeTo(ByteWriter out) {
-    out.int64(changedColumns).list(before, Bounds::writeTo).list(after, Bounds::writeTo);
-  }
-
-  public static Imprint readFrom(ByteReader in, Table table) {
-    return fitted(table, in.int64(), in.list(Bounds::readFrom), in.list(Bounds::readFrom));
   }
 }

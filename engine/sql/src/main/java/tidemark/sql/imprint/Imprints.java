@@ -84,44 +84,6 @@ public final class Imprints {
     };
   }
 
-  /** How many rows a mutation lists to be inserted. */
-  public static int listedRows(Shape mutation) {
-    return Parser.parse(mutation).command() instanceof Command.Insert insert
-        ? insert.rows().size()
-        : 0;
-  }
-
-  /**
-   * Likewise, for the rows that it may have run into without failing.
-   *
-   * @param hasInsertedAll whether its count was that of its {@link #listedRows}
-   */
-  public static @Nullable List<Imprint> ofCollisions(
-      Shape shape,
-      List<? extends @Nullable Object> arguments,
-      Targets.Target target,
-      long alteredNumbers,
-      boolean hasInsertedAll) {
-    if (!(Parser.parse(shape).command() instanceof Command.Insert insert)) {
-      return List.of();
-    }
-    if (insert.query() != null) {
-      return null;
-    }
-    Command.OnConflict conflict = insert.onConflict();
-    if (conflict == null || (hasInsertedAll && conflict.assignments().isEmpty())) {
-      return List.of();
-    }
-    Imprints imprints = new Imprints(target, alteredNumbers, new GivenValues(shape, arguments));
-    List<List<Bounds>> rows = imprints.rowsOf(insert);
-    return rows == null
-        ? null
-        : rows.stream()
-            .map(
-                row -> Imprint.ofMet(target.table(), imprints.conflicting(row, conflict.columns())))
-            .toList();
-  }
-
   private @Nullable List<List<Bounds>> rowsOf(Command.Insert insert) {
     List<Integer> positions =
         insert.columns().isEmpty()

@@ -12,8 +12,6 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import tidemark.core.ByteReader;
-import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.SqlException;
 import tidemark.sql.Call;
@@ -59,32 +57,23 @@ class OverlapTest {
           "SELECT u.n FROM t JOIN t u ON u.id = t.a WHERE t.id = #");
 
   private MemoryTables tables = withRows("(1, 1, 1, 0, 's1'), (2, 2, 2, 0, 's2')");
-  private int lookUps;
 
   @Test
-  void aGrowingBacklogReachesWhatEachOfItsWritesDoes() {
+  void aGrowingOverlapReachesWhatEachOfItsWritesDoes() {
     Random random = new Random(2);
     int passed = 0;
     int reachedNeedlessly = 0;
     for (int round = 0; round < 1_000; round++) {
       tables =
           withRows(filled("(0, #, #, #, 's#'), (1, #, #, #, 's#'), (3, #, #, #, 's#')", random));
-      record Write(long ts, Imprint imprint) {}
-      List<Write> writes = new ArrayList<>();
-      Backlog backlog = null;
-      long rowsTs = random.nextInt(4);
+      List<Imprint> pending = new ArrayList<>();
+      Overlap reach = Overlap.NOTHING;
       for (int step = 0; step < 8; step++) {
         String sql = filled(WRITES.get(random.nextInt(WRITES.size())), random);
         for (Imprint imprint : imprintsOf(List.of(sql), 0)) {
-          long ts = (long) step + random.nextInt(4);
-          writes.add(new Write(ts, imprint));
-          backlog = backlog == null ? new Backlog(ts, imprint) : backlog.with(ts, imprint);
+          pending.add(imprint);
+          reach = reach.with(imprint, this::find);
         }
-        rowsTs += random.nextInt(4) == 0 ? random.nextInt(5) - 1 : 0;
-        long afterTs = rowsTs;
-        List<Imprint> pending =
-            writes.stream().filter(write -> write.ts > afterTs).map(Write::imprint).toList();
-        Overlap reach = backlog.reachAfter(afterTs, tables.catalog(), this::find);
         for (String template : READS) {
           String read = filled(template, random);
           boolean isReached = judge(read, reach::mayAffect);
@@ -104,37 +93,6 @@ class OverlapTest {
       }
     }
     assertTrue(reachedNeedlessly < passed / 200, reachedNeedlessly + " of " + passed);
-  }
-
-  @Test
-  void readsAtOneStateLookUpEachRowOnce() {
-    Backlog backlog = new Backlog(1, updateOf(1));
-    for (int ts = 2; ts <= 100; ts++) {
-      backlog = backlog.with(ts, updateOf(ts));
-      var _ = backlog.reachAfter(10, tables.catalog(), this::find);
-      var _ = backlog.reachAfter(10, tables.catalog(), this::find);
-    }
-    assertEquals(90, lookUps);
-  }
-
-  @Test
-  void aLongBacklogCoversWhatItForgets() {
-    Backlog backlog = new Backlog(1, updateOf(1));
-    for (int ts = 2; ts <= 3_000; ts++) {
-      backlog = backlog.with(ts, updateOf(ts));
-    }
-    long forgottenTs = backlog.forgottenTs();
-    assertTrue(forgottenTs > 1_000 && forgottenTs <= 2_500, "" + forgottenTs);
-    Overlap reach = backlog.reachAfter(forgottenTs, tables.catalog(), this::find);
-    for (long id = forgottenTs - 5; id <= 3_005; id++) {
-      assertEquals(
-          id > forgottenTs && id <= 3_000,
-          judge("SELECT n FROM t WHERE id = " + id, reach::mayAffect));
-    }
-  }
-
-  private Imprint updateOf(int id) {
-    return imprintsOf(List.of("UPDATE t SET n = 1 WHERE id = " + id), 0).getFirst();
   }
 
   @Test
@@ -243,11 +201,7 @@ class OverlapTest {
     for (String write : writes) {
       Parsed parsed = Statements.simple(write).getFirst();
       Shape shape = ((Statement.Plannable) parsed.statement()).shape();
-      for (Imprint imprint : Imprints.of(shape, parsed.literals(), target(), alteredNumbers)) {
-        ByteWriter sent = new ByteWriter();
-        imprint.writeTo(sent);
-        imprints.add(Imprint.readFrom(new ByteReader(sent.toBytes()), table()));
-      }
+      imprints.addAll(Imprints.of(shape, parsed.literals(), target(), alteredNumbers));
     }
     return imprints;
   }
@@ -269,7 +223,6 @@ class OverlapTest {
   }
 
   private Object[] find(Table table, KeyRange key) {
-    lookUps++;
     return tables.entries(key).values().stream()
         .map(row -> table.decode(row, 0, row.length))
         .findFirst()

@@ -1,6 +1,5 @@
 package tidemark.gateway.verdict;
 
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tidemark.gateway.catalog.CatalogWatch;
@@ -10,11 +9,9 @@ import tidemark.gateway.effects.Code;
 import tidemark.gateway.effects.Consequences;
 import tidemark.gateway.effects.Effect;
 import tidemark.gateway.effects.Lookout;
-import tidemark.gateway.effects.Meanings;
 import tidemark.gateway.lending.Pool;
 import tidemark.gateway.session.SessionState;
 import tidemark.passthrough.wire.Collisions;
-import tidemark.passthrough.wire.Doings;
 
 /**
  * Says which rows the replies to one group may tell of, because a write has run into them. The
@@ -82,17 +79,7 @@ public final class CollisionFinder {
       // It may have caught any error, such as a foreign key's.
       return Collisions.in(graph.encounters.tablesOf(code));
     }
-    // The site reads the words of all the transaction's writes.
-    Consequences whole = graph.consequencesOf(transcript.code);
-    Set<String> all = whole.written();
-    if (all == null
-        || whole.has(Effect.WRITES_INDIRECTLY)
-        || !look.graph().agreesOn(transcript.code, graph)) {
-      return Collisions.in(written);
-    }
-    List<Doings.Basis> bases =
-        Meanings.of(all, graph, look, position -> pool.timestampOf(connection, position));
-    return new Collisions(new Doings(written, bases, false), transcript.insertedRows);
+    return Collisions.in(written);
   }
 
   /** Likewise for an error. A deferred check or a procedure's commit may be an earlier group's. */

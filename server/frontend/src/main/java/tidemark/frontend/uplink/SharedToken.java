@@ -3,12 +3,9 @@ package tidemark.frontend.uplink;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
-import tidemark.origin.PendingWrites;
-import tidemark.sql.catalog.Catalog;
 
 /**
  * Covers all that PostgreSQL has lately told one role. An application that knows nothing of tokens
@@ -59,7 +56,7 @@ public final class SharedToken {
 
   void note(Committed write, long nowNanos) {
     onSeen(write.token(), nowNanos);
-    if (write.wholeTables() == null) {
+    if (write.mayBeAnything()) {
       ofAll.updateAndGet(mark -> mark.raised(write.token(), nowNanos));
     }
   }
@@ -79,15 +76,16 @@ public final class SharedToken {
     return usefulTs(ofReads, nowNanos);
   }
 
-  private static long usefulTs(AtomicReference<Mark> mark, long nowNanos) {
-    return Objects.requireNonNull(mark.get()).usefulTs(nowNanos);
+  /**
+   * The same, but a query of no table shows no write.
+   *
+   * @param tables null if they are not known
+   */
+  public long forReadOf(@Nullable List<Integer> tables, long nowNanos) {
+    return tables != null && tables.isEmpty() ? 0 : forReads(nowNanos);
   }
 
-  /** {@link #forReads}, as a read takes it. */
-  public PendingWrites forTables(
-      @Nullable List<Integer> tables, Catalog catalog, LongPredicate isInLog, long nowNanos) {
-    return tables != null && tables.isEmpty()
-        ? PendingWrites.NONE
-        : new PendingWrites(forReads(nowNanos), List.of());
+  private static long usefulTs(AtomicReference<Mark> mark, long nowNanos) {
+    return Objects.requireNonNull(mark.get()).usefulTs(nowNanos);
   }
 }

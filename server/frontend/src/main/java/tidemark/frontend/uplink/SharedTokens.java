@@ -16,7 +16,6 @@ import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
 import tidemark.net.Network;
 import tidemark.net.Peer;
-import tidemark.sql.catalog.Catalog;
 
 /**
  * Each role's {@link SharedToken}. The nodes of a site tell each other of their writes, so that an
@@ -28,12 +27,16 @@ public final class SharedTokens {
   /** The longest that a write waits for the nodes of its own site. */
   public static final long PATIENCE_NANOS = 10 * Scheduler.MILLIS;
 
+  private static final long GREETING_PERIOD_NANOS = 500 * Scheduler.MILLIS;
+
+  /** An answer to a notice that nobody has sent. */
+  private static final byte[] GREETING = new ByteWriter().varLong(0).toBytes();
+
   private record Notice(Set<Peer> awaited, Runnable onHeard) {}
 
   private final Scheduler scheduler;
   private final Network network;
   private final Supplier<List<Peer>> neighbours;
-  private final Supplier<@Nullable Catalog> catalog;
   private final Map<Role, SharedToken> tokens = new ConcurrentHashMap<>();
   private volatile @Nullable SharedToken echo;
   private LongUnaryOperator siteFloor = _ -> 0;
@@ -47,17 +50,18 @@ public final class SharedTokens {
   private long lastNumber;
   private volatile long loginsAlteredNanos = Long.MIN_VALUE;
 
-  /** Any thread may call the suppliers. */
-  public SharedTokens(
-      Scheduler scheduler,
-      Network network,
-      Supplier<List<Peer>> neighbours,
-      Supplier<@Nullable Catalog> catalog) {
+  /** Any thread may call the supplier. */
+  public SharedTokens(Scheduler scheduler, Network network, Supplier<List<Peer>> neighbours) {
     this.scheduler = scheduler;
     this.network = network;
     this.neighbours = neighbours;
-    this.catalog = catalog;
     network.listen(Network.Service.WRITES, this::onMessage);
+  }
+
+  /** Keeps connections to the neighbours open, since a dial takes longer than a write waits. */
+  public void keepGreeting() {
+    scheduler.repeat(
+        GREETING_PERIOD_NANOS, () -> neighbours.get().forEach(to -> send(to, GREETING)));
   }
 
   SharedToken of(Role role) {
@@ -118,7 +122,7 @@ public final class SharedTokens {
     ByteWriter out = new ByteWriter().varLong(number).string(role.user()).string(role.database());
     write.writeTo(out);
     byte[] message = out.toBytes();
-    peers.forEach(to -> network.send(to, Network.Service.WRITES, Network.Lane.LIVE, message));
+    peers.forEach(to -> send(to, message));
     if (!tardy.isEmpty()) {
       tardy.retainAll(peers);
     }
@@ -140,6 +144,10 @@ public final class SharedTokens {
         });
   }
 
+  private void send(Peer to, byte[] message) {
+    network.send(to, Network.Service.WRITES, Network.Lane.LIVE, message);
+  }
+
   /** An answer has only the number of its notice. */
   private void onMessage(Peer from, byte[] message) {
     if (!from.site().equals(network.self().site())) {
@@ -153,13 +161,12 @@ public final class SharedTokens {
     }
     // The role's first session here may be just about to log in.
     SharedToken token = of(new Role(in.string(), in.string()));
-    Committed write = Committed.readFrom(in, catalog.get());
+    Committed write = Committed.readFrom(in);
     noteLogins(write);
     Stream.of(token, echo)
         .filter(Objects::nonNull)
         .forEach(each -> each.note(write, scheduler.nowNanos()));
-    byte[] answer = new ByteWriter().varLong(number).toBytes();
-    network.send(from, Network.Service.WRITES, Network.Lane.LIVE, answer);
+    send(from, new ByteWriter().varLong(number).toBytes());
   }
 
   private void onAnswer(Peer from, long number) {

@@ -8,6 +8,7 @@ import static tidemark.core.Scheduler.SECONDS;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import tidemark.net.Network;
 import tidemark.testkit.KnownBug;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
@@ -20,19 +21,16 @@ class SharedTokensTest {
   private final SimNode writer = world.start("eu-1", "eu");
   private final SimNode neighbour = world.start("eu-2", "eu");
   private final SharedTokens here =
-      new SharedTokens(writer, writer, () -> List.of(neighbour.self()), () -> null);
+      new SharedTokens(writer, writer, () -> List.of(neighbour.self()));
   private final SharedTokens there =
-      new SharedTokens(neighbour, neighbour, () -> List.of(writer.self()), () -> null);
+      new SharedTokens(neighbour, neighbour, () -> List.of(writer.self()));
 
   /** Gives how long the reply was held. */
   private long write(long token) {
     long startNanos = world.nowNanos();
     AtomicBoolean mayReply = new AtomicBoolean();
     here.of(APP)
-        .share(
-            new Committed(token, null, List.of(), false),
-            writer.nowNanos(),
-            () -> mayReply.set(true));
+        .share(new Committed(token, true, false), writer.nowNanos(), () -> mayReply.set(true));
     assertTrue(world.runUntil(mayReply::get, SECONDS));
     return world.nowNanos() - startNanos;
   }
@@ -45,6 +43,16 @@ class SharedTokensTest {
   void aNeighbourHasHeardBeforeTheReplyLeavesEvenIfTheRoleIsNewToIt() {
     write(7);
     assertEquals(7, tokenThere());
+  }
+
+  @Test
+  void aConnectionToEachNeighbourIsOpenedBeforeTheFirstWrite() {
+    SimNode third = world.start("eu-3", "eu");
+    SimNode fourth = world.start("eu-4", "eu");
+    AtomicBoolean hasHeard = new AtomicBoolean();
+    fourth.listen(Network.Service.WRITES, (_, _) -> hasHeard.set(true));
+    new SharedTokens(third, third, () -> List.of(fourth.self())).keepGreeting();
+    assertTrue(world.runUntil(hasHeard::get, SECONDS));
   }
 
   @Test

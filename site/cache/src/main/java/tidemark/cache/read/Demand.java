@@ -4,7 +4,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
 import tidemark.core.SqlException;
-import tidemark.origin.PendingWrites;
 import tidemark.protocol.Floor;
 import tidemark.protocol.HomeRead;
 import tidemark.results.Fill;
@@ -63,32 +62,12 @@ public final class Demand {
   /** The farthest place that it has had to wait for so far. */
   Source source = Source.NODE;
 
-  /**
-   * For a read whose floor is only raised by pending writes, the same read without them. Null once
-   * that has been tried.
-   */
-  @Nullable Demand early;
-
-  /** In such an early read, those writes. No answer will do that they may change. */
-  @Nullable PendingWrites pending;
-
-  /** In such an early read, the one to go on with otherwise. */
-  @Nullable Demand late;
-
   public Demand(Call call, Floor floor, long pinnedTs, long deadlineNanos, Sink sink) {
     this.call = call;
     this.floor = floor;
     this.pinnedTs = pinnedTs;
     this.deadlineNanos = deadlineNanos;
     this.sink = sink;
-  }
-
-  /** Lets it be answered from a lower floor, if none of these writes can change the answer. */
-  public void mayPass(PendingWrites writes, Floor lower) {
-    early = new Demand(call, lower, pinnedTs, deadlineNanos, sink);
-    early.pending = writes;
-    early.late = this;
-    early.wantsProof = true;
   }
 
   /** Whether a result that is right from one timestamp through another will do. */

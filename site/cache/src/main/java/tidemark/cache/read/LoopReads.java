@@ -3,7 +3,6 @@ package tidemark.cache.read;
 import java.util.List;
 import tidemark.cache.fetch.Holdings;
 import tidemark.origin.OwnWrites;
-import tidemark.origin.PendingWrites;
 import tidemark.results.Fill;
 import tidemark.results.Frontier;
 
@@ -26,19 +25,6 @@ public final class LoopReads {
   public boolean answer(Holdings held, Demand demand) {
     Lookup lookup = runs.lookUp(held, held.log.frontier(), demand);
     return lookup != null && demand.conclude(attempt(lookup, demand));
-  }
-
-  /** Likewise, but only with an answer that none of these writes can change. */
-  public boolean answerBefore(PendingWrites pending, Holdings held, Demand demand) {
-    demand.wantsProof = true;
-    Lookup lookup = runs.lookUp(held, held.log.frontier(), demand);
-    if (lookup != null
-        && attempt(lookup, demand) instanceof Attempt.Answered(Fill fill)
-        && !new PendingCheck(lookup).mayAffect(pending, demand.call, fill)) {
-      demand.deliver(fill);
-      return true;
-    }
-    return false;
   }
 
   /** Whether these writes meet the answer as it is now. The read stays unanswered. */

@@ -77,10 +77,6 @@ public final class Resolver {
   }
 
   public void resolve(Demand demand) {
-    if (demand.late != null) {
-      resolve(demand.late);
-      return;
-    }
     if (!demand.sink.isWanted()) {
       demand.sink.fail(SqlException.cancelled());
       return;
@@ -97,9 +93,6 @@ public final class Resolver {
       return;
     }
     boolean logIsBehind = demand.floor.ts() > frontier.ts();
-    if (logIsBehind && lookup != null && triesEarly(lookup, demand)) {
-      return;
-    }
     if (logIsBehind && !demand.hasWaitedForLog) {
       demand.hasWaitedForLog = true;
       if (logWait.park(demand.floor.ts(), () -> resume(demand))) {
@@ -129,22 +122,6 @@ public final class Resolver {
     } else if (!shed(held, demand)) {
       refills.refill(held, lookup.query(), lookup.key(), demand, gaps);
     }
-  }
-
-  /** Its loop may have failed to pass the pending writes only for want of a block from the disk. */
-  private boolean triesEarly(Lookup lookup, Demand demand) {
-    Demand early = demand.early;
-    demand.early = null;
-    if (early == null
-        || early.floor.ts() > lookup.frontier().ts()
-        || diskRuns == null
-        || !lookup.held().needsDisk()
-        || !diskRuns.keepsUp()
-        || heavyShapes.isHeavy(demand.call)) {
-      return false;
-    }
-    diskRuns.run(lookup, early, /* wantsGaps= */ false);
-    return true;
   }
 
   /** A frame may release thousands of reads, whose queries would delay the next frame. */

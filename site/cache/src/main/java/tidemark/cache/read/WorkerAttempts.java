@@ -1,11 +1,8 @@
 package tidemark.cache.read;
 
-import java.util.List;
 import java.util.function.LongPredicate;
 import tidemark.core.Interest;
 import tidemark.core.Scheduler;
-import tidemark.origin.PendingWrites;
-import tidemark.results.Fill;
 import tidemark.results.Frontier;
 import tidemark.sql.Call;
 
@@ -73,14 +70,7 @@ final class WorkerAttempts {
                       ? new Attempt.Answered(current.keptFill(demand))
                       : runs.run(current, demand, () -> wantsGaps, noting, stored);
               shapes.record(demand.call, overran[0]);
-              PendingWrites pending = demand.pending;
-              if (pending == null) {
-                return orTooSlow(attempt, demand, interest);
-              }
-              return attempt instanceof Attempt.Answered(Fill fill)
-                      && !new PendingCheck(current).mayAffect(pending, demand.call, fill)
-                  ? attempt
-                  : new Attempt.Lacking(List.of());
+              return orTooSlow(attempt, demand, interest);
             });
   }
 

@@ -89,8 +89,7 @@ final class WorkerRuns {
       return;
     }
     waiterCount++;
-    boolean shareable =
-        demand.pinnedTs == 0 && demand.pending == null && !lookup.query().isVolatile();
+    boolean shareable = demand.pinnedTs == 0 && !lookup.query().isVolatile();
     Run sharing = shareable ? shared.get(lookup.key()) : null;
     if (sharing != null && sharing.interest.tryJoin(demand.sink::isWanted)) {
       sharing.waiters.add(demand);

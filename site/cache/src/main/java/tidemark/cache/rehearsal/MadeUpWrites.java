@@ -3,7 +3,6 @@ package tidemark.cache.rehearsal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import tidemark.core.ByteWriter;
 import tidemark.sql.Shape;
 import tidemark.sql.imprint.Imprint;
 import tidemark.sql.imprint.Imprints;
@@ -31,7 +30,6 @@ public final class MadeUpWrites {
       Targets.Target table = targets.named(Imprints.targetOf(shape)).getFirst();
       imprints.addAll(Objects.requireNonNull(Imprints.of(shape, List.of("1", "2"), table, 0)));
     }
-    imprints.forEach(imprint -> imprint.writeTo(new ByteWriter()));
     return imprints;
   }
 }

@@ -294,7 +294,7 @@ final class Deployment {
             home,
             feed::leader,
             () -> cache.catalogAt(0) == null ? Uplink.Mode.UNKNOWN : Uplink.Mode.POSTGRES,
-            new SharedTokens(node, node, neighbours, () -> cache.catalogAt(0)),
+            new SharedTokens(node, node, neighbours),
             random);
     SqlPort port =
         new SqlPort(

@@ -20,10 +20,10 @@ import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.origin.LogSight;
 import tidemark.origin.OwnWrites;
-import tidemark.origin.PendingWrites;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.passthrough.wire.Awaited;
+import tidemark.results.Source;
 import tidemark.sql.Call;
 import tidemark.sql.ResultRows;
 import tidemark.sql.catalog.Catalog;
@@ -147,25 +147,22 @@ public final class LocalReads {
   }
 
   /**
-   * Has a read reflect what its role's other sessions have written to its tables.
+   * Has a read of these tables reflect what its role's other sessions have written or seen.
    *
    * @param earlier what it has asked for already. Later writes must not keep it waiting.
    */
   void shareToken(@Nullable List<Integer> tables, @Nullable Fetch<?> earlier) {
-    long shared = othersWrites(tables).highestTs();
+    long shared = sharedTs(tables);
     state.raiseToken(earlier == null ? shared : Math.min(shared, earlier.token));
   }
 
-  /** Covers what its role's other sessions have written to any table. */
+  /** Covers what its role's other sessions have written or seen. */
   long sharedTs() {
-    return othersWrites(null).highestTs();
+    return client.admission.sharedToken().forReads(client.triedNanos);
   }
 
-  private PendingWrites othersWrites(@Nullable List<Integer> tables) {
-    return client
-        .admission
-        .sharedToken()
-        .forTables(tables, requireCatalog(), routing.isInLog, client.triedNanos);
+  private long sharedTs(@Nullable List<Integer> tables) {
+    return client.admission.sharedToken().forReadOf(tables, client.triedNanos);
   }
 
   /** Whether a read's transaction may go on after this group, and so may write what it has read. */
@@ -192,9 +189,8 @@ public final class LocalReads {
       Verdict verdict, byte[] arguments, OwnWrites own, WaitingMessage request, int index) {
     Fetch<?> fetch = request.fetch(index);
     // The clock has to be after every write.
-    boolean mayPassWrites = !verdict.query.isVolatile();
-
-    if (!mayPassWrites) {
+    boolean readsClock = verdict.query.isVolatile();
+    if (readsClock) {
       shareToken(verdict.tables, fetch);
     }
     Fetch.Pin pin = snapshot.isTaken() ? snapshot.pinFor(fetch, sharedTs()) : null;
@@ -235,16 +231,16 @@ public final class LocalReads {
       asked.call = call;
       asked.pin = pin;
       long pinnedTs = pin == null ? 0 : pin.ts();
-      Read read =
-          new Read(call, state.token, asked.maxStalenessNanos, pinnedTs, verdict.catalogVersion);
-      if (pin == null && mayPassWrites) {
+      if (pin == null && !readsClock) {
         // Later writes must not keep a read waiting that is made again.
-        asked.others =
-            fetch != null && fetch.others != null && fetch.basis.equals(verdict)
-                ? fetch.others
-                : othersWrites(verdict.tables);
-        read = read.after(asked.others);
+        asked.sharedTs =
+            fetch != null && fetch.sharedTs >= 0 && fetch.basis.equals(verdict)
+                ? fetch.sharedTs
+                : sharedTs(verdict.tables);
       }
+      long wantedTs = Math.max(state.token, asked.sharedTs);
+      Read read =
+          new Read(call, wantedTs, asked.maxStalenessNanos, pinnedTs, verdict.catalogVersion);
       routing.backend.read(read.beside(own), 0, asked);
       fetch = asked;
     }
@@ -270,6 +266,10 @@ public final class LocalReads {
     state.snapshot = result.label();
     state.raiseToken(result.label());
     state.answeredAt(result.source());
+    if (result.source() != Source.NODE) {
+      // Another node may be further on in the log.
+      client.admission.sharedToken().onSeen(result.label(), routing.nowNanos());
+    }
     return result.rows();
   }
 

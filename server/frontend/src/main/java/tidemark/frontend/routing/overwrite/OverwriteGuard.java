@@ -118,9 +118,6 @@ public final class OverwriteGuard {
   /** The tables that home has proved to be all that the transaction has written; null if any. */
   private @Nullable Set<String> written;
 
-  /** The tables that a retry has to read afresh, while a refusal is on its way. */
-  private Set<String> staleTables = Set.of();
-
   /** That of the oldest catalog by which it has read the transaction's statements; or 0. */
   private long catalogTs;
 
@@ -477,12 +474,6 @@ public final class OverwriteGuard {
     Set<String> shapes = stale.stream().map(load -> load.shape).collect(Collectors.toSet());
     client.expectRetryOf(shapes);
     client.routing.loadShapes.onRefused(client.admission, shapes, client.routing.nowNanos());
-    staleTables =
-        loads
-            .all()
-            .flatMap(load -> load.layouts().stream())
-            .map(Layout::name)
-            .collect(Collectors.toSet());
     share(stale.stream().mapToLong(load -> load.token).max().orElse(0));
   }
 
@@ -590,10 +581,7 @@ public final class OverwriteGuard {
       client
           .admission
           .sharedToken()
-          .share(
-              new Committed(token, staleTables, List.of(), false),
-              client.routing.nowNanos(),
-              () -> {});
+          .share(Committed.ofRows(token), client.routing.nowNanos(), () -> {});
     }
   }
 }

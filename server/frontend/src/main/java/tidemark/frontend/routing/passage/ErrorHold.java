@@ -9,8 +9,8 @@ import tidemark.passthrough.wire.Note;
 
 /**
  * Keeps back the error of a write until the site's log has reached its token. The error may tell of
- * any row of its tables, so all the role's readers of those would otherwise wait for the log. It
- * confirms nothing, and so may wait in their place. See journal/cost-of-an-error.md.
+ * any row, so all the role's readers would otherwise wait for the log. It confirms nothing, and so
+ * may wait in their place. See journal/cost-of-an-error.md.
  */
 final class ErrorHold {
   /** Enough for a lost frame to be fetched from far away. */

@@ -13,7 +13,6 @@ import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Reasons;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
-import tidemark.frontend.uplink.Committed;
 import tidemark.origin.OwnWrites;
 import tidemark.passthrough.wire.Note;
 import tidemark.sql.Limits;
@@ -198,7 +197,7 @@ public final class RemoteTransaction {
   }
 
   private Written read(Note.SoFar news, Catalog catalog) {
-    Committed all = writes.committed(news.token(), news.doings(), routing);
+    SentWrites.Reach all = writes.reach(news.doings(), routing);
     // Another thread may have brought a catalog in which its tables have other ids.
     Catalog newest = routing.backend.catalogAt(0);
     boolean isSame = newest != null && newest.version() == catalog.version();

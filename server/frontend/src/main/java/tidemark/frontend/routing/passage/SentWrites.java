@@ -16,11 +16,9 @@ import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.Routing;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.uplink.Committed;
-import tidemark.passthrough.wire.Collisions;
 import tidemark.passthrough.wire.Doings;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.Limits;
-import tidemark.sql.Shape;
 import tidemark.sql.imprint.Imprint;
 import tidemark.sql.imprint.Imprints;
 import tidemark.sql.imprint.Targets;
@@ -81,46 +79,19 @@ final class SentWrites {
     }
   }
 
-  /** Gives the imprints of a mutation on one table, or null if they may be any. */
-  private interface Reader {
-    @Nullable List<Imprint> read(Shape shape, List<?> values, Targets.Target table, long altered);
+  Committed committed(long token, Doings doings) {
+    return new Committed(token, doings.written() == null, altersLogins);
   }
 
-  Committed committed(long token, Doings doings, Routing routing) {
-    return narrow(token, doings, routing, Imprints::of);
-  }
+  /**
+   * What they may have changed.
+   *
+   * @param wholeTables the names of those in which they may have changed any row; null for all
+   * @param imprints what they did to others
+   */
+  record Reach(@Nullable Set<String> wholeTables, List<Imprint> imprints) {}
 
-  /** The rows that they may have run into, which count as if they had been written. */
-  Committed met(long token, Collisions collisions, Routing routing) {
-    boolean hasInsertedAll =
-        !collisions.tables().bases().isEmpty() && listedRows() == collisions.insertedRows();
-    return narrow(
-        token,
-        collisions.tables(),
-        routing,
-        (shape, values, table, altered) ->
-            Imprints.ofCollisions(shape, values, table, altered, hasInsertedAll));
-  }
-
-  /** How many its inserts list, or -1 if that is not known. */
-  private long listedRows() {
-    long rows = 0;
-    try {
-      for (Sent write : sent) {
-        for (Parsed parsed : statementsOf(write)) {
-          if (parsed.statement() instanceof Statement.Plannable mutation
-              && mutation.kind() == Statement.Kind.MUTATION) {
-            rows += Imprints.listedRows(mutation.shape());
-          }
-        }
-      }
-      return rows;
-    } catch (SqlException outsideOurSql) {
-      return -1;
-    }
-  }
-
-  private Committed narrow(long token, Doings doings, Routing routing, Reader reader) {
+  Reach reach(Doings doings, Routing routing) {
     Set<String> names = doings.written();
     for (Doings.Basis basis : doings.bases()) {
       Targets targets = routing.targetsAt(basis.ts());
@@ -128,12 +99,12 @@ final class SentWrites {
         Set<String> wholeTables = new HashSet<>(names);
         List<Imprint> imprints = new ArrayList<>();
         if (sent.stream()
-            .allMatch(write -> addImprints(write, targets, basis, reader, imprints, wholeTables))) {
-          return new Committed(token, wholeTables, imprints, altersLogins);
+            .allMatch(write -> addImprints(write, targets, basis, imprints, wholeTables))) {
+          return new Reach(wholeTables, imprints);
         }
       }
     }
-    return new Committed(token, names, List.of(), altersLogins);
+    return new Reach(names, List.of());
   }
 
   /** Gives false if it may have changed any row of some table. */
@@ -141,7 +112,6 @@ final class SentWrites {
       Sent write,
       Targets targets,
       Doings.Basis basis,
-      Reader reader,
       List<Imprint> imprints,
       Set<String> wholeTables) {
     try {
@@ -156,7 +126,7 @@ final class SentWrites {
             List<?> values = write.bind == null ? parsed.literals() : BindValues.given(write.bind);
             long altered = basis.alteredColumns().getOrDefault(name, 0L);
             for (Targets.Target table : tables) {
-              List<Imprint> found = reader.read(mutation.shape(), values, table, altered);
+              List<Imprint> found = Imprints.of(mutation.shape(), values, table, altered);
               if (found == null || imprints.size() + found.size() > MAX_IMPRINTS) {
                 return false;
               }

@@ -143,13 +143,13 @@ final class Settlement {
   void onFailed(Note.Failed failed) {
     coveredToken = failed.token();
     client.state.mayHaveWritten = true;
-    errorHold.begin(writes.met(failed.token(), failed.collisions(), client.routing));
+    errorHold.begin(writes.committed(failed.token(), failed.collisions().tables()));
   }
 
   void onSeen(Note.Seen seen) {
     shareHere(seen.token());
     if (seen.collisions().arePossible()) {
-      share(writes.met(seen.token(), seen.collisions(), client.routing));
+      share(writes.committed(seen.token(), seen.collisions().tables()));
     }
   }
 
@@ -197,26 +197,24 @@ final class Settlement {
     client.state.mayHaveWritten |= doings.mayHaveWritten();
     shareHere(token);
     if (token != 0 && doings.mayHaveWritten()) {
-      share(writes.committed(token, doings, client.routing));
+      share(writes.committed(token, doings));
     }
   }
 
   private void share(Committed write) {
-    if (!write.isEmpty()) {
-      long number = lastNotice + 1;
-      Runnable release =
-          () -> {
-            if (releasedNotice < number) {
-              releasedNotice = number;
-              client.wake.run();
-            }
-          };
-      Routing routing = client.routing;
-      SharedToken shared = client.admission.sharedToken();
-      if (shared.share(write, routing.nowNanos(), () -> routing.loop.execute(release))) {
-        lastNotice = number;
-        var _ = routing.loop.schedule(release, SharedTokens.PATIENCE_NANOS, TimeUnit.NANOSECONDS);
-      }
+    long number = lastNotice + 1;
+    Runnable release =
+        () -> {
+          if (releasedNotice < number) {
+            releasedNotice = number;
+            client.wake.run();
+          }
+        };
+    Routing routing = client.routing;
+    SharedToken shared = client.admission.sharedToken();
+    if (shared.share(write, routing.nowNanos(), () -> routing.loop.execute(release))) {
+      lastNotice = number;
+      var _ = routing.loop.schedule(release, SharedTokens.PATIENCE_NANOS, TimeUnit.NANOSECONDS);
     }
   }
 

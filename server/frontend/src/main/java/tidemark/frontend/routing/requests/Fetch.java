@@ -4,7 +4,6 @@ import java.util.Arrays;
 import java.util.UUID;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import tidemark.origin.PendingWrites;
 import tidemark.origin.ReadResult;
 import tidemark.sql.Call;
 
@@ -31,8 +30,8 @@ public final class Fetch<T> extends Pending<T> {
   /** Null unless it is a read. */
   public @Nullable Call call;
 
-  /** The writes of its role's other sessions that a read has to reflect besides its token. */
-  public @Nullable PendingWrites others;
+  /** The shared token that a read has to reflect besides its own; -1 if it has none. */
+  public long sharedTs = -1;
 
   public @Nullable Pin pin;
 

@@ -321,10 +321,9 @@ public final class Repeats {
     }
     long bytes = 0;
     for (Repeat each : group) {
-      Read read = new Read(each.call, state.token, state.stalenessNanos(), 0, catalog.version());
-      if (shared != null) {
-        read = read.after(shared.forTables(each.query.tables(), catalog, loop.isInLog, nowNanos));
-      }
+      long sharedTs = shared == null ? 0 : shared.forReadOf(each.query.tables(), nowNanos);
+      long token = Math.max(state.token, sharedTs);
+      Read read = new Read(each.call, token, state.stalenessNanos(), 0, catalog.version());
       loop.backend.readAtOnce(read, each);
       ReadResult result = each.result;
       bytes += result == null ? 0 : result.rows().bytes().length;
