@@ -44,5 +44,5 @@ A wrong guess: the list was first appended to the catalog's definitions, to be r
 
 ## What is left
 
-A leader whose file is missing or old serves by it until another node's list arrives, about a second after they connect. If every home node loses its folder while every cache restarts, the list is gone.
-A table goes by its name, so a renamed one comes back. A new leader compares a table that is out, since its catalog does not vouch for it.
+A table could come back after a rename, an upgrade or a lost file, which was [fixed later](bug-taken-out-came-back.md).
+A new leader compares a table that is out, since its catalog does not vouch for it.

@@ -134,16 +134,15 @@ public final class ReplicaRole {
     new DataDirectory(dataDir).claimForCluster(settings.url().cluster().text());
     TimelineFile timelines = new TimelineFile(dataDir, settings.url());
     hostWatch = new HostWatch(settings.url(), () -> new StandbySlot(System::nanoTime));
-    orderStore =
-        new OrdersFile(
-            dataDir, wiring.scheduler().newWorkers("orders", 1), settings.takenOut()::set);
+    OrdersFile orders = new OrdersFile(dataDir, wiring.scheduler().newWorkers("orders", 1));
+    orderStore = orders;
     OffsetFile offsetFile = new OffsetFile(dataDir);
     String self = wiring.settings().self().name();
     Supplier<List<Peer>> others =
         () -> wiring.homeNodes().stream().filter(peer -> !peer.name().equals(self)).toList();
     Duration age = Duration.ofMillis(ManagementFactory.getRuntimeMXBean().getUptime());
     accord = new Accord(settings.url(), others, offsetFile.saved(), age);
-    mirror = new Mirror(settings, accord.offsets, wiring.metrics());
+    mirror = new Mirror(settings.with(orders), accord.offsets, wiring.metrics());
     Survey.readZonesAhead(settings.url());
     EventLoopScheduler thread = new EventLoopScheduler("election");
     DiskMirror opened =

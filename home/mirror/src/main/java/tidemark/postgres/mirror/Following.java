@@ -297,7 +297,7 @@ final class Following implements Upstream.Follower {
               stream::horizon,
               beforeSlot != null ? beforeSlot : feed.readCatalog(link),
               settings.limits().heldBytes(),
-              settings.takenOut()::get,
+              settings.takeOutList(),
               counters);
       // A server that is short of connections must not count as one that cannot send.
       stream.awaitConnections();

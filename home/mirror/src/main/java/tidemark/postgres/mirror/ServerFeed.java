@@ -11,6 +11,7 @@ import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Requirements.Lack;
 import tidemark.postgres.admin.Restores;
 import tidemark.postgres.admin.Slot;
+import tidemark.postgres.admin.TakeOutCopies;
 import tidemark.postgres.catalog.CatalogReader;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.connect.Link;
@@ -40,7 +41,13 @@ final class ServerFeed implements Feed {
     this.settings = settings;
     this.streamName = streamName;
     this.looks = looks;
-    keeper = new Keeper(settings.url(), settings.filter(), restores, settings.plannedStop());
+    keeper =
+        new Keeper(
+            settings.url(),
+            settings.filter(),
+            restores,
+            settings.plannedStop(),
+            settings.takeOutList());
     keeper.start();
   }
 
@@ -70,6 +77,8 @@ final class ServerFeed implements Feed {
 
   @Override
   public Stream open(Link link, Slot slot, long position) throws SQLException {
+    // The first seal must not go by an old list.
+    new TakeOutCopies(settings.takeOutList()).read(link);
     CatalogReader reader = readerOn(link);
     List<Long> grounds = slot.grounds();
     ChangeStream stream =

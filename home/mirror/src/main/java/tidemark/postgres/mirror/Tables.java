@@ -18,7 +18,6 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,12 +28,12 @@ import tidemark.core.SqlState;
 import tidemark.log.Touch;
 import tidemark.postgres.catalog.Followable;
 import tidemark.postgres.catalog.Judgements;
-import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.catalog.RowBasis;
 import tidemark.postgres.catalog.RowFate;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.Survey;
 import tidemark.postgres.catalog.TableVerdict;
+import tidemark.postgres.catalog.TakeOutList;
 import tidemark.postgres.catalog.TakingOut;
 import tidemark.postgres.catalog.Translation;
 import tidemark.postgres.connect.Link;
@@ -112,7 +111,6 @@ final class Tables {
 
   private final Survey survey;
   private final long maxBytes;
-  private final Supplier<TakenOut> newestTakenOut;
   private final List<MirroredTable> all = new CopyOnWriteArrayList<>();
   private final Map<Long, MirroredTable> byLeaf = new HashMap<>();
   private final Set<MirroredTable> changed = new LinkedHashSet<>();
@@ -133,7 +131,7 @@ final class Tables {
   private final Redefinitions redefinitions = new Redefinitions();
   private volatile ServerCatalog server;
   private volatile List<TableVerdict> verdicts;
-  private volatile TakenOut takenOut;
+  private volatile TakingOut takingOut;
   private boolean isRearranged = true;
   private Standing standing = Standing.AHEAD;
 
@@ -159,7 +157,7 @@ final class Tables {
       LongSupplier horizonXid,
       ServerCatalog server,
       long maxBytes,
-      Supplier<TakenOut> newestTakenOut,
+      TakeOutList takeOutList,
       Mirror.Counters counters)
       throws SQLException {
     scansReadNanos = copier.nowNanos();
@@ -177,8 +175,7 @@ final class Tables {
     survey = new Survey(copier.url);
     this.server = server;
     this.maxBytes = maxBytes;
-    this.newestTakenOut = newestTakenOut;
-    takenOut = newestTakenOut.get();
+    takingOut = new TakingOut(takeOutList, server);
     verdicts = judgements.on(server);
     Map<Long, Followable> sources = followable();
     UnreadIndexes unread = new UnreadIndexes(link, sources.values());
@@ -369,9 +366,9 @@ final class Tables {
 
   Batch gather(long walOffset, int heartbeatXid) {
     isRearranged |= survey.poll(server);
-    TakenOut newest = newestTakenOut.get();
-    isRearranged |= !newest.equals(takenOut);
-    takenOut = newest;
+    TakingOut newest = takingOut.renewed(server);
+    isRearranged |= !newest.equals(takingOut);
+    takingOut = newest;
     settleChanges(heartbeatXid);
     settleCopies();
     return assemble(walOffset, List.of());
@@ -591,7 +588,7 @@ final class Tables {
                 walOffset,
                 nextId),
             current);
-    Catalog catalog = TakingOut.apply(takenOut, whole);
+    Catalog catalog = takingOut.applyTo(whole);
     byte[] kept =
         Kept.encode(server.database().oid(), copied.stream().map(MirroredTable::kept).toList());
     return Arrays.equals(kept, intake.sources()) && catalog.hasSameContents(current)
@@ -682,9 +679,8 @@ final class Tables {
   List<TableStatus> status() {
     Map<Long, MirroredTable> tables = new HashMap<>();
     all.forEach(table -> tables.put(table.oid(), table));
-    NamePatterns out = new NamePatterns(List.copyOf(takenOut.tables()));
     return Stream.concat(
-            verdicts.stream().map(verdict -> status(verdict, tables, out)),
+            verdicts.stream().map(verdict -> status(verdict, tables)),
             server.unstreamed().stream()
                 .map(
                     each ->
@@ -694,13 +690,12 @@ final class Tables {
         .toList();
   }
 
-  private TableStatus status(
-      TableVerdict verdict, Map<Long, MirroredTable> tables, NamePatterns out) {
+  private TableStatus status(TableVerdict verdict, Map<Long, MirroredTable> tables) {
     String name = verdict.table().name().toString();
     if (verdict instanceof TableVerdict.PassedThrough passed) {
       return new TableStatus(name, State.PASSED_THROUGH, passed.reason());
     }
-    if (out.match(verdict.table().name().schema(), verdict.table().name().name())) {
+    if (takingOut.has(verdict.table().name().schema(), verdict.table().name().name())) {
       return new TableStatus(name, State.PASSED_THROUGH, TakenOut.REASON);
     }
     MirroredTable table = tables.get(verdict.table().oid());

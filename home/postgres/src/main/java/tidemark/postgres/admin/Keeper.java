@@ -18,6 +18,7 @@ import tidemark.postgres.catalog.Fingerprint;
 import tidemark.postgres.catalog.Judgements;
 import tidemark.postgres.catalog.ServerCatalog;
 import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.catalog.TakeOutList;
 import tidemark.postgres.catalog.Tripwires;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
@@ -40,6 +41,7 @@ public final class Keeper implements AutoCloseable {
   private final RestartPoints restartPoints = new RestartPoints();
   private final LargeTables largeTables = new LargeTables();
   private final Restores restores;
+  private final TakeOutCopies takeOutCopies;
   private final PlannedStop plannedStop;
   private final Semaphore nudges = new Semaphore(0);
 
@@ -60,7 +62,12 @@ public final class Keeper implements AutoCloseable {
   private record Denial(Step step, String reason) {}
 
   public Keeper(
-      PostgresUrl url, Supplier<TableFilter> filter, Restores restores, PlannedStop plannedStop) {
+      PostgresUrl url,
+      Supplier<TableFilter> filter,
+      Restores restores,
+      PlannedStop plannedStop,
+      TakeOutList takeOutList) {
+    takeOutCopies = new TakeOutCopies(takeOutList);
     this.plannedStop = plannedStop;
     this.restores = restores;
     this.url = url;
@@ -174,6 +181,7 @@ public final class Keeper implements AutoCloseable {
       }
       isSlotStuck = true;
     }
+    takeOutCopies.keep(link);
   }
 
   /**

@@ -248,6 +248,9 @@ public final class Publisher {
     for (Step step : UnpublishFunction.dropping(link)) {
       taker.take(step);
     }
+    if (TakeOutCopies.hasOwn(link)) {
+      taker.take(drop(link.cluster().takeOutPublication()));
+    }
     if (server.publication() != null && !taker.take(drop(link.cluster().publication()))) {
       return;
     }

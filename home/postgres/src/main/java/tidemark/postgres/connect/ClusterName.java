@@ -35,6 +35,11 @@ public record ClusterName(String text) {
     return text.isEmpty() ? "tidemark" : "tidemark_cluster_" + text;
   }
 
+  /** The empty publication whose comment lists what the cluster has taken out. */
+  public String takeOutPublication() {
+    return text.isEmpty() ? "tidemark_taken_out" : "tidemark_taken_out_" + text;
+  }
+
   /** The database's id follows it. */
   public String slotPrefix() {
     return text.isEmpty() ? "tidemark_" : "tidemark_" + text + "_";

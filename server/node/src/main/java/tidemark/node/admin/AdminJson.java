@@ -3,6 +3,7 @@ package tidemark.node.admin;
 import tidemark.core.ByteReader;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -22,8 +23,22 @@ final class AdminJson {
 
   /** Throws {@code SqlException} if it is malformed. */
   static <T> T read(byte[] json, Class<T> type) {
+    return type.cast(parse(json, MAPPER.readerFor(type)));
+  }
+
+  /** The same, but a record gets null for an object that is missing, and must judge that itself. */
+  static <T> T readWithGaps(byte[] json, Class<T> type) {
+    return type.cast(
+        parse(
+            json,
+            MAPPER
+                .readerFor(type)
+                .without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)));
+  }
+
+  private static Object parse(byte[] json, ObjectReader reader) {
     try {
-      return MAPPER.readValue(json, type);
+      return reader.readValue(json);
     } catch (JacksonException _) {
       throw ByteReader.malformed();
     }

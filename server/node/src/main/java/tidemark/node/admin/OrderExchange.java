@@ -20,7 +20,8 @@ public final class OrderExchange {
   public interface Store {
     Store NONE = new Store() {};
 
-    default Orders initial() {
+    /** It may have learned of some by itself. */
+    default Orders orders() {
       return Orders.NONE;
     }
 
@@ -39,10 +40,15 @@ public final class OrderExchange {
     this.network = network;
     this.homeNodes = homeNodes;
     this.store = store;
-    orders = store.initial();
+    orders = store.orders();
     digest = digestOf(orders);
     network.listen(Network.Service.TAKEN_OUT, this::onMessage);
-    scheduler.repeat(Scheduler.SECONDS, () -> toHomeNodes(this::sendDigest));
+    scheduler.repeat(Scheduler.SECONDS, this::compare);
+  }
+
+  private void compare() {
+    adopt(orders.merge(store.orders()));
+    toHomeNodes(this::sendDigest);
   }
 
   Orders orders() {

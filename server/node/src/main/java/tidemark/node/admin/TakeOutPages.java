@@ -24,9 +24,6 @@ import tidemark.sql.syntax.Redaction;
 /** The HTTP requests that take a table or a statement out of the sites, and put it back. */
 public final class TakeOutPages {
   private static final Logger LOG = LoggerFactory.getLogger(TakeOutPages.class);
-  private static final int MAX_OUT = 200;
-  private static final int MAX_PATTERN_CHARS = 200;
-  private static final int MAX_WILDCARDS = 3;
   private static final long LOOK_NANOS = 100 * Scheduler.MILLIS;
   private static final long PATIENCE_NANOS = 20 * Scheduler.SECONDS;
 
@@ -99,18 +96,18 @@ public final class TakeOutPages {
     Orders standing = exchange.orders().standing();
     if (origin == null) {
       return "only a cluster in front of PostgreSQL can take something out of its sites";
-    } else if (standing.all().size() >= MAX_OUT && !subject.isIn(standing.takenOut())) {
-      return "%d tables and statements are out already: put one back first".formatted(MAX_OUT);
+    } else if (standing.all().size() >= Orders.MAX_OUT && !subject.isIn(standing.takenOut())) {
+      return "%d tables and statements are out already: put one back first"
+          .formatted(Orders.MAX_OUT);
     } else if (subject.kind() == Kind.STATEMENT) {
       return QUERY.matcher(text).matches()
               && !text.endsWith("…")
               && !Lexemes.of(text, _ -> {}).has(";")
           ? null
           : "give one whole query, as the application sends it or as tidemark.queries shows it. Sites answer no other statement";
-    } else if (text.length() > MAX_PATTERN_CHARS
-        || text.chars().filter(c -> c == '*').count() > MAX_WILDCARDS) {
+    } else if (subject.isTooWide()) {
       return "a table's pattern has at most %d characters and %d stars"
-          .formatted(MAX_PATTERN_CHARS, MAX_WILDCARDS);
+          .formatted(Orders.MAX_PATTERN_CHARS, Orders.MAX_WILDCARDS);
     }
     return TakingOut.namesAny(text, origin.definitions())
         ? null

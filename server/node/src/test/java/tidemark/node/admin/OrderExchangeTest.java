@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +18,7 @@ import tidemark.core.Scheduler;
 import tidemark.net.Peer;
 import tidemark.node.admin.Orders.Kind;
 import tidemark.node.admin.Orders.Subject;
-import tidemark.sql.catalog.TakenOut;
+import tidemark.postgres.catalog.TakeOutList.Standing;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 
@@ -33,8 +32,7 @@ class OrderExchangeTest {
 
   @Test
   void aHomeNodeWithAnOldListLearnsTheLastWordFromACache(@TempDir Path dir) {
-    AtomicReference<TakenOut> mirrored = new AtomicReference<>();
-    start("db-1", new OrdersFile(dir, Runnable::run, mirrored::set));
+    start("db-1", new OrdersFile(dir, Runnable::run));
     homeNodes.add(nodes.get("db-1").self());
     OrderExchange cache = start("eu-1", OrderExchange.Store.NONE);
     cache.give(ITEM, true, 5_000);
@@ -45,14 +43,15 @@ class OrderExchangeTest {
     cache.give(ITEM, false, 1_000);
     cache.give(PRICE, true, 1_000);
     world.runFor(5 * Scheduler.SECONDS);
-    start("db-1", new OrdersFile(dir, Runnable::run, mirrored::set));
-    assertEquals(Set.of("item"), mirrored.get().tables());
+    OrdersFile file = new OrdersFile(dir, Runnable::run);
+    start("db-1", file);
+    assertEquals(Set.of("item"), file.standing().takenOut().tables());
     world.runFor(5 * Scheduler.SECONDS);
-    assertEquals(Set.of("price"), mirrored.get().tables());
+    assertEquals(Set.of("price"), file.standing().takenOut().tables());
 
-    mirrored.set(TakenOut.NOTHING);
-    assertEquals(cache.orders(), new OrdersFile(dir, Runnable::run, mirrored::set).initial());
-    assertEquals(Set.of("price"), mirrored.get().tables());
+    file = new OrdersFile(dir, Runnable::run);
+    assertEquals(cache.orders(), file.orders());
+    assertEquals(Set.of("price"), file.standing().takenOut().tables());
   }
 
   @Test
@@ -91,7 +90,43 @@ class OrderExchangeTest {
       })
   void aDamagedFileCountsAsEmpty(String text, @TempDir Path dir) throws IOException {
     Files.writeString(dir.resolve("taken-out.json"), text);
-    assertEquals(Orders.NONE, new OrdersFile(dir, Runnable::run, _ -> {}).initial());
+    OrdersFile file = new OrdersFile(dir, Runnable::run);
+    file.onCopy(text);
+    assertEquals(Orders.NONE, file.orders());
+  }
+
+  @Test
+  void aFileFromBeforeRelationsWereNotedGetsThem(@TempDir Path dir) throws IOException {
+    Files.writeString(
+        dir.resolve("taken-out.json"),
+        """
+        {"all":[{"subject":{"kind":"table","text":"item"},"is_out":true,"time_millis":1}]}""");
+    OrdersFile file = new OrdersFile(dir, Runnable::run);
+    OrderExchange home = start("db-1", file);
+
+    file.onNamed("item", List.of(20_000L));
+    world.runFor(2 * Scheduler.SECONDS);
+    home.give(ITEM, true, 2);
+
+    assertEquals(Set.of(20_000L), new OrdersFile(dir, Runnable::run).standing().relations());
+    home.give(ITEM, false, 3);
+    assertEquals(Standing.NOTHING, file.standing());
+  }
+
+  @Test
+  void aForgedCopyPutsNothingBackAndKeepsToTheLimits() {
+    Orders own = Orders.NONE.and(ITEM, true, 1);
+    Orders forged =
+        own.and(ITEM, false, 2)
+            .and(new Subject(Kind.TABLE, "*a*a*a*a"), true, 3)
+            .and(PRICE, true, Long.MAX_VALUE);
+    assertEquals(own, own.mergeCopy(forged, 5));
+
+    Orders many = Orders.NONE;
+    for (int i = 0; i < Orders.MAX_OUT + 5; i++) {
+      many = many.and(new Subject(Kind.TABLE, "t" + i), true, 0);
+    }
+    assertEquals(Orders.MAX_OUT, own.mergeCopy(many, 5).all().size());
   }
 
   private OrderExchange start(String name, OrderExchange.Store store) {

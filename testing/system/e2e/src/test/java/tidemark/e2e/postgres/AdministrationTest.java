@@ -149,6 +149,61 @@ class AdministrationTest {
   }
 
   @Test
+  void aTableAndAViewStayOutUnderNewNames() throws Exception {
+    try (Session far = fronted.far()) {
+      far.write("CREATE TABLE fare (id int PRIMARY KEY); CREATE VIEW fares AS TABLE price");
+      fronted.awaitLocal("SELECT count(*) FROM fare, fares");
+      run("take-out", "--table=public.fare*").requireSuccess();
+      try {
+        far.write(
+            """
+            ALTER TABLE fare RENAME TO toll; CREATE SCHEMA attic; ALTER VIEW fares SET SCHEMA attic;
+            CREATE TABLE later (id int PRIMARY KEY)""");
+        fronted.awaitLocal("SELECT count(*) FROM later");
+
+        for (String name : List.of("toll", "attic.fares")) {
+          assertPassedThrough(far, List.of(far.jdbc().prepareStatement("SELECT id FROM " + name)));
+        }
+      } finally {
+        run("take-out", "--put-back", "--table=public.fare*").requireSuccess();
+      }
+      fronted.awaitLocal("SELECT count(*) FROM toll, attic.fares");
+    }
+  }
+
+  /** A cluster that replaces this one at an upgrade finds its list as this one finds another's. */
+  @Test
+  void aListIsLeftInPostgresAndTakenUpFromThere() throws Exception {
+    String own =
+        "SELECT obj_description(oid, 'pg_publication') FROM pg_publication WHERE pubname = 'tidemark_taken_out'";
+    run("take-out", "--table=*.item").requireSuccess();
+    try {
+      Eventually.expect(
+          "PostgreSQL to have the list", () -> fronted.direct(own).contains("*.item"));
+      String others = fronted.direct(own).replace("*.item", "*.stock");
+      fronted.direct(
+          """
+          CREATE PUBLICATION tidemark_taken_out_blue; ALTER PUBLICATION tidemark_taken_out_blue OWNER TO app;
+          COMMENT ON PUBLICATION tidemark_taken_out_blue IS $$%s$$"""
+              .formatted(others));
+    } finally {
+      run("take-out", "--put-back", "--table=*.item").requireSuccess();
+    }
+
+    try (Session far = fronted.far()) {
+      Eventually.expect(
+          "the other's order to be taken up",
+          () -> run("take-out").requireSuccess().contains("*.stock"));
+      PreparedStatement read = far.jdbc().prepareStatement("SELECT n FROM stock WHERE id = 1");
+      Eventually.expect("PostgreSQL to answer", () -> isPassedThrough(far, read));
+
+      run("take-out", "--put-back", "--table=*.stock").requireSuccess();
+      awaitLocal(far, List.of(read));
+      Eventually.expect("the empty list to go", () -> fronted.direct(own).isEmpty());
+    }
+  }
+
+  @Test
   void aMistakeTakesNothingOut() throws Exception {
     assertRefused("no table or view is named itme", "take-out", "--table=itme");
     assertRefused("give one whole query", "take-out", "--statement=DELETE FROM item");
