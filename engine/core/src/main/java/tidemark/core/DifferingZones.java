@@ -128,6 +128,14 @@ public final class DifferingZones {
     return inOnlyOne(shipped(name), corrections.getOrDefault(name, List.of()));
   }
 
+  /** Whether a zone's rules have changed between the two, and not just become known or unknown. */
+  public boolean contradicts(DifferingZones other) {
+    return digest != other.digest
+        && isOwnEdition
+        && other.isOwnEdition
+        && !corrections.equals(other.corrections);
+  }
+
   /** The same rules, with every other zone unknown. */
   public DifferingZones limitedTo(Collection<String> names) {
     return new DifferingZones(

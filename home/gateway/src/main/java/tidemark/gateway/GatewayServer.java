@@ -7,6 +7,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import tidemark.core.Metrics;
 import tidemark.core.Scheduler;
 import tidemark.gateway.connection.GatewayLoop;
@@ -14,6 +15,7 @@ import tidemark.gateway.lending.PoolSettings;
 import tidemark.gateway.protocol.Lease;
 import tidemark.gateway.tokens.Timeline;
 import tidemark.net.Network;
+import tidemark.passthrough.wire.PostgresLogin;
 import tidemark.postgres.accord.Accord;
 import tidemark.postgres.connect.PostgresUrl;
 import tidemark.transport.loop.EventLoopScheduler;
@@ -60,6 +62,19 @@ public final class GatewayServer implements AutoCloseable {
   /** See {@link PoolSettings#size}. Any thread may call it. */
   public void setPoolSize(int connections) {
     own.execute(() -> service.pool.allowance.setTotal(connections));
+  }
+
+  /** Has new sessions get new connections from now on. Any thread may call it. */
+  public void renewConnections() {
+    own.execute(
+        () ->
+            service.pool.retirement.onRolesAltered(
+                service
+                    .pool
+                    .stock
+                    .connectedLogins()
+                    .map(PostgresLogin::user)
+                    .collect(Collectors.toSet())));
   }
 
   /** See {@link DirectWrites#cover}. Any thread may call it. */

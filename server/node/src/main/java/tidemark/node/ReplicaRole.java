@@ -297,6 +297,9 @@ public final class ReplicaRole {
                   poolSettings,
                   wiring.network().credentials(),
                   wiring.metrics());
+      if (pool != null) {
+        store.database().follow(new ZoneUpdates(store.database()::catalog, pool::renewConnections));
+      }
       appServer =
           app == null || pool == null
               ? null

@@ -87,6 +87,12 @@ public record Definitions(
         Map.of());
   }
 
+  /** None for a catalog that mirrors nothing. */
+  public static Definitions of(Catalog catalog) {
+    Origin origin = catalog.origin();
+    return origin == null ? NONE : origin.definitions();
+  }
+
   /** As {@link Routine#functions}. */
   public List<UserFunction> functionsNamed(String name) {
     Routine routine = routines.get(name);
@@ -100,6 +106,14 @@ public record Definitions(
         .map(Map.Entry::getKey)
         .findAny()
         .orElse(null);
+  }
+
+  /** Whether PostgreSQL's time zones have been updated since earlier ones of the same run. */
+  public boolean hasOtherZonesThan(Definitions earlier) {
+    return serverVersion != 0
+        && earlier.serverVersion != 0
+        && serverStart.equals(earlier.serverStart)
+        && zones.contradicts(earlier.zones);
   }
 
   public boolean mirrorsEveryTable() {

@@ -61,7 +61,7 @@ public final class Stock {
         dialling.keySet().stream().map(each -> each.opening().login()));
   }
 
-  Stream<PostgresLogin> connectedLogins() {
+  public Stream<PostgresLogin> connectedLogins() {
     return Stream.concat(busyLogins(), idle.stream().map(each -> each.login));
   }
 

@@ -19,7 +19,6 @@ import tidemark.postgres.stream.Assembler;
 import tidemark.postgres.stream.ChangeStream;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Definitions;
-import tidemark.sql.catalog.Origin;
 
 /** A real server's feed. */
 final class ServerFeed implements Feed {
@@ -67,9 +66,7 @@ final class ServerFeed implements Feed {
 
   private CatalogReader readerOn(Link link) {
     if (catalog == null || !link.equals(catalogLink)) {
-      Origin origin = sealed.get().origin();
-      Definitions definitions = origin == null ? Definitions.NONE : origin.definitions();
-      catalog = new CatalogReader(link, settings.filter(), definitions);
+      catalog = new CatalogReader(link, settings.filter(), Definitions.of(sealed.get()));
       catalogLink = link;
     }
     return catalog;
