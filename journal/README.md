@@ -165,6 +165,7 @@ model, which had not written the code in question.
 - [An image and a chart](kubernetes.md)
 - [Listing and ending sessions](listing-sessions.md)
 - [Taking a table or a statement out of the sites](taking-out.md)
+- [Things that look like holes](holes-or-choices.md)
 - [Predicting the fit](predicting-the-fit.md)
 - [Planned stops, Patroni and standbys](planned-stops.md)
 - [Sending clients elsewhere when no home node answers](without-home.md)

@@ -35,7 +35,7 @@ We then built the glance each second, and both it and passing through failed. Ea
 | A new session's read that is passed through afterwards | Old rules | Old rules |
 
 The last row is from a pooled connection that had used the zone. A site can keep such an answer, and it then lasts until its tables are written. Replacing the pool's connections at an update would narrow that.
-We did not build it, since connections that sessions hold cannot be replaced, and the first two rows would stand.
+That was [built later](bug-pool-kept-old-zones.md). The first two rows stand.
 
 **Cost.** PostgreSQL spends a tenth of a second each minute, and a few seconds each hour.
 

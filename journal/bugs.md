@@ -101,6 +101,7 @@ among [the known issues](../docs/known-issues.md).
 - [A long open write keeps the mirror from making its slot](bug-open-write-delays-the-slot.md)
 - [A long value beside a list ran a cache out of memory](bug-long-key-ranges.md)
 - [A lost commit's token was accepted after a rebuild](bug-tokens-after-rebuild.md)
+- [A lost key could be shut out only by stopping the cluster](bug-lost-key-kept-its-connections.md)
 - [A member without the owner's rights could unpublish a table](bug-unpublish-by-any-member.md)
 - [A migration doubles the stream's lag for a moment](bug-migration-doubles-a-lag.md)
 - [A mirror that has filled its disk may not start again](bug-mirror-outgrows-its-disk.md)
@@ -161,6 +162,7 @@ among [the known issues](../docs/known-issues.md).
 - [A site ran the built-in to_jsonb where the database had its own](bug-row-overloads.md)
 - [A site read some texts as another version of PostgreSQL does](bug-versions-read-differently.md)
 - [A site served the row that a short-lived policy hid](bug-policy-that-came-and-went.md)
+- [A site's standby confirmed a commit that a failover then lost](bug-site-standby-confirms-commits.md)
 - [A cache went on trusting a forgotten home node, and heard of no new one](bug-cache-lost-its-way-home.md)
 - [A waiting home left a slot on its standby, and filled that server's log](bug-second-home-burdened-its-standby.md)
 - [A slot was left behind, to fill the disk](bug-slots-left-behind.md)
@@ -173,6 +175,7 @@ among [the known issues](../docs/known-issues.md).
 - [A steady lag of just over a second sent every read to PostgreSQL](bug-steady-lag-of-a-second.md)
 - [A superuser's `postgres setup` handed over every role's verifier](bug-verifiers-handed-over-unasked.md)
 - [A table that lost its key refused updates for the whole of an index build](bug-updates-refused-during-an-index-build.md)
+- [A table that was taken out came back](bug-taken-out-came-back.md)
 - [A table with a value that the mirror cannot hold was said to await its copy](bug-suspended-table-said-to-await-its-copy.md)
 - [A tenant that was changed under a computed name stayed the same in the site](bug-computed-name-of-a-default.md)
 - [A test of clearing a token depended on how fast it ran](bug-test-of-a-cleared-token.md)
@@ -231,6 +234,7 @@ among [the known issues](../docs/known-issues.md).
 - [Caches served a lost history after home went back](bug-home-goes-back.md)
 - [Clients that asked for their ids starved the others](bug-asking-for-ids-starved-the-pool.md)
 - [Common ways to write a config file silently meant something else](bug-config-lines-that-mean-something-else.md)
+- [Each home pod of the chart had the keys of all three](bug-chart-shared-home-keys.md)
 - [Extensions changed rows of which the stream said nothing](bug-rows-that-change-unseen.md)
 - [Far sites could not reach a home node at its second address](bug-second-address.md)
 - [For a minute after a start, a site missed a short change of offset](bug-zones-at-the-start.md)
@@ -277,6 +281,7 @@ among [the known issues](../docs/known-issues.md).
 - [SIGHUP killed a node that was starting](bug-early-reload-killed-a-node.md)
 - [Sites misread two kinds of view](bug-misread-views.md)
 - [Sites missed an `UPDATE` of `pg_aggregate`](bug-catalog-edited-by-hand.md)
+- [Sites missed an `UPDATE` of `pg_policy`](bug-policy-edited-by-hand.md)
 - [Six corners in which a site's value differed from PostgreSQL's](bug-corners-of-values.md)
 - [Small gaps in tokens](bug-tokens-of-held-sessions.md)
 - [State that unread code had made was lost in silence](bug-hidden-setting-lost-in-silence.md)
@@ -293,6 +298,7 @@ among [the known issues](../docs/known-issues.md).
 - [The first copy of a table with long values ran home out of memory](bug-sorted-copy-of-long-values.md)
 - [The manual's advice after 08007 could apply a write twice](bug-unsafe-advice-on-unknown-outcomes.md)
 - [The mirror did not verify a server that the pool refused, and the pool refused servers that the mirror took](bug-two-sets-of-tls-rules.md)
+- [The pool kept a time zone's old rules for good](bug-pool-kept-old-zones.md)
 - [The pool's own queries waited for a safe snapshot](bug-own-queries-were-deferrable.md)
 - [The pool's own SQL ran another role's operator](bug-pool-ran-others-operators.md)
 - [The pool's own statements ran with a tenant's rights](bug-restoring-with-the-wrong-rights.md)

@@ -1,4 +1,4 @@
-# Four things that look like holes
+# Things that look like holes
 
 Each was on a list of known bugs. We held it against what the manual promises, and against what is open by default. This is from reading, and nothing was run for it.
 

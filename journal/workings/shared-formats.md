@@ -7,6 +7,7 @@ Clusters of different releases meet only in PostgreSQL, so these forms must not 
 | Publication | `tidemark`, or `tidemark_cluster_NAME` |
 | Its comment | `Used at HOST:PORT on timeline N in run START after adoption N` |
 | Its function | `PUBLICATION_migrations.tidemark_unpublish(regclass)` |
+| What is taken out | The comment of the publication `tidemark_taken_out` or `tidemark_taken_out_NAME`, in the JSON of `/v1/taken-out` |
 | Slot | `tidemark_` or `tidemark_NAME_`, and the database's oid |
 | Mark of a widened replica identity | `SELECT (cmax)` granted to `pg_read_all_data` |
 | A home node's `application_name` | `tidemark home PROCESS OFFSET TAKEN-TIED/WANTED+BESIDES`, with the offset in base 36, and `!` after a refused connection |
