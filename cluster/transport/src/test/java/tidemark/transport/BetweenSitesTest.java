@@ -81,6 +81,20 @@ class BetweenSitesTest {
     }
   }
 
+  @Test
+  void tcpTakesOverFromAPathThatNarrows() throws Exception {
+    connect(LinkConditions.of(10, 0));
+    try (TcpForwarder forwarder = new TcpForwarder(replica, db.address)) {
+      link.narrow(1_100);
+      TestNode.await(forwarder::isInUse);
+      TestNode.await(
+          () -> {
+            cache.send(replica, Lane.REQUEST, randomBytes(5_000, 1));
+            return !db.received.isEmpty();
+          });
+    }
+  }
+
   private void exchange(Lane lane, byte[] message) throws InterruptedException {
     cache.send(replica, lane, message);
     assertArrayEquals(message, db.receive().message());

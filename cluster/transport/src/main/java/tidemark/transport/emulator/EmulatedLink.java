@@ -54,6 +54,7 @@ public final class EmulatedLink {
   private final Direction towardsHome;
   private final Direction fromHome;
   private boolean isCut;
+  private int maxDatagramBytes = Integer.MAX_VALUE;
 
   EmulatedLink(String site, LinkConditions conditions) {
     group = SocketTypes.newLoops("link-" + site, 1);
@@ -78,6 +79,11 @@ public final class EmulatedLink {
   /** Loses every packet, those on their way included, until {@link #heal}. */
   public void cut() {
     onLoop(() -> isCut = true);
+  }
+
+  /** Loses every datagram that is longer. */
+  public void narrow(int bytes) {
+    onLoop(() -> maxDatagramBytes = bytes);
   }
 
   public void heal() {
@@ -117,7 +123,10 @@ public final class EmulatedLink {
       int bytes = payload.readableBytes();
       offeredBytes.add(bytes + LinkModel.HEADER_BYTES);
       long transitNanos = model.transitNanos(nowNanos, bytes);
-      if (isCut || transitNanos == LinkModel.DROPPED || inFlight.size() >= MAX_PACKETS_IN_FLIGHT) {
+      if (isCut
+          || bytes > maxDatagramBytes
+          || transitNanos == LinkModel.DROPPED
+          || inFlight.size() >= MAX_PACKETS_IN_FLIGHT) {
         return;
       }
       if (inFlight.isEmpty()) {

@@ -55,8 +55,9 @@ final class DatagramSender {
     }
   }
 
-  void ping() {
-    var _ = channel.write(Unpooled.wrappedBuffer(Shard.PING));
+  /** Sends at once what is no shard. */
+  void signal(byte[] datagram) {
+    var _ = channel.write(Unpooled.wrappedBuffer(datagram));
     flush();
   }
 

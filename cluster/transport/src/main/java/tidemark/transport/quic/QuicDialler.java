@@ -110,9 +110,13 @@ final class QuicDialler implements QuicSession.Owner {
     QuicConnectionPathStats stats = session == null ? null : session.stats();
     if (session != null && sender != null && stats != null) {
       if (silence.tick(stats.recv(), stats.rtt())) {
-        sender.ping();
+        sender.signal(Shard.PING);
       }
-      if (silence.isDead()) {
+      if (session.width.tick()) {
+        sender.signal(WidthCheck.QUESTION);
+      }
+      // No handshake crosses a narrow path, so another way is then taken.
+      if (silence.isDead() || session.width.isNarrow()) {
         session.closeSoon();
       }
       if (!silence.isSuspect()) {

@@ -114,8 +114,8 @@ final class QuicSender {
     datagrams.flush();
   }
 
-  void ping() {
-    datagrams.ping();
+  void signal(byte[] datagram) {
+    datagrams.signal(datagram);
   }
 
   void stop() {

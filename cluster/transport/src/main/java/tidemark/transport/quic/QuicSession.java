@@ -12,6 +12,7 @@ import io.netty.handler.codec.quic.QuicChannel;
 import io.netty.handler.codec.quic.QuicConnectionCloseEvent;
 import io.netty.handler.codec.quic.QuicConnectionPathStats;
 import io.netty.handler.codec.quic.QuicStreamChannel;
+import java.util.Arrays;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,8 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
 
   /** Null if it takes this node's own link. */
   final @Nullable Transit transit;
+
+  final WidthCheck width = new WidthCheck();
 
   private final NodeContext node;
   private final QuicChannel channel;
@@ -109,9 +112,19 @@ final class QuicSession extends ChannelInboundHandlerAdapter {
     if (message instanceof ByteBuf datagram) {
       byte[] bytes = ByteBufUtil.getBytes(datagram);
       datagram.release();
-      parcels.onDatagram(bytes);
+      onDatagram(bytes);
     } else {
       context.fireChannelRead(message);
+    }
+  }
+
+  private void onDatagram(byte[] datagram) {
+    if (Arrays.equals(datagram, WidthCheck.ANSWER)) {
+      width.onAnswer();
+    } else if (!Arrays.equals(datagram, WidthCheck.QUESTION)) {
+      parcels.onDatagram(datagram);
+    } else if (sender != null && !closed) {
+      sender.signal(WidthCheck.ANSWER);
     }
   }
 
