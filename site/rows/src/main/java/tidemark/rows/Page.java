@@ -9,6 +9,7 @@ import tidemark.core.ByteWriter;
 import tidemark.core.KeyRange;
 import tidemark.core.Prefetch;
 import tidemark.log.KeyChange;
+import tidemark.sql.Errors;
 import tidemark.sql.RowRewrite;
 
 /**
@@ -269,7 +270,10 @@ final class Page {
     return successor(from, endsInside ? range.high() : high, copy, 0);
   }
 
-  /** These rows after a bulk statement, or null if it selects none. Holes stay holes. */
+  /**
+   * These rows after a bulk statement, or null if it selects none. Holes stay holes. Throws {@code
+   * SqlException} if they are better fetched again.
+   */
   @Nullable Page rewritten(int indexId, RowRewrite statement, long commitTs) {
     ByteWriter out = null;
     for (Entries entry = Entries.of(data, 0, size); entry.next(); ) {
@@ -282,6 +286,10 @@ final class Page {
         byte[] row = statement.rewrite(data, entry.rowOffset, entry.rowLength);
         if (row != null) {
           out.varLong(entry.keyLength).raw(data, entry.keyOffset, entry.keyLength).bytes(row);
+        }
+        // Pages are rewritten faster than they are evicted, so much growth could fill the heap.
+        if (out.size() > size + Math.max(size, TARGET_BYTES) / 2) {
+          throw Errors.limit("the rows have grown too much to be rewritten");
         }
       } else if (out != null) {
         out.raw(data, entry.start, entry.position() - entry.start);

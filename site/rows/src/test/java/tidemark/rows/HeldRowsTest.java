@@ -100,6 +100,46 @@ class HeldRowsTest {
     assertTrue(whole > STEPS / 20 && whole < STEPS * 19 / 20, "whole at " + whole);
   }
 
+  @Test
+  void rowsThatABulkChangeMakesFarLongerAreDropped() {
+    random = new Random(1);
+    for (int i = 0; i < KEYS; i++) {
+      table.put(key(i), Rows.encode(new Object[] {(long) i, 0L, ""}));
+    }
+    versions.add(table);
+    versions.add(table);
+    beginCommit();
+    log.appendAll(List.of(changeRow(0)));
+    install(KeyRange.all(INDEX));
+    long bytes = held.bytes();
+    RowRewrite lengthening =
+        new RowRewrite() {
+          @Override
+          public boolean selects(byte[] row, int offset, int length) {
+            return true;
+          }
+
+          @Override
+          public byte[] rewrite(byte[] row, int offset, int length) {
+            Object[] values = Rows.decode(row, offset, length);
+            values[2] = "x".repeat(3_900);
+            return Rows.encode(values);
+          }
+
+          @Override
+          public boolean maySelect(KeyRange range) {
+            return true;
+          }
+        };
+    beginCommit();
+    log.append(
+        new BulkChange(now(), -1, List.of(KeyRange.all(INDEX)), List.of(), null),
+        () -> lengthening);
+    table.keySet().forEach(held.index(INDEX)::pageAt);
+
+    assertTrue(bytes > 0 && held.bytes() < 2 * bytes, held.bytes() + " bytes, from " + bytes);
+  }
+
   private long now() {
     return versions.size() - 1L;
   }
