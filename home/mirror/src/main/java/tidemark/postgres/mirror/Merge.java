@@ -2,7 +2,7 @@ package tidemark.postgres.mirror;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,18 +32,20 @@ import tidemark.store.intake.RowSorter;
  * <p>An update leaves out the large values that it did not change. If its row has not been read
  * yet, it waits here until a later snapshot supplies them. If there is no room it is forgotten,
  * which leaves its row unread, and the pages are read once more. A stored row never lacks anything
- * again, so those passes end.
+ * again, so those passes end. A row that keeps getting new keys may have left each before it is
+ * asked for. It is then sought among the pages too, and known by any key that it alone has had.
  */
 final class Merge extends Reading {
   private static final int BYTES_PER_PARTIAL = 1_000;
   private static final int BYTES_PER_TOUCHED_KEY = 100;
+  private static final int MAX_MISSES = 10;
 
   /**
    * The reading of one snapshot, or of a {@link SortedRound}'s many. It is opened before any is
    * taken.
    */
   final class Window implements AutoCloseable {
-    private final Set<RowKey> touched = new HashSet<>(sinceSeal);
+    private final Map<RowKey, @Nullable Partial> touched = new HashMap<>(sinceSeal);
     private final long firstSeal = seals;
 
     /** Null unless it is a round's. */
@@ -76,8 +78,27 @@ final class Merge extends Reading {
     }
   }
 
-  /** A row that has lacked the same values at this key since before seal {@code nextSeal}. */
-  private record Partial(@Nullable Object[] values, long nextSeal, long bytes) {}
+  /** A row that lacks values. It stays the same object when it gets another key. */
+  private static final class Partial {
+    /** The values that it lacks have been the same since before this seal. */
+    final long firstSeal;
+
+    /** It has had its key since before this one. */
+    long keySeal;
+
+    RowKey key;
+    @Nullable Object[] values = {};
+    long bytes;
+
+    /** How often it has been asked for by key since it first moved. */
+    int misses;
+
+    Partial(RowKey key, long nextSeal) {
+      this.key = key;
+      firstSeal = nextSeal;
+      keySeal = nextSeal;
+    }
+  }
 
   private final Intake intake;
   private final long maxBytes;
@@ -85,7 +106,10 @@ final class Merge extends Reading {
   private final long runBytes;
   private final List<Window> windows = new ArrayList<>();
   private final Map<RowKey, Partial> partials = new LinkedHashMap<>();
-  private Set<RowKey> sinceSeal = new HashSet<>();
+
+  /** The keys that were touched, each with the incomplete row that alone has had it, or null. */
+  private Map<RowKey, @Nullable Partial> sinceSeal = new HashMap<>();
+
   private long seals;
   private long partialBytes;
   private boolean hasForgotten;
@@ -118,16 +142,29 @@ final class Merge extends Reading {
 
   /** The stream has given the key's whole row, or deleted it. */
   synchronized void onWhole(RowKey key) {
-    touch(key);
+    touch(key, null);
     removePartial(key);
   }
 
-  synchronized void putPartial(RowKey key, @Nullable Object[] values) {
-    touch(key);
-    Partial old = partials.get(key);
-    Partial partial = new Partial(values, old == null ? seals : old.nextSeal, bytesOf(values));
+  /** An update has left out values that are not known. It may have kept the row's key. */
+  synchronized void putPartial(RowKey oldKey, RowKey key, @Nullable Object[] values) {
+    Partial partial =
+        Objects.requireNonNullElseGet(partials.get(oldKey), () -> new Partial(oldKey, seals));
+    if (!key.equals(oldKey)) {
+      touch(oldKey, partial);
+      partials.remove(oldKey);
+      if (partials.containsKey(key)) {
+        onWhole(key);
+      }
+      partial.key = key;
+      partial.keySeal = seals;
+    }
+    touch(key, partial);
     partials.put(key, partial);
-    partialBytes += partial.bytes - (old == null ? 0 : old.bytes);
+    partialBytes -= partial.bytes;
+    partial.values = values;
+    partial.bytes = bytesOf(values);
+    partialBytes += partial.bytes;
     if (partialBytes > maxBytes && !isRead) {
       removePartial(key);
       hasForgotten = true;
@@ -144,7 +181,11 @@ final class Merge extends Reading {
 
   private void removePartial(RowKey key) {
     Partial removed = partials.remove(key);
-    partialBytes -= removed == null ? 0 : removed.bytes;
+    if (removed != null) {
+      partialBytes -= removed.bytes;
+      // A window may still name it.
+      removed.values = new Object[0];
+    }
   }
 
   synchronized @Nullable Object @Nullable [] partial(RowKey key) {
@@ -152,14 +193,19 @@ final class Merge extends Reading {
     return partial == null ? null : partial.values;
   }
 
-  private void touch(RowKey key) {
-    sinceSeal.add(key);
-    windows.forEach(window -> window.touched.add(key));
+  private void touch(RowKey key, @Nullable Partial row) {
+    touch(sinceSeal, key, row);
+    windows.forEach(window -> touch(window.touched, key, row));
+  }
+
+  private static void touch(
+      Map<RowKey, @Nullable Partial> touched, RowKey key, @Nullable Partial row) {
+    touched.put(key, Objects.equals(touched.getOrDefault(key, row), row) ? row : null);
   }
 
   /** Follows each seal that has changed the table. */
   synchronized void onSealed() {
-    sinceSeal = new HashSet<>();
+    sinceSeal = new HashMap<>();
     seals++;
     windows.stream()
         .filter(window -> window.onClose != null && window.isFullBy(1))
@@ -196,7 +242,7 @@ final class Merge extends Reading {
   synchronized void store(Window window, RowSorter.Entries entries) {
     if (window.isOpen()) {
       intake.copy(
-          window.touched.isEmpty() ? entries.all() : entries.without(window.touched::contains));
+          window.touched.isEmpty() ? entries.all() : entries.without(window.touched::containsKey));
     }
   }
 
@@ -212,15 +258,15 @@ final class Merge extends Reading {
     int readRows = rows.size();
     Delta completed = new Delta(rows.table());
     for (RowKey key : partials.isEmpty() ? Set.<RowKey>of() : rows.keys()) {
-      Partial partial = partials.get(key);
-      if (partial != null && partial.nextSeal < window.firstSeal) {
+      Partial partial = window.touched.getOrDefault(key, partials.get(key));
+      if (partial != null && mayComplete(window, partial)) {
         MirroredTable.fill(
             partial.values, Rows.decode(Objects.requireNonNull(rows.row(key))), false);
-        completed.put(key, MirroredTable.encode(partial.values));
-        removePartial(key);
+        completed.put(partial.key, MirroredTable.encode(partial.values));
+        removePartial(partial.key);
       }
     }
-    rows.forgetAll(window.touched);
+    rows.forgetAll(window.touched.keySet());
     rows.forgetAll(completed.keys());
     if (rows.size() > 0) {
       intake.copy(rows.size() == readRows ? asRead : toWrites.apply(rows));
@@ -230,9 +276,28 @@ final class Merge extends Reading {
     }
   }
 
-  /** Some of the keys whose rows still lack values. */
+  /** Until its move is sealed, that seal may still delete the row that had its key before. */
+  private boolean mayComplete(Window window, Partial partial) {
+    return partial.equals(partials.get(partial.key))
+        && partial.firstSeal < window.firstSeal
+        && partial.keySeal < seals;
+  }
+
+  /** Some of the keys whose rows still lack values, for a reading of them. */
   synchronized List<RowKey> lacking(int most) {
-    return partials.keySet().stream().limit(most).toList();
+    List<Partial> asked = partials.values().stream().limit(most).toList();
+    asked.forEach(partial -> partial.misses += partial.keySeal > partial.firstSeal ? 1 : 0);
+    return asked.stream().map(partial -> partial.key).toList();
+  }
+
+  /** Whether the pages are now to be read again, for a row that is never found by its key. */
+  synchronized boolean maybeBeginPass() {
+    if (partials.values().stream().noneMatch(partial -> partial.misses >= MAX_MISSES)) {
+      return false;
+    }
+    partials.values().forEach(partial -> partial.misses = 0);
+    isRead = false;
+    return true;
   }
 
   /** Whether so many rows lack values that they had better not wait for the last page. */

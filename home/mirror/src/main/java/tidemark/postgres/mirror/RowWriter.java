@@ -59,13 +59,14 @@ final class RowWriter {
         MirroredTable.fill(after, known, false);
       }
     }
+    boolean isWhole = isComplete(after);
     if (!newKey.equals(oldKey)) {
-      put(oldKey, null, copying);
+      put(oldKey, null, isWhole ? copying : null);
     }
-    if (isComplete(after)) {
+    if (isWhole) {
       put(newKey, MirroredTable.encode(after), copying);
     } else {
-      Objects.requireNonNull(copying).putPartial(newKey, after);
+      Objects.requireNonNull(copying).putPartial(oldKey, newKey, after);
     }
   }
 

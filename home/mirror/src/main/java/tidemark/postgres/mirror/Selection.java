@@ -47,6 +47,12 @@ record Selection(Leaf leaf, String condition) {
 
   /** Ranges of pages. Rows on pages that are added later come by the stream. */
   static List<Selection> pages(Link link, List<Leaf> leaves, long rangeBytes) throws SQLException {
+    return pages(link, leaves, rangeBytes, /* isOpenEnded= */ false);
+  }
+
+  /** If they are open-ended, each leaf's last range has the pages that are added meanwhile. */
+  static List<Selection> pages(Link link, List<Leaf> leaves, long rangeBytes, boolean isOpenEnded)
+      throws SQLException {
     List<Selection> ranges = new ArrayList<>();
     for (Leaf leaf : leaves) {
       long[] size =
@@ -62,8 +68,10 @@ record Selection(Leaf leaf, String condition) {
       long pages = Math.max(1, size[0]);
       long step = Math.max(1, pages / Math.max(1, size[1] / rangeBytes));
       for (long page = 0; page < pages; page += step) {
-        String range =
-            "ctid >= '(%d,0)' AND ctid < '(%d,0)'".formatted(page, Math.min(pages, page + step));
+        String range = "ctid >= '(%d,0)'".formatted(page);
+        if (!isOpenEnded || page + step < pages) {
+          range += " AND ctid < '(%d,0)'".formatted(Math.min(pages, page + step));
+        }
         ranges.add(new Selection(leaf, range));
       }
     }

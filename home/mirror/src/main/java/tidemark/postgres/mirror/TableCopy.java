@@ -224,9 +224,16 @@ final class TableCopy {
       complete();
       return;
     }
-    Copier.Step again = link -> readInTurn(Selection.pages(link, leaves, Selection.RANGE_BYTES));
     // By the second seal, no new window counts the forgotten updates as touching their rows.
-    afterSeal(() -> afterSeal(() -> copier.schedule(merge, 0, again)));
+    afterSeal(
+        () ->
+            afterSeal(
+                () ->
+                    copier.schedule(merge, 0, link -> readAgain(link, /* isOpenEnded= */ false))));
+  }
+
+  private void readAgain(Link link, boolean isOpenEnded) throws SQLException {
+    readInTurn(Selection.pages(link, leaves, Selection.RANGE_BYTES, isOpenEnded));
   }
 
   private void afterSeal(Runnable next) {
@@ -234,7 +241,12 @@ final class TableCopy {
   }
 
   private void complete() {
-    var _ = tryToReadLacking(this::complete);
+    if (merge.maybeBeginPass()) {
+      // A row that is updated so often is mostly on the newest page.
+      copier.schedule(merge, 0, link -> readAgain(link, /* isOpenEnded= */ true));
+    } else {
+      var _ = tryToReadLacking(this::complete);
+    }
   }
 
   /** Reads some of the incomplete rows by their keys. Gives false if there are none. */

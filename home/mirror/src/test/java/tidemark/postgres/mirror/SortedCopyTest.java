@@ -1,6 +1,7 @@
 package tidemark.postgres.mirror;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.File;
@@ -11,7 +12,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,7 +25,6 @@ import tidemark.sql.catalog.Table;
 import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
 import tidemark.store.intake.RowKey;
-import tidemark.testkit.KnownBug;
 
 /** With little memory, a table of a few megabytes is sorted on the disk, in several rounds. */
 class SortedCopyTest extends MirrorTest {
@@ -132,27 +134,63 @@ class SortedCopyTest extends MirrorTest {
   }
 
   @Test
-  @KnownBug(failsWith = "it is still being copied")
   void aCopyEndsThoughALongRowGetsANewKeyBeforeEverySeal() throws Exception {
+    Client holder = holdUpACopyBefore(5, 150);
+    Client mover = connect("app");
+    String move = "UPDATE t%d SET id = id + 100, a = a + 1".formatted(LAST_PART);
+    mover.run("SET synchronous_commit = off", move);
+    AtomicBoolean isOver = new AtomicBoolean();
+    CompletableFuture<Void> moving =
+        inBackground(
+            () -> {
+              while (!isOver.get()) {
+                mover.run(move);
+              }
+              return true;
+            });
+    try {
+      holder.run("COMMIT");
+      home.awaitServed("SELECT id FROM t WHERE a = -1");
+    } finally {
+      isOver.set(true);
+      moving.join();
+    }
+
+    assertMirrored("SELECT part, id, a, left(body, 8) FROM t ORDER BY part, id");
+    assertEquals(List.of("public.t:0"), home.verify());
+  }
+
+  @Test
+  void aRowThatHasMovedIsKnownOnlyByAKeyThatItAloneHasHad() throws Exception {
     serveSmallTable();
     Table table = home.catalog().requireTable("t");
     LongFunction<RowKey> keyOf =
         id -> new RowKey(table.key(table.primaryKey(), new Object[] {id, null}));
     Merge merge = new Merge(home.intake, 1 << 20);
+    LongConsumer moveTo =
+        id ->
+            merge.putPartial(
+                keyOf.apply(id - 1), keyOf.apply(id), new Object[] {id, Change.UNCHANGED});
     merge.begin();
-    merge.putPartial(keyOf.apply(10), new Object[] {10L, Change.UNCHANGED});
+    moveTo.accept(10);
+    merge.onSealed();
     assertTrue(merge.endPass());
-    for (long id = 10; id < 110 && !merge.isWhole(); id++) {
-      try (Merge.Window window = merge.open()) {
-        Delta read = new Delta(table);
-        read.put(keyOf.apply(id), MirroredTable.encode(new Object[] {id, 7L}));
-        merge.onWhole(keyOf.apply(id));
-        merge.putPartial(keyOf.apply(id + 1), new Object[] {id + 1, Change.UNCHANGED});
-        merge.onSealed();
-        merge.store(window, read, CopiedRows::new);
-      }
+    try (Merge.Window window = merge.open()) {
+      LongPredicate isFoundAt =
+          id -> {
+            Delta read = new Delta(table);
+            read.put(keyOf.apply(id), MirroredTable.encode(new Object[] {id, 7L}));
+            merge.store(window, read, CopiedRows::new);
+            return merge.isWhole();
+          };
+      moveTo.accept(11);
+      merge.onWhole(keyOf.apply(10));
+      moveTo.accept(12);
+      assertFalse(isFoundAt.test(11), "its move is not sealed");
+      merge.onSealed();
+      assertFalse(isFoundAt.test(10), "another row has had that key");
+      assertTrue(isFoundAt.test(11));
     }
-    assertTrue(merge.isWhole(), "it is still being copied");
   }
 
   /** Gives the transaction that keeps it from the last partition, which has these rows. */
