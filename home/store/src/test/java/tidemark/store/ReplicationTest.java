@@ -320,6 +320,23 @@ class ReplicationTest {
   }
 
   @Test
+  @KnownBug(failsWith = "it waits for the third")
+  void withOneReplicaDownAnothersClockMayBeSetForward() throws IOException {
+    String down = cluster.follower();
+    cluster.stop(down);
+    cluster.run("INSERT INTO t VALUES (1, 'confirmed')");
+    String leaper = cluster.follower();
+    cluster.clockErrorsMicros.put(leaper, 60_000_000L);
+    Database database = cluster.running.get(leaper).database();
+    for (int look = 0; look < 3_000; look++) {
+      assertFalse(
+          String.valueOf(database.obstacle()).contains("no answer from " + down),
+          "it waits for the third");
+      LockSupport.parkNanos(20 * Scheduler.MILLIS);
+    }
+  }
+
+  @Test
   void aRestoreStartsANewHistoryAndLosesTheTokensInBetween() throws IOException {
 
     long kept = cluster.run("INSERT INTO t VALUES (1, 'kept')");
