@@ -33,6 +33,7 @@ import tidemark.store.rows.StoreLimits;
 public final class DiskMirror implements HomeStore {
   private static final Logger LOG = LoggerFactory.getLogger(DiskMirror.class);
   private static final Duration WATCH_PERIOD = Duration.ofMillis(100);
+  private static final Duration SLOT_PERIOD = Duration.ofSeconds(4);
   private static final Duration SYNC_PERIOD = Duration.ofMillis(20);
   private static final Duration STALLED_SYNC = Duration.ofSeconds(2);
   private static final long RECENT_BYTES = 8 << 20;
@@ -61,6 +62,7 @@ public final class DiskMirror implements HomeStore {
   private volatile @Nullable String verdict;
   private volatile long syncedNanos = System.nanoTime();
   private boolean isFull;
+  private boolean wasLeaderless;
 
   private DiskMirror(
       Settings settings,
@@ -151,8 +153,18 @@ public final class DiskMirror implements HomeStore {
     threads.repeat("space", WATCH_PERIOD, this::watchSpace);
     threads.repeat("failovers", WATCH_PERIOD, () -> election.confer(upstream));
     threads.repeat("health", WATCH_PERIOD, this::watchHealth);
+    threads.repeat("slot", SLOT_PERIOD, this::guardSlotIfLeaderless);
     RehearsalCue cue = new RehearsalCue();
     threads.repeat("rehearsal", RehearsalCue.PERIOD, () -> maybeRehearse(cue));
+  }
+
+  /** An election is over long before the second look. */
+  private void guardSlotIfLeaderless() {
+    boolean isLeaderless = replica.leader() == null;
+    if (isLeaderless && wasLeaderless) {
+      upstream.guardSlot();
+    }
+    wasLeaderless = isLeaderless;
   }
 
   private void maybeRehearse(RehearsalCue cue) {

@@ -23,6 +23,11 @@ record LocatedMirror(Mirror mirror, PostgresUrl url, TimelineFile timelines)
   }
 
   @Override
+  public void guardSlot() {
+    mirror.slot().dropIfOvergrown();
+  }
+
+  @Override
   public void rehearse() {
     mirror.rehearse();
   }

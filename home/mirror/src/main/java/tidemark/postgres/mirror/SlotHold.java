@@ -6,6 +6,9 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.SqlException;
 import tidemark.postgres.admin.Requirements;
 import tidemark.postgres.admin.Slot;
 import tidemark.postgres.connect.Link;
@@ -19,6 +22,7 @@ import tidemark.store.state.ReplicatedLog;
  * and its process. Any thread may use it.
  */
 public final class SlotHold {
+  private static final Logger LOG = LoggerFactory.getLogger(SlotHold.class);
   private static final Duration IDLE = Duration.ofSeconds(2);
 
   private final PostgresUrl url;
@@ -74,6 +78,17 @@ public final class SlotHold {
           long number = ++looks;
           var _ = thread.schedule(() -> hangUpIfLast(number), IDLE.toNanos(), TimeUnit.NANOSECONDS);
         });
+  }
+
+  /** See {@link RemoteUpstream#guardSlot}. One that is in use is its holder's to watch. */
+  public void dropIfOvergrown() {
+    try (Link own = Link.open(url)) {
+      if (Slot.of(own).dropIfUnusedAndOver()) {
+        LOG.warn("Dropped the slot, which held too much WAL while no home node led");
+      }
+    } catch (SQLException | SqlException e) {
+      LOG.debug("Cannot watch the slot", e);
+    }
   }
 
   private SlotSight look() {

@@ -231,8 +231,29 @@ class HarmTest extends MirrorTest {
   @KnownBug(failsWith = "the slot is still there")
   void aRoleThatLosesReplicationWhileHomeIsDownLeavesNoSlot() throws Exception {
     unpublishWithAnOvergrownSlotAndNoRight();
-    assertEquals(
-        "0", app.select("SELECT count(*) FROM pg_replication_slots"), "the slot is still there");
+    assertEquals("0", slots(), "the slot is still there");
+  }
+
+  @Test
+  void aNodeWhoseMirrorHasStoppedStillDropsAnOvergrownSlot() throws Exception {
+    serveWithoutALimitOnSlots();
+    home.standAside("db-1");
+    overgrowSlot();
+    Wait.until("the slot to go", () -> slots().equals("0"));
+  }
+
+  @Test
+  @KnownBug(failsWith = "the slot is still there")
+  void anOvergrownSlotGoesThoughNoHomeNodeRuns() throws Exception {
+    serveWithoutALimitOnSlots();
+    home.stop("db-1");
+    overgrowSlot();
+    administer("CHECKPOINT");
+    assertEquals("0", slots(), "the slot is still there");
+  }
+
+  private String slots() throws SQLException {
+    return app.select("SELECT count(*) FROM pg_replication_slots");
   }
 
   @Test

@@ -134,6 +134,11 @@ final class Home implements AutoCloseable {
     }
 
     @Override
+    public void guardSlot() {
+      mirror.slot().dropIfOvergrown();
+    }
+
+    @Override
     public String database() {
       return settings.url().database();
     }
@@ -173,6 +178,11 @@ final class Home implements AutoCloseable {
     node.side.close();
     node.thread.close();
     accords.get(name).close();
+  }
+
+  void standAside(String name) {
+    running.get(name).store.standAside("the test says so");
+    Wait.until("it to stop leading", () -> running.get(name).mirror.status() == null);
   }
 
   long count(String metric) {

@@ -136,6 +136,12 @@ public final class Slot {
     return true;
   }
 
+  /** Likewise, unless it is in use. */
+  public boolean dropIfUnusedAndOver() throws SQLException {
+    State state = state();
+    return state != null && state.holder == 0 && dropIfOver(usage());
+  }
+
   /** The roles on which the right to have a slot may rest. Managed services give it by a group. */
   public List<Long> grounds() throws SQLException {
     return link.list(

@@ -20,6 +20,9 @@ public interface RemoteUpstream extends Upstream {
   /** Finds who holds the slot, without blocking. It answers once, on any thread. */
   void lookAtSlot(Consumer<SlotSight> then);
 
+  /** Drops a slot that holds too much, as a leader would. It may block. */
+  default void guardSlot() {}
+
   /** Goes through what a new leader asks of it first, and changes nothing. It may block. */
   default void rehearse() {}
 
