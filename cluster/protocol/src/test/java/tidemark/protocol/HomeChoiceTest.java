@@ -78,4 +78,12 @@ class HomeChoiceTest {
     moveAndThenLoseAllButTheFirst();
     assertFalse(usesFirst(world.start("eu-1", "eu")), "it uses the abandoned home");
   }
+
+  @Test
+  @KnownBug(failsWith = "it has left the home that is in use")
+  void aTrialPromotionOfTheSecondHomeMovesNoCache() {
+    promoted = new Reign(1, 2);
+    world.runFor(5 * SECONDS);
+    assertTrue(usesFirst(world.start("eu-2", "eu")), "it has left the home that is in use");
+  }
 }

@@ -94,7 +94,6 @@ class FormerPrimaryTest extends MirrorTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the old primary is still used")
   void isLeftForSuchAStandbyIfHomeWasDownAtItsPromotion(@TempDir Path folder) throws Exception {
     Postgres standby = startStandbyThatMissesAnAdoption();
     watchUntilAdopted(url(standby), folder).close();
@@ -173,6 +172,21 @@ class FormerPrimaryTest extends MirrorTest {
     closing(new HostWatch(url));
     String why = assertThrows(SQLException.class, () -> Link.open(url)).getMessage();
     assertTrue(why.contains(standby.port() + " may have taken over"), why);
+  }
+
+  /** Home sees just what it does in the test above. */
+  @Test
+  @KnownBug(failsWith = "the primary is not used")
+  void aRealPrimaryIsUsedWhileItsStandbyTurnsUsAway() throws Exception {
+    discardServerAfterwards();
+    Postgres standby = closing(server.startStandby());
+    standby.stop();
+    Files.writeString(standby.data().resolve("pg_hba.conf"), "host all all 127.0.0.1/32 reject\n");
+    standby.resume();
+    PostgresUrl url = url(standby);
+    closing(new HostWatch(url));
+    Wait.until("the refusal", () -> url.primaryChoice().objection() != null);
+    assertTrue(url.primaryChoice().allows(url.hosts().getFirst()), "the primary is not used");
   }
 
   @Test

@@ -657,18 +657,40 @@ public final class PrimaryChoice {
     }
   }
 
+  /** Leaves out those that were seen before any adoption. */
+  synchronized Map<Host, Long> standbyAdoptions() {
+    return Map.copyOf(standbyAdoptions);
+  }
+
+  /** Takes an earlier process's or another node's word that a host was a standby after these. */
+  void learnStandbys(Map<Host, Long> adoptions) {
+    if (noteStandbys(adoptions)) {
+      onChange.run();
+    }
+  }
+
+  private synchronized boolean noteStandbys(Map<Host, Long> adoptions) {
+    Map<Host, Long> news = new HashMap<>(adoptions);
+    news.entrySet().removeIf(it -> it.getValue() <= standbyAdoptions.getOrDefault(it.getKey(), 0L));
+    standbyAdoptions.putAll(news);
+    return !news.isEmpty();
+  }
+
   void onLook(Host host, @Nullable Role role) {
+    boolean isNews = false;
     synchronized (this) {
       firstLooks.remove(host);
       if (role == Role.STANDBY) {
         twins.remove(host);
-        standbyAdoptions.put(host, adoptionInForce());
+        isNews = noteStandbys(Map.of(host, adoptionInForce()));
       }
       roles.compute(host, (_, _) -> role);
       refusals.remove(host);
     }
     if (role != Role.STANDBY) {
       endForbiddenUses();
+    } else if (isNews) {
+      onChange.run();
     }
   }
 

@@ -18,6 +18,7 @@ import tidemark.core.Reign;
 import tidemark.postgres.connect.PostgresUrl.Host;
 import tidemark.postgres.connect.PrimaryChoice.Primary;
 import tidemark.postgres.connect.PrimaryChoice.Role;
+import tidemark.testkit.KnownBug;
 
 /** Which host is used after what a watch has seen. Nothing is dialled. */
 class PrimaryChoiceTest {
@@ -161,6 +162,44 @@ class PrimaryChoiceTest {
     }
     choice.endFirstLooks();
     assertUsed(A);
+  }
+
+  private void restartAndSeeBPromotedWithoutTheAdoption() throws IOException {
+    restart();
+    choice.beginFirstLooks();
+    seeAdopted(A, "a", 1, 100);
+    choice.onPrimary(B, new Primary("b", new Reign(1, 2), false, true, null, false));
+    choice.endFirstLooks();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void aStandbyThatAnyNodeSawAfterAnAdoptionNeedNotReplayIt(boolean isAnotherNode)
+      throws IOException {
+    seeAdopted(A, "a", 1, 100);
+    choice.onLook(B, Role.STANDBY);
+    if (isAnotherNode) {
+      String known = file.text();
+      Files.delete(folder.resolve("TIMELINES"));
+      restart();
+      file.learn(known);
+    }
+    restartAndSeeBPromotedWithoutTheAdoption();
+    assertUsed(B);
+
+    seeAdopted(A, "a", 1, 200);
+    restartAndSeeBPromotedWithoutTheAdoption();
+    assertUsed(A);
+  }
+
+  /** It shows just what a primary does that the adoption was made to set aside. */
+  @Test
+  @KnownBug(failsWith = "the old primary is still used")
+  void norNeedOneThatNoNodeSawBetweenTheAdoptionAndItsPromotion() throws IOException {
+    seeWithSlot(A, "a", 1, 1);
+    choice.onLook(B, Role.STANDBY);
+    restartAndSeeBPromotedWithoutTheAdoption();
+    assertFalse(choice.allows(A), "the old primary is still used");
   }
 
   @Test
