@@ -114,8 +114,20 @@ final class Eviction {
 
     @Override
     public void fail(SqlException error) {
-      log(error);
-      onClosed();
+      ServerConnection idle =
+          pool.stock.idle.stream()
+              .filter(it -> it.login.user().equals(user))
+              .findFirst()
+              .orElse(null);
+      if (idle == null) {
+        log(error);
+        onClosed();
+        return;
+      }
+      // The role or the server may be at its limit. A place that was freed could go to another.
+      pool.stock.idle.remove(idle);
+      idle.channel.closeFuture().addListener(_ -> pool.scheduler.guarded(pool::onGone));
+      succeed(idle);
     }
 
     private void log(SqlException error) {

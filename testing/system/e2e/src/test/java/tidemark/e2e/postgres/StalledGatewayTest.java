@@ -28,6 +28,8 @@ class StalledGatewayTest {
   void aPausedNodeLosesItsLocksAndOneThatIsOnlyCutOffKeepsThem(@TempDir Path dir) throws Exception {
     List<RawClient> clients = new ArrayList<>();
     try (Fronted fronted = start(dir)) {
+      fronted.direct("CREATE ROLE capped LOGIN CONNECTION LIMIT 2");
+      hold(fronted, "capped", "SELECT 1 FROM pg_advisory_lock_shared(7)", clients);
       for (String role : ROLES) {
         hold(fronted, role, "BEGIN; SELECT 1 FROM pg_advisory_xact_lock_shared(7)", clients);
         hold(fronted, role, "SELECT 1 FROM pg_advisory_lock_shared(7)", clients);
@@ -37,7 +39,14 @@ class StalledGatewayTest {
 
       fronted.cluster().fault("cut", NODE);
       fronted.direct("SELECT pg_sleep(6)");
-      assertEquals("4", fronted.direct(LOCKS));
+      assertEquals("5", fronted.direct(LOCKS));
+      Eventually.expect(
+          "another node to have the role's last connection",
+          () -> {
+            try (RawClient client = new RawClient(fronted.port(Fronted.FAR), "capped")) {
+              return last(client, "SELECT 1 FROM pg_sleep(0)").equals("1");
+            }
+          });
 
       pauseUntilLocksGo(fronted, Duration.ofSeconds(20));
     } finally {
