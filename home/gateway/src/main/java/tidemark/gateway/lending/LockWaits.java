@@ -8,7 +8,9 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Scheduler;
 
@@ -24,14 +26,14 @@ final class LockWaits {
   /** A migration's lock is shorter, and a slow moment is better than errors. */
   private static final long BRIEF_NANOS = Scheduler.SECONDS / 2;
 
-  /** A far transaction holds its rows for several round trips, with nothing wrong. */
+  /** For a row that a direct connection holds. */
   private static final long BRIEF_FOR_ROW_NANOS = Scheduler.SECONDS;
 
   /**
    * A server process that has been waiting for a while.
    *
    * @param isForTable as opposed to a row, for which others of its topic may have no need
-   * @param holders differs once the lock has changed hands, which may be those of no loan of ours
+   * @param holders the sum of their ids, which differs once the lock has changed hands
    */
   record Wait(int pid, boolean isForTable, long nanos, long holders) {}
 
@@ -49,8 +51,21 @@ final class LockWaits {
     int waits;
     int hopeless;
     int forTables;
+    boolean isHeldBySession;
     long longestNanos;
+
+    /** A wait that is shorter is waited out, however crowded the application is. */
+    long briefNanos() {
+      if (forTables > 0) {
+        return BRIEF_NANOS;
+      }
+      // A far transaction holds its rows for many round trips, with nothing wrong.
+      return isHeldBySession ? HOPELESS_NANOS : BRIEF_FOR_ROW_NANOS;
+    }
   }
+
+  /** Whether a server process is in the pool of any gateway. */
+  LongPredicate isPooled = _ -> false;
 
   private final Consumer<Consumer<List<Wait>>> ask;
   private final IntSupplier poolSize;
@@ -96,6 +111,9 @@ final class LockWaits {
           count = 0;
           Set<Waiter> ended = new HashSet<>(waiters);
           waiters = new HashSet<>();
+          // The first to wait for a row holds the lock for which the others wait.
+          Set<Long> waiting =
+              waits.stream().map(wait -> (long) wait.pid).collect(Collectors.toSet());
           for (Wait wait : waits) {
             Integer topic = onWait.apply(wait.pid);
             if (topic != null) {
@@ -106,6 +124,9 @@ final class LockWaits {
               jam.hopeless += wait.nanos > HOPELESS_NANOS ? 1 : 0;
               jam.longestNanos = Math.max(jam.longestNanos, wait.nanos);
               jam.forTables += wait.isForTable ? 1 : 0;
+              jam.isHeldBySession =
+                  jam.isHeldBySession
+                      || (!waiting.contains(wait.holders) && isPooled.test(wait.holders));
             }
           }
           ended.removeAll(waiters);
@@ -138,7 +159,7 @@ final class LockWaits {
   Verdict judge(int topic, boolean isCrowded) {
     Jam jam = count == 0 ? null : byTopic.get(topic);
     if (jam == null
-        || jam.longestNanos < (jam.forTables == 0 ? BRIEF_FOR_ROW_NANOS : BRIEF_NANOS)
+        || jam.longestNanos < jam.briefNanos()
         || hasMovedWithin(topic, Math.min(jam.longestNanos, WaitQueue.MAX_WAIT_NANOS))) {
       return Verdict.WAIT;
     }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
@@ -51,6 +52,13 @@ final class Rosters implements Network.Receiver {
     network.listen(Network.Service.ROSTERS, this);
     pool.scheduler.repeat(PERIOD_NANOS, this::announce);
     pool.stock.onConnected = this::announce;
+    pool.lockWaits.isPooled = this::lists;
+  }
+
+  private boolean lists(long pid) {
+    return Stream.concat(
+            own.stream(), byProcess.values().stream().flatMap(it -> it.entries.stream()))
+        .anyMatch(entry -> entry.pid == pid);
   }
 
   Collection<Roster> ofOthers() {

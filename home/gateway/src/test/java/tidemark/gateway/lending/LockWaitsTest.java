@@ -13,7 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.gateway.lending.LockWaits.Verdict;
 import tidemark.gateway.lending.LockWaits.Wait;
-import tidemark.testkit.KnownBug;
 
 class LockWaitsTest {
   private static final int TOPIC = 1;
@@ -64,11 +63,23 @@ class LockWaitsTest {
 
   /** Six round trips of 250 ms take this long. */
   @Test
-  @KnownBug(failsWith = "HURRY")
   void aRowThatAFarTransactionHoldsIsWaitedFor() {
+    watched.isPooled = pid -> pid == 7;
     found = Collections.nCopies(3, new Wait(1, /* isForTable= */ false, 1_500 * MILLIS, 7));
     watched.update(POOL, _ -> TOPIC);
     assertEquals(Verdict.WAIT, watched.judge(TOPIC, /* isCrowded= */ true));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1500, 1", "2600, 7"})
+  void butNotForLongNorIfOnlyItsFirstWaiterIsASession(long millis, long pooled) {
+    watched.isPooled = pid -> pid == pooled;
+    found =
+        IntStream.of(1, 2, 3)
+            .mapToObj(pid -> new Wait(pid, false, millis * MILLIS, pid == 1 ? 7 : 1))
+            .toList();
+    watched.update(POOL, _ -> TOPIC);
+    assertEquals(Verdict.HURRY, watched.judge(TOPIC, /* isCrowded= */ true));
   }
 
   @ParameterizedTest
