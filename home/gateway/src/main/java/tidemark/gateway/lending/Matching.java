@@ -24,7 +24,7 @@ public final class Matching {
   public boolean holdsBack(Borrower borrower) {
     PostgresLogin login = borrower.opening().login();
     return pool.lockWaits.holdsBack(borrower.topic())
-        || (!pool.isMirrored(login) && haveOthersTheirShare())
+        || isBeyondOthersShare(login)
         || (pool.external.newestFor(login) == null
             && mayYetGetOne(login)
             && freeFor(borrower) == null)
@@ -48,6 +48,10 @@ public final class Matching {
                 .map(each -> each.login));
     return pool.external.expectsToken(login, nowNanos)
         || soonFree.anyMatch(each -> pool.external.areAlike(each, login));
+  }
+
+  boolean isBeyondOthersShare(PostgresLogin login) {
+    return !pool.isMirrored(login) && haveOthersTheirShare();
   }
 
   /** Other databases leave half of the pool to the mirrored one. */

@@ -45,8 +45,10 @@ public final class Retirement {
   void maybeMakeRoom(Borrower borrower) {
     PostgresLogin login = borrower.opening().login();
     ConnectionLimit limit = pool.rebuffs.limitOn(login);
+    boolean lacksShare = limit == null && matching.isBeyondOthersShare(login);
     boolean lacksRoom =
-        pool.queue.isCrowdedOut(borrower)
+        lacksShare
+            || pool.queue.isCrowdedOut(borrower)
             || (!matching.canDialFor(login) && matching.spareFor(login) == null);
     // The room that an ended session leaves is of no use until a connection can be made in it.
     if (!lacksRoom
@@ -54,22 +56,31 @@ public final class Retirement {
         || pool.allowance.mayGrow()
         || stock.dialling.size() >= Matching.MAX_DIALLING
         || pool.lockWaits.holdsBack(borrower.topic())
-        || (limit == null && matching.holdsBack(borrower))) {
+        || (limit == null && !lacksShare && matching.holdsBack(borrower))) {
       return;
     }
-    Predicate<PostgresLogin> isRival = each -> limit == null || limit.counts(each);
+    Predicate<PostgresLogin> isRival =
+        lacksShare ? each -> !pool.isMirrored(each) : countedBy(limit);
     long pins = stock.pinned.count(each -> isRival.test(each.login));
     long shared = stock.connectedLogins().filter(isRival).count() - pins;
     long beyondSize = limit == null && matching.mayDial() ? pool.allowance.besides((int) pins) : 0;
     if (Pins.isDue(
         pool.scheduler.nowNanos() - pool.queue.sinceNanos(borrower), pins - beyondSize, shared)) {
-      endPinUnder(limit);
+      endPinOf(isRival);
     }
+  }
+
+  private static Predicate<PostgresLogin> countedBy(@Nullable ConnectionLimit limit) {
+    return login -> limit == null || limit.counts(login);
   }
 
   /** Ends a pinned session to make room under a limit, or in the server if that is null. */
   public boolean endPinUnder(@Nullable ConnectionLimit limit) {
-    if (!stock.pinned.endLongestIdle(each -> limit == null || limit.counts(each.login))) {
+    return endPinOf(countedBy(limit));
+  }
+
+  private boolean endPinOf(Predicate<PostgresLogin> isRival) {
+    if (!stock.pinned.endLongestIdle(each -> isRival.test(each.login))) {
       return false;
     }
     endedPins.increment();

@@ -364,6 +364,7 @@ public final class Review {
     // Another database's idle connections are soon closed, and nothing could replace this one.
     state.hidesState |=
         !pool.isMirrored(connection.login)
+            && !state.isPinnedByDoubt()
             && (residue.isPrivate || pool.external.has(connection.login));
     Finding finding = new Finding(state.settled(token, doings, newSettings), consequences);
     if ((ranOldPlans || (residue.hasOwnPlans() && consequences.has(Effect.RUNS_ROUTINES)))

@@ -4,9 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,15 +17,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 class GivingWayTest {
   private static final String PIN = "SELECT worth('1')";
 
+  private static final int POOL_SIZE = 40;
+  private static final String SCHEMA =
+      "CREATE FUNCTION worth(text, OUT value text) LANGUAGE plpgsql"
+          + " AS $$BEGIN EXECUTE 'SELECT ' || $1 INTO value; END$$";
+
   private static Fronted fronted;
   private static int roles;
 
   @BeforeAll
   static void start(@TempDir Path dir) throws Exception {
-    String schema =
-        "CREATE FUNCTION worth(text, OUT value text) LANGUAGE plpgsql"
-            + " AS $$BEGIN EXECUTE 'SELECT ' || $1 INTO value; END$$";
-    fronted = Fronted.start(dir, 40, 40, schema);
+    fronted = Fronted.start(dir, 40, POOL_SIZE, SCHEMA);
     fronted.trustEveryone();
   }
 
@@ -53,6 +57,28 @@ class GivingWayTest {
         assertEquals("1", ask(newcomer));
         assertEquals("57P01", RawClient.valuesIn(first.until("EZ")));
         assertEquals("1", ask(third));
+      }
+    }
+  }
+
+  @Test
+  void soDoesOneOfAnotherDatabaseWhenThoseHaveTheirHalfOfThePool() throws Exception {
+    fronted.direct("CREATE DATABASE annex");
+    try (RawClient admin =
+        new RawClient(fronted.server().port(), "tidemark", "database", "annex")) {
+      admin.run(SCHEMA);
+    }
+    List<RawClient> clients = new ArrayList<>();
+    try (RawClient bystander = connect("app", "4MB")) {
+      assertEquals("1", ask(bystander));
+      while (clients.size() <= POOL_SIZE / 2) {
+        clients.add(new RawClient(fronted.port(Fronted.FAR), "app", "database", "annex"));
+        assertEquals("1", ask(clients.getLast()));
+      }
+      assertEquals("1", ask(bystander));
+    } finally {
+      for (RawClient client : clients) {
+        client.close();
       }
     }
   }
