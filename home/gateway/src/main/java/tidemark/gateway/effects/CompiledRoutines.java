@@ -29,7 +29,7 @@ final class CompiledRoutines {
       Pattern.compile("(cursor|table|schema|database)_to_xml.*");
   private static final Pattern HIDES_STATE =
       Pattern.compile(
-          "setseed|dblink_connect(_u)?|pg_backup_start|pg_replication_origin_session_setup"
+          "setseed|isn_weak|dblink_connect(_u)?|pg_backup_start|pg_replication_origin_session_setup"
               + "|pg_(create|copy)_\\w+_replication_slot");
 
   /** The compiled code of these neither writes nor keeps anything for a session. */

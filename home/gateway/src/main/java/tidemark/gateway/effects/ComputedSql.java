@@ -2,6 +2,7 @@ package tidemark.gateway.effects;
 
 import java.util.List;
 import java.util.Set;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import tidemark.sql.syntax.Lexemes;
 
@@ -53,14 +54,7 @@ record ComputedSql(String text, boolean isWhole) {
       return new ComputedSql(part.at(0).text(), true);
     }
     if (part.isCallOf(Set.of("format")) && part.size() > 3) {
-      ComputedSql format = joined(part.argumentsOf(0).getFirst());
-      return new ComputedSql(
-          SPECIFIER.matcher(format.text).replaceAll(found -> standIn(found.group(1))),
-          format.isWhole
-              && SPECIFIER
-                  .matcher(format.text)
-                  .results()
-                  .allMatch(r -> "IL%".contains(r.group(1))));
+      return formatted(part.argumentsOf(0));
     }
     if (part.isCallOf(Set.of("quote_literal", "quote_nullable"))) {
       return new ComputedSql(VALUE, true);
@@ -68,7 +62,34 @@ record ComputedSql(String text, boolean isWhole) {
     return new ComputedSql(
         NAME,
         part.isCallOf(Set.of("quote_ident"))
+            || isTriggersTable(part)
             || (part.size() == 1 && TRIGGER_NAMES.contains(part.at(0).keyword())));
+  }
+
+  private static ComputedSql formatted(List<Lexemes> arguments) {
+    ComputedSql format = joined(arguments.getFirst());
+    boolean isWhole = format.isWhole;
+    // A computed part of the format could have specifiers of its own, and shift the arguments.
+    boolean areInOrder = arguments.getFirst().size() == 1;
+    int next = 1;
+    for (MatchResult found : SPECIFIER.matcher(format.text).results().toList()) {
+      areInOrder &= !found.group().contains("$");
+      isWhole &=
+          "IL%".contains(found.group(1))
+              || (found.group(1).equals("s")
+                  && areInOrder
+                  && next < arguments.size()
+                  && joined(arguments.get(next)).equals(new ComputedSql(NAME, true)));
+      next += found.group(1).equals("%") ? 0 : 1;
+    }
+    return new ComputedSql(
+        SPECIFIER.matcher(format.text).replaceAll(found -> standIn(found.group(1))), isWhole);
+  }
+
+  /** PostgreSQL quotes such a name as it prints it. */
+  private static boolean isTriggersTable(Lexemes part) {
+    return String.join(" ", part.all().stream().map(token -> token.keyword()).toList())
+        .matches("tg_relid :: regclass( :: text)?");
   }
 
   private static String standIn(String specifier) {
