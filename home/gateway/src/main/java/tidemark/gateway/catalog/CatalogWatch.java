@@ -47,6 +47,8 @@ public final class CatalogWatch {
   private @Nullable Look lastLook;
   private long changes;
   private long blindSpots;
+  private long roleNames;
+  private long xmin;
   private long askedNanos;
   private long lookedNanos;
 
@@ -87,13 +89,18 @@ public final class CatalogWatch {
     return lastLook;
   }
 
+  /** The {@link #graph} has the work of all transactions before this one; 0 if it is empty. */
+  public long xmin() {
+    return xmin;
+  }
+
   public long blindSpots() {
     return blindSpots;
   }
 
   /**
-   * Another number for each graph, whatever its database. While the last look is too old to say
-   * which graph holds, it is a new number each time.
+   * Another number for each graph and each naming of the roles, whatever its database. While the
+   * last look is too old to say which graph holds, it is a new number each time.
    *
    * @param isLateEnough whether a look at this position of the WAL has all that the asker has seen
    */
@@ -170,7 +177,9 @@ public final class CatalogWatch {
     lookedNanos = scheduler.nowNanos();
     seenNanos = look == null ? seenNanos : beganNanos;
     blindSpots = look == null ? blindSpots : look.blindSpots();
-    if (look != null && !look.graph().equals(graph)) {
+    xmin = look == null ? xmin : look.xmin();
+    if (look != null && (!look.graph().equals(graph) || look.roleNames() != roleNames)) {
+      roleNames = look.roleNames();
       graph = look.graph();
       changes = lookedNanos;
     }

@@ -38,7 +38,8 @@ public final class Lookout implements AutoCloseable {
         UNION ALL SELECT xmin FROM %s
         UNION ALL SELECT xmin FROM pg_type WHERE typname = ANY (?::name[]) AND typtype <> 'c'
         UNION ALL SELECT xmin FROM pg_event_trigger), 0)), %s,
-        pg_snapshot_xmin(pg_current_snapshot())::text::int8
+        pg_snapshot_xmin(pg_current_snapshot())::text::int8,
+        (SELECT sum(hashnameextended(rolname, oid::int8) >> 24)::int8 FROM pg_roles)
       """
           .formatted(Tripwires.RELATION_WIRE, GraphReader.FIXED_BY_PARSING, Tripwires.ROUTINE_WIRE);
 
@@ -49,12 +50,25 @@ public final class Lookout implements AutoCloseable {
    * @param graph the same object for as long as the catalog's code is the same
    * @param settled the graph of a few seconds ago, whose catalog the sites should have by now
    * @param blindSpots counts the times that code may have come and gone between two looks
+   * @param xmin the graph has the work of all transactions before this one
+   * @param roleNames a hash of which role has which name, since parsing fixes a {@code regrole} too
    */
   public record Look(
-      String server, String position, CatalogGraph graph, CatalogGraph settled, long blindSpots) {}
+      String server,
+      String position,
+      CatalogGraph graph,
+      CatalogGraph settled,
+      long blindSpots,
+      long xmin,
+      long roleNames) {}
 
   private record Seen(
-      boolean hasTripped, String position, String sign, boolean routinesStirred, long xmin) {}
+      boolean hasTripped,
+      String position,
+      String sign,
+      boolean routinesStirred,
+      long xmin,
+      long roleNames) {}
 
   private record Hashes(String ofRelations, String ofGround, long position) {}
 
@@ -131,7 +145,8 @@ public final class Lookout implements AutoCloseable {
                     row.getString(4),
                     row.getString(5),
                     row.getLong(6) != row.getLong(8),
-                    row.getLong(9)),
+                    row.getLong(9),
+                    row.getLong(10)),
             (Object) graph.declaredTypes.toArray(String[]::new));
     // One may have been made, run and dropped. A new graph says so, though it is like the last.
     routineStirs += seen.routinesStirred ? 1 : 0;
@@ -147,7 +162,7 @@ public final class Lookout implements AutoCloseable {
     }
     xmin = seen.xmin;
     maybeSettle(url.machine().nowNanos());
-    return new Look(server, seen.position, graph, settled, blindSpots);
+    return new Look(server, seen.position, graph, settled, blindSpots, xmin, seen.roleNames);
   }
 
   /**

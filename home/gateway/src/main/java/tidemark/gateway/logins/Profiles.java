@@ -40,6 +40,7 @@ public final class Profiles {
       timezone timezone_abbreviations transform_null_equals application_name\
       """;
 
+  private static final String FIRST_WITH_TRIGGERS = "17";
   private static final String SERVER = "tidemark.server";
   private static final String CAN_CHECK_CLIENT = "tidemark.can_check_client";
   private static final String GUARDS_SET_CONFIG = "tidemark.guards_set_config";
@@ -132,12 +133,6 @@ public final class Profiles {
   private static final String OWNERS =
       "SELECT refobjid FROM pg_catalog.pg_shdepend WHERE deptype OPERATOR(pg_catalog.=) 'o' UNION";
 
-  private static final String LOGIN_TRIGGERS =
-      """
-      SELECT 1 FROM pg_catalog.pg_event_trigger
-      WHERE evtevent OPERATOR(pg_catalog.=) 'login' AND evtenabled OPERATOR(pg_catalog.<>) 'D'
-      """;
-
   /** The server's files or a login trigger may give these, and then no catalog names them. */
   private static final Set<String> OWN_NAMES =
       Set.of(
@@ -195,6 +190,7 @@ public final class Profiles {
     private final ServerConnection connection;
     private final Map<String, String> reported;
     private final CatalogGraph graph;
+    private final long graphXmin;
     private final boolean isGraphCurrent;
     private final Reply<Profile> reply;
 
@@ -211,6 +207,7 @@ public final class Profiles {
       this.isGraphCurrent = isGraphCurrent;
       this.reply = reply;
       graph = pool.watchOf(connection).graph();
+      graphXmin = pool.watchOf(connection).xmin();
       triggers = graph.hasLoginTriggers() ? consequencesOfLogin(graph) : null;
     }
 
@@ -220,12 +217,12 @@ public final class Profiles {
           query,
           owners.isEmpty() ? reply : ifDenied(() -> start("")),
           rows -> {
-            if (triggers != null) {
-              readWhatTriggersLeft(query, rows);
-            } else if (isGraphCurrent) {
-              reply.succeed(profileOf(connection, reported, rows, rows, null, Holdings.NONE));
-            } else {
+            if (!isGraphCurrent) {
               findUnreadTriggers(() -> readWhatTriggersLeft(query, rows));
+            } else if (triggers != null) {
+              readWhatTriggersLeft(query, rows);
+            } else {
+              reply.succeed(profileOf(connection, reported, rows, rows, null, Holdings.NONE));
             }
           });
     }
@@ -233,12 +230,26 @@ public final class Profiles {
     /** Home's own role may have no right to look into the database at all. */
     private void findUnreadTriggers(Runnable then) {
       connection.ask(
-          LOGIN_TRIGGERS,
-          ifDenied(then),
+          loginTriggers(graphXmin),
+          ifDenied(
+              () -> {
+                triggers = mayHideTriggers() ? ofUnreadTriggers(graph) : triggers;
+                then.run();
+              }),
           rows -> {
-            triggers = rows.isEmpty() ? null : consequencesOfLogin(graph);
+            boolean areNewer = rows.stream().anyMatch(row -> "t".equals(row.getFirst()));
+            triggers =
+                areNewer
+                    ? ofUnreadTriggers(graph)
+                    : rows.isEmpty() ? triggers : consequencesOfLogin(graph);
             then.run();
           });
+    }
+
+    /** A look into the mirrored database is only late, which must not end its sessions. */
+    private boolean mayHideTriggers() {
+      return !pool.isMirrored(connection.login)
+          && reported.getOrDefault("server_version", "").compareTo(FIRST_WITH_TRIGGERS) >= 0;
     }
 
     /**
@@ -279,12 +290,28 @@ public final class Profiles {
 
   /** For a database that has login triggers. Those that the graph lacks may do anything. */
   static Consequences consequencesOfLogin(CatalogGraph graph) {
+    return graph.hasLoginTriggers()
+        ? graph.consequencesOf(CatalogGraph.onLogin())
+        : ofUnreadTriggers(graph);
+  }
+
+  private static Consequences ofUnreadTriggers(CatalogGraph graph) {
     Code code = CatalogGraph.onLogin();
-    if (!graph.hasLoginTriggers()) {
-      code.add(Code.of(Effect.RUNS_UNREAD_CODE));
-      code.add(Code.of(Effect.KEEPS_UNREAD_STATE));
-    }
+    code.add(Code.of(Effect.RUNS_UNREAD_CODE, Effect.KEEPS_UNREAD_STATE));
     return graph.consequencesOf(code);
+  }
+
+  /** For each, whether it or any routine has been written by this transaction or a later one. */
+  private static String loginTriggers(long xid) {
+    return """
+      SELECT EXISTS (SELECT FROM (SELECT t.xmin UNION ALL SELECT xmin FROM pg_catalog.pg_proc
+            WHERE oid OPERATOR(pg_catalog.>=) 16384::pg_catalog.oid) AS code (writer)
+          WHERE pg_catalog.age(writer) OPERATOR(pg_catalog.>=) 0 AND pg_catalog.age(writer)
+            OPERATOR(pg_catalog.<=) pg_catalog.age('%s'::pg_catalog.xid8::pg_catalog.xid))
+      FROM pg_catalog.pg_event_trigger AS t
+      WHERE evtevent OPERATOR(pg_catalog.=) 'login' AND evtenabled OPERATOR(pg_catalog.<>) 'D'
+      """
+        .formatted(xid);
   }
 
   private static Set<String> customNames(ServerConnection connection, CatalogGraph graph) {
@@ -344,6 +371,13 @@ public final class Profiles {
       beneath.put(name, serverValues.getOrDefault(name, reset.builtIn.getOrDefault(name, "")));
     }
     Map<String, String> preset = changes(reset.values, first.values);
+    Map<String, String> ownBefore = new HashMap<>(reset.own);
+    if (consequences.has(Effect.SETS_STALENESS)
+        || consequences.has(Effect.RUNS_UNREAD_CODE)
+        || consequences.mayHideState()) {
+      // A trigger may have set the bound to its default, which nothing shows.
+      ownBefore.remove(Profile.STALENESS);
+    }
     Profile profile =
         new Profile(
             pool.isMirrored(connection.login),
@@ -351,7 +385,7 @@ public final class Profiles {
             Map.copyOf(settings),
             defaults,
             preset,
-            new Profile.Own(Map.copyOf(reset.own), changes(reset.own, first.own)));
+            new Profile.Own(Map.copyOf(reset.own), changes(ownBefore, first.own)));
     connection.fixedAtLogin = fixedAtLogin;
     connection.residue =
         new Residue(server, profile, beneath, connection.startedWith, canCheckClient);

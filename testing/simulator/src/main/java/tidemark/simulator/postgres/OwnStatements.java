@@ -89,7 +89,7 @@ final class OwnStatements {
     long xid = server.snapshot().xmax();
     Stream<Table> tables = contents.tables().values().stream();
     if (sql.contains("'now'::timestamptz")) {
-      return one(0, 0, true, server.printedPosition(), contents.catalogVersion(), 0, 0, 0, xid);
+      return one(0, 0, true, server.printedPosition(), contents.catalogVersion(), 0, 0, 0, xid, 0);
     } else if (sql.startsWith("WITH relations") && sql.contains("pg_current_wal_insert_lsn")) {
       return one(contents.catalogVersion(), 0, server.printedPosition());
     } else if (sql.startsWith("WITH relations")) {

@@ -162,6 +162,7 @@ class CleanConnectionsTest {
             | enum_range('a'::stage, NULL)
           CREATE TYPE e_a AS ENUM ('1'); CREATE TYPE e_b AS ENUM ('2') | ALTER TYPE e_%s RENAME TO e_%s \
             | enum_first(NULL::e_a)
+          CREATE ROLE r_a; CREATE ROLE r_b | ALTER ROLE r_%s RENAME TO r_%s | 'r_a'::regrole::oid
           CREATE COLLATION a FROM ucs_basic; CREATE COLLATION b (provider = icu, locale = 'und') \
             | ALTER COLLATION %s RENAME TO %s | 'a' < 'B' COLLATE a
           CREATE TEXT SEARCH CONFIGURATION a (COPY = simple); CREATE TEXT SEARCH CONFIGURATION b (COPY = english) \

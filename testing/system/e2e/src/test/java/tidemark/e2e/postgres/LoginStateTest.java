@@ -385,6 +385,54 @@ class LoginStateTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andIfHomeCouldOnceOrItsRoleMayNotListTriggers(boolean couldOnce) throws Exception {
+    String name = "annex_" + couldOnce;
+    greet(name, "NULL");
+    fronted.direct("CREATE DATABASE " + name);
+    String trigger =
+        "CREATE OR REPLACE FUNCTION greet() RETURNS event_trigger LANGUAGE plpgsql AS $$BEGIN %s END$$;";
+    String setUp =
+        """
+        CREATE TABLE mood AS SELECT 'early' AS value; GRANT SELECT ON mood TO PUBLIC;
+        CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()
+        """;
+    String shutHomeOut =
+        """
+        REVOKE CONNECT ON DATABASE %s FROM PUBLIC; GRANT CONNECT ON DATABASE %1$s TO %1$s; COMMIT;
+        SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE datname = '%1$s' AND usename = 'app'
+        """
+            .formatted(name);
+    try (RawClient admin = new RawClient(fronted.server().port(), "tidemark", "database", name)) {
+      assertEquals("", ask(admin, trigger.formatted("") + setUp));
+      if (couldOnce) {
+        connect(name, "database", name).close();
+      } else {
+        ask(admin, "REVOKE SELECT ON pg_event_trigger FROM PUBLIC");
+      }
+      ask(admin, shutHomeOut);
+      ask(
+          admin,
+          trigger.formatted("PERFORM set_config('app.mood', value, false) FROM public.mood;"));
+      try (RawClient client = connect(name, "database", name)) {
+        ask(admin, "UPDATE mood SET value = 'late'");
+        assertEquals("early", ask(client, "SHOW app.mood"));
+      }
+    }
+  }
+
+  @Test
+  void aTriggersBoundOnStalenessHoldsThoughItIsTheDefault() throws Exception {
+    greet("strict", "SET tidemark.max_staleness = '0'");
+    fronted.direct("ALTER ROLE strict SET tidemark.max_staleness = '0'");
+    String show = "SHOW tidemark.max_staleness";
+    int port = fronted.port(Fronted.FAR);
+    assertEquals(
+        askOnce(port, show, "strict"),
+        askOnce(port, show, "strict", "tidemark.max_staleness", "1s"));
+  }
+
   @Test
   void allThatItLeavesIsFromOneRunAndGoesWithTheSession() throws Exception {
     greet(
