@@ -177,6 +177,10 @@ public final class HomeEnd implements Network.Receiver {
               isLeaving,
               gateway.isHindered(),
               stalled,
+              streams.values().stream()
+                  .filter(it -> it.listener.awaitsTurn())
+                  .map(it -> it.id)
+                  .toList(),
               grants,
               missed(),
               bearings),

@@ -479,7 +479,12 @@ public final class SiteEnd implements Network.Receiver {
           endAll();
         }
         Set<Long> stalled = Set.copyOf(pong.stalled());
-        streams.values().forEach(it -> it.onPong(answeredPingNanos, stalled.contains(it.id)));
+        Set<Long> queued = Set.copyOf(pong.queued());
+        streams
+            .values()
+            .forEach(
+                it ->
+                    it.onPong(answeredPingNanos, stalled.contains(it.id), queued.contains(it.id)));
         onReachable.run();
       } else if (frame instanceof TunnelMessage.Segment segment && segment.epoch() == epoch) {
         Stream stream = streams.get(segment.stream());

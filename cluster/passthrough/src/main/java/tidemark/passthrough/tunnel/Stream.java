@@ -74,6 +74,11 @@ public final class Stream {
       return false;
     }
 
+    /** Whether it has long waited in a queue that moves, so that its time has yet to start. */
+    default boolean awaitsTurn() {
+      return false;
+    }
+
     /** Whether an answer is still to come, though a part of it may have. */
     default boolean isWaiting() {
       return false;
@@ -127,6 +132,7 @@ public final class Stream {
   private long dueNanos;
   private long lateNanos;
   private boolean isStalledThere;
+  private boolean isQueuedThere;
   private int ticksSinceBytes = FLOWING_TICKS;
 
   /** For how long bytes had kept coming. A pause is waited out for no longer than that. */
@@ -231,13 +237,15 @@ public final class Stream {
   /**
    * Shortly before then, pings tell home that it is overdue. It ends early if none of those is
    * answered, if the answer is that it has stalled, or if its replica falls silent. Later on it
-   * must be PostgreSQL that takes its time, and a short silence is waited out.
+   * must be PostgreSQL that takes its time, and a short silence is waited out. So it is while home
+   * last said that it {@link Listener#awaitsTurn}.
    */
   public void expectAnswerAt(long nanos) {
     long nowNanos = carrier.nowNanos();
     dueNanos = Math.max(nanos, nowNanos + LEAST_NANOS);
     lateNanos = Math.min(dueNanos + GRACE_NANOS, Math.max(nanos, nowNanos) + LATEST_NANOS);
     isStalledThere = false;
+    isQueuedThere = false;
   }
 
   /** Whether a ping of this time says so. */
@@ -266,7 +274,8 @@ public final class Stream {
   }
 
   /** Takes home's answer to a ping of this time. */
-  void onPong(long pingNanos, boolean isStalled) {
+  void onPong(long pingNanos, boolean isStalled, boolean isQueued) {
+    isQueuedThere = isQueued;
     isStalledThere = isStalled && isOverdueAt(pingNanos);
   }
 
@@ -275,7 +284,10 @@ public final class Stream {
    */
   void endIfHopeless(long nowNanos, long answeredNanos, boolean isSilent) {
     boolean isLate = nowNanos - lateNanos >= 0 && !isExcused(answeredNanos);
-    if (!over && isOverdueAt(nowNanos) && nowNanos - dueNanos >= 0 && (isSilent || isLate)) {
+    if (!over
+        && isOverdueAt(nowNanos)
+        && nowNanos - dueNanos >= 0
+        && ((isSilent && !isQueuedThere) || isLate)) {
       carrier.onClose(this);
       end();
     }

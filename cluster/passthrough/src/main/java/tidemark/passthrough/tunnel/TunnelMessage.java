@@ -50,6 +50,7 @@ sealed interface TunnelMessage {
    * @param isLeaving whether it wants no more streams
    * @param isHindered whether new streams would have to wait, so that any other gateway is better
    * @param stalled those of the overdue streams for which PostgreSQL is running nothing
+   * @param queued the streams that await their turns in a queue that moves
    * @param missed the other gateways whose connections to it have just broken, or been refused
    */
   record Pong(
@@ -60,6 +61,7 @@ sealed interface TunnelMessage {
       boolean isLeaving,
       boolean isHindered,
       List<Long> stalled,
+      List<Long> queued,
       List<Long> grants,
       List<String> missed,
       Bearings bearings)
@@ -113,6 +115,7 @@ sealed interface TunnelMessage {
                   .bool(pong.isLeaving())
                   .bool(pong.isHindered())
                   .list(pong.stalled, (stream, to) -> to.varLong(stream))
+                  .list(pong.queued, (stream, to) -> to.varLong(stream))
                   .list(pong.grants, (grant, to) -> to.varLong(grant))
                   .list(pong.missed, (name, to) -> to.string(name)));
       case Segment segment ->
@@ -153,6 +156,7 @@ sealed interface TunnelMessage {
               in.varLong(),
               in.bool(),
               in.bool(),
+              in.list(ByteReader::varLong),
               in.list(ByteReader::varLong),
               in.list(ByteReader::varLong),
               in.list(ByteReader::string),

@@ -39,6 +39,7 @@ class TunnelTest {
     boolean isOverdue;
     boolean isStalled;
     boolean isForsaken;
+    boolean awaitsTurn;
 
     /** How much of what it has received it has been permitted to start. */
     int started;
@@ -83,6 +84,11 @@ class TunnelTest {
     @Override
     public boolean isStalled() {
       return isStalled;
+    }
+
+    @Override
+    public boolean awaitsTurn() {
+      return awaitsTurn;
     }
 
     @Override
@@ -207,6 +213,51 @@ class TunnelTest {
       rig.node.resume();
       rig.world.runFor(5 * SECONDS);
       assertFalse(far.hasEnded, "stalled at " + startNanos);
+    }
+  }
+
+  /** Its first segment is sent now, and home is paused so much later. */
+  private static End queueAndPause(Rig rig, long pauseNanos) {
+    End far = rig.open(new byte[1]);
+    far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
+    rig.world.runFor(SECONDS);
+    rig.accepted.getFirst().awaitsTurn = true;
+    rig.world.runFor(pauseNanos - SECONDS);
+    rig.home.pause();
+    return far;
+  }
+
+  private static void assertOutlastsStall(long fromMillis, long toMillis) {
+    Rig rig = new Rig(fromMillis, Weather.CALM);
+    End far = queueAndPause(rig, fromMillis * MILLIS);
+    rig.world.runFor((toMillis - fromMillis) * MILLIS);
+    rig.home.resume();
+    rig.world.runFor(5 * SECONDS);
+    assertFalse(far.hasEnded, "lost in a stall from " + fromMillis);
+    assertTrue(rig.accepted.getFirst().stream().mayStart());
+  }
+
+  @Test
+  void aStreamInAMovingQueueOutlastsAShortStallOfHomes() {
+    for (long fromMillis = 1_300; fromMillis < 6_000; fromMillis += 70) {
+      assertOutlastsStall(fromMillis, fromMillis < 3_700 ? 4_500 : fromMillis + 2_500);
+    }
+  }
+
+  /** A home that had died would look the same until the error is due. */
+  @Test
+  @KnownBug(failsWith = "lost in a stall")
+  void soItDoesOneThatCoversTheLastSecondBeforeItsErrorIsDue() {
+    assertOutlastsStall(3_400, 5_000);
+  }
+
+  @Test
+  void butItEndsWithinFiveSecondsOfALongOne() {
+    for (long startNanos = 1_300 * MILLIS; startNanos < 6 * SECONDS; startNanos += 70 * MILLIS) {
+      Rig rig = new Rig(startNanos, Weather.CALM);
+      End far = queueAndPause(rig, startNanos);
+      rig.world.runFor(4_500 * MILLIS);
+      assertTrue(far.hasEnded, "stalled at " + startNanos);
     }
   }
 
