@@ -9,7 +9,6 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import tidemark.simulator.routed.FallingBack;
 import tidemark.simulator.routed.RoutedRun;
-import tidemark.testkit.KnownBug;
 
 class RoutedRunTest {
   private static final int SEEDS = 15;
@@ -61,7 +60,6 @@ class RoutedRunTest {
   }
 
   @Test
-  @KnownBug(failsWith = "ANSWER_IN_TIME")
   void soIsOneThatRunsLateAfterAFailover() {
     assertTrue(RoutedRun.runWithTwoClusters(2816).getOrDefault("primaries started", 0L) > 0);
   }

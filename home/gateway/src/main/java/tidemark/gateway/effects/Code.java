@@ -19,6 +19,8 @@ public final class Code {
       Pattern.compile(
           "application_name|client_connection_check_interval|tcp_keepalives_.*|.*_timeout|.*\\..*");
 
+  private static final Pattern OF_TIMEOUTS =
+      Pattern.compile("(?i)(lock|statement)_timeout|pg_(show_all_)?settings|reset\\s+all");
   private static final Set<String> OF_SYNTAX =
       Set.of("all", "client_encoding", "standard_conforming_strings");
 
@@ -122,6 +124,11 @@ public final class Code {
     return !NO_MEANING.matcher(setting).matches();
   }
 
+  /** Whether a text may read or set one of the timeouts that the pool shortens. */
+  public static boolean mayTouchTimeout(String text) {
+    return OF_TIMEOUTS.matcher(text).find();
+  }
+
   public Set<String> possibleSettings() {
     return Collections.unmodifiableSet(possibleSettings);
   }
@@ -219,6 +226,8 @@ public final class Code {
       effects.add(Effect.READS_UNREAD_STATE);
     } else if (name.contains(".")) {
       readSettings.add(fold(name));
+    } else if (mayTouchTimeout(name)) {
+      effects.add(Effect.NOTICES_TIMEOUT);
     }
   }
 

@@ -83,7 +83,7 @@ public enum Effect {
   /** It has an operator beyond those of arithmetic, comparison and concatenation. */
   USES_RARE_OPERATOR,
 
-  /** It calls a routine that may catch an error, or that has a say in {@code lock_timeout}. */
+  /** It calls a routine that may catch an error, or that may read or set a timeout. */
   NOTICES_TIMEOUT,
 
   /** It calls a routine whose variables keep, on the connection, the user's types as they were. */

@@ -248,7 +248,10 @@ final class GraphReader {
         switch (language) {
           case "" -> CompiledRoutines.ofBuiltIn(name, volatility.equals("v"));
           case "c", "internal" -> CompiledRoutines.ofExtension(name, row.getString(8), volatility);
-          case "plpgsql" -> ofProgram(row.getString(5), row.getArray(9));
+          case "plpgsql" ->
+              onlyReads(row.getString(8), name)
+                  ? Code.of(Effect.READS_STATE)
+                  : ofProgram(row.getString(5), row.getArray(9));
           case "sql" -> TextScan.ofSource(row.getString(5), false);
           case "aggregate" -> new Code();
           default -> Code.unreadable();
@@ -277,7 +280,7 @@ final class GraphReader {
       graph.immutables.add(name);
     }
     String[] ownSettings = (String[]) row.getArray(7).getArray();
-    if (Code.fold(row.getString(5) + Arrays.toString(ownSettings)).contains("lock_timeout")) {
+    if (Code.mayTouchTimeout(row.getString(5) + Arrays.toString(ownSettings))) {
       code.effects.add(Effect.NOTICES_TIMEOUT);
     }
     for (String setting : ownSettings) {
@@ -301,6 +304,14 @@ final class GraphReader {
     } else if (!code.effects.isEmpty()) {
       graph.node(Use.CALL, name).add(code);
     }
+  }
+
+  /**
+   * This is an implicit cast, so any statement may run it. The SQL that it computes selects from a
+   * topology's tables, with quoted names and numbers.
+   */
+  private static boolean onlyReads(String extension, String routine) {
+    return extension.equals("postgis_topology") && routine.equals("geometry");
   }
 
   /**

@@ -76,7 +76,14 @@ public record FirstMessages(List<FramedMessage> messages, List<String> texts, bo
         .sum();
   }
 
-  /** Whether nothing in it could notice or catch a {@code lock_timeout} of ours. */
+  /** Whether a {@code statement_timeout} of ours would bear on one statement, and on no more. */
+  public boolean mayHaveLessTime(Statements statements, CatalogGraph graph) {
+    long runs = messages.stream().filter(it -> it.type() == 'E' || it.type() == 'Q').count();
+    long beginnings = texts.stream().filter(sql -> BEGINS.matcher(sql).lookingAt()).count();
+    return runs - beginnings == 1 && mayBeHurried(statements, graph);
+  }
+
+  /** Whether nothing in it could notice or catch a timeout of ours. */
   public boolean mayBeHurried(Statements statements, CatalogGraph graph) {
     return isWhole
         && messages.stream().noneMatch(FirstMessages::mayResistHurry)
@@ -86,7 +93,7 @@ public record FirstMessages(List<FramedMessage> messages, List<String> texts, bo
                   Consequences consequences =
                       graph.consequencesOf(statements.read(sql, true, true).code());
                   return PLAIN.matcher(sql).matches()
-                      && !namesTimeout(sql)
+                      && !Code.mayTouchTimeout(sql)
                       && !consequences.has(Effect.NOTICES_TIMEOUT)
                       && !consequences.has(Effect.READS_UNREAD_STATE)
                       && !(consequences.has(Effect.RUNS_ROUTINES)
@@ -101,10 +108,6 @@ public record FirstMessages(List<FramedMessage> messages, List<String> texts, bo
     return message.type() == 'F'
         || (message.type() == Note.TYPE
             && Note.read(message) instanceof Note.Replay replay
-            && (replay.status() == 'E' || namesTimeout(replay.sql())));
-  }
-
-  private static boolean namesTimeout(String sql) {
-    return Code.fold(sql).contains("lock_timeout");
+            && (replay.status() == 'E' || Code.mayTouchTimeout(replay.sql())));
   }
 }

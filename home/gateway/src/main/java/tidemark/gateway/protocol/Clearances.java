@@ -3,6 +3,7 @@ package tidemark.gateway.protocol;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +15,10 @@ import tidemark.postgres.admin.Clearance;
 import tidemark.postgres.admin.Clearance.Insertion;
 import tidemark.postgres.admin.Clearance.Place;
 
-/** Works each {@link Clearance} into a session's messages, and out of PostgreSQL's replies. */
+/**
+ * Works each {@link Clearance}, and the {@link NameResets}, into a session's messages, and out of
+ * PostgreSQL's replies.
+ */
 final class Clearances {
   private static final String OUR_NAME = "tidemark clearance";
   private static final int MAX_NAMES = 1_000;
@@ -24,16 +28,19 @@ final class Clearances {
 
   private final ServerConnection connection;
   private final Preparations.Line line;
+  private final String applicationName;
   private final Map<String, Clearance> statements = new HashMap<>();
   private final Map<String, Clearance> portals = new HashMap<>();
 
   // Of the Query that is under way.
   private final ArrayDeque<Boolean> blocks = new ArrayDeque<>();
+  private final ArrayDeque<Boolean> sets = new ArrayDeque<>();
   private List<Insertion> inserted = List.of();
   private String asked = "";
   private int charactersCut;
 
-  Clearances(ServerConnection connection, Preparations.Line line) {
+  Clearances(ServerConnection connection, Preparations.Line line, String applicationName) {
+    this.applicationName = applicationName;
     this.connection = connection;
     this.line = line;
   }
@@ -72,7 +79,13 @@ final class Clearances {
     asked = sql;
     inserted = clearance.insertions();
     blocks.addAll(clearance.blocks());
+    sets.addAll(NameResets.in(sql, applicationName).sets());
     return FramedMessage.query(insert(sql, inserted));
+  }
+
+  /** For statements that the site has answered, whose replies nobody gets. */
+  String inReplay(String sql) {
+    return insert(sql, NameResets.in(sql, applicationName).insertions());
   }
 
   /** The second part of a Query that has been cut in two, once the first has run. */
@@ -143,10 +156,14 @@ final class Clearances {
 
   /** Takes each reply, and gives whether it answers a statement that we put into a Query. */
   boolean isOurs(FramedMessage reply) {
-    return !blocks.isEmpty()
-        && reply.type() == 'C'
-        && FramedMessage.string(reply.body()).equals("DO")
-        && blocks.remove();
+    if (inserted.isEmpty() || reply.type() != 'C') {
+      return false;
+    }
+    return switch (FramedMessage.string(reply.body())) {
+      case "DO" -> !blocks.isEmpty() && blocks.remove();
+      case "SET", "SET CONSTRAINTS" -> !sets.isEmpty() && sets.remove();
+      default -> false;
+    };
   }
 
   /** An error must point into the text that the client sent. */
@@ -162,6 +179,7 @@ final class Clearances {
   void endGroup() {
     inserted = List.of();
     blocks.clear();
+    sets.clear();
     charactersCut = 0;
   }
 
@@ -196,14 +214,20 @@ final class Clearances {
    */
   private Clearance find(String sql) {
     Clearance clearance = Clearance.of(sql);
-    if (clearance.insertions().isEmpty() || connection.residue().lacksPlpgsql()) {
+    if (!clearance.insertions().isEmpty() && connection.residue().lacksPlpgsql()) {
+      clearance = Clearance.NONE;
+    }
+    List<Insertion> all = new ArrayList<>(clearance.insertions());
+    all.addAll(NameResets.in(sql, applicationName).insertions());
+    if (all.isEmpty()) {
       return Clearance.NONE;
     }
+    all.sort(Comparator.comparingInt(Insertion::offset));
     Map<String, String> reported = connection.reported;
     boolean conforms = "on".equals(reported.get("standard_conforming_strings"));
     boolean isUtf8 = "UTF8".equals(reported.get("client_encoding"));
     return sql.chars().allMatch(c -> (conforms || c != '\\') && (isUtf8 || c < 0x80))
-        ? clearance
+        ? new Clearance(all, clearance.blocks())
         : Clearance.NONE;
   }
 

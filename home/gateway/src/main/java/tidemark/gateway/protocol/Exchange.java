@@ -107,24 +107,21 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** The last CommandComplete of a group and what follows, which its token is to precede. */
   private final List<FramedMessage> held = new ArrayList<>();
 
-  /**
-   * @param isHurried whether its first group is to fail rather than wait for a lock
-   */
   Exchange(
       Pool pool,
       ServerConnection connection,
       SessionState state,
       String site,
       Owner owner,
-      boolean isHurried) {
-    hurry = new Hurry(isHurried);
+      Hurry hurry) {
+    this.hurry = hurry;
     this.pool = pool;
     this.connection = connection;
     this.state = state;
     this.site = site;
     this.owner = owner;
     preparations = new Preparations(pool, connection, state, this);
-    clearances = new Clearances(connection, this);
+    clearances = new Clearances(connection, this, state.applicationName);
 
     cancel = new Cancel(pool.scheduler, this::requestCancel);
     transaction = new Transaction(pool, connection, state);
@@ -158,10 +155,6 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether it waits for a {@link Note.Heard}, which {@link Proving} takes out of turn. */
   boolean hasObjected() {
     return errands.has(Errands.Kind.OBJECTION);
-  }
-
-  boolean awaitsOnlySite() {
-    return hasObjected() && awaited.isEmpty();
   }
 
   /** Gives false if the message has to wait. */
@@ -416,8 +409,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     transaction.transcript().addReplay(replay.sql());
     // It may set that timeout itself, or make a savepoint that would bring ours back.
     String restore = hurry.takeRestoration();
+    String sql = clearances.inReplay(replay.sql());
     query(
-        restore == null ? replay.sql() : restore + ";" + replay.sql(),
+        restore == null ? sql : restore + ";" + sql,
         outcome -> {
           status = outcome.status();
           if (replay.status() != Note.Replay.ANY && outcome.status() != replay.status()) {
@@ -586,7 +580,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private void onReady(FramedMessage ready) {
     status = ready.status();
     pool.shedding.onProgress(connection);
-    hurry.onReady(status, connection.residue().valueOf("lock_timeout"));
+    hurry.onReady(status, connection.residue());
     if (ready.status() != 'I') {
       pool.keep(connection);
       if (group.isAskedSoFar && ready.status() == 'T' && errands.isEmpty()) {

@@ -1,16 +1,18 @@
 package tidemark.gateway.protocol;
 
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
+import tidemark.gateway.session.Residue;
 import tidemark.gateway.session.SessionSql;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.postgres.connect.Link;
 
 /**
- * Has a loan's first group fail rather than wait for a lock, and then gives its transaction the
- * session's own {@code lock_timeout} back. It only moves down the list of its states.
+ * Shortens a timeout for a loan's first group, and then gives its transaction the session's own
+ * back. It only moves down the list of its states.
  */
 final class Hurry {
-  private static final String TIMEOUT = "5ms";
+  private static final String LOCK_TIMEOUT = "lock_timeout";
 
   private enum State {
     TO_SHORTEN,
@@ -19,18 +21,36 @@ final class Hurry {
     PATIENT
   }
 
+  private final String setting;
+  private final String shortValue;
   private State state;
   private @Nullable String ownTimeout;
 
-  Hurry(boolean isHurried) {
-    state = isHurried ? State.TO_SHORTEN : State.PATIENT;
+  private Hurry(State state, String setting, String shortValue) {
+    this.state = state;
+    this.setting = setting;
+    this.shortValue = shortValue;
+  }
+
+  static Hurry none() {
+    return new Hurry(State.PATIENT, "", "");
+  }
+
+  /** The group fails rather than wait for a lock. */
+  static Hurry pastLocks() {
+    return new Hurry(State.TO_SHORTEN, LOCK_TIMEOUT, "5ms");
+  }
+
+  /** Its statement has spent the rest of its time in the queue. */
+  static Hurry within(long nanos) {
+    return new Hurry(State.TO_SHORTEN, "statement_timeout", nanos / Scheduler.MILLIS + "ms");
   }
 
   /** The SQL, if any, that has to run before the next statement. */
   @Nullable String takeChange() {
     if (state == State.TO_SHORTEN) {
       state = State.SHORTENED;
-      return SessionSql.lockTimeout(TIMEOUT);
+      return SessionSql.setLocally(setting, shortValue);
     }
     return takeRestoration();
   }
@@ -41,21 +61,22 @@ final class Hurry {
       return null;
     }
     state = State.PATIENT;
-    return ownTimeout == null ? null : SessionSql.lockTimeout(ownTimeout);
+    return ownTimeout == null ? null : SessionSql.setLocally(setting, ownTimeout);
   }
 
-  void onReady(char status, @Nullable String sessionsTimeout) {
+  void onReady(char status, Residue residue) {
     if (status != 'T') {
       state = State.PATIENT;
     } else if (isHurried()) {
       state = State.TO_RESTORE;
-      ownTimeout = sessionsTimeout;
+      ownTimeout = residue.valueOf(setting);
     }
   }
 
-  /** Whether an error is only of the short timeout. */
+  /** Whether an error is only of the short wait for a lock. */
   boolean hasCaused(FramedMessage error) {
     return isHurried()
+        && setting.equals(LOCK_TIMEOUT)
         && error.field('C').equals(Link.LOCKED)
         && error.field('R').equals("ProcessInterrupts");
   }

@@ -44,6 +44,9 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   /** For a quick statement that started just before the first notice. */
   private static final long LAST_START_NANOS = 250 * Scheduler.MILLIS;
 
+  /** A shorter wait is not taken off a timeout, and this much is left for our own statements. */
+  private static final long TIMEOUT_SLACK_NANOS = 250 * Scheduler.MILLIS;
+
   private static final Note GAVE_WAY =
       new Note.Ended(
           "this session has run code that Tidemark cannot read, and so kept its connection to"
@@ -256,17 +259,27 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     endWith(answer);
   }
 
+  /** In a long pipeline, the site's wait began with an earlier group. */
+  private boolean hasQueued() {
+    return pool.scheduler.nowNanos() - waitingSinceNanos > Scheduler.SECONDS;
+  }
+
+  @Override
+  public boolean awaitsTurn() {
+    return !isOver
+        && exchange == null
+        && hasMore()
+        && hasQueued()
+        && firstMessages != null
+        && need() == Note.Need.WRITE
+        && outlook() == WaitQueue.Outlook.MOVING;
+  }
+
   @Override
   public void onOverdue() {
-    // In a long pipeline, the site's wait began with an earlier group.
-    boolean hasQueued = pool.scheduler.nowNanos() - waitingSinceNanos > Scheduler.SECONDS;
-    boolean awaitsTurn =
-        hasQueued
-            && firstMessages != null
-            && need() == Note.Need.WRITE
-            && outlook() == WaitQueue.Outlook.MOVING;
+    boolean awaitsTurn = awaitsTurn();
     boolean isUnstarted = exchange == null && (isWaiting || awaitsLogin || connection != null);
-    if (isUnstarted && (!hasRun || hasQueued) && !awaitsTurn) {
+    if (isUnstarted && (!hasRun || hasQueued()) && !awaitsTurn) {
       refuse(pool.shedding.tooLate());
     }
     long nowNanos = pool.scheduler.nowNanos();
@@ -287,9 +300,11 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
 
   /** Whether PostgreSQL has done its part, and home waits for a look, a token or the standbys. */
   private boolean isHoldingAnswer() {
-    return (exchange == null || !exchange.isBusy() || exchange.awaitsOnlySite())
-        ? replies.isHolding()
-        : exchange.isConcluding();
+    if (exchange == null) {
+      return replies.isHolding();
+    }
+    return (replies.isHolding() && !exchange.isRunning())
+        || (exchange.isBusy() && exchange.isConcluding());
   }
 
   @Override
@@ -509,10 +524,27 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
       isWaiting = true;
     } else {
       replies.comeFrom(lent);
-      exchange = new Exchange(pool, lent, state(), site, this, topic == WaitQueue.HURRIED);
+      exchange = new Exchange(pool, lent, state(), site, this, hurryOn(lent));
       hasRun = true;
       proceed();
     }
+  }
+
+  private Hurry hurryOn(ServerConnection lent) {
+    if (topic == WaitQueue.HURRIED) {
+      return Hurry.pastLocks();
+    }
+    long leftNanos =
+        Math.max(state().deadlineNanos - pool.scheduler.nowNanos(), TIMEOUT_SLACK_NANOS);
+    return state().deadlineNanos != 0
+            && opening().timeoutNanos() - leftNanos > TIMEOUT_SLACK_NANOS
+            && need() == Note.Need.WRITE
+            && pool.isMirrored(lent.login)
+            && !pool.guardsSetConfig
+            && Objects.requireNonNull(firstMessages)
+                .mayHaveLessTime(pool.statements, pool.watchOf(lent).graph())
+        ? Hurry.within(leftNanos)
+        : Hurry.none();
   }
 
   @Override

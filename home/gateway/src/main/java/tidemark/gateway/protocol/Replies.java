@@ -217,6 +217,10 @@ final class Replies {
     awaitStandbys(rows, connection);
     pool.watches.mirrored.look(
         look -> {
+          Exchange current = exchange.get();
+          if (look != null && current != null && !current.transaction.isEmpty()) {
+            current.transaction.transcript().meet(look.graph());
+          }
           if (look != null && look.server().equals(connection.residue().server)) {
             release(rows, SessionSql.position(look.position()));
           } else {

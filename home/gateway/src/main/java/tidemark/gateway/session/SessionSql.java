@@ -115,9 +115,9 @@ public final class SessionSql {
   }
 
   /** For the rest of the transaction. {@code SET LOCAL} would warn outside a block. */
-  public static String lockTimeout(String value) {
-    return "SELECT WHERE pg_catalog.set_config('lock_timeout', %s, true) IS NULL"
-        .formatted(text(value));
+  public static String setLocally(String name, String value) {
+    return "SELECT WHERE pg_catalog.set_config(%s, %s, true) IS NULL"
+        .formatted(text(name), text(value));
   }
 
   public static Map<String, String> settingsIn(List<List<@Nullable String>> rows) {

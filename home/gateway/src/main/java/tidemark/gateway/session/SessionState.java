@@ -22,7 +22,7 @@ public final class SessionState {
   /** What its role and its database had set for it when it logged in. */
   public final Map<String, String> defaults;
 
-  private final String applicationName;
+  public final String applicationName;
 
   /** Whether reads are likely to wait for its writes, which are then each worth a seal. */
   public final boolean isReadBack;

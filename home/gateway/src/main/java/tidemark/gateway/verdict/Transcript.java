@@ -111,6 +111,14 @@ public final class Transcript {
     }
   }
 
+  /** Takes the catalog as it is seen on the way, whose routines may be gone by the end. */
+  public void meet(CatalogGraph graph) {
+    if (!graph.equals(graphBefore) && graph.consequencesOf(code).has(Effect.HIDES_STATE)) {
+      foreseen = null;
+      addCode(Code.of(Effect.HIDES_STATE));
+    }
+  }
+
   /** What may have done something that the site does not know of. */
   Code unknownToSite() {
     return sinceHandOver == null ? code : sinceHandOver;

@@ -26,6 +26,7 @@ import tidemark.passthrough.wire.FramedMessage;
 import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** What the catalog of each version of PostgreSQL shows a statement to do. */
@@ -290,6 +291,11 @@ record CatalogGraphTest(Path programs) {
           void ^ BEGIN EXECUTE format('UPDATE log SET %I = %L', a, a); END ^ false
           void ^ BEGIN EXECUTE 'SELECT 1 FROM log WHERE what = ' || quote_literal(a); END ^ false
           void ^ BEGIN PERFORM set_config(a, '', true); END ^ false
+          trigger ^ BEGIN EXECUTE format('SELECT %L AS %s, 1 AS %s', 1, TG_TABLE_SCHEMA, quote_ident(NEW.what)); RETURN NEW; END ^ false
+          trigger ^ BEGIN EXECUTE 'SELECT 1 AS ' || TG_RELID::regclass; RETURN NEW; END ^ false
+          trigger ^ BEGIN EXECUTE format('SELECT 1 %% 2 AS %s', TG_RELID::regclass::text); RETURN NEW; END ^ false
+          trigger ^ BEGIN EXECUTE format('SELECT %2$s', TG_TABLE_NAME, NEW.what); RETURN NEW; END ^ true
+          trigger ^ BEGIN EXECUTE format('SELECT %I, %s', TG_TABLE_NAME, NEW.what); RETURN NEW; END ^ true
           """)
   void allUnreadCodeMayKeepStateUnlessItIsVouchedFor(String type, String body, boolean keeps)
       throws SQLException {
@@ -307,6 +313,55 @@ record CatalogGraphTest(Path programs) {
       assertEquals(keeps, consequences.mayHideState());
     } finally {
       admin.execute("DROP FUNCTION probe CASCADE");
+    }
+  }
+
+  /** Another extension stands in for it, under its name. */
+  @Test
+  void theCastOfATopologyPinsNoSession() throws SQLException {
+    assertFalse(
+        pinsAnInsert(
+            """
+            CREATE EXTENSION pg_trgm; CREATE TYPE topogeometry AS (id int);
+            CREATE FUNCTION geometry(topogeometry, OUT g point) LANGUAGE plpgsql
+              AS $$BEGIN EXECUTE 'SELECT g FROM node WHERE id = ' || $1.id INTO g; END$$;
+            CREATE CAST (topogeometry AS point) WITH FUNCTION geometry AS IMPLICIT;
+            ALTER EXTENSION pg_trgm ADD FUNCTION geometry;
+            UPDATE pg_extension SET extname = 'postgis_topology' WHERE extname = 'pg_trgm'
+            """));
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <false> but was: <true>")
+  void aTriggerThatIsOnlyGivenATablesNamePinsNoSession() throws SQLException {
+    assertFalse(
+        pinsAnInsert(
+            """
+            CREATE TABLE log (); CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql
+              AS $$BEGIN EXECUTE 'INSERT INTO ' || TG_ARGV[0] || ' DEFAULT VALUES'; RETURN NULL; END$$;
+            CREATE TRIGGER audit AFTER INSERT ON t EXECUTE FUNCTION audit('log')
+            """));
+  }
+
+  private static boolean pinsAnInsert(String schema) throws SQLException {
+    PostgresUrl url = newDatabase();
+    try (Link link = Link.open(url);
+        Lookout fresh = new Lookout(url, new NamePatterns(List.of()))) {
+      link.execute("SET search_path = public; CREATE TABLE t ();" + schema);
+      Code insert = Statement.of("INSERT INTO t DEFAULT VALUES", true, true).code();
+      return fresh.look().graph().consequencesOf(insert).mayHideState();
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "its mark is believed")
+  void aCompiledFunctionThatIsWronglyMarkedStableMayLeaveASetting() throws SQLException {
+    admin.execute(
+        "CREATE FUNCTION tune(real) RETURNS real AS '$libdir/pg_trgm', 'set_limit' LANGUAGE c STABLE");
+    try {
+      assertEquals("unread", consequencesOf("SELECT tune(0.9)"), "its mark is believed");
+    } finally {
+      admin.execute("DROP FUNCTION tune");
     }
   }
 

@@ -3,6 +3,7 @@ package tidemark.e2e.postgres;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +30,11 @@ class CarriedStateTest {
 
   private static final String READ_HIDDEN =
       "SELECT current_setting(concat('app', '.hidden'), true)";
+
+  private static final String READ_NAME = "SELECT current_setting('application_name')" + ELSEWHERE;
+
+  private static final String INSERT_SLOWLY =
+      "INSERT INTO item DEFAULT VALUES RETURNING pg_sleep(%d) IS NOT NULL";
 
   private static Fronted fronted;
 
@@ -154,14 +160,48 @@ class CarriedStateTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RESET ALL",
+        "SET work_mem = '9MB';reset Application_Name;SET lock_timeout = 0",
+        "BEGIN;SET CONSTRAINTS ALL DEFERRED;SET LOCAL \"application_name\" = DEFAULT",
+        "SET SESSION application_name TO DEFAULT"
+      })
+  void itHasThatNameForTheRestOfItsTransactionToo(String steps) throws Exception {
+    String[] statements = ("SELECT 1" + ELSEWHERE + ";" + steps + ";" + READ_NAME).split(";", -1);
+    for (boolean isSimple : List.of(true, false)) {
+      try (RawClient direct = connectAsTill(fronted.server().port());
+          RawClient client = connectAsTill(fronted.port(Fronted.FAR))) {
+        Groups.send(direct, isSimple, statements);
+        Groups.send(client, isSimple, statements);
+        assertEquals(withoutReports(direct.until("Z")), withoutReports(client.until("Z")));
+      }
+    }
+  }
+
+  @Test
+  void soItHasIfTheSiteAnsweredTheReset() throws Exception {
+    try (RawClient client = connectAsTill(fronted.port(Fronted.FAR))) {
+      runEach(client, "BEGIN / SET application_name = other / RESET application_name");
+      assertEquals("till", ask(client, READ_NAME));
+    }
+  }
+
   @Test
   @KnownBug(failsWith = "expected: <till> but was: <>")
-  void itHasThatNameForTheRestOfItsTransactionToo() throws Exception {
-    try (RawClient client =
-        new RawClient(fronted.port(Fronted.FAR), "app", "application_name", "till")) {
-      assertEquals(
-          "till", ask(client, "RESET ALL; SELECT current_setting('application_name')" + ELSEWHERE));
+  void soItHasAfterAResetInARoutine() throws Exception {
+    try (RawClient client = connectAsTill(fronted.port(Fronted.FAR))) {
+      assertEquals("till", ask(client, "DO 'BEGIN RESET ALL; END';" + READ_NAME));
     }
+  }
+
+  private static RawClient connectAsTill(int port) throws IOException {
+    return new RawClient(port, "app", "application_name", "till");
+  }
+
+  private static List<String> withoutReports(List<String> replies) {
+    return replies.stream().filter(reply -> !reply.startsWith("S ")).toList();
   }
 
   /** The catalog's code names only the first, so the login's profile lacks the second. */
@@ -371,6 +411,82 @@ class CarriedStateTest {
     try (RawClient client = afterPassingCode()) {
       runEach(client, INSERT + " / INSERT INTO post VALUES ('') / SELECT zone()" + ELSEWHERE);
     }
+  }
+
+  @Test
+  void aSeedPinsItsSessionThoughItsFunctionIsGoneByTheCommit() throws Exception {
+    try (RawClient client = beginBeforeSowing("")) {
+      runEach(client, "SELECT sow()");
+      fronted.direct("DROP FUNCTION sow");
+      runEach(client, "COMMIT");
+      assertEquals(1, pinned(), "the seed may be lost");
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the seed may be lost")
+  void soItDoesIfThatIsGoneByTheEndOfTheStatement() throws Exception {
+    try (RawClient client = beginBeforeSowing("DROP FUNCTION sow;")) {
+      runEach(client, "SELECT sow(); COMMIT");
+      assertEquals(1, pinned(), "the seed may be lost");
+    }
+  }
+
+  private static RawClient beginBeforeSowing(String afterwards) throws Exception {
+    RawClient client = connect();
+    runEach(client, "BEGIN; INSERT INTO item DEFAULT VALUES");
+    fronted.direct(
+        """
+        CREATE FUNCTION sow() RETURNS void LANGUAGE plpgsql AS 'BEGIN PERFORM setseed(0.5); %s END';
+        ALTER FUNCTION sow OWNER TO app
+        """
+            .formatted(afterwards));
+    return client;
+  }
+
+  private static double pinned() throws Exception {
+    return fronted.cluster().metric("db-1", "tidemark_pool_pinned");
+  }
+
+  @Test
+  void aWritesTimeoutCountsItsWaitForTheConnection() throws Exception {
+    try (RawClient client = connect()) {
+      runEach(client, "SET statement_timeout = '4s'");
+      assertEquals("57014", askAfterQueueing(client, INSERT_SLOWLY.formatted(2), 5));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <57014>")
+  void soDoesThatOfTheFirstWriteOfABatch() throws Exception {
+    try (RawClient client = connect()) {
+      runEach(client, "SET statement_timeout = '4s'");
+      String batch = INSERT_SLOWLY.formatted(2) + ";" + INSERT;
+      String lastId = "SELECT last_value + is_called::int FROM item_id_seq";
+      long before = Long.parseLong(fronted.direct(lastId));
+      String outcome = askAfterQueueing(client, batch, 5);
+      assumeTrue(Long.parseLong(fronted.direct(lastId)) > before + 1, "it never left the queue");
+      assertEquals("57014", outcome);
+    }
+  }
+
+  @Test
+  void itsNextStatementHasTheWholeTimeout() throws Exception {
+    try (RawClient client = connect()) {
+      runEach(client, "SET statement_timeout = '1min' / BEGIN");
+      assertEquals("t", askAfterQueueing(client, INSERT_SLOWLY.formatted(0), 2));
+      assertEquals("1min", ask(client, "SELECT current_setting('statement_timeout')" + ELSEWHERE));
+    }
+  }
+
+  private static String askAfterQueueing(RawClient client, String sql, int halfSeconds)
+      throws Exception {
+    try (RawClient holder = connect()) {
+      runEach(holder, "BEGIN; INSERT INTO item DEFAULT VALUES");
+      client.send(RawClient.query(sql));
+      runEach(holder, "SELECT pg_sleep(0.5) / ".repeat(halfSeconds) + "COMMIT");
+    }
+    return RawClient.valuesIn(client.until("Z"));
   }
 
   @Test
