@@ -53,6 +53,7 @@ model, which had not written the code in question.
 - [Passing statements through to PostgreSQL](pass-through.md)
 - [The gateway's layout](gateway-layout.md)
 - [Who ends the server processes of a gateway that has stalled](a-stalled-gateways-processes.md)
+- [A listed standby that refuses home](a-standby-that-refuses-home.md)
 - [Why the fault check missed late writes, and what it judges now](judging-the-order-of-writes.md)
 - [Lost commits that no node can tell from an ordinary day](what-no-node-can-tell.md)
 - [Permits: how home knows that a site still wants a statement](permits.md)

@@ -31,4 +31,11 @@ A process that started after the silence began has only been given the same id, 
 ## What is left
 
 - A lone home node that is paused keeps its locks, as do all home nodes if they are paused together.
-- If home's role may not signal a role's processes, and that role cannot log in just then, they stay until it can.
+- If home's role may not signal a role's processes, and that role cannot log in just then, they stay until it can, or until another node has [a free connection of it](bug-locks-of-a-role-at-its-limit.md).
+
+Only the first option could serve those two, so we weighed it a second time, and again did not build it. It is not impossible, but each of its forms harms a healthy system:
+
+- Set for the whole connection, the timeout shows in every `SHOW` and `pg_settings` that is passed through, which is a new wrong answer. A transaction whose large result a slow client is still reading is idle to PostgreSQL, and would need a case of its own.
+- Set after each group and taken back before the next, it adds two statements to every statement of every transaction, and `pg_stat_activity` shows ours in place of the client's last.
+
+Neither frees a session's advisory locks, or stops a statement that is running.

@@ -12,6 +12,6 @@ All were shown on a running cluster with `max_connections = 100`. The first thre
 
 **Not chosen.** Giving pinned connections a topic of their own would have mended the first too. But a lock wait on such a connection would then hold back no statement that needs the same lock.
 
-**What is left.** Sessions of another database never give way, as in 0.2.0, so the 56th that runs unread code gets `53000`. Vouching avoids that.
+Sessions of another database [came to give way later](bug-needless-pins.md).
 
 **Tests.** `GivingWayTest`, and the two tests of giving way in `PoolTest`. All failed before.

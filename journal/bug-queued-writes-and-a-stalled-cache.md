@@ -11,6 +11,6 @@ That fits the times and the logs of the failing run. It was reproduced by pausin
 
 **Cost.** After a stall of the cache itself, the error for a home that really is lost comes that much later.
 
-**What is left.** A gateway that stalls for 1.2 s at that moment looks like a dead one, and the 5 s leave no time to find out. And home stops a statement that is already running if its cache falls silent at that moment, since it cannot tell that from a cut.
+**What is left.** A gateway that stalls has [an entry of its own](bug-queued-writes-and-a-stalled-gateway.md). And home stops a statement that is already running if its cache falls silent at that moment, since it cannot tell that from a cut.
 
 **Test.** `TunnelTest.aSiteDoesNotTakeAStallOfItsOwnForHomesSilence` failed before.

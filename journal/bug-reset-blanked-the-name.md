@@ -17,4 +17,4 @@ The median statement took 117 ms and not 92, at 80 ms from home on a busy machin
 
 We did not build the half measure of setting the name again when PostgreSQL reports it empty. That report comes only after the whole message, and is the same for a client's own `SET application_name = ''`.
 
-**Test.** `CarriedStateTest.aPinnedSessionIsResetToTheNameThatItLoggedInWith`. `itHasThatNameForTheRestOfItsTransactionToo` is expected to fail.
+**Test.** `CarriedStateTest.aPinnedSessionIsResetToTheNameThatItLoggedInWith`. Most of what was left [has since been mended](bug-name-blank-until-the-commit.md).

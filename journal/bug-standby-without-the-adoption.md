@@ -10,5 +10,4 @@
 
 **Test.** `FormerPrimaryTest.isLeftForAStandbyThatHasNotReplayedItsAdoption` failed before.
 
-**Still open.** If every home node has restarted since it last saw that standby, the host looks just like the primary that the adoption was made to set aside: a later timeline, and an earlier adoption. PostgreSQL does not say when it was promoted.
-Keeping the note in `TIMELINES` would narrow that to a home that was down from the adoption to the promotion. `isLeftForSuchAStandbyIfHomeWasDownAtItsPromotion` is the expected failure.
+That note [now outlasts a restart](bug-restart-forgot-a-standby.md).

@@ -12,6 +12,6 @@ With that, one of the five new cases still failed now and then. The gateway look
 
 **Cost.** Each look reads five more small catalogs. On a quiet gateway more statements are parsed again.
 
-**Not covered.** A literal of a type such as `regrole` is fixed by parsing too, and roles are not in that hash.
+**Not covered.** A literal of a type such as `regrole` is fixed by parsing too, and roles were [added later](bug-old-role-in-a-shared-statement.md).
 
 **Test.** `CleanConnectionsTest.aNewSessionRunsNoStatementFromBeforeAMigration`. All five cases failed before.

@@ -389,3 +389,13 @@ among [the known issues](../docs/known-issues.md).
 - [Sites missed an `UPDATE` of `pg_policy`](bug-policy-edited-by-hand.md)
 - [A site's standby confirmed a commit that a failover then lost](bug-site-standby-confirms-commits.md)
 - [After one failed sync, the built-in database confirmed writes on a log with a hole](bug-sync-that-failed-once.md)
+- [A restart forgot which standbys had outlived an adoption](bug-restart-forgot-a-standby.md)
+- [A paused home node kept the locks of a role at its connection limit](bug-locks-of-a-role-at-its-limit.md)
+- [A short stall of a gateway failed the writes in its queue](bug-queued-writes-and-a-stalled-gateway.md)
+- [`statement_timeout` began again when a write left the queue](bug-timeout-began-again-after-the-queue.md)
+- [After a reset, `application_name` was empty until the transaction ended](bug-name-blank-until-the-commit.md)
+- [A seed was lost with the function that set it, and `isn_weak` stayed on a shared connection](bug-seed-of-a-passing-function.md)
+- [Three guesses about login triggers were wrong](bug-login-triggers-taken-on-trust.md)
+- [A new session's `regrole` literal meant the role that had had the name before](bug-old-role-in-a-shared-statement.md)
+- [`postgis_topology` and common audit triggers pinned every session, and other databases' pins never gave way](bug-needless-pins.md)
+- [Writers were refused while a far transaction held their row](bug-row-of-a-far-transaction.md)

@@ -10,14 +10,13 @@ The manual of release 0.3.0 admitted several wrong answers and holes. We held ea
 | Each home pod of the chart mounts all three keys | A mount by `subPathExpr` would pick one, but such a mount never sees a renewed certificate. One StatefulSet for each node would do, and changes the pods' names. |
 | A cache's key can lie about failovers | Home nodes would have to sign what caches pass on for them. |
 | A table that was taken out comes back when it is renamed | Keeping the ids that a pattern has matched. |
-| A function that lives for less than a transaction can lose a seed of `random()`, and a stable C function is believed to leave nothing | Pinning in both cases. That would pin every session beside a migration, or that uses an unknown extension. |
-| A login trigger that sets the default's own staleness loses to a start-up option | Taking the lower of the two wherever a login trigger names the setting. |
+| [A function that is gone by the end of its statement](bug-seed-of-a-passing-function.md) can lose a seed of `random()`, and a stable C function is believed to leave nothing | Pinning in both cases. That would pin every session beside a migration, or that uses an unknown extension. |
 
 ## Bugs that conflict with another promise
 
 **A transaction's `now()` is that of its first statement in PostgreSQL.** PostgreSQL takes the time as it receives `BEGIN`, and nothing can set it. To have it earlier than the reply to `BEGIN`, that reply must wait for PostgreSQL. A site does not know at `BEGIN` whether a write will follow, so every transaction would take a round trip, and one that only reads is promised none.
 
-**`application_name` is empty after `RESET`.** [A mend was built and taken back](bug-reset-blanked-the-name.md), since it cost a server process for each statement.
+**`application_name` is empty after `RESET`.** [A mend was built and taken back](bug-reset-blanked-the-name.md), since it cost a server process for each statement. A `RESET` that the client sends itself [is now mended](bug-name-blank-until-the-commit.md).
 
 **An edited locale, new `tzdata` and rows written without WAL** leave no trace in the WAL or the catalog. Home can only sample for them, and a sample can always miss. The one sure way is to pass through every ordering of text, every use of a zone, and every table of a database with an extension.
 

@@ -10,7 +10,8 @@ That is why each is an assumption in the manual, which the operator has to keep.
 | Both replicas of the built-in database that had a commit get their earlier folders back, and no other node saw it. | They were stopped when those folders were copied. No byte anywhere shows the commit. | `ClusterIdentityTest.aCommitThatNoOtherNodeSawOutlivesBothOfItsDisksBeingSetBack` |
 | A cache is down through a move to the second home. It returns when only the unfenced first is in reach, and no other cache has told that. | The second home is merely down. | `HomeChoiceTest.norDoesOneGoBackThatWasDownThroughTheMove` |
 | After a move back, a cache with no disk reaches only the unfenced second home. | The first region has just been lost. | None |
-| A second home's standby is promoted as a trial. | It is promoted since the first region is half lost, and its fence has failed. Caches that stayed would write to a former primary. | None, since the promotion is the operator's order to move. |
+| A second home's standby is promoted as a trial. | It is promoted since the first region is half lost, and its fence has failed. Caches that stayed would write to a former primary. | `HomeChoiceTest.aTrialPromotionOfTheSecondHomeMovesNoCache` |
+| A primary is adopted, and then a standby that has not replayed that is promoted, with no home node watching in between. | The standby is promoted first, and the adoption is made to set it aside. Both leave a later timeline with an earlier adoption, and a timeline's history has no times. | `PrimaryChoiceTest.norNeedOneThatNoNodeSawBetweenTheAdoptionAndItsPromotion` |
 
 The first and the fourth could be closed by refusing all writes whenever a listed standby or the second home is down. A standby would then lower availability instead of raising it, and an unlisted one would still get through.
 Those who want that trade have it already: with `synchronous_standby_names`, a primary that has lost its standby confirms nothing.

@@ -1,0 +1,15 @@
+# Three guesses about login triggers were wrong
+
+**Found by** the developers of [pinning at login](pinning-at-login.md) and of [Tidemark's own defaults](bug-own-settings-as-defaults.md), who listed them as limits. None had a test.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A session ended at its first statement, after its database's trigger had changed while home could not look. | It was judged by the last catalog, however old. | After a failed look, the new connection is asked whether a login trigger or any routine was written since that catalog's snapshot. If so, the trigger counts as unread. |
+| A session had the setting of a later run of the trigger than its login's. | Home could not connect to the database, and the role could not read `pg_event_trigger`, which was taken for no trigger. | From PostgreSQL 17 on, that counts as an unread trigger. |
+| A trigger set `tidemark.max_staleness` to 0, which was also the role's default, and a start-up option of 1 s won. | A trigger's settings are found by comparing with a reset. | Where a trigger may set the bound, its value counts as the trigger's, so the lower of the two holds. |
+
+**Cost.** In the second case every session is pinned, trigger or not. In the third, a start-up option cannot raise the bound above the default, though a `SET` can.
+
+**Still open.** In the mirrored database, a role that may not read `pg_event_trigger` or `pg_proc` is judged by the last catalog while a look fails. There a failure is only a slow moment, and counting it as a trigger would end that role's sessions. This has no test.
+
+**Tests.** In `LoginStateTest`, both cases of `andIfHomeCouldOnceOrItsRoleMayNotListTriggers`, and `aTriggersBoundOnStalenessHoldsThoughItIsTheDefault`. All failed before.
