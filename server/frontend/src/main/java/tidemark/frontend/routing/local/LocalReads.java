@@ -178,10 +178,7 @@ public final class LocalReads {
   }
 
   private long stalenessNanosOf(String shape) {
-    return mustBeFresh(shape)
-            || routing.loadShapes.isWorthAwaiting(client.admission, shape, client.triedNanos)
-        ? 0
-        : state.stalenessNanos();
+    return mustBeFresh(shape) || client.awaits(shape) ? 0 : state.stalenessNanos();
   }
 
   /** The rows, or null if they have not come. */

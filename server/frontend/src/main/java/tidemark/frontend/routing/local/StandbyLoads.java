@@ -52,7 +52,9 @@ final class StandbyLoads {
         tables,
         finding.history(),
         false,
-        isLarge ? new Given.Large() : new Given.Kept(answerOf(finding, tables), unmirrored));
+        isLarge
+            ? new Given.Large(unmirrored)
+            : new Given.Kept(answerOf(finding, tables), unmirrored));
   }
 
   private static KeptAnswers.Answer answerOf(Finding finding, List<Integer> tables) {

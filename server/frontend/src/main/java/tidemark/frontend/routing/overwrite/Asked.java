@@ -1,5 +1,6 @@
 package tidemark.frontend.routing.overwrite;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.proofs.PostgresSettings;
@@ -33,7 +34,6 @@ public record Asked(
   }
 
   Operands operands(Routing routing) {
-
     return new Operands(
         statement == null ? List.of() : statement.types(),
         bind,
@@ -41,10 +41,12 @@ public record Asked(
         routing.backend.nowMicros());
   }
 
-  /** A hash of its text and its values. */
-  int question() {
-    return 31 * sql().hashCode()
-        + (bind == null ? 0 : bind.message.body().position(bind.valuesStart).hashCode());
+  /** Its text and its values. */
+  record Question(String sql, @Nullable ByteBuffer values) {}
+
+  Question question() {
+    return new Question(
+        sql(), bind == null ? null : bind.message.body().position(bind.valuesStart));
   }
 
   long heldBytes() {

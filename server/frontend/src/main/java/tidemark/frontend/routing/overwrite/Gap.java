@@ -4,10 +4,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.core.Keys;
+import tidemark.core.SqlType;
 import tidemark.origin.LogSight;
 import tidemark.sql.footprint.Footprint;
 
@@ -17,8 +17,6 @@ import tidemark.sql.footprint.Footprint;
  * @param throughTs 0 until the log has brought all of it
  */
 record Gap(UUID history, long afterTs, long throughTs) {
-  private static final int MAX_KEYS = 256;
-
   Gap through(long ts) {
     return new Gap(history, afterTs, ts);
   }
@@ -39,30 +37,21 @@ record Gap(UUID history, long afterTs, long throughTs) {
         || !sight.isUntouchedSince(List.of(table.id() | Footprint.DEFINITION), afterTs)) {
       return false;
     }
-    List<List<Object>> prefixes = List.of(List.of());
-    for (String name : table.key()) {
-      Set<Object> values = rows.getOrDefault(name, Set.of());
-      Layout.Field column = table.columns().get(name);
-      if (column == null
-          || column.type().isTemporal()
-          || values.isEmpty()
-          || values.size() * prefixes.size() > MAX_KEYS) {
-        break;
-      }
-      prefixes = extended(prefixes, values);
-    }
-    return !prefixes.getFirst().isEmpty()
-        && prefixes.stream()
+    int exact =
+        (int) table.key().stream().map(table.columns()::get).takeWhile(Gap::isExact).count();
+    for (int length = exact; length > 0; length--) {
+      List<List<Object>> prefixes = table.prefixesIn(rows, length);
+      if (prefixes != null) {
+        return prefixes.stream()
             .map(prefix -> KeyRange.prefix(table.id(), Keys.of(prefix.toArray())))
             .allMatch(range -> sight.isUntouchedBetween(range, afterTs, throughTs));
+      }
+    }
+    return false;
   }
 
-  private static List<List<Object>> extended(List<List<Object>> prefixes, Set<Object> values) {
-    return prefixes.stream()
-        .flatMap(
-            prefix ->
-                values.stream()
-                    .map(last -> Stream.concat(prefix.stream(), Stream.of(last)).toList()))
-        .toList();
+  /** A column may round the time that it is given. */
+  private static boolean isExact(Layout.@Nullable Field column) {
+    return column != null && (column.type() == SqlType.DATE || !column.type().isTemporal());
   }
 }

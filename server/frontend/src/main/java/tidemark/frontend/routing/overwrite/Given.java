@@ -44,7 +44,7 @@ public record Given(
   public record Kept(KeptAnswers.Answer answer, List<String> unmirrored) implements Rows {}
 
   /** It is too large to keep. */
-  public record Large() implements Rows {}
+  public record Large(List<String> unmirrored) implements Rows {}
 
   int rowBytes() {
     return switch (rows) {
@@ -62,6 +62,14 @@ public record Given(
               kept.answer.split().stream().map(each -> ByteBuffer.wrap(each.bytes())).toList();
           case Large _ -> throw new IllegalStateException("its rows are not kept");
         });
+  }
+
+  List<String> unmirrored() {
+    return switch (rows) {
+      case Run _ -> List.of();
+      case Kept kept -> kept.unmirrored;
+      case Large large -> large.unmirrored;
+    };
   }
 
   Gap gap() {

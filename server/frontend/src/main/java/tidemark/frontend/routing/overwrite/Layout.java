@@ -31,6 +31,7 @@ import tidemark.sql.syntax.Lexemes;
  * @param key the columns that tell its rows apart; a hidden one has an empty name
  */
 record Layout(int id, String name, Map<String, Field> columns, List<String> key) {
+  private static final int MAX_PREFIXES = 256;
   private static final Cache<Catalog, Map<Integer, Optional<Layout>>> BY_ID =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
@@ -82,6 +83,25 @@ record Layout(int id, String name, Map<String, Field> columns, List<String> key)
 
   boolean isKeyedBy(Map<String, Set<Object>> values) {
     return values.keySet().containsAll(key);
+  }
+
+  /** The combinations that some values allow in the first columns of its key; null if too many. */
+  @Nullable List<List<Object>> prefixesIn(Map<String, Set<Object>> values, int length) {
+    List<List<Object>> prefixes = List.of(List.of());
+    for (String column : key.subList(0, length)) {
+      Set<Object> next = values.getOrDefault(column, Set.of());
+      if (next.isEmpty() || next.size() * prefixes.size() > MAX_PREFIXES) {
+        return null;
+      }
+      prefixes =
+          prefixes.stream()
+              .flatMap(
+                  prefix ->
+                      next.stream()
+                          .map(last -> Stream.concat(prefix.stream(), Stream.of(last)).toList()))
+              .toList();
+    }
+    return prefixes;
   }
 
   /** Whether it has lost its name, or that of a column, in a later catalog. */

@@ -1,5 +1,6 @@
 package tidemark.frontend.routing.overwrite;
 
+import tidemark.sql.ResultRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -7,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
@@ -23,11 +23,14 @@ import tidemark.sql.imprint.Targets;
 /**
  * A read that the site has answered, and what it has missed that a read sent home would have seen.
  * A second look tells, by PostgreSQL or by the site, whichever answers first. Both begin after the
- * read, and so err towards finding too much.
+ * read, and so err towards finding too much. The site's two answers are compared only once a write
+ * names one of its tables.
  */
 final class Load {
   private static final long RETRY_NANOS = 250 * Scheduler.MILLIS;
   private static final int ENTRY_BYTES = 512;
+  private static final long NANOS_PER_COMPARED_BYTE = Scheduler.SECONDS / (256 << 10);
+  private static final long MAX_SAVED_NANOS = 2 * Scheduler.SECONDS;
 
   /** How long before a commit a second look has to leave, if it is not to see that commit. */
   static final long HEAD_START_NANOS = 20 * Scheduler.MILLIS;
@@ -49,17 +52,29 @@ final class Load {
   private final RoutedSession client;
   private final Routing routing;
   private List<Integer> tables;
+  private List<String> unmirrored = List.of();
   private Gap gap;
   private long readNanos;
-  private int question;
+  private final Rereads rereads;
+  private Rereads.@Nullable Asking asking;
+  private long askedBytes;
 
   /** Null once its layouts are all that it needs of its catalog. */
   private @Nullable Targets targets;
 
   private @Nullable List<Layout> layouts;
 
-  /** Null once it is settled, or if there was no room to keep it. */
+  /** Null once it is settled and has its copies, or if there was no room to keep it. */
   private @Nullable Given given;
+
+  /** The site's second answer, until it has been compared. */
+  private @Nullable ResultRows newer;
+
+  /** The last that came before it was settled, which the copies of its verdict have to hear of. */
+  private StaleCopy.@Nullable Refusal earlyRefusal;
+
+  private boolean wasReadAgainByThen;
+  private boolean hasConsultedLog;
 
   /** Null until it is first asked for. Until it is settled, it has all that may be so. */
   private @Nullable List<StaleCopy> copies;
@@ -74,14 +89,26 @@ final class Load {
   private boolean hasPostgresAnswered;
 
   /** Without room it keeps only its tables, and misses whatever is written to them. */
-  Load(RoutedSession client, Given given, long number, boolean hasRoom) {
-    this(client, given.shape(), given.tables(), given.gap(), number);
+  Load(RoutedSession client, Rereads rereads, Given given, long number, boolean hasRoom) {
+    this(client, rereads, given.shape(), given.tables(), given.gap(), number);
     targets = given.targets();
-    this.given = hasRoom ? given : null;
+    unmirrored = given.unmirrored();
+    if (hasRoom) {
+      this.given = given;
+      asking = rereads.watch(given.asked());
+      askedBytes = given.asked().heldBytes();
+    }
   }
 
-  private Load(RoutedSession client, String shape, List<Integer> tables, Gap gap, long number) {
+  private Load(
+      RoutedSession client,
+      Rereads rereads,
+      String shape,
+      List<Integer> tables,
+      Gap gap,
+      long number) {
     this.client = client;
+    this.rereads = rereads;
     this.shape = shape;
     this.tables = tables;
     this.gap = gap;
@@ -90,32 +117,74 @@ final class Load {
     readNanos = routing.nowNanos();
   }
 
-  /** One that stands for several settled ones, with a single copy for each table. */
+  /**
+   * One that stands for several settled ones, in order. It keeps apart those whose keys it knows.
+   */
   static Load summaryOf(List<Load> all) {
+    record Group(Layout table, boolean isKeyed) {}
     Load last = all.getLast();
     Gap gap = all.stream().map(load -> load.gap).reduce(Gap::and).orElseThrow();
-    Map<Layout, List<Miss>> byTable =
-        all.stream()
-            .flatMap(load -> load.copies().stream())
-            .filter(StaleCopy::belongsInSummary)
-            .map(copy -> copy.miss)
-            .collect(Collectors.groupingBy(Miss::table, LinkedHashMap::new, Collectors.toList()));
-    List<Miss> misses = new ArrayList<>();
-    byTable.forEach(
-        (table, each) ->
-            misses.add(
-                Miss.covering(each, Miss.Kind.OUTDATED, Reading.anyOf(table), Miss.Inserts.NONE)));
-    // It no longer knows which row had which value.
-    misses.forEach(miss -> miss.stale().clear());
-    Load summary = new Load(last.client, "", List.of(), gap, last.number);
-    summary.layouts = List.copyOf(byTable.keySet());
-    summary.settle(misses, all.stream().mapToLong(load -> load.token).max().orElse(0));
+    Map<Group, List<Miss>> groups = new LinkedHashMap<>();
+    List<Layout> unknown = new ArrayList<>();
+    for (Load load : all) {
+      for (Miss miss : load.missesForSummary(unknown)) {
+        groups
+            .computeIfAbsent(
+                new Group(miss.table(), miss.knownKeys() != null), _ -> new ArrayList<>())
+            .add(miss);
+      }
+    }
+    Load summary = new Load(last.client, last.rereads, "", List.of(), gap, last.number);
+    summary.layouts = groups.keySet().stream().map(Group::table).distinct().toList();
+    summary.token = all.stream().mapToLong(load -> load.token).max().orElse(0);
+    summary.copies = summary.copiesOf(groups.values().stream().map(Miss::summaryOf).toList());
+    for (Load load : all) {
+      if (load.copies != null) {
+        load.copies.forEach(old -> summary.copies().forEach(copy -> copy.succeed(old)));
+      }
+    }
+    summary.close();
     return summary;
+  }
+
+  /**
+   * @param unknown the tables of which the summary already has to assume everything. It adds to
+   *     them.
+   */
+  private List<Miss> missesForSummary(List<Layout> unknown) {
+    if (copies == null) {
+      List<Layout> known = layouts().stream().filter(table -> !unknown.contains(table)).toList();
+      if (known.isEmpty() || (asking != null && asking.number > number)) {
+        return List.of();
+      } else if (!hasTimeToCompare()) {
+        unknown.addAll(known);
+        return known.stream().map(Reading::anyOf).map(Miss::anyOf).toList();
+      }
+    }
+    copies().forEach(copy -> copy.follow(asking, rereads));
+    forgetWhatIsGone();
+    return copies().stream().filter(StaleCopy::belongsInSummary).map(StaleCopy::unrefused).toList();
+  }
+
+  /** Comparisons that no write has asked for get only a small share of the loop's time. */
+  private boolean hasTimeToCompare() {
+    long nowNanos = routing.nowNanos();
+    long savedNanos =
+        routing.comparedNanos == 0 ? MAX_SAVED_NANOS : nowNanos - routing.comparedNanos;
+    if (savedNanos > 0) {
+      routing.comparedNanos =
+          nowNanos - Math.min(savedNanos, MAX_SAVED_NANOS) + heldBytes() * NANOS_PER_COMPARED_BYTE;
+    }
+    return savedNanos > 0;
   }
 
   /** Has one that had no room stand for a later read too, if it can. */
   boolean absorbs(Given later) {
-    if (given != null || isSettled || layouts != null || !later.targets().equals(targets)) {
+    if (given != null
+        || isSettled
+        || layouts != null
+        || !unmirrored.containsAll(later.unmirrored())
+        || !later.targets().equals(targets)) {
       return false;
     }
     if (!tables.containsAll(later.tables())) {
@@ -126,12 +195,16 @@ final class Load {
     return true;
   }
 
+  boolean isSummary() {
+    return shape.isEmpty();
+  }
+
   boolean isSettled() {
     return isSettled;
   }
 
   boolean isFresh() {
-    return isSettled && copies().isEmpty();
+    return isSettled && copies != null && copies.isEmpty();
   }
 
   boolean hasPostgresAnswered() {
@@ -152,66 +225,104 @@ final class Load {
 
   long heldBytes() {
     if (given != null) {
-      return bytesOf(given);
+      return bytesOf(given) + (newer == null ? 0 : newer.bytes().length);
     }
     return ENTRY_BYTES
-        + (isSettled ? copies().stream().mapToLong(copy -> copy.miss.heldBytes()).sum() : 0);
+        + askedBytes
+        + (copies == null ? 0 : copies.stream().mapToLong(copy -> copy.miss.heldBytes()).sum());
   }
 
-  int question() {
-    return given == null ? question : given.asked().question();
+  Rereads.@Nullable Asking asking() {
+    return asking;
   }
 
   /** Before it is settled, these are of what it may have missed. */
-  List<StaleCopy> copies() {
+  private List<StaleCopy> copies() {
     if (copies == null) {
-      copies = copiesOf(possibleMisses());
+      copies =
+          copiesOf(
+              newer != null && given != null && given.rows() instanceof Given.Run run
+                  ? compare(given, Answer.of(run.format().messages(newer)))
+                  : possibleMisses());
+      newer = null;
+      given = isSettled ? null : given;
     }
     return copies;
   }
 
   private List<StaleCopy> copiesOf(List<Miss> misses) {
-    if (misses.isEmpty()) {
-      return List.of();
-    }
     List<StaleCopy> made = misses.stream().map(miss -> new StaleCopy(miss, number)).toList();
     if (hadNewToken) {
       made.forEach(copy -> copy.onReadAgain(readNanos));
     }
+    if (earlyRefusal instanceof StaleCopy.Refusal refusal) {
+      made.forEach(copy -> copy.onRefused(decidedBy(copy, refusal, true), wasReadAgainByThen));
+    }
     return made;
+  }
+
+  /** The client is about to hear of it. */
+  void onRefused(StaleCopy.Refusal refusal, boolean isOfItsTransaction) {
+    if (refusal.writes().stream().noneMatch(this::isNamedBy)) {
+      return;
+    }
+    for (StaleCopy copy : copies()) {
+      StaleCopy.Refusal its = decidedBy(copy, refusal, isOfItsTransaction);
+      boolean wasReadAgain = copy.wasReadAgainFor(its.writes(), rereads);
+      copy.onRefused(its, wasReadAgain);
+      wasReadAgainByThen |= wasReadAgain;
+    }
+    earlyRefusal = isSettled ? null : refusal;
+  }
+
+  private StaleCopy.Refusal decidedBy(
+      StaleCopy copy, StaleCopy.Refusal all, boolean isOfItsTransaction) {
+    return new StaleCopy.Refusal(
+        all.writes().stream().filter(write -> mayDecide(copy, write, isOfItsTransaction)).toList(),
+        all.lastRead(),
+        all.nanos());
+  }
+
+  private boolean isNamedBy(Overwrite write) {
+    return !isFresh() && layouts().stream().anyMatch(write::mayBeOf);
+  }
+
+  private boolean mayDecide(StaleCopy copy, Overwrite write, boolean isOfItsTransaction) {
+    return copy.mayDecide(write, isOfItsTransaction, rows -> spares(copy.miss.table(), rows));
+  }
+
+  private boolean spares(Layout table, Map<String, Set<Object>> rows) {
+    return gap.spares(table, rows, routing.backend.sight(0, Read.MAX_STALENESS_NANOS));
   }
 
   /** Those from which a write is not proved independent. */
   Stream<StaleCopy> copiesBehind(Overwrite write, boolean isOfItsTransaction) {
-    if (isFresh() || layouts().stream().noneMatch(write::mayBeOf)) {
-      return Stream.empty();
-    }
-    LogSight sight = routing.backend.sight(0, Read.MAX_STALENESS_NANOS);
-    return copies().stream()
-        .filter(
-            copy ->
-                copy.mayDecide(
-                    write, isOfItsTransaction, rows -> gap.spares(copy.miss.table(), rows, sight)));
+    return isNamedBy(write)
+        ? copies().stream().filter(copy -> mayDecide(copy, write, isOfItsTransaction))
+        : Stream.empty();
   }
 
   /** Whether a second look after a write's commit would take that for one which it has missed. */
   boolean wouldMistake(Overwrite write) {
     return !isSettled
-        && layouts().stream().anyMatch(write::mayBeOf)
+        && isNamedBy(write)
         && copies().stream().anyMatch(copy -> write.mayChange(copy.miss));
   }
 
-  /** Its transaction is over, and it is settled. */
+  /** Its transaction is over. */
   void forgetWhatIsGone() {
-    long nowNanos = routing.nowNanos();
-    // The log will not show for ever that a row has only made way for another.
-    LogSight sight = targets == null ? null : routing.backend.sight(0, Read.MAX_STALENESS_NANOS);
-    copies =
-        copies().stream()
-            .filter(copy -> !copy.isGone(nowNanos))
-            .filter(copy -> !gap.spares(copy.miss.table(), copy.miss.keys(), sight))
-            .toList();
-    layouts = copies.isEmpty() ? List.of() : layouts();
+    if (isSettled && copies != null) {
+      long nowNanos = routing.nowNanos();
+      // The log will not show for ever that a row has only made way for another.
+      copies =
+          copies.stream()
+              .filter(copy -> !copy.isGone(nowNanos))
+              .filter(copy -> hasConsultedLog || !spares(copy.miss.table(), copy.miss.keys()))
+              .toList();
+      hasConsultedLog = true;
+      earlyRefusal = null;
+    }
+    layouts = isFresh() ? List.of() : layouts();
     targets = null;
   }
 
@@ -236,16 +347,12 @@ final class Load {
     return Reading.of(asked.words(), layouts(), asked.operands(routing), of.targets());
   }
 
-  private List<String> unmirrored() {
-    return given != null && given.rows() instanceof Given.Kept kept ? kept.unmirrored() : List.of();
-  }
-
   List<Layout> layouts() {
     if (layouts == null) {
       layouts =
           Stream.concat(
                   Layout.allOf(tables, Objects.requireNonNull(targets)).stream(),
-                  unmirrored().stream().map(Layout::unmirrored))
+                  unmirrored.stream().map(Layout::unmirrored))
               .toList();
     }
     return layouts;
@@ -292,10 +399,10 @@ final class Load {
     gap = gap.through(Math.max(sight.floorTs(), gap.afterTs()));
     token = Math.max(token, sight.closedTs());
     if (sight.history().equals(gap.history())
-        && unmirrored().isEmpty()
+        && unmirrored.isEmpty()
         && (sight.isUntouchedSince(tables, gap.afterTs())
             || (given != null && given.holdsIn(sight)))) {
-      settle(List.of(), 0);
+      settleAsFresh();
     } else if (given != null && given.rows() instanceof Given.Run run) {
       isAskingSite = true;
       routing.backend.read(
@@ -313,15 +420,18 @@ final class Load {
     isAskingSite = false;
     Given old = given;
     byte[] rows = result == null || result.rest() != null ? null : result.rows().bytes();
-    if (old == null) {
+    if (old == null || isSettled) {
       return;
     } else if (Arrays.equals(rows, run.rows().bytes())) {
-      settle(List.of(), 0);
+      settleAsFresh();
     } else if (result != null
         && rows != null
         && result.catalogVersion() == run.catalogVersion()
         && Math.max(old.rowBytes(), rows.length) <= Aside.MAX_BYTES) {
-      settle(compare(old, Answer.of(run.format().messages(result.rows()))), result.label());
+      newer = result.rows();
+      copies = null;
+      token = Math.max(token, result.label());
+      close();
     } else if (hasPostgresAnswered || !canAskPostgres(old)) {
       close();
     }
@@ -334,6 +444,7 @@ final class Load {
   void maybeAskPostgres() {
     Given old = given;
     if (old != null
+        && !isSettled
         && canAskPostgres(old)
         && aside == null
         && !hasPostgresAnswered
@@ -381,26 +492,19 @@ final class Load {
         : possibleMisses();
   }
 
-  private void settle(List<Miss> found, long covering) {
-    copies = copiesOf(found);
-    token = Math.max(token, covering);
-    close();
-  }
-
-  /** It is too late to ask PostgreSQL, so only the rows count of which the log can tell. */
-  void expire() {
-    copies =
-        copies().stream()
-            .filter(
-                copy -> copy.miss.isOfShownRow() && copy.miss.table().isKeyedBy(copy.miss.rows()))
-            .toList();
+  private void settleAsFresh() {
+    copies = List.of();
     close();
   }
 
   /** It looks no further, and counts as having missed all that it may have. */
-  private void close() {
-    question = copies().isEmpty() ? 0 : question();
-    stopLooking();
+  void close() {
+    isSettled = true;
+    given = copies == null ? given : null;
+    if (aside != null) {
+      aside.close();
+      aside = null;
+    }
     if (isWanted) {
       client.wake.run();
     }
@@ -408,16 +512,12 @@ final class Load {
 
   /** Nobody will ask for its verdict. */
   void abandon() {
-    copies = List.of();
-    stopLooking();
-  }
-
-  private void stopLooking() {
-    isSettled = true;
-    given = null;
-    if (aside != null) {
-      aside.close();
-      aside = null;
+    isWanted = false;
+    newer = null;
+    settleAsFresh();
+    if (asking != null) {
+      rereads.release(asking);
+      asking = null;
     }
   }
 }

@@ -2,7 +2,6 @@ package tidemark.frontend.routing.overwrite;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,18 @@ final class Loads {
   /** Of all of a loop's sessions: for answers that await their verdicts, and for what was stale. */
   private static final long MAX_LOOP_BYTES = 8 << 20;
 
+  /** So much is a session's whatever the others hold. */
+  private static final long OWN_BYTES = 32 << 10;
+
+  /** It also bounds what one write has to compare. */
+  private static final long MAX_STALE_BYTES = 2 << 20;
+
+  /** Of old reads that only PostgreSQL can judge. A write has no time to ask about more. */
+  private static final int MAX_UNASKED = 16;
+
+  /** A write that comes more reads after one that has waited is no reason for others to wait. */
+  private static final int MAX_READS_BETWEEN = 16;
+
   /** Of earlier transactions' stale loads. The older half then makes way for a summary. */
   private static final int MAX_STALE = 64;
 
@@ -33,7 +44,7 @@ final class Loads {
   private static final long IDLE_POLL_NANOS = 100 * Scheduler.MILLIS;
   private static final long MAX_POLL_NANOS = 500 * Scheduler.MILLIS;
 
-  /** After this, PostgreSQL's answer would mostly tell of later commits. */
+  /** For so long any number of reads may await a second look. */
   private static final long ASKING_NANOS = 5 * Scheduler.SECONDS;
 
   private final RoutedSession client;
@@ -45,8 +56,10 @@ final class Loads {
 
   private final List<Load> doubted = new ArrayList<>(0);
 
-  /** By shape, the tables of the last reads that waited to be fresh. */
-  private final Map<String, List<Layout>> awaited = new LinkedHashMap<>(0);
+  /** By shape, the last reads that waited to be fresh. */
+  private final Map<String, Awaited> awaited = new LinkedHashMap<>(0);
+
+  private record Awaited(long number, List<Layout> tables) {}
 
   private long count;
 
@@ -107,14 +120,15 @@ final class Loads {
             ? answerBytes + staleBytes + bytes <= MAX_BYTES
                 && waiting.size() + doubted.size() < MAX_OF_TRANSACTION
             : answerBytes + bytes <= MAX_LOOP_BYTES / 2
-                && routing.uncheckedBytes + bytes <= MAX_LOOP_BYTES;
+                && (routing.uncheckedBytes + bytes <= MAX_LOOP_BYTES
+                    || answerBytes + bytes <= OWN_BYTES);
     Load last = waiting.peekLast();
     if (hasRoom
         || last == null
         || (isInTransaction && !isOfTransaction(last))
         || !last.absorbs(given)) {
       maybeNoteReread(given, number);
-      Load load = new Load(client, given, number, hasRoom);
+      Load load = new Load(client, rereads, given, number, hasRoom);
       waiting.add(load);
       load.hadNewToken = hasNewToken && !isInTransaction;
       charge(answerBytes + load.heldBytes(), staleBytes);
@@ -134,10 +148,19 @@ final class Loads {
   }
 
   private void onAwaited(Given given) {
-    if (routing.loadShapes.onAwaited(client.admission, given.shape())
-        && awaited.size() < MAX_STALE) {
-      awaited.put(given.shape(), Layout.allOf(given.tables(), given.targets()));
+    if (client.onFreshRead(given.shape())) {
+      forgetOldWaits();
+      awaited.put(given.shape(), new Awaited(count, Layout.allOf(given.tables(), given.targets())));
     }
+  }
+
+  private void forgetOldWaits() {
+    awaited.values().removeIf(read -> count - read.number > MAX_READS_BETWEEN);
+  }
+
+  /** How many reads a retry of the open transaction is likely to take. */
+  long readsOfRetry() {
+    return count - transactionStart + MAX_READS_BETWEEN;
   }
 
   /** PostgreSQL has answered a query. */
@@ -161,9 +184,10 @@ final class Loads {
 
   /** Gives whether any of them may forbid a write, and marks those. */
   boolean want(Overwrite write) {
+    forgetOldWaits();
     for (var shapes = awaited.entrySet().iterator(); shapes.hasNext(); ) {
       var shape = shapes.next();
-      if (shape.getValue().stream().anyMatch(write::mayBeOf)) {
+      if (shape.getValue().tables.stream().anyMatch(write::mayBeOf)) {
         routing.loadShapes.onWorthAwaiting(client.admission, shape.getKey(), routing.nowNanos());
         shapes.remove();
       }
@@ -192,23 +216,25 @@ final class Loads {
         && countAsides() > 0;
   }
 
-  /** The client is about to hear that these writes are refused. */
-  void onRefused(List<Overwrite> writes) {
-    for (Load load : all().filter(Load::isSettled).toList()) {
-      Map<StaleCopy, List<Overwrite>> decided = new LinkedHashMap<>();
-      for (Overwrite write : writes) {
-        load.copiesBehind(write, isOfTransaction(load))
-            .forEach(copy -> decided.computeIfAbsent(copy, _ -> new ArrayList<>()).add(write));
-      }
-      decided.forEach((copy, its) -> copy.onRefused(its, rereads, count - 1, routing.nowNanos()));
-    }
+  /**
+   * The client is about to hear that these writes are refused.
+   *
+   * @param isUndecided whether it will not hear that a read was stale
+   */
+  void onRefused(List<Overwrite> writes, boolean isUndecided) {
+    var refusal = new StaleCopy.Refusal(writes, count - 1, routing.nowNanos());
+    all()
+        .filter(load -> load.isSettled() || !isUndecided)
+        .forEach(load -> load.onRefused(refusal, isOfTransaction(load)));
   }
 
   /** Takes each second look that can be taken now. */
   void look() {
     while (!waiting.isEmpty() && waiting.getFirst().maybeAskSite()) {
       Load load = waiting.removeFirst();
-      if (!load.isFresh()) {
+      if (load.isFresh()) {
+        load.abandon();
+      } else {
         doubted.add(load);
       }
     }
@@ -248,48 +274,57 @@ final class Loads {
     long leastNanos = count > transactionStart ? POLL_NANOS : IDLE_POLL_NANOS;
     if (!waiting.isEmpty()) {
       pollLater(Math.clamp(waiting.getLast().ageNanos() / 16, leastNanos, MAX_POLL_NANOS));
-    } else if (!doubted.stream().allMatch(Load::isSettled)) {
+    } else if (doubted.stream().anyMatch(Loads::awaitsLook)) {
       pollLater(IDLE_POLL_NANOS);
     }
   }
 
+  private static boolean awaitsLook(Load load) {
+    return !load.isSettled() && load.ageNanos() <= ASKING_NANOS;
+  }
+
   private void tidy() {
     List<Load> stale = new ArrayList<>(0);
-    for (Load load : doubted) {
-      if (!isOfTransaction(load) && (load.isSettled() || load.ageNanos() > ASKING_NANOS)) {
-        if (!load.isSettled()) {
-          load.expire();
-        }
-        load.forgetWhatIsGone();
-        stale.add(load);
+    boolean isShort = routing.staleBytes > MAX_LOOP_BYTES;
+    long roomBytes = isShort ? OWN_BYTES : MAX_STALE_BYTES;
+    int unasked = 0;
+    int fitting = 0;
+    for (Load load : List.copyOf(doubted).reversed()) {
+      if (isOfTransaction(load) || awaitsLook(load)) {
+        continue;
       }
+      load.forgetWhatIsGone();
+      roomBytes -= load.isFresh() ? 0 : load.heldBytes();
+      if (!load.isSettled() && (++unasked > MAX_UNASKED || roomBytes < 0)) {
+        load.close();
+      }
+      if (load.isSettled() && !load.isFresh()) {
+        stale.add(load);
+        fitting += roomBytes < 0 ? 0 : 1;
+      }
+    }
+    int kept = stale.size() > MAX_STALE ? Math.min(fitting, MAX_STALE / 2) : fitting;
+    if (kept < stale.size() && !stale.get(kept).isSummary()) {
+      summarize(stale.subList(kept, stale.size()).reversed());
     }
     doubted.stream().filter(Load::isFresh).forEach(Load::abandon);
     doubted.removeIf(Load::isFresh);
-    stale.removeIf(Load::isFresh);
-    boolean isShort = routing.staleBytes > MAX_LOOP_BYTES;
-    int most = isShort ? MAX_STALE / 16 : MAX_STALE;
-    if (stale.size() > most) {
-      summarize(stale.subList(0, stale.size() - most / 2));
-    }
     if (waiting.isEmpty() && doubted.isEmpty()) {
       rereads.keepAtMost(0);
     } else if (isShort) {
-      rereads.keepAtMost(2 * most);
+      rereads.keepAtMost(MAX_STALE / 8);
     }
     long[] bytes = {0, rereads.heldBytes()};
-    all().forEach(load -> bytes[load.isSettled() ? 1 : 0] += load.heldBytes());
+    all()
+        .forEach(
+            load -> bytes[awaitsLook(load) || isOfTransaction(load) ? 0 : 1] += load.heldBytes());
     charge(bytes[0], bytes[1]);
   }
 
   private void summarize(List<Load> oldest) {
-    oldest.forEach(load -> load.copies().forEach(copy -> copy.follow(load.question(), rereads)));
-    doubted.removeAll(new HashSet<>(oldest));
     Load summary = Load.summaryOf(oldest);
     oldest.forEach(Load::abandon);
-    if (!summary.isFresh()) {
-      doubted.addFirst(summary);
-    }
+    doubted.addFirst(summary);
   }
 
   private void charge(long ofAnswers, long ofStale) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param columns those that it read, and that may have changed
  * @param stale by column, the {@link Prints} of the values that it gave and that may have gone
  * @param replaced by column, how the values of one row are known to have changed
+ * @param covered the keys of the rows that it stands for, if it stands for several and knows them
  */
 record Miss(
     Kind kind,
@@ -23,7 +24,8 @@ record Miss(
     Set<String> columns,
     Map<String, Set<Integer>> stale,
     Map<String, Replacement> replaced,
-    Inserts inserts) {
+    Inserts inserts,
+    @Nullable KeyPrints covered) {
   private static final int MAX_VALUES = 256;
 
   enum Kind {
@@ -35,6 +37,8 @@ record Miss(
     VANISHED,
     /** It stands for more of these than are worth keeping apart. */
     MANY,
+    /** It stands for reads that there was no room or no time to look into. */
+    UNKNOWN,
     /** Rows may have come that were not read. */
     APPEARED
   }
@@ -54,13 +58,14 @@ record Miss(
   /** For a read of whose answer nothing is known. */
   static Miss anyOf(Reading reading) {
     return new Miss(
-        Kind.OUTDATED,
+        Kind.UNKNOWN,
         reading,
         reading.selected(),
         reading.named(),
         Map.of(),
         Map.of(),
-        Inserts.OF_ITS_TRANSACTION);
+        Inserts.OF_ITS_TRANSACTION,
+        null);
   }
 
   /** One that stands for several in a table. */
@@ -78,7 +83,32 @@ record Miss(
     }
     rows.values().removeIf(values -> values.size() > MAX_VALUES);
     stale.values().removeIf(prints -> prints.size() > 2 * MAX_VALUES);
-    return new Miss(kind, reading, rows, columns, stale, Map.of(), inserts);
+    return new Miss(kind, reading, rows, columns, stale, Map.of(), inserts, KeyPrints.ofAll(all));
+  }
+
+  /** The same for a session's older ones. It does not know which row had which value. */
+  static Miss summaryOf(List<Miss> all) {
+    Kind kind = KeyPrints.ofAll(all) == null ? Kind.UNKNOWN : Kind.MANY;
+    Miss covering = covering(all, kind, Reading.anyOf(all.getFirst().table()), Inserts.NONE);
+    return covering.with(covering.columns, Map.of());
+  }
+
+  Miss with(Set<String> otherColumns, Map<String, Set<Integer>> otherStale) {
+    return new Miss(kind, reading, rows, otherColumns, otherStale, Map.of(), inserts, covered);
+  }
+
+  Miss without(Set<Map<String, Set<Object>>> keys) {
+    KeyPrints rest = covered == null ? null : covered.without(table(), keys);
+    return new Miss(kind, reading, rows, columns, stale, replaced, inserts, rest);
+  }
+
+  @Nullable KeyPrints knownKeys() {
+    return covered != null ? covered : KeyPrints.of(table(), rows);
+  }
+
+  /** False only if it knows the keys of its rows, and these values allow none of them. */
+  boolean mayCover(Map<String, Set<Object>> values) {
+    return covered == null || covered.mayMeet(table(), values);
   }
 
   /** Whether it is of something that the client was shown, and not just of a list's extent. */
@@ -100,6 +130,7 @@ record Miss(
 
   long heldBytes() {
     return 512
+        + (covered == null ? 0 : covered.heldBytes())
         + Stream.concat(rows.values().stream(), stale.values().stream())
             .mapToLong(values -> 96 + 64L * values.size())
             .sum();

@@ -147,7 +147,7 @@ final class Misses {
                 ? Miss.Inserts.ALL
                 : Miss.Inserts.OF_ITS_TRANSACTION;
     return new Miss(
-        Miss.Kind.APPEARED, reading, rows, reading.named(), Map.of(), Map.of(), inserts);
+        Miss.Kind.APPEARED, reading, rows, reading.named(), Map.of(), Map.of(), inserts, null);
   }
 
   private Miss outdated(
@@ -160,7 +160,8 @@ final class Misses {
     for (List<@Nullable ByteBuffer> row : rows) {
       Map<String, Set<Integer>> stale = new HashMap<>();
       shown.forEach((at, column) -> stale.put(column.name(), printsAt(row, at, column)));
-      each.add(new Miss(kind, reading, valuesOf(row), reading.named(), stale, Map.of(), inserts));
+      each.add(
+          new Miss(kind, reading, valuesOf(row), reading.named(), stale, Map.of(), inserts, null));
     }
     return Miss.covering(each, kind, reading, inserts);
   }
@@ -191,7 +192,14 @@ final class Misses {
     return stale.isEmpty()
         ? null
         : new Miss(
-            Miss.Kind.CHANGED, reading, rows, stale.keySet(), stale, replaced, Miss.Inserts.NONE);
+            Miss.Kind.CHANGED,
+            reading,
+            rows,
+            stale.keySet(),
+            stale,
+            replaced,
+            Miss.Inserts.NONE,
+            null);
   }
 
   private Map<String, Set<Object>> valuesOf(List<@Nullable ByteBuffer> row) {

@@ -464,15 +464,15 @@ public final class OverwriteGuard {
   }
 
   private void prepareRetry(List<Load> stale, List<Overwrite> writes) {
-    loads.onRefused(writes);
     isUndecided =
         stale.stream()
             .noneMatch(
                 load ->
                     (!lackedCatalog && (load.isSettled() || load.hasPostgresAnswered()))
                         || loads.isOfTransaction(load));
+    loads.onRefused(writes, isUndecided);
     Set<String> shapes = stale.stream().map(load -> load.shape).collect(Collectors.toSet());
-    client.expectRetryOf(shapes);
+    client.expectRetryOf(shapes, loads.readsOfRetry());
     client.routing.loadShapes.onRefused(client.admission, shapes, client.routing.nowNanos());
     share(stale.stream().mapToLong(load -> load.token).max().orElse(0));
   }

@@ -7,7 +7,6 @@ import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import tidemark.frontend.routing.session.Routing;
 import tidemark.sql.syntax.Lexeme;
@@ -43,7 +42,20 @@ final class Rereads {
     }
   }
 
+  /** When the question of some {@link Load}s was last put. */
+  static final class Asking {
+    long number;
+    long nanos;
+    private final Asked.Question question;
+    private int loads;
+
+    private Asking(Asked.Question question) {
+      this.question = question;
+    }
+  }
+
   private final Routing routing;
+  private final Map<Asked.Question, Asking> askings = new HashMap<>(0);
   private final ArrayDeque<Reread> newestFirst = new ArrayDeque<>(0);
   private long bytes;
 
@@ -55,7 +67,25 @@ final class Rereads {
     return bytes;
   }
 
+  /** It is kept up to date until it is {@link #release}d. */
+  Asking watch(Asked asked) {
+    Asking asking = askings.computeIfAbsent(asked.question(), Asking::new);
+    asking.loads++;
+    return asking;
+  }
+
+  void release(Asking asking) {
+    if (--asking.loads == 0) {
+      askings.remove(asking.question);
+    }
+  }
+
   void add(long number, Asked asked, @Nullable Given given) {
+    Asking asking = askings.get(asked.question());
+    if (asking != null) {
+      asking.number = number;
+      asking.nanos = routing.nowNanos();
+    }
     boolean isSmall = given != null && given.rowBytes() <= MAX_BYTES / 4;
     newestFirst.addFirst(new Reread(number, routing.nowNanos(), asked, isSmall ? given : null));
     bytes += newestFirst.getFirst().heldBytes();
@@ -70,14 +100,13 @@ final class Rereads {
     }
   }
 
-  /** The last after a number that has put this {@link Asked#question}. */
-  @Nullable Reread lastOf(int question, long after) {
-    return last(after, read -> read.asked.question() == question);
-  }
-
   /** The last after a number that has read, of some rows, the columns of a miss. */
   @Nullable Reread lastOf(Miss miss, Map<String, Set<Object>> rows, long after) {
-    return rows.isEmpty() ? null : last(after, read -> covers(read, miss, rows));
+    return newestFirst.stream()
+        .takeWhile(read -> read.number > after && !rows.isEmpty())
+        .filter(read -> covers(read, miss, rows))
+        .findFirst()
+        .orElse(null);
   }
 
   /**
@@ -97,16 +126,7 @@ final class Rereads {
       stale.forEach(
           (column, prints) -> prints.removeAll(shown.stale().getOrDefault(column, Set.of())));
     }
-    return new Miss(
-        miss.kind(), miss.reading(), miss.rows(), miss.columns(), stale, Map.of(), miss.inserts());
-  }
-
-  private @Nullable Reread last(long after, Predicate<Reread> fits) {
-    return newestFirst.stream()
-        .takeWhile(read -> read.number > after)
-        .filter(fits)
-        .findFirst()
-        .orElse(null);
+    return miss.with(miss.columns(), stale);
   }
 
   private boolean covers(Reread read, Miss miss, Map<String, Set<Object>> rows) {

@@ -1,11 +1,13 @@
 package tidemark.frontend.routing.overwrite;
 
+import org.jspecify.annotations.Nullable;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import tidemark.core.Scheduler;
 
 /**
@@ -42,6 +44,17 @@ final class StaleCopy {
   /** Of many rows, a refusal tells the client only of those that it wrote. */
   private final Map<Map<String, Set<Object>>, Long> refusedRows = new LinkedHashMap<>(0);
 
+  /** The rows of the last refusal for an unknown miss, until the next write. */
+  private @Nullable Told told;
+
+  private record Told(Map<String, Set<Object>> rows, long lastRead) {}
+
+  /**
+   * @param writes those of the refused transaction
+   * @param lastRead the number of the session's last read before it
+   */
+  record Refusal(List<Overwrite> writes, long lastRead, long nanos) {}
+
   StaleCopy(Miss miss, long number) {
     this.miss = miss;
     lastRead = number;
@@ -68,7 +81,8 @@ final class StaleCopy {
               && miss.kind() != Miss.Kind.APPEARED
               && table.hasKey()
               && !rows.containsValue(Set.of())
-              && Conditions.mayMeet(rows, miss.keys());
+              && Conditions.mayMeet(rows, miss.keys())
+              && miss.mayCover(rows);
       return (decidesInserts(isOfItsTransaction)
               && Conditions.mayMeet(rows, miss.reading().selected()))
           || (mayRestoreKey && !isSpared.test(rows));
@@ -81,6 +95,7 @@ final class StaleCopy {
     return ((isOfItsTransaction && miss.kind() != Miss.Kind.CHANGED)
             ? Conditions.mayMeet(rows, miss.keys())
             : (Conditions.mayMeet(rows, miss.rows()) && !isOfUnreadRow))
+        && miss.mayCover(rows)
         && (!write.onlyAdds() || write.putsBack(miss))
         && !write.checks(miss)
         && (isOfItsTransaction || !write.claims(miss))
@@ -96,11 +111,16 @@ final class StaleCopy {
 
   /** For a write of a later transaction that it {@link #mayDecide}. */
   boolean stillForbids(Overwrite write, Load load, Rereads rereads, long nowNanos) {
-    follow(load.question(), rereads);
+    follow(load.asking(), rereads);
+    // A client that writes without reading would otherwise be refused for each row of the table.
+    if (told != null && rereads.lastOf(seenBy(write), told.rows, told.lastRead) == null) {
+      stage = Stage.GONE;
+    }
+    told = null;
     Long rowRefusedNanos = refusedRows.get(miss.table().keysIn(write.rows()));
     Stage now = rowRefusedNanos != null && stage == Stage.HELD ? Stage.REFUSED : stage;
     long sinceNanos = now == stage ? stageNanos : Objects.requireNonNull(rowRefusedNanos);
-    Rereads.Reread ofWritten = rereads.lastOf(miss, write.rows(), lastRead);
+    Rereads.Reread ofWritten = rereads.lastOf(seenBy(write), write.rows(), lastRead);
     if (ofWritten != null && stage != Stage.GONE && stage != Stage.READ_AGAIN) {
       now = rowRefusedNanos == null ? afterRead : Stage.GONE;
       sinceNanos = ofWritten.nanos;
@@ -122,8 +142,22 @@ final class StaleCopy {
     };
   }
 
+  /** Nobody reads all the columns of many queries again, so those that a write sets will do. */
+  private Miss seenBy(Overwrite write) {
+    return standsForMany()
+        ? miss.with(
+            write.columns().stream().filter(miss.columns()::contains).collect(Collectors.toSet()),
+            Map.of())
+        : miss;
+  }
+
+  private boolean standsForMany() {
+    return miss.kind() == Miss.Kind.MANY || miss.kind() == Miss.Kind.UNKNOWN;
+  }
+
   private boolean mayBeResent(Overwrite write) {
     return write.putsBack(miss)
+        || miss.kind() == Miss.Kind.MANY
         || write.columns().stream()
             .anyMatch(column -> !miss.stale().getOrDefault(column, Set.of()).isEmpty());
   }
@@ -133,13 +167,13 @@ final class StaleCopy {
   }
 
   /** Moves on if all of it has been read again. */
-  void follow(int question, Rereads rereads) {
-    if (stage == Stage.HELD || stage == Stage.REFUSED) {
-      Rereads.Reread same = rereads.lastOf(question, lastRead);
-      Rereads.Reread again = same != null ? same : rereads.lastOf(miss, miss.rows(), lastRead);
-      if (again != null) {
-        onReadAgain(again.nanos);
-      }
+  void follow(Rereads.@Nullable Asking asking, Rereads rereads) {
+    if (stage != Stage.HELD && stage != Stage.REFUSED) {
+      return;
+    } else if (asking != null && asking.number > lastRead) {
+      onReadAgain(asking.nanos);
+    } else if (rereads.lastOf(miss, miss.rows(), lastRead) instanceof Rereads.Reread again) {
+      onReadAgain(again.nanos);
     }
   }
 
@@ -148,36 +182,54 @@ final class StaleCopy {
     stageNanos = nanos;
   }
 
-  /**
-   * @param writes those of the refused transaction that it may have decided
-   * @param number that of the session's last read
-   */
-  void onRefused(List<Overwrite> writes, Rereads rereads, long number, long nowNanos) {
-    if (stage == Stage.GONE) {
+  boolean wasReadAgainFor(List<Overwrite> writes, Rereads rereads) {
+    return stage == Stage.READ_AGAIN
+        || writes.stream().anyMatch(write -> rereads.lastOf(miss, write.rows(), lastRead) != null);
+  }
+
+  /** It takes only the writes that it may have decided. */
+  void onRefused(Refusal refusal, boolean wasReadAgain) {
+    List<Overwrite> writes = refusal.writes;
+    if (stage == Stage.GONE || writes.isEmpty()) {
       return;
     } else if (stage == Stage.HELD
-        && miss.kind() == Miss.Kind.MANY
+        && standsForMany()
         && writes.stream().allMatch(write -> miss.table().isKeyedBy(write.rows()))) {
       if (refusedRows.size() > MAX_REFUSED_ROWS) {
         refusedRows.clear();
       }
-      writes.forEach(write -> refusedRows.putIfAbsent(miss.table().keysIn(write.rows()), nowNanos));
+      writes.forEach(
+          write -> refusedRows.putIfAbsent(miss.table().keysIn(write.rows()), refusal.nanos));
+      if (miss.kind() == Miss.Kind.UNKNOWN) {
+        told = new Told(writes.getFirst().rows(), refusal.lastRead);
+      }
       return;
     }
-    boolean wasReadAgain =
-        stage == Stage.READ_AGAIN
-            || writes.stream().anyMatch(it -> rereads.lastOf(miss, it.rows(), lastRead) != null);
     boolean sentCopy = writes.stream().anyMatch(write -> write.putsBack(miss));
     afterRead =
         sentCopy && !wasReadAgain && miss.kind() == Miss.Kind.CHANGED ? afterRead : Stage.GONE;
-    stageNanos = stage == Stage.REFUSED ? stageNanos : nowNanos;
+    stageNanos = stage == Stage.REFUSED ? stageNanos : refusal.nanos;
     stage = Stage.REFUSED;
-    lastRead = number;
+    lastRead = refusal.lastRead;
   }
 
   /** A count would only make a summary wide. */
   boolean belongsInSummary() {
     return stage == Stage.HELD && miss.isOfShownRow() && !miss.reading().onlyCounts();
+  }
+
+  /** Its miss without the rows of which the client has been told. */
+  Miss unrefused() {
+    return refusedRows.isEmpty() ? miss : miss.without(refusedRows.keySet());
+  }
+
+  /** It is of a summary that takes another's place. */
+  void succeed(StaleCopy old) {
+    if (old.told != null
+        && miss.kind() == Miss.Kind.UNKNOWN
+        && miss.table().equals(old.miss.table())) {
+      told = old.told;
+    }
   }
 
   /** Whether it forbids nothing any more, now that its transaction is over. */

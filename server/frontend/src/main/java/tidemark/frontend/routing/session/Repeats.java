@@ -260,8 +260,7 @@ public final class Repeats {
   private boolean mustWait(PlainQuery query) {
     String shape = query.shape().sql();
     return client instanceof RoutedSession routed
-        && (routed.retries(shape)
-            || routed.routing.loadShapes.isWorthAwaiting(routed.admission, shape, loop.nowNanos()));
+        && (routed.retries(shape) || routed.awaits(shape));
   }
 
   private void tellWitness(List<Repeat> group, byte[] bytes, Catalog catalog) {

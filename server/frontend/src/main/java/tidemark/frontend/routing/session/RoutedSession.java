@@ -1,5 +1,6 @@
 package tidemark.frontend.routing.session;
 
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
@@ -27,6 +28,8 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
 
   private Set<String> refusedShapes = Set.of();
   private long refusedNanos;
+  private long readsOfRetry;
+  private final Set<String> awaitedShapes = new HashSet<>(0);
   private boolean willWake;
   private long fetchedBytes;
   public final LongConsumer onFetchedBytes = bytes -> fetchedBytes += bytes;
@@ -47,17 +50,32 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
     return fetchedBytes;
   }
 
-  /** A commit has been refused for stale reads of these shapes. */
-  public final void expectRetryOf(Set<String> shapes) {
+  /** A commit has been refused for stale reads of these shapes. So many of them will wait. */
+  public final void expectRetryOf(Set<String> shapes, long reads) {
+    readsOfRetry = reads;
     refusedShapes = shapes;
     refusedNanos = routing.nowNanos();
   }
 
   /** Whether a read is likely to be the retry's, which on a busy row would be stale again. */
   public final boolean retries(String shape) {
-    return !refusedShapes.isEmpty()
+    return readsOfRetry > 0
         && routing.nowNanos() - refusedNanos < RETRY_NANOS
         && refusedShapes.contains(shape);
+  }
+
+  /** Whether its next read of a shape waits to be fresh, since writes keep following such reads. */
+  public final boolean awaits(String shape) {
+    return awaitedShapes.contains(shape)
+        || (routing.loadShapes.takeWait(admission, shape, routing.nowNanos())
+            && awaitedShapes.add(shape));
+  }
+
+  /** Gives whether the read has waited for the sake of a write. */
+  public final boolean onFreshRead(String shape) {
+    boolean isOfRetry = retries(shape);
+    readsOfRetry -= isOfRetry ? 1 : 0;
+    return awaitedShapes.remove(shape) || isOfRetry;
   }
 
   /** For a wait on the log, which tells nobody when it has moved. */

@@ -36,7 +36,7 @@ public final class LoadShapes {
   private static final int WAITS_PER_REFUSAL = 4;
 
   private static final int WAITS_PER_WRITE = 3;
-  private static final int MAX_WAITS = 8;
+  private static final int MAX_WAITS = 32;
 
   /** A shape that is written more rarely than this is seldom read stale. */
   private static final long WAITS_LAST_NANOS = 5 * Scheduler.SECONDS;
@@ -69,14 +69,10 @@ public final class LoadShapes {
       paidNanos = nowNanos;
     }
 
-    synchronized boolean takeWait() {
-      boolean hasAny = waits > 0;
+    synchronized boolean takeWait(long nowNanos) {
+      boolean hasAny = waits > 0 && nowNanos - paidNanos < WAITS_LAST_NANOS;
       waits -= hasAny ? 1 : 0;
       return hasAny;
-    }
-
-    synchronized boolean hasWaitsLeft(long nowNanos) {
-      return waits > 0 && nowNanos - paidNanos < WAITS_LAST_NANOS;
     }
 
     synchronized boolean waits(long nowNanos) {
@@ -115,16 +111,10 @@ public final class LoadShapes {
     return past != null && past.waits(nowNanos);
   }
 
-  /** The same for any read that the site runs, while writes keep following those of its shape. */
-  public boolean isWorthAwaiting(LoginShare login, String shape, long nowNanos) {
+  /** Whether one more read of any kind is to be as fresh, while writes keep following its shape. */
+  public boolean takeWait(LoginShare login, String shape, long nowNanos) {
     Past past = hasRefused ? find(login, shape) : null;
-    return past != null && past.hasWaitsLeft(nowNanos);
-  }
-
-  /** A read has waited to be fresh. Gives whether that was because it {@link #isWorthAwaiting}. */
-  public boolean onAwaited(LoginShare login, String shape) {
-    Past past = hasRefused ? find(login, shape) : null;
-    return past != null && past.takeWait();
+    return past != null && past.takeWait(nowNanos);
   }
 
   public void onWorthAwaiting(LoginShare login, String shape, long nowNanos) {

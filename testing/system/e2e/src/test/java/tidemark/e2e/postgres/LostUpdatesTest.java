@@ -174,6 +174,7 @@ class LostUpdatesTest {
       "SELECT c.id, c.total, l.id, l.total FROM @ c JOIN @_line l ON l.cart = c.id WHERE c.owner = 'o1' ORDER BY 3";
   private static final String SUMMED =
       "SELECT c.id, c.total, sum(l.total) FROM @ c JOIN @_line l ON l.cart = c.id GROUP BY c.id, c.total";
+  private static final String ONE_OF_MANY = "SELECT * FROM @_many WHERE id = %d;";
   private static final String MISSING = "SELECT id FROM @ WHERE id = 9";
 
   /** Sites cannot run it, so they keep PostgreSQL's answer. */
@@ -464,7 +465,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN, HARMLESS_BY_LOG).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 76;
+  private static final int TABLES = STORIES.size() + 90;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -796,6 +797,90 @@ class LostUpdatesTest {
             shop.errorsOf(List.of("SELECT * FROM @_many WHERE id = " + id, save), Form.QUERIES));
       }
     }
+  }
+
+  @Test
+  void aRetryPassesThoughOtherReadsWereInDoubtAtTheRefusal() throws Exception {
+    String upsert = UPSERT.formatted(1, "excluded.total");
+    try (Shop shop = new Shop()) {
+      String sender = fronted.direct("SELECT active_pid FROM pg_replication_slots WHERE active");
+      Eventually.expect(
+          "a refusal",
+          () -> {
+            String read = shop.prepare(ROW, Form.QUERIES);
+            signal("STOP", sender);
+            try {
+              shop.home.run(shop.sql(REMOVE));
+              // These are more than PostgreSQL is asked about at once.
+              shop.far.run((read + ";").repeat(12));
+              if (!shop.errorsOf(upsert).equals("40001")) {
+                return false;
+              }
+            } finally {
+              signal("CONT", sender);
+            }
+            assertEquals("", shop.errorsOf(List.of(read, upsert), Form.QUERIES));
+            return true;
+          });
+    }
+  }
+
+  @Test
+  void aRefusalForOneOfManyOldReadsExcusesNoOther() throws Exception {
+    try (Shop shop = new Shop()) {
+      readManyStale(shop, ONE_OF_MANY);
+      assertEquals("", shop.errorsOf("UPDATE @_many SET n = 1 WHERE id = 100"));
+      saveTwoWithRetries(shop);
+    }
+  }
+
+  @Test
+  void norDoesItIfTheirKeysAreNotKnown() throws Exception {
+    try (Shop shop = new Shop()) {
+      readManyStale(shop, "SELECT n FROM @_many WHERE code = %d;");
+      saveTwoWithRetries(shop);
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the second row ==> expected: <40001> but was: <>")
+  void norIfTheClientThenGoesOnWithoutReading() throws Exception {
+    try (Shop shop = new Shop()) {
+      readManyStale(shop, "SELECT n FROM @_many WHERE code = %d;");
+      assertEquals("40001", shop.errorsOf("UPDATE @_many SET n = 1 WHERE id = 1"));
+      assertEquals(
+          "40001", shop.errorsOf("UPDATE @_many SET n = 1 WHERE id = 2"), "the second row");
+    }
+  }
+
+  private static void saveTwoWithRetries(Shop shop) throws IOException {
+    for (int id = 1; id < 3; id++) {
+      String save = "UPDATE @_many SET n = 1 WHERE id = " + id;
+      assertEquals("40001", shop.errorsOf(save));
+      assertEquals(
+          "", shop.errorsOf(List.of("SELECT n FROM @_many WHERE id = " + id, save), Form.QUERIES));
+    }
+  }
+
+  /** Makes more stale reads than a session keeps apart. */
+  private static void readManyStale(Shop shop, String ofFirstRows) throws Exception {
+    shop.home.run(
+        shop.sql(
+            "CREATE TABLE @_many (id int PRIMARY KEY, code int, n int); INSERT INTO @_many SELECT g, g, 0 FROM generate_series(1, 100) g"));
+    String reads =
+        IntStream.range(1, 80)
+            .mapToObj(id -> (id < 20 ? ofFirstRows : ONE_OF_MANY).formatted(id))
+            .collect(Collectors.joining());
+    shop.readStale(
+        "SELECT n FROM @_many WHERE id = 80",
+        "UPDATE @_many SET n = n + 10 WHERE id <= 80",
+        List.of(),
+        last -> {
+          shop.far.run(shop.sql(reads));
+          return shop.far.run(last);
+        });
+    // The outcome is the same before they are summed up, so this only makes the test sharper.
+    Thread.sleep(1_000);
   }
 
   @Test
