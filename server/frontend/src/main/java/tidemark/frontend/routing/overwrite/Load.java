@@ -428,7 +428,7 @@ final class Load {
         && rows != null
         && result.catalogVersion() == run.catalogVersion()
         && Math.max(old.rowBytes(), rows.length) <= Aside.MAX_BYTES) {
-      newer = result.rows();
+      newer = result.rows().compact();
       copies = null;
       token = Math.max(token, result.label());
       close();

@@ -82,6 +82,7 @@ final class Operands {
    */
   Set<Integer> printsIn(Lexemes words, @Nullable SqlType type) {
     Set<Integer> prints = new HashSet<>(2);
+    StringBuilder literals = new StringBuilder();
     for (int at = 0; at < words.size() && prints.size() < MAX_PRINTS; at++) {
       Lexeme word = words.at(at);
       if (word.is("null")) {
@@ -91,6 +92,7 @@ final class Operands {
       } else if (word.isString() || word.kind() == Lexer.Kind.NUMBER) {
         String sign = words.at(at - 1).is("-") ? "-" : "";
         prints.addAll(Prints.of(sign + word.text(), type, this));
+        literals.append(' ').append(sign).append(word.text());
       } else if (indexOf(word) >= 0 && indexOf(word) < arguments().size()) {
         int index = indexOf(word);
         SqlType declared = oidOf(index) == 0 ? type : SqlType.ofOid(oidOf(index));
@@ -99,6 +101,10 @@ final class Operands {
                 ? Prints.of(FramedMessage.toText(raw), type, this)
                 : Prints.of(arguments().get(index), declared, this));
       }
+    }
+    // They may be the elements of an ARRAY[...].
+    if (!literals.isEmpty() && Prints.hasManySpellings(type)) {
+      prints.add(Prints.ofWords(literals));
     }
     return prints;
   }

@@ -71,9 +71,13 @@ record Overwrite(
     return isOfAnyTable() || table.equals(read.name());
   }
 
-  /** Whether it does nothing but add to numbers, and stamp its rows. */
-  boolean onlyAdds() {
-    return (kind == Kind.UPDATE || kind == Kind.UPSERT) && columns.isEmpty();
+  /** Whether it only adds to numbers, and gives stamps by which a read did not choose its rows. */
+  boolean onlyAddsAfter(Reading read) {
+    return (kind == Kind.UPDATE || kind == Kind.UPSERT)
+        && columns.isEmpty()
+        && read.table().columns().values().stream()
+            .filter(column -> values.containsKey(column.name()))
+            .noneMatch(column -> read.tested().contains(column.name()) && column.isStamp());
   }
 
   boolean mayChange(Miss read) {

@@ -1,5 +1,7 @@
 package tidemark.frontend.routing.overwrite;
 
+import java.util.regex.Pattern;
+import java.nio.charset.StandardCharsets;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -14,6 +16,7 @@ import tidemark.core.SqlType;
  */
 final class Prints {
   private static final int OF_NULL = 0x9E3779B9;
+  private static final Pattern BETWEEN_WORDS = Pattern.compile("[^\\p{L}\\p{N}.-]+");
 
   private Prints() {}
 
@@ -27,7 +30,25 @@ final class Prints {
       return Set.of(OF_NULL);
     }
     Object value = type == null || type.standsForMany() ? null : operands.read(given, type);
-    return Set.copyOf(List.of(hash(given), hash(value == null ? given : value)));
+    int loose = hasManySpellings(type) ? ofWords(given) : hash(given);
+    return Set.copyOf(List.of(hash(given), hash(value == null ? given : value), loose));
+  }
+
+  /** Drivers write arrays and documents with their own spaces, quotes and order. */
+  static boolean hasManySpellings(@Nullable SqlType type) {
+    return type != null && !Operands.canRead(type);
+  }
+
+  /** That of a whole is the sum of those of its parts. */
+  static int ofWords(Object given) {
+    String text =
+        given instanceof byte[] bytes
+            ? new String(bytes, StandardCharsets.UTF_8)
+            : given.toString();
+    return BETWEEN_WORDS
+        .splitAsStream(text)
+        .mapToInt(word -> word.isEmpty() ? 0 : (int) Keys.mix(word.hashCode()))
+        .sum();
   }
 
   private static int hash(Object value) {

@@ -25,6 +25,7 @@ import tidemark.sql.syntax.Lexemes;
  * @param onlyCounts whether it gives a number of rows, and so nothing that could be written back
  * @param selected the values to which its {@code WHERE} confines the table's rows
  * @param named the columns that it may read
+ * @param tested those by which it may choose or sort its rows
  */
 record Reading(
     Layout table,
@@ -33,7 +34,8 @@ record Reading(
     boolean isAbridged,
     boolean onlyCounts,
     Map<String, Set<Object>> selected,
-    Set<String> named) {
+    Set<String> named,
+    Set<String> tested) {
 
   private static final Set<String> BEFORE_RELATION = Set.of("from", "join", "only", ",", "(");
   private static final Set<String> TOTALS = Set.of("count", "sum", "avg", "min", "max");
@@ -58,6 +60,7 @@ record Reading(
         /* isAbridged= */ false,
         /* onlyCounts= */ false,
         Map.of(),
+        table.columns().keySet(),
         table.columns().keySet());
   }
 
@@ -97,7 +100,9 @@ record Reading(
         isSingle
             && query.until(1, Set.of("from", "as")).isCallOf(Set.of("count"))
             && query.until(1, Set.of("from")).splitAt(",").size() == 1;
-    return new Reading(table, tellsRows, isSorted, isAbridged, onlyCounts, selected, named);
+    Lexemes afterItems = Words.from(query, Words.find(query, 0, Set.of("from")));
+    Set<String> tested = isFlat ? columnsIn(afterItems, table, aliases) : named;
+    return new Reading(table, tellsRows, isSorted, isAbridged, onlyCounts, selected, named, tested);
   }
 
   /** A view or a function may read any column of any row. */

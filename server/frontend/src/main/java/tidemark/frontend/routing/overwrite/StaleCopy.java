@@ -96,7 +96,7 @@ final class StaleCopy {
             ? Conditions.mayMeet(rows, miss.keys())
             : (Conditions.mayMeet(rows, miss.rows()) && !isOfUnreadRow))
         && miss.mayCover(rows)
-        && (!write.onlyAdds() || write.putsBack(miss))
+        && (!write.onlyAddsAfter(miss.reading()) || write.putsBack(miss))
         && !write.checks(miss)
         && (isOfItsTransaction || !write.claims(miss))
         && !isSpared.test(rows)

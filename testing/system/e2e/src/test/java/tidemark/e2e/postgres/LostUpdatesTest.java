@@ -192,6 +192,7 @@ class LostUpdatesTest {
   private static final String BY_TOTAL = "SELECT id FROM @ ORDER BY total";
   private static final String STAMP =
       "UPDATE @ SET updated_at = (CASE WHEN id = 1 THEN '%s-01-01 00:00:00+00'::timestamptz ELSE NULL END)::timestamptz WHERE id IN (1)";
+  private static final String CLAIM = "UPDATE @ SET updated_at = now() WHERE id = 1";
   private static final String SAVE = "UPDATE @ SET total = 1 WHERE id = 1";
   private static final String UPSERT =
       "INSERT INTO @ AS c (id, total) VALUES (%d, 1) ON CONFLICT (id) DO UPDATE SET total = %s";
@@ -229,6 +230,8 @@ class LostUpdatesTest {
           story(TOTAL, ADD, "UPDATE @ SET version = 9 WHERE id = 1"),
           story(BY_TOTAL, ADD, "UPDATE @ SET note = 'x' WHERE id = 1"),
           story(ROW, ADD, STAMP.formatted(2100)),
+          story("SELECT * FROM @ WHERE updated_at < '2021-01-01' ORDER BY id", CLAIM, CLAIM),
+          story("SELECT id FROM @ ORDER BY updated_at, id LIMIT 1", CLAIM, CLAIM),
           story(
               ROW,
               ADD,
@@ -465,7 +468,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN, HARMLESS_BY_LOG).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 90;
+  private static final int TABLES = STORIES.size() + 96;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -663,6 +666,20 @@ class LostUpdatesTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"int[]|ARRAY[1, -2]", "jsonb|'{\"b\":[1],\"a\":\"x\"}'::jsonb"})
+  void norDoesAnotherSpellingOfIt(String typeAndValue) throws Exception {
+    List<String> parts = List.of(typeAndValue.split("[|]"));
+    String putBack = "UPDATE @_doc SET v = %s WHERE id = 1".formatted(parts.getLast());
+    String read = "SELECT * FROM @_doc WHERE id = 1";
+    try (Shop shop = new Shop()) {
+      shop.home.run(shop.sql("CREATE TABLE @_doc (id int PRIMARY KEY, v " + parts.getFirst() + ")"));
+      shop.reset = "INSERT INTO @_doc VALUES (1) ON CONFLICT DO NOTHING;" + putBack;
+      shop.readStaleAlone(read, "UPDATE @_doc SET v = NULL", Form.QUERIES);
+      assertEquals("40001", shop.errorsOf(List.of(read + " FOR SHARE", putBack), Form.QUERIES));
+    }
+  }
+
   @Test
   void aLaterRequestOnTheConnectionIsNotBlamed() throws Exception {
     try (Shop shop = new Shop()) {
@@ -723,10 +740,9 @@ class LostUpdatesTest {
   @Test
   @KnownBug(failsWith = "expected: <40001> but was: <>")
   void itHoldsForAStampThatServesAsAClaim() throws Exception {
-    String claim = "UPDATE @ SET updated_at = now() WHERE id = 1";
     try (Shop shop = new Shop()) {
-      shop.readStale(ROW, claim, Form.QUERIES);
-      assertEquals("40001", errorsIn(shop.finish(List.of(claim), Form.QUERIES)));
+      shop.readStale(ROW, CLAIM, Form.QUERIES);
+      assertEquals("40001", errorsIn(shop.finish(List.of(CLAIM), Form.QUERIES)));
     }
   }
 
@@ -963,6 +979,20 @@ class LostUpdatesTest {
       shop.readStale(TOTAL, ADD, Form.QUERIES);
       assertEquals("40001", errorsIn(makeTriggerDuring(shop, RawClient.query(shop.sql(query)))));
       assertEquals("10", fronted.direct(shop.sql(TOTAL)));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void itHoldsForATriggerThatIsMadeWhileALoneWriteWaits() throws Exception {
+    // It is refused if home happens to doubt the site's catalog.
+    for (int tries = 0; tries < 3; tries++) {
+      try (Shop shop = new Shop()) {
+        shop.learnCatalog();
+        shop.readStaleAlone(TOTAL, ADD, Form.QUERIES);
+        FramedMessage write = RawClient.query(shop.sql("UPDATE @_line SET total = 1"));
+        assertEquals("40001", errorsIn(makeTriggerDuring(shop, write)));
+      }
     }
   }
 
@@ -1354,7 +1384,7 @@ class LostUpdatesTest {
     final RawClient far = far();
 
     private final String table;
-    private final String reset;
+    private String reset;
     private int reads;
 
     Shop() throws IOException {
