@@ -46,9 +46,6 @@ final class Load {
   /** Covers all that it has missed, once it is settled; 0 if that is not known. */
   long token;
 
-  /** Its client has just said how fresh it had to be, so only its very values are forbidden. */
-  boolean hadNewToken;
-
   private final RoutedSession client;
   private final Routing routing;
   private List<Integer> tables;
@@ -252,9 +249,6 @@ final class Load {
 
   private List<StaleCopy> copiesOf(List<Miss> misses) {
     List<StaleCopy> made = misses.stream().map(miss -> new StaleCopy(miss, number)).toList();
-    if (hadNewToken) {
-      made.forEach(copy -> copy.onReadAgain(readNanos));
-    }
     if (earlyRefusal instanceof StaleCopy.Refusal refusal) {
       made.forEach(copy -> copy.onRefused(decidedBy(copy, refusal, true), wasReadAgainByThen));
     }

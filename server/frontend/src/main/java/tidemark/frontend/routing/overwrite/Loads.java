@@ -68,7 +68,6 @@ final class Loads {
 
   private long answerBytes;
   private long staleBytes;
-  private long lastGivenToken;
   private boolean willPoll;
   private long headStartNanos;
 
@@ -107,8 +106,6 @@ final class Loads {
 
   void add(Given given, boolean isInTransaction) {
     long number = count++;
-    boolean hasNewToken = client.state.givenToken > lastGivenToken;
-    lastGivenToken = Math.max(lastGivenToken, client.state.givenToken);
     if (given.isFresh() || !routing.checksReads) {
       maybeNoteReread(given, number);
       onAwaited(given);
@@ -130,7 +127,6 @@ final class Loads {
       maybeNoteReread(given, number);
       Load load = new Load(client, rereads, given, number, hasRoom);
       waiting.add(load);
-      load.hadNewToken = hasNewToken && !isInTransaction;
       charge(answerBytes + load.heldBytes(), staleBytes);
       if (isInTransaction
           && routing.loadShapes.expectsWrite(client.admission, given.shape())

@@ -177,7 +177,7 @@ final class StaleCopy {
     }
   }
 
-  void onReadAgain(long nanos) {
+  private void onReadAgain(long nanos) {
     stage = afterRead;
     stageNanos = nanos;
   }

@@ -623,6 +623,24 @@ class LostUpdatesTest {
   }
 
   @Test
+  void itHoldsForTheFirstReadAfterAToken() throws Exception {
+    try (Shop shop = new Shop();
+        RawClient other = far()) {
+      shop.readStale(
+          ROW,
+          ADD,
+          List.of(),
+          read -> {
+            other.run(shop.sql(LINES));
+            String token = RawClient.valuesIn(other.run("SHOW tidemark.token"));
+            assertEquals("", shop.errorsOf("SELECT tidemark.use_token('" + token + "')"));
+            return shop.far.run(read);
+          });
+      assertEquals("40001", shop.errorsOf(SAVE));
+    }
+  }
+
+  @Test
   void itHoldsLongAfterARepeatedCallAndManyOtherReads() throws Exception {
     try (Shop shop = new Shop()) {
       shop.readStale(

@@ -62,7 +62,9 @@ final class RoamingUsers implements AutoCloseable {
   }
 
   private boolean roam(int user) throws SQLException {
-    Map<Fronted, Session> sessions = new HashMap<>();
+    // A connection that has read a row just before another's commit may not write it blindly.
+    Map<Fronted, Session> writers = new HashMap<>();
+    Map<Fronted, Session> readers = new HashMap<>();
     try {
       for (int turn = 1; !isStopped; turn++) {
         Stage now = stage;
@@ -70,9 +72,9 @@ final class RoamingUsers implements AutoCloseable {
         Trip trip =
             new Trip(user, now.clusters.get(turn % count), now.clusters.get(turn / count % count));
         long token =
-            sessionAt(trip.writtenAt, sessions)
+            sessionAt(trip.writtenAt, writers)
                 .write("UPDATE item SET v = %d WHERE id = %d".formatted(turn, user));
-        Session reader = sessionAt(trip.readAt, sessions).withToken(token);
+        Session reader = sessionAt(trip.readAt, readers).withToken(token);
         assertEquals(String.valueOf(turn), reader.read("SELECT v FROM item WHERE id = ?", user));
         if (!reader.source().equals("postgres")) {
           now.local.add(trip);
@@ -80,8 +82,10 @@ final class RoamingUsers implements AutoCloseable {
       }
       return true;
     } finally {
-      for (Session session : sessions.values()) {
-        session.close();
+      for (Map<Fronted, Session> sessions : List.of(writers, readers)) {
+        for (Session session : sessions.values()) {
+          session.close();
+        }
       }
     }
   }
