@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
@@ -32,6 +33,8 @@ final class Acts {
   /** These write only by what home finds, such as an event trigger or the function of an index. */
   private static final Set<String> LEFT_TO_HOME = wordsIn("analyze comment grant revoke");
 
+  private static final Pattern UPDATE = Pattern.compile("(?i)\\bupdate\\b");
+
   private static final Set<String> DEFINING =
       wordsIn(
           "alter create drop vacuum reindex cluster refresh checkpoint security import reassign");
@@ -48,6 +51,12 @@ final class Acts {
 
   void onTransactionEnd() {
     setColumns.clear();
+  }
+
+  static boolean mayUpdate(Text text) {
+    return text.traits().writes
+        && text.sql.length() <= MAX_CHARS
+        && UPDATE.matcher(text.sql).find();
   }
 
   /** Whether it commits, or may, though no Sync ends its transaction. */

@@ -1,6 +1,5 @@
 package tidemark.frontend.routing.overwrite;
 
-import tidemark.sql.ResultRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -8,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Reply;
@@ -18,6 +18,7 @@ import tidemark.origin.LogSight;
 import tidemark.origin.Read;
 import tidemark.origin.ReadResult;
 import tidemark.passthrough.wire.Note;
+import tidemark.sql.ResultRows;
 import tidemark.sql.imprint.Targets;
 
 /**
@@ -45,6 +46,8 @@ final class Load {
 
   /** Covers all that it has missed, once it is settled; 0 if that is not known. */
   long token;
+
+  PoolMates.@Nullable Sighting sighting;
 
   private final RoutedSession client;
   private final Routing routing;
@@ -296,6 +299,13 @@ final class Load {
         : Stream.empty();
   }
 
+  boolean mayBePutBackBy(Overwrite write) {
+    return copiesBehind(write, false)
+        .anyMatch(
+            copy ->
+                (!isSettled || copy.miss.kind() == Miss.Kind.CHANGED) && write.putsBack(copy.miss));
+  }
+
   /** Whether a second look after a write's commit would take that for one which it has missed. */
   boolean wouldMistake(Overwrite write) {
     return !isSettled
@@ -449,6 +459,11 @@ final class Load {
     }
   }
 
+  void askPostgresBefore(Runnable commit) {
+    maybeAskPostgres();
+    var _ = routing.loop.schedule(commit, HEAD_START_NANOS, TimeUnit.NANOSECONDS);
+  }
+
   private void onPostgresAnswer(Given old, Aside.@Nullable Outcome outcome) {
     aside = null;
     nextAsideNanos = (routing.nowNanos() + RETRY_NANOS) | 1;
@@ -501,6 +516,9 @@ final class Load {
     }
     if (isWanted) {
       client.wake.run();
+    }
+    if (sighting != null) {
+      sighting.onSettled(this);
     }
   }
 

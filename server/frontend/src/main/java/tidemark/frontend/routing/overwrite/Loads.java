@@ -50,6 +50,7 @@ final class Loads {
   private final RoutedSession client;
   private final Routing routing;
   private final Rereads rereads;
+  private final PoolMates mates;
 
   /** Those for which the log has yet to come, and then the others. Both are in order. */
   private final ArrayDeque<Load> waiting = new ArrayDeque<>(0);
@@ -71,7 +72,8 @@ final class Loads {
   private boolean willPoll;
   private long headStartNanos;
 
-  Loads(RoutedSession client) {
+  Loads(RoutedSession client, PoolMates mates) {
+    this.mates = mates;
     this.client = client;
     routing = client.routing;
     rereads = new Rereads(routing);
@@ -108,6 +110,7 @@ final class Loads {
     long number = count++;
     if (given.isFresh() || !routing.checksReads) {
       maybeNoteReread(given, number);
+      mates.onRead(given, null, isInTransaction);
       onAwaited(given);
       return;
     }
@@ -127,6 +130,7 @@ final class Loads {
       maybeNoteReread(given, number);
       Load load = new Load(client, rereads, given, number, hasRoom);
       waiting.add(load);
+      mates.onRead(given, hasRoom ? load : null, isInTransaction);
       charge(answerBytes + load.heldBytes(), staleBytes);
       if (isInTransaction
           && routing.loadShapes.expectsWrite(client.admission, given.shape())

@@ -106,6 +106,7 @@ public final class OverwriteGuard {
   private final RoutedSession client;
   private final Way way;
   private final Loads loads;
+  private final PoolMates mates;
   private final Acts reader = new Acts();
   private final Ledger ledger = new Ledger();
   private final List<Sent> underWay = new ArrayList<>(0);
@@ -145,7 +146,8 @@ public final class OverwriteGuard {
   public OverwriteGuard(RoutedSession client, Way way) {
     this.client = client;
     this.way = way;
-    loads = new Loads(client);
+    mates = new PoolMates(client);
+    loads = new Loads(client, mates);
   }
 
   public long heldBytes() {
@@ -199,7 +201,7 @@ public final class OverwriteGuard {
   }
 
   private void takeAnswered(Act act) {
-    if (!loads.isEmpty()) {
+    if (!loads.isEmpty() || !mates.isEmpty()) {
       ledger.take(act, loads.count());
     }
   }
@@ -213,6 +215,7 @@ public final class OverwriteGuard {
 
   private void forgetTransaction() {
     loads.onTransactionEnd();
+    mates.onTransactionEnd();
     ledger.clear();
     reader.onTransactionEnd();
     written = null;
@@ -230,7 +233,7 @@ public final class OverwriteGuard {
   /** Whether a group has to wait before it commits. The session is woken to ask again. */
   public boolean holdsBack(List<WaitingMessage> group) {
     follow(client.state);
-    if (!mayCommit(group) || loads.isEmpty()) {
+    if (!mayCommit(group) || ignores(group)) {
       return false;
     }
     foresee(group);
@@ -250,7 +253,9 @@ public final class OverwriteGuard {
     if (waitingSinceNanos == 0 || (client.routing.pause.isOn() && !isInBlock())) {
       waitingSinceNanos = client.routing.nowNanos() | 1;
     }
-    if (suspicion.loads.stream().anyMatch(Load::isSettled) || waitedNanos() > MAX_WAIT_NANOS) {
+    if (suspicion.loads.stream().anyMatch(Load::isSettled)
+        || !mates.objectionsTo(suspicion.writes).isEmpty()
+        || waitedNanos() > MAX_WAIT_NANOS) {
       return false;
     }
     client.wakeSoon();
@@ -267,6 +272,14 @@ public final class OverwriteGuard {
     foreseen.clear();
     refusal = null;
     waitingSinceNanos = 0;
+  }
+
+  /** A session that has read nothing may still put back what another has. */
+  private boolean ignores(List<WaitingMessage> group) {
+    return loads.isEmpty()
+        && mates.isEmpty()
+        && Runs.in(group, client.namespace, way::statementOf).stream()
+            .noneMatch(run -> run.text() != null && Acts.mayUpdate(run.text()));
   }
 
   private boolean mayCommit(List<WaitingMessage> group) {
@@ -320,7 +333,8 @@ public final class OverwriteGuard {
         loadsBeforeWrite = loads.count();
       }
       foreseen.put(
-          run.request(), acts.stream().map(act -> narrow(widen(act, text, targets))).toList());
+          run.request(),
+          acts.stream().map(act -> narrow(widen(act, text, targets), targets)).toList());
     }
     written = foreseesUnreadable() ? null : written;
   }
@@ -348,11 +362,18 @@ public final class OverwriteGuard {
   }
 
   /** Leaves out what can undo nothing, and marks the loads that the rest depends on. */
-  private Act narrow(Act act) {
+  private Act narrow(Act act, @Nullable Targets targets) {
     if (act == Act.Plain.ANYTHING) {
       loads.want(Overwrite.ANYTHING);
     }
-    return act instanceof Act.Write write ? write.keeping(loads::want) : act;
+    return act instanceof Act.Write write
+        ? write.keeping(each -> isInQuestion(each, targets))
+        : act;
+  }
+
+  private boolean isInQuestion(Overwrite write, @Nullable Targets targets) {
+    boolean hasAskedMates = targets != null && mates.ask(write, targets, !isInBlock());
+    return loads.want(write) || hasAskedMates;
   }
 
   /**
@@ -413,7 +434,9 @@ public final class OverwriteGuard {
             .filter(load -> draft.entries().anyMatch(entry -> undoes(draft, entry, load)))
             .toList();
     List<Overwrite> writes = draft.entries().map(Ledger.Entry::overwrite).toList();
-    return undone.isEmpty() ? Suspicion.NONE : new Suspicion(undone, writes, at);
+    return undone.isEmpty() && writes.stream().noneMatch(mates::doubts)
+        ? Suspicion.NONE
+        : new Suspicion(undone, writes, at);
   }
 
   private boolean undoes(Ledger draft, Ledger.Entry write, Load load) {
@@ -431,7 +454,7 @@ public final class OverwriteGuard {
     if (!way.isBusy()) {
       underWay.clear();
     }
-    if (loads.isEmpty()) {
+    if (ignores(group)) {
       foreseen.clear();
       return;
     }
@@ -464,17 +487,22 @@ public final class OverwriteGuard {
   }
 
   private void prepareRetry(List<Load> stale, List<Overwrite> writes) {
+    List<PoolMates.Objection> causes = new ArrayList<>(mates.objectionsTo(writes));
     isUndecided =
-        stale.stream()
-            .noneMatch(
-                load ->
-                    (!lackedCatalog && (load.isSettled() || load.hasPostgresAnswered()))
-                        || loads.isOfTransaction(load));
+        causes.isEmpty()
+            && stale.stream()
+                .noneMatch(
+                    load ->
+                        (!lackedCatalog && (load.isSettled() || load.hasPostgresAnswered()))
+                            || loads.isOfTransaction(load));
     loads.onRefused(writes, isUndecided);
-    Set<String> shapes = stale.stream().map(load -> load.shape).collect(Collectors.toSet());
+    mates.onRefused();
+    stale.forEach(load -> causes.add(new PoolMates.Objection(load.shape, load.token)));
+    Set<String> shapes =
+        causes.stream().map(PoolMates.Objection::shape).collect(Collectors.toSet());
     client.expectRetryOf(shapes, loads.readsOfRetry());
     client.routing.loadShapes.onRefused(client.admission, shapes, client.routing.nowNanos());
-    share(stale.stream().mapToLong(load -> load.token).max().orElse(0));
+    share(causes.stream().mapToLong(PoolMates.Objection::token).max().orElse(0));
   }
 
   /**

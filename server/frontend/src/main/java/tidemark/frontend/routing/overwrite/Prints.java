@@ -1,11 +1,11 @@
 package tidemark.frontend.routing.overwrite;
 
-import java.util.regex.Pattern;
-import java.nio.charset.StandardCharsets;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.Keys;
 import tidemark.core.SqlType;

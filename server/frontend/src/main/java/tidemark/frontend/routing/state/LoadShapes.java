@@ -95,6 +95,8 @@ public final class LoadShapes {
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_SHAPES).build();
   private final LongAdder refusals;
 
+  public final RecentReads recent = new RecentReads();
+
   /** Until it is set, no read has to look for its shape. */
   private volatile boolean hasRefused;
 

@@ -691,7 +691,8 @@ class LostUpdatesTest {
     String putBack = "UPDATE @_doc SET v = %s WHERE id = 1".formatted(parts.getLast());
     String read = "SELECT * FROM @_doc WHERE id = 1";
     try (Shop shop = new Shop()) {
-      shop.home.run(shop.sql("CREATE TABLE @_doc (id int PRIMARY KEY, v " + parts.getFirst() + ")"));
+      shop.home.run(
+          shop.sql("CREATE TABLE @_doc (id int PRIMARY KEY, v " + parts.getFirst() + ")"));
       shop.reset = "INSERT INTO @_doc VALUES (1) ON CONFLICT DO NOTHING;" + putBack;
       shop.readStaleAlone(read, "UPDATE @_doc SET v = NULL", Form.QUERIES);
       assertEquals("40001", shop.errorsOf(List.of(read + " FOR SHARE", putBack), Form.QUERIES));
@@ -721,16 +722,31 @@ class LostUpdatesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
   void anotherConnectionOfThePoolCannotPutTheStaleValueBack() throws Exception {
     String save = "UPDATE @ SET total = %d, note = 'mine' WHERE id = 1";
-    try (Shop shop = new Shop();
-        RawClient other = far()) {
-      for (int pauseMillis : List.of(0, 1_000)) {
+    for (int pauseMillis : List.of(0, 1_000)) {
+      try (Shop shop = new Shop();
+          RawClient other = far()) {
         shop.readStaleAlone(ROW, ADD, pauseMillis == 0 ? Form.QUERIES : Form.PREPARED);
         Thread.sleep(pauseMillis);
-        assertEquals("40001", errorsIn(other.run(shop.sql(save.formatted(0)))));
-        assertEquals("", errorsIn(other.run(shop.sql(save.formatted(10)))));
+        for (int sent = 0; sent < 2; sent++) {
+          assertEquals("40001", errorsIn(other.run(shop.sql(save.formatted(0)))));
+        }
+        assertEquals("", errorsIn(other.run(shop.sql(save.formatted(11)))));
+      }
+    }
+  }
+
+  @Test
+  void aRowsOnlyWriterIsNotRefusedForThoseWhoWatchIt() throws Exception {
+    String save = "UPDATE @ SET total = %d, note = 'mine' WHERE id = 1";
+    try (Shop shop = new Shop();
+        RawClient writer = far()) {
+      String read = shop.prepare(ROW, Form.QUERIES);
+      for (int turn = 1; turn <= 6; turn++) {
+        writer.send(RawClient.query(shop.sql(save.formatted(turn % 2))));
+        shop.far.run(read);
+        assertEquals("", errorsIn(writer.until("Z")));
       }
     }
   }
