@@ -56,7 +56,8 @@ final class KeyPrints {
   KeyPrints without(Layout table, Set<Map<String, Set<Object>>> keys) {
     Set<Long> gone = new HashSet<>();
     for (Map<String, Set<Object>> key : keys) {
-      if (of(table, key) instanceof KeyPrints its) {
+      KeyPrints its = of(table, key);
+      if (its != null) {
         Arrays.stream(its.sorted).forEach(gone::add);
       }
     }

@@ -252,7 +252,8 @@ final class Load {
 
   private List<StaleCopy> copiesOf(List<Miss> misses) {
     List<StaleCopy> made = misses.stream().map(miss -> new StaleCopy(miss, number)).toList();
-    if (earlyRefusal instanceof StaleCopy.Refusal refusal) {
+    StaleCopy.Refusal refusal = earlyRefusal;
+    if (refusal != null) {
       made.forEach(copy -> copy.onRefused(decidedBy(copy, refusal, true), wasReadAgainByThen));
     }
     return made;

@@ -201,14 +201,16 @@ final class PoolMates {
 
   /** Its second look may take this write for one that it missed, so it can accuse nobody. */
   private static void dropIfOvertaken(Sighting read, Overwrite write) {
-    if (read.load instanceof Load load && load.wouldMistake(write)) {
+    Load load = read.load;
+    if (load != null && load.wouldMistake(write)) {
       read.load = null;
     }
   }
 
   /** A transaction is likely to write what it has read, so its second look gets a head start. */
   private static void lookAhead(Sighting read, Overwrite write, Runnable then) {
-    if (read.load instanceof Load load && load.wouldMistake(write)) {
+    Load load = read.load;
+    if (load != null && load.wouldMistake(write)) {
       load.askPostgresBefore(then);
     } else {
       then.run();

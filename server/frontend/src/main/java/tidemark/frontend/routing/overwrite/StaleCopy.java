@@ -172,8 +172,11 @@ final class StaleCopy {
       return;
     } else if (asking != null && asking.number > lastRead) {
       onReadAgain(asking.nanos);
-    } else if (rereads.lastOf(miss, miss.rows(), lastRead) instanceof Rereads.Reread again) {
-      onReadAgain(again.nanos);
+    } else {
+      Rereads.Reread again = rereads.lastOf(miss, miss.rows(), lastRead);
+      if (again != null) {
+        onReadAgain(again.nanos);
+      }
     }
   }
 
