@@ -296,7 +296,7 @@ public final class LocalRun extends Run<WaitingMessage> {
     }
     admitSavepoint(planned, query);
     ResultRows rows = commands.execute(planned, arguments, Formats.TEXT, query, index);
-    if (rows != null) {
+    if (rows != null || planned.phrase() instanceof Phrase.Declare) {
       noteGiven(
           new Asked(state.settings, query.text(), index, null, null),
           planned,
@@ -456,7 +456,7 @@ public final class LocalRun extends Run<WaitingMessage> {
       throw because("a setting changed after it was bound");
     }
     ResultRows rows = commands.execute(planned, bound.arguments, bound.formats, request, 0);
-    if (rows != null) {
+    if (rows != null || planned.phrase() instanceof Phrase.Declare) {
       noteGiven(
           new Asked(state.settings, statement.text, 0, statement, bound.bind),
           planned,
@@ -476,6 +476,10 @@ public final class LocalRun extends Run<WaitingMessage> {
         && verdict.query.readsTables()
         && fetch.call != null
         && fetch.peek() instanceof ReadResult result) {
+      RowFormat format =
+          planned.phrase() == null
+              ? format(planned, formats)
+              : routing.formats.of(verdict.query.columns(), Formats.TEXT, zone());
       noteGiven(
           asked,
           verdict.shape.sql(),
@@ -483,7 +487,7 @@ public final class LocalRun extends Run<WaitingMessage> {
           result.history(),
           fetch.maxStalenessNanos == 0,
           new Given.Run(
-              verdict.catalogVersion, fetch.call, result.rows(), format(planned, formats)));
+              verdict.catalogVersion, fetch.call, result.rows(), format));
     }
   }
 

@@ -1,5 +1,6 @@
 package tidemark.frontend.routing.overwrite;
 
+import tidemark.frontend.routing.text.Phrase;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,12 +26,12 @@ public record Asked(
     @Nullable WaitingMessage bind) {
   List<FramedMessage> messages() {
     return statement == null || bind == null
-        ? List.of(FramedMessage.query(sql()))
+        ? List.of(FramedMessage.query(query()))
         : Aside.messagesOf(statement, bind);
   }
 
   Lexemes words() {
-    return Lexemes.of(FramedMessage.toText(sql()), _ -> {});
+    return Lexemes.of(FramedMessage.toText(query()), _ -> {});
   }
 
   Operands operands(Routing routing) {
@@ -51,6 +52,15 @@ public record Asked(
 
   long heldBytes() {
     return (long) text.sql.length() + (bind == null ? 0 : bind.heldBytes());
+  }
+
+  /** A prepared statement that declares a cursor would do so again. */
+  boolean canBeRepeated() {
+    return statement == null || query().equals(sql());
+  }
+
+  private String query() {
+    return Phrase.of(sql()) instanceof Phrase.Declare cursor ? cursor.query() : sql();
   }
 
   private String sql() {

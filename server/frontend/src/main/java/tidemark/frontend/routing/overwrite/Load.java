@@ -154,7 +154,7 @@ final class Load {
   private List<Miss> missesForSummary(List<Layout> unknown) {
     if (copies == null) {
       List<Layout> known = layouts().stream().filter(table -> !unknown.contains(table)).toList();
-      if (known.isEmpty() || (asking != null && asking.number > number)) {
+      if (known.stream().allMatch(this::wasAskedAgainOf)) {
         return List.of();
       } else if (!hasTimeToCompare()) {
         unknown.addAll(known);
@@ -164,6 +164,10 @@ final class Load {
     copies().forEach(copy -> copy.follow(asking, rereads));
     forgetWhatIsGone();
     return copies().stream().filter(StaleCopy::belongsInSummary).map(StaleCopy::unrefused).toList();
+  }
+
+  private boolean wasAskedAgainOf(Layout table) {
+    return asking != null && asking.hasReadAfter(number, table);
   }
 
   /** Comparisons that no write has asked for get only a small share of the loop's time. */
@@ -443,7 +447,7 @@ final class Load {
   }
 
   private static boolean canAskPostgres(Given old) {
-    return old.rowBytes() <= Aside.MAX_BYTES / 2;
+    return old.rowBytes() <= Aside.MAX_BYTES / 2 && old.asked().canBeRepeated();
   }
 
   void maybeAskPostgres() {

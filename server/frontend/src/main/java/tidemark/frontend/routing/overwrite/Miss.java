@@ -113,11 +113,7 @@ record Miss(
 
   /** Whether it is of something that the client was shown, and not just of a list's extent. */
   boolean isOfShownRow() {
-    if (inserts == Inserts.ALL) {
-      return true;
-    }
-    return kind != Kind.APPEARED
-        && (kind != Kind.VANISHED || inserts != Inserts.OF_ITS_TRANSACTION);
+    return kind != Kind.APPEARED || inserts == Inserts.ALL;
   }
 
   Layout table() {

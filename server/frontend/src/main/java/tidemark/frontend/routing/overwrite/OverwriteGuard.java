@@ -114,6 +114,10 @@ public final class OverwriteGuard {
   // Of the group that is about to be sent.
   private final Map<WaitingMessage, List<Act>> foreseen = new LinkedHashMap<>(0);
   private @Nullable Refusal refusal;
+
+  /** Its last run, if that is a COPY, after which PostgreSQL would take no other statement. */
+  private @Nullable WaitingMessage copy;
+
   private long waitingSinceNanos;
 
   /** The tables that home has proved to be all that the transaction has written; null if any. */
@@ -313,6 +317,7 @@ public final class OverwriteGuard {
       return;
     }
     foreseen.clear();
+    copy = null;
     group.forEach(request -> foreseen.put(request, List.of()));
     LogSight sight = client.routing.backend.sight(0, Read.MAX_STALENESS_NANOS);
     Targets targets = sight == null ? null : client.routing.targetsOf(sight.catalog());
@@ -320,6 +325,7 @@ public final class OverwriteGuard {
     boolean hasOwnLoads = loads.hasAnyOfTransaction();
     for (Runs.Run run : Runs.in(group, client.namespace, way::statementOf)) {
       Text text = run.text();
+      copy = text != null && text.traits().copies() ? run.request() : null;
       Asked asked =
           text == null
               ? null
@@ -421,7 +427,7 @@ public final class OverwriteGuard {
         }
       }
       if (!isInBlock && Awaited.endsGroup(request.type)) {
-        return suspect(draft, new Refusal(request, false));
+        return suspect(draft, new Refusal(copy == null ? request : copy, false));
       }
     }
     return Suspicion.NONE;

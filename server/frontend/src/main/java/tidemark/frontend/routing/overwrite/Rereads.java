@@ -22,6 +22,7 @@ final class Rereads {
     final long number;
     final long nanos;
     private final Asked asked;
+    private final @Nullable List<Integer> tables;
 
     /** Null if PostgreSQL has answered, or if the answer is large. */
     private final @Nullable Given given;
@@ -30,7 +31,8 @@ final class Rereads {
     private final IdentityHashMap<Layout, Set<Map<String, Set<Object>>>> keys =
         new IdentityHashMap<>(1);
 
-    private Reread(long number, long nanos, Asked asked, @Nullable Given given) {
+    private Reread(long number, long nanos, Asked asked, @Nullable List<Integer> tables, @Nullable Given given) {
+      this.tables = tables;
       this.number = number;
       this.nanos = nanos;
       this.asked = asked;
@@ -44,13 +46,18 @@ final class Rereads {
 
   /** When the question of some {@link Load}s was last put. */
   static final class Asking {
-    long number;
     long nanos;
+    private long number;
+    private @Nullable List<Integer> tables;
     private final Asked.Question question;
     private int loads;
 
     private Asking(Asked.Question question) {
       this.question = question;
+    }
+
+    boolean hasReadAfter(long earlier, Layout table) {
+      return number > earlier && mayHave(tables, table);
     }
   }
 
@@ -81,17 +88,32 @@ final class Rereads {
   }
 
   void add(long number, Asked asked, @Nullable Given given) {
+    List<Integer> tables = given == null ? null : given.tables();
     Asking asking = askings.get(asked.question());
     if (asking != null) {
       asking.number = number;
+      asking.tables = tables;
       asking.nanos = routing.nowNanos();
     }
     boolean isSmall = given != null && given.rowBytes() <= MAX_BYTES / 4;
-    newestFirst.addFirst(new Reread(number, routing.nowNanos(), asked, isSmall ? given : null));
+    newestFirst.addFirst(new Reread(number, routing.nowNanos(), asked, tables, isSmall ? given : null));
     bytes += newestFirst.getFirst().heldBytes();
     while (newestFirst.size() > MAX_READS || bytes > MAX_BYTES) {
       bytes -= newestFirst.removeLast().heldBytes();
     }
+  }
+
+  /**
+   * A name may stand for another schema's table.
+   *
+   * @param tables the ids of those that the site has read; null if PostgreSQL answered
+   */
+  private static boolean mayHave(@Nullable List<Integer> tables, Layout table) {
+    return tables == null || table.columns().isEmpty() || tables.contains(table.id());
+  }
+
+  boolean hasAnyAfter(long number) {
+    return !newestFirst.isEmpty() && newestFirst.getFirst().number > number;
   }
 
   void keepAtMost(int reads) {
@@ -104,7 +126,7 @@ final class Rereads {
   @Nullable Reread lastOf(Miss miss, Map<String, Set<Object>> rows, long after) {
     return newestFirst.stream()
         .takeWhile(read -> read.number > after && !rows.isEmpty())
-        .filter(read -> covers(read, miss, rows))
+        .filter(read -> mayHave(read.tables, miss.table()) && covers(read, miss, rows))
         .findFirst()
         .orElse(null);
   }
@@ -151,7 +173,7 @@ final class Rereads {
     Map<String, Set<Object>> selected = reading.selected();
     if (!selected.isEmpty() && Conditions.isWithin(rows, selected)) {
       // A page of a list may lack the row.
-      if (read.given == null || !reading.isAbridged() || table.isKeyedBy(selected)) {
+      if (!reading.isAbridged() || table.isKeyedBy(selected)) {
         return true;
       }
     }

@@ -24,6 +24,7 @@ final class StaleCopy {
   /** For so long a first copy is taken to outlive a second read. */
   private static final long OUTLIVING_NANOS = 60 * Scheduler.SECONDS;
 
+  private static final int MAX_REFUSED_WRITES = 8;
   private static final int MAX_REFUSED_ROWS = 256;
 
   private enum Stage {
@@ -44,10 +45,13 @@ final class StaleCopy {
   /** Of many rows, a refusal tells the client only of those that it wrote. */
   private final Map<Map<String, Set<Object>>, Long> refusedRows = new LinkedHashMap<>(0);
 
-  /** The rows of the last refusal for an unknown miss, until the next write. */
-  private @Nullable Told told;
+  /** The hashes of the last writes that were refused for it. */
+  private Set<Integer> refusedWrites = Set.of();
 
-  private record Told(Map<String, Set<Object>> rows, long lastRead) {}
+  private long readBeforeRefusal;
+
+  /** The rows of the last refusal for an unknown miss, until the next write. */
+  private @Nullable Map<String, Set<Object>> told;
 
   /**
    * @param writes those of the refused transaction
@@ -113,10 +117,10 @@ final class StaleCopy {
   boolean stillForbids(Overwrite write, Load load, Rereads rereads, long nowNanos) {
     follow(load.asking(), rereads);
     // A client that writes without reading would otherwise be refused for each row of the table.
-    if (told != null && rereads.lastOf(seenBy(write), told.rows, told.lastRead) == null) {
-      stage = Stage.GONE;
+    if (told != null && !repeatsRefused(write, rereads)) {
+      stage = rereads.lastOf(seenBy(write), told, readBeforeRefusal) == null ? Stage.GONE : stage;
+      told = null;
     }
-    told = null;
     Long rowRefusedNanos = refusedRows.get(miss.table().keysIn(write.rows()));
     Stage now = rowRefusedNanos != null && stage == Stage.HELD ? Stage.REFUSED : stage;
     long sinceNanos = now == stage ? stageNanos : Objects.requireNonNull(rowRefusedNanos);
@@ -130,7 +134,7 @@ final class StaleCopy {
       case HELD -> true;
       case REFUSED ->
           ageNanos < RESENDING_NANOS
-              ? mayBeResent(write)
+              ? (mayBeResent(write) || repeatsRefused(write, rereads))
               : (ageNanos < OUTLIVING_NANOS && isResent(write));
       case READ_AGAIN ->
           ageNanos < OUTLIVING_NANOS
@@ -155,22 +159,28 @@ final class StaleCopy {
     return miss.kind() == Miss.Kind.MANY || miss.kind() == Miss.Kind.UNKNOWN;
   }
 
+  /** No read has come that could have changed its values. */
+  private boolean repeatsRefused(Overwrite write, Rereads rereads) {
+    return (refusedWrites.contains(write.hashCode()) || write.isUnreadable())
+        && !rereads.hasAnyAfter(readBeforeRefusal);
+  }
+
   private boolean mayBeResent(Overwrite write) {
-    return write.putsBack(miss)
+    return write.mayPutBack(miss)
         || miss.kind() == Miss.Kind.MANY
         || write.columns().stream()
             .anyMatch(column -> !miss.stale().getOrDefault(column, Set.of()).isEmpty());
   }
 
   private boolean isResent(Overwrite write) {
-    return miss.kind() == Miss.Kind.CHANGED && write.putsBack(miss);
+    return miss.kind() == Miss.Kind.CHANGED && write.mayPutBack(miss);
   }
 
   /** Moves on if all of it has been read again. */
   void follow(Rereads.@Nullable Asking asking, Rereads rereads) {
     if (stage != Stage.HELD && stage != Stage.REFUSED) {
       return;
-    } else if (asking != null && asking.number > lastRead) {
+    } else if (asking != null && asking.hasReadAfter(lastRead, miss.table())) {
       onReadAgain(asking.nanos);
     } else {
       Rereads.Reread again = rereads.lastOf(miss, miss.rows(), lastRead);
@@ -195,7 +205,11 @@ final class StaleCopy {
     List<Overwrite> writes = refusal.writes;
     if (stage == Stage.GONE || writes.isEmpty()) {
       return;
-    } else if (stage == Stage.HELD
+    }
+    refusedWrites =
+        writes.stream().limit(MAX_REFUSED_WRITES).map(Overwrite::hashCode).collect(Collectors.toSet());
+    readBeforeRefusal = refusal.lastRead;
+    if (stage == Stage.HELD
         && standsForMany()
         && writes.stream().allMatch(write -> miss.table().isKeyedBy(write.rows()))) {
       if (refusedRows.size() > MAX_REFUSED_ROWS) {
@@ -204,11 +218,11 @@ final class StaleCopy {
       writes.forEach(
           write -> refusedRows.putIfAbsent(miss.table().keysIn(write.rows()), refusal.nanos));
       if (miss.kind() == Miss.Kind.UNKNOWN) {
-        told = new Told(writes.getFirst().rows(), refusal.lastRead);
+        told = writes.getFirst().rows();
       }
       return;
     }
-    boolean sentCopy = writes.stream().anyMatch(write -> write.putsBack(miss));
+    boolean sentCopy = writes.stream().anyMatch(write -> write.mayPutBack(miss));
     afterRead =
         sentCopy && !wasReadAgain && miss.kind() == Miss.Kind.CHANGED ? afterRead : Stage.GONE;
     stageNanos = stage == Stage.REFUSED ? stageNanos : refusal.nanos;
@@ -232,6 +246,7 @@ final class StaleCopy {
         && miss.kind() == Miss.Kind.UNKNOWN
         && miss.table().equals(old.miss.table())) {
       told = old.told;
+      readBeforeRefusal = old.readBeforeRefusal;
     }
   }
 

@@ -1,8 +1,10 @@
 package tidemark.e2e.postgres;
 
+import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.junit.jupiter.api.function.Executable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -468,7 +470,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN, HARMLESS_BY_LOG).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 96;
+  private static final int TABLES = STORIES.size() + 112;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -828,6 +830,101 @@ class LostUpdatesTest {
         shop.far.run(shop.sql("UPDATE @_lot SET net = 1"));
         assertEquals("40001", shop.errorsOf(story.writes, Form.QUERIES), story.toString());
       }
+    }
+  }
+
+  @Test
+  void itHoldsForPagesCursorsAndReadsThatOnlySeemToBeTheSame() throws Exception {
+    String first = "SELECT total FROM @ WHERE owner = 'o1' LIMIT 1";
+    String otherPage = "SELECT * FROM @ WHERE id IN (1, 2) ORDER BY id DESC LIMIT 1 FOR SHARE";
+    String declare = "DECLARE c NO SCROLL CURSOR WITH HOLD FOR ";
+    sideBySide(
+        List.of(
+            shop -> {
+              shop.readStaleAlone(first, ADD, Form.QUERIES);
+              assertEquals("40001", shop.errorsOf("SELECT @_set(1, 1)"), first);
+            },
+            shop -> {
+              shop.readStaleAlone(ROW, ADD, Form.QUERIES);
+              assertEquals("40001", shop.errorsOf(List.of(otherPage, SAVE), Form.QUERIES), otherPage);
+            },
+            shop -> {
+              shop.readStale(
+                  ROW,
+                  ADD,
+                  List.of(),
+                  read -> Shop.send(shop.far, List.of(declare + read, "FETCH ALL c", "CLOSE c"), Form.QUERIES));
+              assertEquals("", shop.errorsOf("UPDATE @ SET total = 1 WHERE id = 2"), declare);
+              assertEquals("40001", shop.errorsOf(SAVE), declare);
+            }));
+  }
+
+  @Test
+  void aReadOfAnotherSchemasTableExcusesNothing() throws Exception {
+    try (Shop shop = new Shop()) {
+      String namesake = "SELECT * FROM @_other.@ WHERE id = 1";
+      shop.home.run(shop.sql("CREATE SCHEMA @_other; CREATE TABLE @_other.@ (LIKE @ INCLUDING ALL)"));
+      shop.readStale(
+          ROW,
+          ADD,
+          List.of(),
+          read -> {
+            List<String> rows = shop.far.run(read);
+            shop.far.run(shop.sql(namesake));
+            return shop.isLocal() ? rows : List.of();
+          });
+      assertEquals("40001", shop.errorsOf(SAVE));
+    }
+  }
+
+  @Test
+  void aRefusedWriteIsRefusedAgainUnlessAReadComesFirst() throws Exception {
+    sideBySide(
+        Stream.of(
+                story(TOTAL, ADD, "SELECT @_set(1, 1)"),
+                story(TOTAL, ADD, "UPDATE @_view SET total = 0 WHERE id = 1"),
+                story(TOTAL, ADD, REMOVE),
+                story("SELECT coalesce(total, 0) FROM @ WHERE id = 1", ADD, SAVE))
+            .<Visit>map(
+                story ->
+                    shop -> {
+                      shop.readStaleAlone(story.read, story.change, Form.QUERIES);
+                      for (int sent = 0; sent < 2; sent++) {
+                        assertEquals("40001", shop.errorsOf(story.writes, Form.QUERIES), story.toString());
+                      }
+                    })
+            .toList());
+  }
+
+  private interface Visit {
+    void pay(Shop shop) throws Exception;
+  }
+
+  private static void sideBySide(List<Visit> visits) {
+    List<Executable> outcomes = new ArrayList<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (Visit visit : visits) {
+        Future<Visit> outcome =
+            threads.submit(
+                () -> {
+                  try (Shop shop = new Shop()) {
+                    visit.pay(shop);
+                  }
+                  return visit;
+                });
+        outcomes.add(outcome::get);
+      }
+    }
+    assertAll(outcomes);
+  }
+
+  @Test
+  void aRefusedCopyOfTheExtendedProtocolKeepsItsSession() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone(ROW, REMOVE, Form.QUERIES);
+      shop.far.send(extended(List.of(shop.sql("COPY @ (id) FROM STDIN")), FramedMessage.SYNC));
+      assertEquals("40001", errorsIn(shop.far.until("GZ")));
+      assertEquals("", shop.errorsOf(ROW));
     }
   }
 
