@@ -173,7 +173,8 @@ public sealed interface Event {
       implements Event {
     public enum Subject {
       NEWS,
-      STATE
+      STATE,
+      REFUSAL
     }
   }
 

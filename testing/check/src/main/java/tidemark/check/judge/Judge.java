@@ -23,7 +23,7 @@ public final class Judge {
     }
     for (Observed seen : history.all(Observed.class)) {
       findings.check(
-          seen.subject() == Observed.Subject.NEWS ? Promise.NEWS : Promise.STATE,
+          switch (seen.subject()) { case NEWS -> Promise.NEWS; case STATE -> Promise.STATE; case REFUSAL -> Promise.ERRORS; },
           seen.breach() == null,
           seen::toString);
     }

@@ -38,6 +38,9 @@ final class Session implements AutoCloseable {
   /** Its client's, which may have had earlier sessions. */
   Doubts doubts = new Doubts();
 
+  /** Whether it has sent any query, on whose answer a later write could rest. */
+  boolean hasRead;
+
   private long token;
   private int stalenessMillis = DEFAULT_STALENESS_MILLIS;
   private String comment = "";
@@ -217,6 +220,7 @@ final class Session implements AutoCloseable {
   /** Sends the statements in one piece, and gives the rows of each, or how many it changed. */
   List<List<List<Long>>> send(List<Statement> statements) throws SQLException {
     hasFailed = true;
+    hasRead |= statements.stream().anyMatch(statement -> statement.form().isQuery());
     List<List<List<Long>>> answers = exchange(statements);
     hasFailed = false;
     return answers;

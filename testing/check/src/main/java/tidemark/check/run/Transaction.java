@@ -1,5 +1,6 @@
 package tidemark.check.run;
 
+import tidemark.check.history.Event.Observed;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,6 +94,10 @@ final class Transaction {
 
   private Write fail(boolean isWhole, boolean isCommitSent, SQLException error) {
     Failure failure = Session.failureOf(error);
+    if (failure.code().equals("40001") && !session.hasRead) {
+      String breach = "write " + id + " got 40001, though its session had read nothing";
+      recorder.add(new Observed(session.node(), recorder.nowUs(), Observed.Subject.REFUSAL, breach));
+    }
     boolean isUnknown =
         isCommitSent
             && (failure.code().equals("08007") || failure.code().equals(Session.CONNECTION_LOST));

@@ -534,17 +534,13 @@ class LostUpdatesTest {
     List<Future<String>> checks = new ArrayList<>();
     try (ExecutorService threads = Executors.newFixedThreadPool(25)) {
       List<Form> all = List.of(Form.values());
-      HARMLESS_BY_LOG.forEach(
-          story ->
-              checks.add(
-                  threads.submit(
-                      () -> play(story, all, "").isEmpty() ? "" : play(story, all, ""))));
       HARMLESS_IN_TURN.forEach(
           story -> checks.add(threads.submit(() -> play(story, all.subList(0, 2), ""))));
       // The last makes a function. Beside that, neither home nor the log can say what was written.
       HARMLESS
           .subList(0, HARMLESS.size() - 1)
           .forEach(story -> checks.add(threads.submit(() -> play(story, all, ""))));
+      HARMLESS_BY_LOG.forEach(story -> checks.add(threads.submit(() -> play(story, all, ""))));
       for (Future<String> check : checks) {
         check.get();
       }
@@ -574,6 +570,18 @@ class LostUpdatesTest {
       }
     }
     assertEquals(List.of("", "", ""), errors);
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <> but was: <40001>")
+  void aWriteToAnotherRowCommitsBesideAMigration() throws Exception {
+    try (Shop shop = new Shop()) {
+      for (Form form : List.of(Form.QUERIES, Form.PREPARED, Form.ONE_PIPELINE)) {
+        shop.readStale(TOTAL, ADD + "; " + LATE_TRIGGER, form);
+        assertEquals(
+            "", errorsIn(shop.finish(List.of("UPDATE @ SET total = 1 WHERE id = 2"), form)));
+      }
+    }
   }
 
   /** Gives what has gone wrong, if anything. */
