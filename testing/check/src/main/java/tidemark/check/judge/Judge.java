@@ -23,7 +23,11 @@ public final class Judge {
     }
     for (Observed seen : history.all(Observed.class)) {
       findings.check(
-          switch (seen.subject()) { case NEWS -> Promise.NEWS; case STATE -> Promise.STATE; case REFUSAL -> Promise.ERRORS; },
+          switch (seen.subject()) {
+            case NEWS -> Promise.NEWS;
+            case STATE -> Promise.STATE;
+            case REFUSAL -> Promise.ERRORS;
+          },
           seen.breach() == null,
           seen::toString);
     }

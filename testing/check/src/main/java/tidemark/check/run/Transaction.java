@@ -1,6 +1,5 @@
 package tidemark.check.run;
 
-import tidemark.check.history.Event.Observed;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.check.history.Event.Failure;
+import tidemark.check.history.Event.Observed;
 import tidemark.check.history.Event.Outcome;
 import tidemark.check.history.Event.Read;
 import tidemark.check.history.Event.Step;
@@ -96,7 +96,8 @@ final class Transaction {
     Failure failure = Session.failureOf(error);
     if (failure.code().equals("40001") && !session.hasRead) {
       String breach = "write " + id + " got 40001, though its session had read nothing";
-      recorder.add(new Observed(session.node(), recorder.nowUs(), Observed.Subject.REFUSAL, breach));
+      recorder.add(
+          new Observed(session.node(), recorder.nowUs(), Observed.Subject.REFUSAL, breach));
     }
     boolean isUnknown =
         isCommitSent

@@ -486,8 +486,7 @@ public final class LocalRun extends Run<WaitingMessage> {
           verdict.served.tables(),
           result.history(),
           fetch.maxStalenessNanos == 0,
-          new Given.Run(
-              verdict.catalogVersion, fetch.call, result.rows(), format));
+          new Given.Run(verdict.catalogVersion, fetch.call, result.rows(), format));
     }
   }
 

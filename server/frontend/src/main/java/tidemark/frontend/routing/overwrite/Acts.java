@@ -107,7 +107,9 @@ final class Acts {
     } else if (targets == null
         || Layout.definitionsOf(targets).schemas().isEmpty()
         || !malformed.isEmpty()) {
-      return asked.text().traits().looksHarmless() ? new Act.Harmless(asked) : unreadable(words, operands);
+      return asked.text().traits().looksHarmless()
+          ? new Act.Harmless(asked)
+          : unreadable(words, operands);
     }
     boolean isPlain = isPlain(verb);
     if (!isPlain && (!verb.matches("create|drop|do") || mayOverwrite(words, targets))) {

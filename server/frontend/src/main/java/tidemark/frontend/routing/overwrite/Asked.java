@@ -1,6 +1,5 @@
 package tidemark.frontend.routing.overwrite;
 
-import tidemark.frontend.routing.text.Phrase;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,6 +7,7 @@ import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.Routing;
+import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Text;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.sql.syntax.Lexemes;

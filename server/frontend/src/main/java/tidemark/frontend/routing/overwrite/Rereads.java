@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -31,7 +32,12 @@ final class Rereads {
     private final IdentityHashMap<Layout, Set<Map<String, Set<Object>>>> keys =
         new IdentityHashMap<>(1);
 
-    private Reread(long number, long nanos, Asked asked, @Nullable List<Integer> tables, @Nullable Given given) {
+    private Reread(
+        long number,
+        long nanos,
+        Asked asked,
+        @Nullable List<Integer> tables,
+        @Nullable Given given) {
       this.tables = tables;
       this.number = number;
       this.nanos = nanos;
@@ -96,7 +102,8 @@ final class Rereads {
       asking.nanos = routing.nowNanos();
     }
     boolean isSmall = given != null && given.rowBytes() <= MAX_BYTES / 4;
-    newestFirst.addFirst(new Reread(number, routing.nowNanos(), asked, tables, isSmall ? given : null));
+    newestFirst.addFirst(
+        new Reread(number, routing.nowNanos(), asked, tables, isSmall ? given : null));
     bytes += newestFirst.getFirst().heldBytes();
     while (newestFirst.size() > MAX_READS || bytes > MAX_BYTES) {
       bytes -= newestFirst.removeLast().heldBytes();

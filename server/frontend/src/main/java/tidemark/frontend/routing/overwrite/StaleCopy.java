@@ -207,7 +207,10 @@ final class StaleCopy {
       return;
     }
     refusedWrites =
-        writes.stream().limit(MAX_REFUSED_WRITES).map(Overwrite::hashCode).collect(Collectors.toSet());
+        writes.stream()
+            .limit(MAX_REFUSED_WRITES)
+            .map(Overwrite::hashCode)
+            .collect(Collectors.toSet());
     readBeforeRefusal = refusal.lastRead;
     if (stage == Stage.HELD
         && standsForMany()

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertAll;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.junit.jupiter.api.function.Executable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -749,12 +749,12 @@ class LostUpdatesTest {
 
   @Test
   void aRowsOnlyWriterIsNotRefusedForThoseWhoWatchIt() throws Exception {
-    String save = "UPDATE @ SET total = %d, note = 'mine' WHERE id = 1";
     try (Shop shop = new Shop();
         RawClient writer = far()) {
       String read = shop.prepare(ROW, Form.QUERIES);
       for (int turn = 1; turn <= 6; turn++) {
-        writer.send(RawClient.query(shop.sql(save.formatted(turn % 2))));
+        String save = "UPDATE @ SET total = %d, note = 'mine' WHERE id = 1".formatted(turn % 2);
+        writer.send(RawClient.query(shop.sql(save)));
         shop.far.run(read);
         assertEquals("", errorsIn(writer.until("Z")));
       }
@@ -854,14 +854,19 @@ class LostUpdatesTest {
             },
             shop -> {
               shop.readStaleAlone(ROW, ADD, Form.QUERIES);
-              assertEquals("40001", shop.errorsOf(List.of(otherPage, SAVE), Form.QUERIES), otherPage);
+              assertEquals(
+                  "40001", shop.errorsOf(List.of(otherPage, SAVE), Form.QUERIES), otherPage);
             },
             shop -> {
               shop.readStale(
                   ROW,
                   ADD,
                   List.of(),
-                  read -> Shop.send(shop.far, List.of(declare + read, "FETCH ALL c", "CLOSE c"), Form.QUERIES));
+                  read ->
+                      Shop.send(
+                          shop.far,
+                          List.of(declare + read, "FETCH ALL c", "CLOSE c"),
+                          Form.QUERIES));
               assertEquals("", shop.errorsOf("UPDATE @ SET total = 1 WHERE id = 2"), declare);
               assertEquals("40001", shop.errorsOf(SAVE), declare);
             }));
@@ -871,7 +876,8 @@ class LostUpdatesTest {
   void aReadOfAnotherSchemasTableExcusesNothing() throws Exception {
     try (Shop shop = new Shop()) {
       String namesake = "SELECT * FROM @_other.@ WHERE id = 1";
-      shop.home.run(shop.sql("CREATE SCHEMA @_other; CREATE TABLE @_other.@ (LIKE @ INCLUDING ALL)"));
+      shop.home.run(
+          shop.sql("CREATE SCHEMA @_other; CREATE TABLE @_other.@ (LIKE @ INCLUDING ALL)"));
       shop.readStale(
           ROW,
           ADD,
@@ -898,7 +904,8 @@ class LostUpdatesTest {
                     shop -> {
                       shop.readStaleAlone(story.read, story.change, Form.QUERIES);
                       for (int sent = 0; sent < 2; sent++) {
-                        assertEquals("40001", shop.errorsOf(story.writes, Form.QUERIES), story.toString());
+                        assertEquals(
+                            "40001", shop.errorsOf(story.writes, Form.QUERIES), story.toString());
                       }
                     })
             .toList());
