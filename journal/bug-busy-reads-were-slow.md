@@ -1,0 +1,15 @@
+# The check of stale reads slowed sessions that never wrote, and sent reads home
+
+**Found by** a tester of that check, and by the main benchmark. Pages of 60 busy rows fell from 45,845 to 1,846 a second, and 16 to 19% of the benchmark's reads left the site.
+
+**Causes.**
+
+- Each answer that differed from its second look was parsed and compared at once.
+- After a refusal, all of that session's reads of those shapes went home for 3 s.
+- A role's few waits were counted when they were answered, so every read that began during that round trip waited too. Any later write to the table then bought more.
+
+**Fix.** The two answers are kept as they are until a write names their table. When a session has over 64, those whose query has been put again are dropped. The rest are compared for a summary, but an event loop compares only 256 KB a second in that way. Beyond that, the summary knows only the table, and the log has to spare a row. A retry gets as many fresh reads as its transaction had, and 16 more. A wait is taken when a read begins, and only a write within 16 reads buys more.
+
+We considered never comparing for a summary. Then 64 stale reads of one table would make the whole of another suspect, even in a session that costs nothing.
+
+**Test.** No test asserts a speed. [The figures](cost-of-correctness.md#after-the-comparison-became-lazy) are from the tester's script and the benchmark.
