@@ -180,7 +180,7 @@ final class Rereads {
     Map<String, Set<Object>> selected = reading.selected();
     if (!selected.isEmpty() && Conditions.isWithin(rows, selected)) {
       // A page of a list may lack the row.
-      if (!reading.isAbridged() || table.isKeyedBy(selected)) {
+      if (!reading.isAbridged() || table.key().stream().allMatch(key -> isOne(selected.get(key)))) {
         return true;
       }
     }
@@ -189,6 +189,10 @@ final class Rereads {
         && read.keys
             .computeIfAbsent(table, _ -> keysIn(given.answer(), reading, operands))
             .contains(table.keysIn(rows));
+  }
+
+  private static boolean isOne(@Nullable Set<Object> values) {
+    return values != null && values.size() == 1;
   }
 
   private static Set<Map<String, Set<Object>>> keysIn(

@@ -575,9 +575,10 @@ class LostUpdatesTest {
   @Test
   @KnownBug(failsWith = "expected: <> but was: <40001>")
   void aWriteToAnotherRowCommitsBesideAMigration() throws Exception {
+    String unused = LATE_TRIGGER.replace("ON @_line", "OF owner ON @");
     try (Shop shop = new Shop()) {
       for (Form form : List.of(Form.QUERIES, Form.PREPARED, Form.ONE_PIPELINE)) {
-        shop.readStale(TOTAL, ADD + "; " + LATE_TRIGGER, form);
+        shop.readStale(TOTAL, ADD + "; " + unused, form);
         assertEquals(
             "", errorsIn(shop.finish(List.of("UPDATE @ SET total = 1 WHERE id = 2"), form)));
       }
