@@ -8,7 +8,8 @@
 
 **Fix.** A node that has known no leader for some seconds looks too, and drops a slot that is unused and over the same limit.
 
-**What is left.** With every home node down, or without `REPLICATION`, nothing of ours can act. A temporary slot would go by itself, but each change of leader would then cost a comparison of every table.
-PostgreSQL 18's `idle_replication_slot_timeout` needs the same rights as `max_slot_wal_keep_size`.
+**Cost.** Such a node logs in to PostgreSQL every 4 s.
+
+**What is left.** With every home node down nothing of ours can act, and [temporary slots are no way out](unmended-harms.md#a-slot-that-nobody-can-drop).
 
 **Test.** `HarmTest.aNodeWhoseMirrorHasStoppedStillDropsAnOvergrownSlot`.

@@ -49,6 +49,13 @@ among [the known issues](../docs/known-issues.md).
 - [A transaction showed the error of a view that no survey had judged](bug-error-of-a-brief-view.md)
 - [Installing `hstore` turned the standby off, with no reason in `status`](bug-hstore-turned-the-standby-off.md)
 - [One commit killed every home node, and again at each restart](bug-commit-outgrew-the-heap.md)
+- [Garbage passed for a full heap, and cost the slot](bug-garbage-cost-the-slot.md)
+- [A first copy never ended while a long row kept getting new keys](bug-copy-chased-a-moving-row.md)
+- [A path that narrowed under an open connection was not noticed](bug-path-narrowed.md)
+- [The slot could fill PostgreSQL's disk while home ran without a leader](bug-slot-without-a-leader.md)
+- [A bulk change that lengthened rows could fill a cache's heap](bug-lengthened-rows.md)
+- [A very long Parse stalled home, and failed](bug-long-parse-stalled-home.md)
+- [A statement that waited for its permit passed for one that was running](bug-unpermitted-statement-was-excused.md)
 - [One long statement within the limit killed a cache](bug-long-text-killed-a-cache.md)
 - [Such a cache failed every statement that also asked for the token, and its write committed](bug-token-at-an-unjoined-cache.md)
 - [A cache was ready while it could pass nothing through](bug-ready-behind-waiting-homes.md)
