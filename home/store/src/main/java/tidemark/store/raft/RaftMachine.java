@@ -199,9 +199,16 @@ final class RaftMachine extends BaseStateMachine {
     return state;
   }
 
+  /** Never throws, since Ratis would spin for ever if it was closing. {@link #failure} stops it. */
   @Override
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
-    LogEntryProto entry = transaction.getLogEntry();
+    if (failure == null) {
+      apply(transaction.getLogEntry());
+    }
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  private void apply(LogEntryProto entry) {
     byte[] bytes = entry.getStateMachineLogEntry().getLogData().toByteArray();
     try {
       AppliedMark applied = Objects.requireNonNull(mark);
@@ -216,22 +223,16 @@ final class RaftMachine extends BaseStateMachine {
       if (isCaughtUp) {
         applied.pass(replica.reached().last());
       }
-    } catch (IOException e) {
-      failure = e;
-      throw new UncheckedIOException(e);
+      bytesSinceSnapshot.addAndGet(bytes.length);
+      updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
     } catch (DivergedException e) {
       failure = e;
       directory.markDiverged(
           e.getMessage()
               + ". Keep its data folder, since it may hold the only copy of some commits. Start it on an empty one, or see `tidemark rebuild --help` to go on from its data");
-      throw e;
-    } catch (RuntimeException | Error e) {
+    } catch (IOException | RuntimeException | Error e) {
       failure = e;
-      throw e;
     }
-    bytesSinceSnapshot.addAndGet(bytes.length);
-    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
-    return CompletableFuture.completedFuture(Message.EMPTY);
   }
 
   private boolean isNearLeader(LogEntryProto entry) {

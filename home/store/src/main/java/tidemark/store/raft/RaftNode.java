@@ -210,7 +210,7 @@ public final class RaftNode implements ReplicatedLog, AutoCloseable {
               .submitClientRequestAsync(request)
               .whenComplete(
                   (reply, error) -> {
-                    if (error != null || !reply.isSuccess()) {
+                    if (error != null || !reply.isSuccess() || machine.failure() != null) {
                       onDoubt.run();
                     }
                   });
