@@ -235,9 +235,10 @@ public final class HostWatch implements AutoCloseable {
   public static boolean isRefusal(SQLException failure) {
     String state = failure.getSQLState();
     // The driver gives 08004 if it lacks the password that is asked for, or is refused TLS.
+    // It gives 99999 for a fault of its own, such as an interrupted dial.
     return state != null
         && (state.equals("08004")
-            || (!state.startsWith("08") && !state.startsWith("57"))
+            || !state.matches("08...|57...|99999")
             || isAboutCertificate(failure));
   }
 
