@@ -14,6 +14,8 @@
 | Give the close a deadline | The thread would spin on, and hold the folder's lock. |
 | **Never throw** | Built. |
 
+A tester of this fix read that a snapshot begun just then could be named for an entry beyond the skipped ones. None is now begun after a failure. That race has no test.
+
 **Cost.** Ratis runs on until the watch's next look, a fraction of a second.
 
 **What is left.** Loading a snapshot that has just arrived can still throw during a close. Nobody has seen that happen.

@@ -337,7 +337,8 @@ final class RaftMachine extends BaseStateMachine {
   boolean prepareSnapshot() throws IOException {
     TermIndex last = getLastAppliedTermIndex();
     RocksStorage current = storage;
-    if (current == null || state != LifeCycle.State.RUNNING) {
+    // After a failure, Ratis's own entries still raise the index past those that were skipped.
+    if (current == null || state != LifeCycle.State.RUNNING || failure != null) {
       return false;
     }
     if (prepared == null) {
