@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -51,6 +52,7 @@ class ForwardingTest {
   private static final String COUNT = "SELECT n FROM tally";
   private static final List<String> CACHES = List.of("eu-1", "eu-2");
   private static final AtomicInteger BROKEN_RUNS = new AtomicInteger();
+  private static final List<String> ORDER_METHODS = new CopyOnWriteArrayList<>();
 
   @TempDir static Path dir;
 
@@ -113,6 +115,13 @@ class ForwardingTest {
           BROKEN_RUNS.incrementAndGet();
           restartTheCacheThatWaits();
           reply(exchange, "too late");
+        }
+        case "/order" -> {
+          ORDER_METHODS.add(exchange.getRequestMethod());
+          if (exchange.getRequestMethod().equals("POST")) {
+            exchange.getResponseHeaders().add("X-Accel-Redirect", "/order");
+          }
+          reply(exchange, "ordered");
         }
         case "/cookie" -> {
           exchange
@@ -251,6 +260,10 @@ class ForwardingTest {
               .DELETE()
               .build();
       assertEquals("DELETE", http.send(longHead, BodyHandlers.ofString()).body());
+
+      ORDER_METHODS.clear();
+      send(port, "POST", "/order", "!");
+      assertEquals(name.equals("nginx") ? List.of("POST", "GET") : List.of("POST"), ORDER_METHODS);
 
       BROKEN_RUNS.set(0);
       assertEquals(502, send(port, "DELETE", "/broken", "").statusCode());
