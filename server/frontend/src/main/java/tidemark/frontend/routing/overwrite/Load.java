@@ -31,7 +31,7 @@ final class Load {
   private static final long RETRY_NANOS = 250 * Scheduler.MILLIS;
   private static final int ENTRY_BYTES = 512;
   private static final long NANOS_PER_COMPARED_BYTE = Scheduler.SECONDS / (256 << 10);
-  private static final long MAX_SAVED_NANOS = 2 * Scheduler.SECONDS;
+  private static final long MAX_SAVED_NANOS = 32 * Scheduler.SECONDS;
 
   /** How long before a commit a second look has to leave, if it is not to see that commit. */
   static final long HEAD_START_NANOS = 20 * Scheduler.MILLIS;

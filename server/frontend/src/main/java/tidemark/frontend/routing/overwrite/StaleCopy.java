@@ -161,13 +161,14 @@ final class StaleCopy {
 
   /** No read has come that could have changed its values. */
   private boolean repeatsRefused(Overwrite write, Rereads rereads) {
-    return (refusedWrites.contains(write.hashCode()) || write.isUnreadable())
+    return (refusedWrites.contains(write.hashCode())
+            || write.isUnreadable()
+            || miss.kind() == Miss.Kind.MANY)
         && !rereads.hasAnyAfter(readBeforeRefusal);
   }
 
   private boolean mayBeResent(Overwrite write) {
     return write.mayPutBack(miss)
-        || miss.kind() == Miss.Kind.MANY
         || write.columns().stream()
             .anyMatch(column -> !miss.stale().getOrDefault(column, Set.of()).isEmpty());
   }

@@ -994,6 +994,13 @@ class LostUpdatesTest {
       readManyStale(shop, ONE_OF_MANY);
       assertEquals("", shop.errorsOf("UPDATE @_many SET n = 1 WHERE id = 100"));
       saveTwoWithRetries(shop);
+
+      // This retry has more reads than a session remembers.
+      String save = "UPDATE @_many SET n = 1 WHERE id = 3";
+      assertEquals("40001", shop.errorsOf(save));
+      String rest = "SELECT n FROM @_many WHERE id = 99;".repeat(70);
+      assertEquals("", shop.errorsOf(ONE_OF_MANY.formatted(3) + rest + "SELECT random()"));
+      assertEquals("", shop.errorsOf(save));
     }
   }
 
