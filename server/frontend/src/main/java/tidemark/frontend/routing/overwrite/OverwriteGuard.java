@@ -506,7 +506,7 @@ public final class OverwriteGuard {
     stale.forEach(load -> causes.add(new PoolMates.Objection(load.shape, load.token)));
     Set<String> shapes =
         causes.stream().map(PoolMates.Objection::shape).collect(Collectors.toSet());
-    client.expectRetryOf(shapes, loads.readsOfRetry());
+    client.expectRetryOf(shapes, loads.readsOfRetry() + stale.size());
     client.routing.loadShapes.onRefused(client.admission, shapes, client.routing.nowNanos());
     share(causes.stream().mapToLong(PoolMates.Objection::token).max().orElse(0));
   }

@@ -74,7 +74,10 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
   /** Gives whether the read has waited for the sake of a write. */
   public final boolean onFreshRead(String shape) {
     boolean isOfRetry = retries(shape);
-    readsOfRetry -= isOfRetry ? 1 : 0;
+    if (isOfRetry) {
+      readsOfRetry--;
+      refusedNanos = routing.nowNanos();
+    }
     return awaitedShapes.remove(shape) || isOfRetry;
   }
 
