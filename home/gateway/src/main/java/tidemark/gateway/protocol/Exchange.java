@@ -372,7 +372,12 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     switch (note) {
       case Note.Prepare prepare ->
           preparations.prepare(clearances.in(prepare), transaction.transcript());
-      case Note.Forget forget -> preparations.forget(forget.name());
+      case Note.Forget forget -> {
+        preparations.forget(forget.name());
+        if (!transaction.isEmpty()) {
+          transaction.transcript().forget(forget.name());
+        }
+      }
       case Note.Foresee hint -> {
         copy = hint.copies() ? Copy.FORESEEN : Copy.NONE;
         transaction.transcript().setsStaleness |= hint.setsStaleness();

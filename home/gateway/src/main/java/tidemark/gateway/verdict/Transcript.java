@@ -42,6 +42,9 @@ public final class Transcript {
   private final ServerConnection connection;
   private final Map<String, Statement> prepared = new HashMap<>(2);
 
+  /** What the statements that were closed may do, since an error makes PostgreSQL skip a Close. */
+  private @Nullable Code ofClosed;
+
   /** Null unless the site began the transaction with settings of its own. */
   private @Nullable Code sinceHandOver;
 
@@ -72,6 +75,11 @@ public final class Transcript {
       addQueryPiece(message);
     } else if (message.type() == 'P') {
       define(message);
+    } else if (message.type() == 'C') {
+      ByteBuffer body = message.body();
+      if (body.get() == 'S') {
+        forget(FramedMessage.string(body));
+      }
     } else if (message.isFirst() && message.type() == 'B') {
       addBind(message);
     } else if (message.isFirst() && message.type() == 'F') {
@@ -177,6 +185,7 @@ public final class Transcript {
       // No Parse has given the name, so it can only be one of SQL's PREPARE.
       foreseen = null;
       addCode(Code.of(Effect.RUNS_PREPARED));
+      addClosed();
       return;
     }
     addRun(statement, bind);
@@ -193,6 +202,23 @@ public final class Transcript {
         addCode(named.code());
         addCode(named.unbound());
       }
+      addClosed();
+    }
+  }
+
+  private void addClosed() {
+    if (ofClosed != null) {
+      addCode(ofClosed);
+    }
+  }
+
+  /** Lets a statement's text go, since a transaction may prepare and close any number. */
+  public void forget(String name) {
+    Statement closed = prepared.remove(name);
+    if (closed != null) {
+      ofClosed = ofClosed == null ? new Code() : ofClosed;
+      ofClosed.add(closed.code());
+      ofClosed.add(closed.unbound());
     }
   }
 

@@ -1,6 +1,7 @@
 package tidemark.gateway.lending;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.channel.ChannelFuture;
@@ -26,11 +27,13 @@ import tidemark.core.SqlException;
 import tidemark.gateway.connection.Dialler;
 import tidemark.gateway.connection.GatewayThread;
 import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.effects.Effect;
 import tidemark.gateway.passwords.Tickets;
 import tidemark.gateway.session.FixedAtLogin;
 import tidemark.gateway.session.Residue;
 import tidemark.gateway.session.SessionState;
 import tidemark.gateway.tokens.Timeline;
+import tidemark.gateway.verdict.Transcript;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.Hidden;
 import tidemark.passthrough.wire.Note;
@@ -75,6 +78,22 @@ class PoolTest {
     thread.finishTurn();
 
     assertEquals(List.of(2L), served);
+  }
+
+  @Test
+  void aTransactionKeepsOnlyTheEffectsOfAClosedStatement() {
+    Transcript transcript = new Transcript(pool, privateTo(1));
+    FramedMessage plain = FramedMessage.parse("plain", "SELECT 1", List.of());
+    transcript.add(plain);
+    transcript.add(FramedMessage.parse("listener", "LISTEN x", List.of()));
+    assertTrue(transcript.isSameForAll(plain, true));
+
+    transcript.add(FramedMessage.about('C', 'S', "plain"));
+    transcript.forget("listener");
+    assertFalse(transcript.isSameForAll(plain, true), "it is still kept");
+
+    transcript.add(FramedMessage.query("EXECUTE listener"));
+    assertTrue(transcript.code.has(Effect.HOLDS));
   }
 
   @Test
