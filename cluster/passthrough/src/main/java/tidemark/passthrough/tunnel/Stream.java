@@ -74,6 +74,11 @@ public final class Stream {
       return false;
     }
 
+    /** Whether it holds a statement, and nothing of the stream's is running. */
+    default boolean hasYetToStart() {
+      return false;
+    }
+
     /** Whether it has long waited in a queue that moves, so that its time has yet to start. */
     default boolean awaitsTurn() {
       return false;
@@ -263,7 +268,8 @@ public final class Stream {
   boolean onOverdue() {
     listener.onOverdue();
     hurry();
-    return listener.isStalled();
+    return listener.isStalled()
+        || (listener.hasYetToStart() && !listener.awaitsTurn() && !mayStart());
   }
 
   /** A short message that was lost cannot wait for its usual repeat. */

@@ -12,6 +12,9 @@ public final class Statement {
   /** A longer text counts as unread, since reading it would hold up the pool's thread. */
   public static final int MAX_CHARS = 1 << 20;
 
+  /** So many are over {@link #MAX_CHARS} in any encoding, so the rest makes no difference. */
+  public static final int MAX_DECODED_BYTES = 4 * MAX_CHARS;
+
   private static final int MAX_NAME_BYTES = 256;
 
   private final String text;
@@ -30,6 +33,9 @@ public final class Statement {
    * @param hasStandardStrings otherwise a backslash can hide where a string ends
    */
   static Statement of(String sql, boolean isUtf8, boolean hasStandardStrings) {
+    if (sql.length() > MAX_DECODED_BYTES) {
+      return of(sql.substring(0, MAX_DECODED_BYTES), isUtf8, hasStandardStrings);
+    }
     boolean isAscii = isAscii(sql);
     String text = isAscii || !isUtf8 ? sql : FramedMessage.toText(sql);
     Code code = TextScan.ofStatements(text);

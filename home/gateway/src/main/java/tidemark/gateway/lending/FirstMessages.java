@@ -8,6 +8,7 @@ import tidemark.gateway.effects.CatalogGraph;
 import tidemark.gateway.effects.Code;
 import tidemark.gateway.effects.Consequences;
 import tidemark.gateway.effects.Effect;
+import tidemark.gateway.effects.Statement;
 import tidemark.gateway.effects.Statements;
 import tidemark.passthrough.wire.Awaited;
 import tidemark.passthrough.wire.FramedMessage;
@@ -32,6 +33,9 @@ public record FirstMessages(List<FramedMessage> messages, List<String> texts, bo
 
   /** It takes nothing from the input that follows its first message. */
   public static FirstMessages of(FramedMessage first, Splitter input) {
+    if (first.bytes().length > Statement.MAX_DECODED_BYTES) {
+      return new FirstMessages(List.of(first), List.of(), false);
+    }
     boolean isShort = first.isLast() && first.bytes().length + input.queuedBytes() <= MAX_BYTES;
     Splitter rest = new Splitter("", Integer.MAX_VALUE);
     rest.add(isShort ? input.queued() : new byte[0]);

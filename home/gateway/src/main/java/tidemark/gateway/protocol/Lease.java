@@ -79,6 +79,10 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
 
   private int topic;
   private boolean isLasting;
+
+  /** Whether the site's wait may have gone on sending what it asked for a connection with. */
+  private boolean isLong;
+
   private long waitingSinceNanos;
 
   private long consumedBytes;
@@ -184,6 +188,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
       firstMessages = FirstMessages.of(message, input);
       state().namesPlpgsqlSetting = firstMessages.spells("plpgsql.");
       topic = pool.topicOf(firstMessages, opening().login());
+      isLong = message.bytes().length > Stream.WINDOW_BYTES;
       isLasting = firstMessages.seemLasting();
       loneRead =
           need() == Note.Need.WRITE || state().isArriving ? null : LoneRead.of(firstMessages);
@@ -279,7 +284,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   public void onOverdue() {
     boolean awaitsTurn = awaitsTurn();
     boolean isUnstarted = exchange == null && (isWaiting || awaitsLogin || connection != null);
-    if (isUnstarted && (!hasRun || hasQueued()) && !awaitsTurn) {
+    if (isUnstarted && (!(hasRun || isLong) || hasQueued()) && !awaitsTurn) {
       refuse(pool.shedding.tooLate());
     }
     long nowNanos = pool.scheduler.nowNanos();
@@ -296,6 +301,16 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   public boolean isStalled() {
     return (wasAnsweredInTime && isHoldingAnswer())
         || (connection != null && pool.scheduler.isFallingSilent(connection.channel));
+  }
+
+  /** A long upload may take its time. */
+  @Override
+  public boolean hasYetToStart() {
+    return !isOver
+        && hasMore()
+        && input.queuedBytes() < Stream.WINDOW_BYTES
+        && !isLong
+        && (exchange == null || !exchange.isRunning());
   }
 
   /** Whether PostgreSQL has done its part, and home waits for a look, a token or the standbys. */

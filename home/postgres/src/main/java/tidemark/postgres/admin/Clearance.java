@@ -45,6 +45,9 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
     }
   }
 
+  /** Searching a longer text would hold up all of a home node's sessions. */
+  private static final int MAX_CHARS = 4 << 20;
+
   private static final Pattern WORTH_READING = Pattern.compile("(?i)alter|drop|create_hypertable");
   private static final Set<String> MAY_HARM = Set.of("drop", "generated", "identity", "access");
   private static final Set<String> HOLDS_KEYS = Set.of("index", "type", "domain", "function");
@@ -91,7 +94,7 @@ public record Clearance(List<Insertion> insertions, List<Boolean> blocks) {
 
   /** For a text in which strings conform to the standard. */
   public static Clearance of(String sql) {
-    if (!WORTH_READING.matcher(sql).find()) {
+    if (sql.length() > MAX_CHARS || !WORTH_READING.matcher(sql).find()) {
       return NONE;
     }
     Clearance found = new Clearance(new ArrayList<>(), new ArrayList<>());
