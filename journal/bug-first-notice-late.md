@@ -8,6 +8,6 @@
 
 **Fix.** A cache greets its neighbours twice a second, as one that forwards requests already did on its own thread.
 
-**Cost.** In a site of 150, each cache sends 300 messages of one byte a second, and keeps these connections even if nobody writes.
+**Cost.** In a site of 150, each cache sends 300 small messages a second, answers as many, and keeps these connections even if nobody writes.
 
 **Test.** `SharedTokensTest.aConnectionToEachNeighbourIsOpenedBeforeTheFirstWrite`.

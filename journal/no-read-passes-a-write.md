@@ -35,7 +35,7 @@ A write in an open transaction waits for one look at home if the site has asked 
 
 ## What a lease between neighbours would take
 
-A neighbour that is stalled or cut off still misses a notice. This was worked out and not built.
+This was worked out before [the lease was built](leases-between-neighbours.md).
 
 A write may wait 10 ms for its site, so a reader's lease from a writer must be shorter than that, and be timed from the reader's own request. Renewed every 4 ms between 150 caches, that is 37,000 requests a second from each cache, and as many
 answers. One grantor for the site would bring it to 250 from each, with the writer telling the grantor in place of all. Either way a pause of 10 ms in the grantor makes every read wait for a proof from home, a round trip. A reader may stop

@@ -215,6 +215,7 @@ final class FeedCodec {
     Progress progress = status.progress();
     out.uuid(progress.epoch()).varLong(progress.positionTs());
     out.list(progress.behind(), (each, to) -> to.int8(each.partition()).varLong(each.watermark()));
+    out.list(status.rivals(), Peer::writeTo);
     Proof proof = status.proof();
     out.bool(proof != null);
     if (proof != null) {
@@ -229,6 +230,7 @@ final class FeedCodec {
     return new Status(
         new Progress(
             in.uuid(), in.varLong(), in.list(from -> new Behind(from.int8(), from.varLong()))),
+        in.list(Peer::readFrom),
         in.bool()
             ? new Proof(
                 in.int64(),

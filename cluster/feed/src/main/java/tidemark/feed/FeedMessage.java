@@ -85,7 +85,8 @@ sealed interface FeedMessage {
       implements FeedMessage {}
 
   /** The relay is alive, and has got this far. */
-  record Status(Progress progress, @Nullable Proof proof) implements FeedMessage {}
+  record Status(Progress progress, List<Peer> rivals, @Nullable Proof proof)
+      implements FeedMessage {}
 
   /** The members of a site: the relay, then the others in the order in which they came. */
   record View(long term, long version, List<Peer> members) implements FeedMessage {}

@@ -93,6 +93,7 @@ final class Membership {
   private int place;
   private List<Peer> members;
   private List<Peer> children = List.of();
+  private volatile List<Peer> rivals = List.of();
   private boolean hasRetired;
   private long tick;
   private int silentTicks;
@@ -122,6 +123,10 @@ final class Membership {
   /** In order of name. */
   List<Peer> members() {
     return members;
+  }
+
+  List<Peer> rivals() {
+    return rivals;
   }
 
   /** Those to which this node passes the log. */
@@ -267,6 +272,9 @@ final class Membership {
   }
 
   private void onStatus(Peer from, Status status) {
+    if (status.proof() != null && follows(from)) {
+      rivals = status.rivals();
+    }
     // Any node of the site may bring a proof. Home holds each site to those that it gave that site.
     boolean proved =
         status.proof() != null
@@ -386,6 +394,11 @@ final class Membership {
     @Override
     public void onProof(Proof proof) {
       host.onProof(proof);
+    }
+
+    @Override
+    public void onRivals(List<Peer> named) {
+      rivals = named;
     }
 
     @Override

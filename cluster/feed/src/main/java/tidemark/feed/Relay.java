@@ -55,6 +55,8 @@ final class Relay {
 
     void onProof(Proof proof);
 
+    void onRivals(List<Peer> rivals);
+
     void onView(View view);
   }
 
@@ -146,7 +148,7 @@ final class Relay {
       sendView(member);
     }
     if (tick - member.toldTick >= STATUS_TICKS) {
-      tell(member, new Status(host.progress(), null));
+      tell(member, new Status(host.progress(), List.of(), null));
     }
   }
 
@@ -180,6 +182,7 @@ final class Relay {
     }
     answeredTick = tick;
     leaderKnown = true;
+    host.onRivals(answer.rivals());
     Progress progress = host.progress();
     served.forEach(
         (name, heartbeat) -> {
@@ -195,7 +198,7 @@ final class Relay {
                   roundTripNanos);
           Member member = members.get(name);
           if (member != null) {
-            tell(member, new Status(progress, proof));
+            tell(member, new Status(progress, answer.rivals(), proof));
           } else if (name.equals(outbox.self().name())) {
             host.onProof(proof);
           }

@@ -210,6 +210,13 @@ public final class SiteFeed implements Feed {
     return membership.members();
   }
 
+  /**
+   * The relays of the site's other parts, if it was split at the last proof. Any thread may ask.
+   */
+  public List<Peer> rivals() {
+    return membership.rivals();
+  }
+
   @Override
   public List<Peer> replicas() {
     return replicas;

@@ -37,6 +37,8 @@ public interface Network {
     APP_REPLY,
     /** Tokens that every read must reflect, between the caches of a site. */
     FLOORS,
+    /** Assurances that no write has gone unheard, between the caches of a site. */
+    LEASES,
     /** Cancel requests that have reached another node of the site than their connection's. */
     CANCELS,
     /** The names of the time zones that a node has used, for the home nodes. */

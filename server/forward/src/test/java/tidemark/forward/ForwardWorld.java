@@ -15,6 +15,7 @@ import tidemark.forward.floor.SiteFloors;
 import tidemark.forward.home.AppGateway;
 import tidemark.forward.home.AppSockets;
 import tidemark.forward.site.ForwardPort;
+import tidemark.net.NeighbourLease;
 import tidemark.net.Peer;
 import tidemark.testkit.Links;
 import tidemark.testkit.SimNode;
@@ -101,6 +102,7 @@ final class ForwardWorld {
   final class Cache {
     final SimNode node;
     final Floor floor;
+    final NeighbourLease lease;
     final ForwardPort port;
     boolean isMember = true;
     long lagNanos = 4 * MILLIS;
@@ -110,6 +112,7 @@ final class ForwardWorld {
     Cache(String name) {
       node = world.start(name, "eu");
       floor = new Floor(node);
+      lease = new NeighbourLease(node, node, this::neighbours, name.hashCode());
       SiteFloors floors =
           new SiteFloors(
               node,
@@ -117,6 +120,7 @@ final class ForwardWorld {
               this::neighbours,
               token -> token <= logTs,
               floor,
+              lease::number,
               world.newRandom(),
               Metrics.NONE);
       floors.announce();
@@ -144,6 +148,13 @@ final class ForwardWorld {
     /** Gives the floor that a read finds which is sent now. */
     void read(LongConsumer then) {
       node.execute(() -> readAsOf(node.nowNanos(), then));
+    }
+
+    /** The same for one that first waits for its lease, as a session's does. */
+    void readUnderLease(LongConsumer then) {
+      lease.await(
+          node.nowNanos(),
+          () -> read(token -> then.accept(Math.max(token, lease.floorAt(node.nowNanos())))));
     }
 
     private void readAsOf(long arrivalNanos, LongConsumer then) {

@@ -6,11 +6,11 @@ import static tidemark.core.Scheduler.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.net.Peer;
-import tidemark.testkit.KnownBug;
 
 /** When a response leaves, and what the site's reads must then reflect. */
 class HoldTest {
@@ -80,15 +80,23 @@ class HoldTest {
   }
 
   @Test
-  @KnownBug(failsWith = "a read there may miss the write")
   void aCacheThatIsCutOffFromItsNeighboursShowsTheWriteOrNothing() {
     Peer cut = neighbour.node.self();
-    var _ = site.world.links().cut((from, to) -> from.equals(cut) || to.equals(cut));
+    neighbour.lease.renew();
+    site.run(MILLIS);
+    AtomicBoolean isCut = new AtomicBoolean(true);
+    var _ =
+        site.world.links().cut((from, to) -> isCut.get() && (from.equals(cut) || to.equals(cut)));
 
     heldNanos(OK, "ok");
 
-    readEverywhere();
-    assertThat(floors).as("a read there may miss the write").containsOnly(2L);
+    neighbour.readUnderLease(floors::add);
+    site.run(SECONDS);
+    assertThat(floors).isEmpty();
+
+    isCut.set(false);
+    site.run(100 * MILLIS);
+    assertThat(floors).containsExactly(2L);
   }
 
   @Test

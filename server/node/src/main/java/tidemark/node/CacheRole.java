@@ -228,6 +228,11 @@ final class CacheRole implements Role {
   }
 
   @Override
+  public List<Peer> rivals() {
+    return feed.rivals();
+  }
+
+  @Override
   public List<Invalidations> takeInvalidations() {
     return cache.takeActivity().stream()
         .map(query -> new Invalidations(query.sql(), query.invalidations(), query.invalidatedBy()))

@@ -46,6 +46,7 @@ final class Forwarding implements AutoCloseable {
                     neighbours,
                     token -> cache.catalogAt(token) != null,
                     floor,
+                    reads::impose,
                     new SecureRandom(),
                     wiring.metrics()));
   }

@@ -128,7 +128,12 @@ public final class Node {
     EventLoopScheduler uplink = new EventLoopScheduler("uplink");
     Network beside = network.on(uplink);
     Supplier<List<Peer>> neighbours = sampled(role::neighbours);
-    SharedTokens sharedTokens = uplink.call(() -> new SharedTokens(uplink, beside, neighbours));
+    SharedTokens sharedTokens =
+        uplink.call(
+            () ->
+                new SharedTokens(
+                    uplink, beside, () -> withRivals(neighbours.get()), new SecureRandom()));
+    sharedTokens.proveBy(role.backend());
     uplink.call(
         () -> {
           sharedTokens.keepGreeting();
@@ -165,6 +170,14 @@ public final class Node {
     QueryStatistics queries = frontend.queries();
     queries.gatherWith(scheduler.call(() -> new SiteQueries(scheduler, network, role, queries)));
     status = scheduler.call(() -> new StatusExchange(scheduler, network, role, metrics, queries));
+  }
+
+  /** A cache that is cut off loses its neighbours, though they still confirm writes. */
+  private List<Peer> withRivals(List<Peer> neighbours) {
+    List<Peer> rivals = role.rivals();
+    return rivals.isEmpty()
+        ? neighbours
+        : Stream.concat(neighbours.stream(), rivals.stream()).distinct().toList();
   }
 
   private Uplink newUplink(EventLoopScheduler own, Network network, SharedTokens sharedTokens) {

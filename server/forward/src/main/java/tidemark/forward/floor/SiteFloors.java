@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -26,7 +27,8 @@ import tidemark.net.Peer;
  *
  * <p>Each cache raises its own once its log has reached the token, so that no read waits, and then
  * answers. If that takes too long, it is told to raise it anyway, and its reads wait in the place
- * of the response. One that does not even answer that is not waited for.
+ * of the response. One that does not even answer that is not waited for, since its lease from this
+ * cache has run out by then.
  */
 public final class SiteFloors {
   /** The longest that a response waits for the log. */
@@ -54,6 +56,7 @@ public final class SiteFloors {
   private final Supplier<List<Peer>> neighbours;
   private final LongPredicate isInLog;
   private final Floor floor;
+  private final LongConsumer impose;
   private final Map<Long, Round> rounds = new HashMap<>();
   private final Map<Peer, Long> memberNanos = new LinkedHashMap<>();
   private final LongAdder holds;
@@ -62,12 +65,16 @@ public final class SiteFloors {
   private List<Rise> rises = new ArrayList<>();
   private long lastNumber;
 
+  /**
+   * @param impose makes a token part of every lease that this cache grants from then on
+   */
   public SiteFloors(
       Scheduler scheduler,
       Network network,
       Supplier<List<Peer>> neighbours,
       LongPredicate isInLog,
       Floor floor,
+      LongConsumer impose,
       RandomGenerator random,
       Metrics metrics) {
     this.scheduler = scheduler;
@@ -75,6 +82,7 @@ public final class SiteFloors {
     this.neighbours = neighbours;
     this.isInLog = isInLog;
     this.floor = floor;
+    this.impose = impose;
     // An answer may be meant for this node's last process.
     lastNumber = random.nextLong();
     holds =
@@ -124,6 +132,7 @@ public final class SiteFloors {
       return;
     }
     lateHolds.increment();
+    impose.accept(round.token);
     for (Peer cache : caches) {
       if (round.awaited.contains(cache.name())) {
         ask(cache, number, round.token, 0);

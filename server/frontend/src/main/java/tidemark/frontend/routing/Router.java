@@ -338,7 +338,8 @@ public final class Router extends RoutedSession {
     followProfile();
     long startNanos = turnNanos();
     triedNanos = startNanos;
-    if (waitingSinceNanos == 0) {
+    if (waitingSinceNanos == 0 || !hasHeardNeighbours) {
+      hasHeardNeighbours = admission.sharedToken().isCompleteAt(startNanos);
       sharedTs = passage.keepsToken() ? 0 : admission.sharedToken().forAll(startNanos);
       state.raiseToken(sharedTs);
     }

@@ -58,7 +58,7 @@ public final class RehearsalUplink implements Scheduler, Network {
 
   /** Of a site with no other node. */
   public static SharedTokens tokens(Scheduler scheduler) {
-    return new SharedTokens(scheduler, new RehearsalUplink(), List::of);
+    return new SharedTokens(scheduler, new RehearsalUplink(), List::of, new SplittableRandom(0));
   }
 
   private static Profile profileOf(String role) {

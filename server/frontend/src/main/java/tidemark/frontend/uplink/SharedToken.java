@@ -5,7 +5,8 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
-import tidemark.core.Scheduler;
+import tidemark.net.FadingToken;
+import tidemark.net.NeighbourLease;
 
 /**
  * Covers all that PostgreSQL has lately told one role. An application that knows nothing of tokens
@@ -14,21 +15,6 @@ import tidemark.core.Scheduler;
  * may pass it, whatever its tables. See journal/no-read-passes-a-write.md. Thread-safe.
  */
 public final class SharedToken {
-  /** By then the bound on staleness covers the write, which PostgreSQL may even have lost. */
-  private static final long USEFUL_NANOS = 3 * Scheduler.SECONDS;
-
-  private record Mark(long ts, long atNanos) {
-    static final Mark NONE = new Mark(0, 0);
-
-    long usefulTs(long nowNanos) {
-      return nowNanos - atNanos < USEFUL_NANOS ? ts : 0;
-    }
-
-    Mark raised(long token, long nowNanos) {
-      return token < usefulTs(nowNanos) ? this : new Mark(token, nowNanos);
-    }
-  }
-
   /** The site's other nodes. */
   interface Neighbours {
     /**
@@ -38,12 +24,14 @@ public final class SharedToken {
     boolean tell(Committed write, Runnable onHeard);
   }
 
-  private final AtomicReference<Mark> ofReads = new AtomicReference<>(Mark.NONE);
-  private final AtomicReference<Mark> ofAll = new AtomicReference<>(Mark.NONE);
+  private final AtomicReference<FadingToken> ofReads = new AtomicReference<>(FadingToken.NONE);
+  private final AtomicReference<FadingToken> ofAll = new AtomicReference<>(FadingToken.NONE);
   private final Neighbours neighbours;
   private final LongUnaryOperator siteFloor;
+  private final NeighbourLease lease;
 
-  SharedToken(Neighbours neighbours, LongUnaryOperator siteFloor) {
+  SharedToken(Neighbours neighbours, NeighbourLease lease, LongUnaryOperator siteFloor) {
+    this.lease = lease;
     this.siteFloor = siteFloor;
     this.neighbours = neighbours;
   }
@@ -66,9 +54,23 @@ public final class SharedToken {
     ofReads.updateAndGet(mark -> mark.raised(token, nowNanos));
   }
 
+  /**
+   * Whether it covers all that the site's other nodes had confirmed when a read came. Ask this
+   * before taking the read's tokens.
+   */
+  public boolean isCompleteAt(long arrivalNanos) {
+    return lease.covers(arrivalNanos);
+  }
+
+  /** Has another thread run a task once it {@link #isCompleteAt} a time. */
+  public void whenCompleteAt(long arrivalNanos, Runnable task) {
+    lease.await(arrivalNanos, task);
+  }
+
   /** What every statement has to reflect, since the schema may have changed; 0 if nothing. */
   public long forAll(long nowNanos) {
-    return Math.max(siteFloor.applyAsLong(nowNanos), usefulTs(ofAll, nowNanos));
+    long floorTs = Math.max(siteFloor.applyAsLong(nowNanos), lease.floorAt(nowNanos));
+    return Math.max(floorTs, usefulTs(ofAll, nowNanos));
   }
 
   /** What a read has to reflect besides {@link #forAll}; 0 if nothing. */
@@ -85,7 +87,7 @@ public final class SharedToken {
     return tables != null && tables.isEmpty() ? 0 : forReads(nowNanos);
   }
 
-  private static long usefulTs(AtomicReference<Mark> mark, long nowNanos) {
+  private static long usefulTs(AtomicReference<FadingToken> mark, long nowNanos) {
     return Objects.requireNonNull(mark.get()).usefulTs(nowNanos);
   }
 }

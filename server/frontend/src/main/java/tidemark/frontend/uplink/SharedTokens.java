@@ -9,34 +9,36 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
 import tidemark.core.Scheduler;
+import tidemark.net.NeighbourLease;
 import tidemark.net.Network;
 import tidemark.net.Peer;
+import tidemark.origin.Backend;
+import tidemark.origin.LogSight;
 
 /**
  * Each role's {@link SharedToken}. The nodes of a site tell each other of their writes, so that an
  * application behind a load balancer reads its own too. A write's reply waits for them to answer,
- * but only briefly, and not for one that was late the last time. The messages come and go on one
- * thread, and any may ask for a token.
+ * but only briefly, and not for one that was late the last time, unless that holds a {@link
+ * NeighbourLease}. The messages come and go on one thread, and any may ask for a token.
  */
 public final class SharedTokens {
   /** The longest that a write waits for the nodes of its own site. */
-  public static final long PATIENCE_NANOS = 10 * Scheduler.MILLIS;
+  public static final long PATIENCE_NANOS = NeighbourLease.PATIENCE_NANOS;
 
   private static final long GREETING_PERIOD_NANOS = 500 * Scheduler.MILLIS;
-
-  /** An answer to a notice that nobody has sent. */
-  private static final byte[] GREETING = new ByteWriter().varLong(0).toBytes();
 
   private record Notice(Set<Peer> awaited, Runnable onHeard) {}
 
   private final Scheduler scheduler;
   private final Network network;
   private final Supplier<List<Peer>> neighbours;
+  private final NeighbourLease lease;
   private final Map<Role, SharedToken> tokens = new ConcurrentHashMap<>();
   private volatile @Nullable SharedToken echo;
   private LongUnaryOperator siteFloor = _ -> 0;
@@ -47,11 +49,15 @@ public final class SharedTokens {
   /** Those whose last answer was late. */
   private final Set<Peer> tardy = new HashSet<>();
 
-  private long lastNumber;
   private volatile long loginsAlteredNanos = Long.MIN_VALUE;
 
   /** Any thread may call the supplier. */
-  public SharedTokens(Scheduler scheduler, Network network, Supplier<List<Peer>> neighbours) {
+  public SharedTokens(
+      Scheduler scheduler,
+      Network network,
+      Supplier<List<Peer>> neighbours,
+      RandomGenerator random) {
+    lease = new NeighbourLease(scheduler, network, neighbours, random.nextLong());
     this.scheduler = scheduler;
     this.network = network;
     this.neighbours = neighbours;
@@ -60,8 +66,31 @@ public final class SharedTokens {
 
   /** Keeps connections to the neighbours open, since a dial takes longer than a write waits. */
   public void keepGreeting() {
-    scheduler.repeat(
-        GREETING_PERIOD_NANOS, () -> neighbours.get().forEach(to -> send(to, GREETING)));
+    scheduler.repeat(GREETING_PERIOD_NANOS, lease::renew);
+  }
+
+  /** Has a cache's proofs of freshness stand in for neighbours that are silent. */
+  public void proveBy(Backend cache) {
+    proveBy(
+        sinceNanos -> {
+          LogSight sight = cache.sight(0, Math.max(0, scheduler.nowNanos() - sinceNanos));
+          return sight != null && sight.isFloorProved() ? sight.floorTs() : 0;
+        });
+  }
+
+  /**
+   * @param tokenSince gives a token for all that was confirmed before a time, or 0 if it has none
+   */
+  void proveBy(LongUnaryOperator tokenSince) {
+    lease.proveBy(tokenSince);
+  }
+
+  /**
+   * Once {@link #PATIENCE_NANOS} has passed, all the neighbours' new reads will reflect the token,
+   * even if no message reaches them.
+   */
+  public void impose(long token) {
+    var _ = lease.number(token);
   }
 
   SharedToken of(Role role) {
@@ -70,6 +99,7 @@ public final class SharedTokens {
         _ ->
             new SharedToken(
                 (write, onHeard) -> tell(role, write, onHeard),
+                lease,
                 nanos -> siteFloor.applyAsLong(nanos)));
   }
 
@@ -111,15 +141,18 @@ public final class SharedTokens {
   private boolean tell(Role role, Committed write, Runnable onHeard) {
     noteLogins(write);
     List<Peer> peers = neighbours.get();
-    if (!peers.isEmpty()) {
-      scheduler.execute(() -> send(role, write, peers, onHeard));
+    // The session counts its patience from now, and notices have to leave in order.
+    synchronized (lease) {
+      long number = lease.number(write.token());
+      if (!peers.isEmpty()) {
+        scheduler.execute(() -> send(number, role, write, peers, onHeard));
+      }
     }
     return !peers.isEmpty();
   }
 
-  private void send(Role role, Committed write, List<Peer> peers, Runnable onHeard) {
-    long number = ++lastNumber;
-    ByteWriter out = new ByteWriter().varLong(number).string(role.user()).string(role.database());
+  private void send(long number, Role role, Committed write, List<Peer> peers, Runnable onHeard) {
+    ByteWriter out = new ByteWriter().int64(number).string(role.user()).string(role.database());
     write.writeTo(out);
     byte[] message = out.toBytes();
     peers.forEach(to -> send(to, message));
@@ -127,7 +160,7 @@ public final class SharedTokens {
       tardy.retainAll(peers);
     }
     Notice notice = new Notice(new HashSet<>(peers), onHeard);
-    notice.awaited.removeAll(tardy);
+    notice.awaited.removeIf(peer -> tardy.contains(peer) && !lease.isHeldBy(peer));
     notices.put(number, notice);
     if (notice.awaited.isEmpty()) {
       // The network writes in tasks of its own, which are queued by now.
@@ -154,7 +187,7 @@ public final class SharedTokens {
       return;
     }
     ByteReader in = new ByteReader(message);
-    long number = in.varLong();
+    long number = in.int64();
     if (in.remaining() == 0) {
       onAnswer(from, number);
       return;
@@ -166,7 +199,8 @@ public final class SharedTokens {
     Stream.of(token, echo)
         .filter(Objects::nonNull)
         .forEach(each -> each.note(write, scheduler.nowNanos()));
-    send(from, new ByteWriter().varLong(number).toBytes());
+    lease.onNoted(from, number);
+    send(from, new ByteWriter().int64(number).toBytes());
   }
 
   private void onAnswer(Peer from, long number) {

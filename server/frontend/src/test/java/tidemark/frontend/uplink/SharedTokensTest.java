@@ -1,14 +1,17 @@
 package tidemark.frontend.uplink;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.core.Scheduler.MILLIS;
 import static tidemark.core.Scheduler.SECONDS;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import tidemark.net.Network;
+import tidemark.net.Peer;
 import tidemark.testkit.KnownBug;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
@@ -20,10 +23,13 @@ class SharedTokensTest {
   private final World world = new World(1);
   private final SimNode writer = world.start("eu-1", "eu");
   private final SimNode neighbour = world.start("eu-2", "eu");
+  private final List<Peer> knownHere = new ArrayList<>(List.of(neighbour.self()));
+  private final List<Peer> knownThere = new ArrayList<>(List.of(writer.self()));
+  private final List<Long> reads = new ArrayList<>();
   private final SharedTokens here =
-      new SharedTokens(writer, writer, () -> List.of(neighbour.self()));
+      new SharedTokens(writer, writer, () -> knownHere, world.newRandom());
   private final SharedTokens there =
-      new SharedTokens(neighbour, neighbour, () -> List.of(writer.self()));
+      new SharedTokens(neighbour, neighbour, () -> knownThere, world.newRandom());
 
   /** Gives how long the reply was held. */
   private long write(long token) {
@@ -39,6 +45,27 @@ class SharedTokensTest {
     return there.of(APP).forAll(neighbour.nowNanos());
   }
 
+  private void readThere() {
+    SharedToken shared = there.of(APP);
+    long arrivalNanos = neighbour.nowNanos();
+    Runnable read = () -> reads.add(tokenThere());
+    if (shared.isCompleteAt(arrivalNanos)) {
+      read.run();
+    } else {
+      shared.whenCompleteAt(arrivalNanos, read);
+    }
+  }
+
+  private long awaitRead() {
+    readThere();
+    assertTrue(world.runUntil(() -> !reads.isEmpty(), SECONDS));
+    return reads.removeFirst();
+  }
+
+  private void acquaint() {
+    var _ = awaitRead();
+  }
+
   @Test
   void aNeighbourHasHeardBeforeTheReplyLeavesEvenIfTheRoleIsNewToIt() {
     write(7);
@@ -50,17 +77,91 @@ class SharedTokensTest {
     SimNode third = world.start("eu-3", "eu");
     SimNode fourth = world.start("eu-4", "eu");
     AtomicBoolean hasHeard = new AtomicBoolean();
-    fourth.listen(Network.Service.WRITES, (_, _) -> hasHeard.set(true));
-    new SharedTokens(third, third, () -> List.of(fourth.self())).keepGreeting();
+    fourth.listen(Network.Service.LEASES, (_, _) -> hasHeard.set(true));
+    new SharedTokens(third, third, () -> List.of(fourth.self()), world.newRandom()).keepGreeting();
     assertTrue(world.runUntil(hasHeard::get, SECONDS));
   }
 
   @Test
-  @KnownBug(failsWith = "a read there may miss the write")
   void aNeighbourThatIsCutOffShowsTheWriteOrNothing() {
+    acquaint();
     var _ = world.links().cut((_, _) -> true);
     write(7);
-    assertEquals(7, tokenThere(), "a read there may miss the write");
+
+    readThere();
+    readThere();
+    world.runFor(SECONDS);
+    assertEquals(List.of(), reads);
+
+    there.proveBy(_ -> 8);
+    world.runFor(10 * MILLIS);
+    assertEquals(List.of(8L, 8L), reads);
+  }
+
+  @Test
+  void aLostLastNoticeIsMadeUpForByTheNextLease() {
+    acquaint();
+    AtomicBoolean isCut = new AtomicBoolean(true);
+    var _ = world.links().cut((_, _) -> isCut.get());
+    write(7);
+    isCut.set(false);
+    assertEquals(7, awaitRead());
+  }
+
+  @Test
+  void aJoiningNeighbourShowsAWriteOfWhichItWasNotTold() {
+    knownHere.clear();
+    here.of(APP).share(Committed.ofRows(7), writer.nowNanos(), () -> {});
+    assertEquals(7, awaitRead());
+  }
+
+  @Test
+  void aWriterThatHasLeftCostsOneProof() {
+    acquaint();
+    var _ = world.links().cut((_, _) -> true);
+    write(7);
+    knownThere.clear();
+    readThere();
+    world.runFor(100 * MILLIS);
+    assertEquals(List.of(), reads);
+
+    there.proveBy(_ -> 8);
+    world.runFor(100 * MILLIS);
+    assertEquals(List.of(8L), reads);
+    assertTrue(there.of(APP).isCompleteAt(neighbour.nowNanos()));
+  }
+
+  @Test
+  @KnownBug(failsWith = "a read there may miss the write")
+  void aWriteThroughANodeThatItsSiteHasDroppedIsSeen() {
+    knownThere.clear();
+    var _ = world.links().cut((_, _) -> true);
+    write(7);
+    there.proveBy(_ -> 7);
+    assertEquals(7, awaitRead(), "a read there may miss the write");
+  }
+
+  @Test
+  void steadyReadsNeverWaitForALeaseNorForAnotherRolesWrites() {
+    acquaint();
+    SharedToken other = there.of(new Role("reports", "shop"));
+    for (int token = 1; token < 100; token++) {
+      assertTrue(other.isCompleteAt(neighbour.nowNanos()));
+      assertEquals(0, other.forAll(neighbour.nowNanos()));
+      write(token);
+      world.runFor(MILLIS);
+    }
+  }
+
+  @Test
+  void aNeighbourThatWasLateIsAwaitedWhileItHoldsALease() {
+    neighbour.pause();
+    write(7);
+    neighbour.resume();
+    acquaint();
+    var _ = world.links().cut((_, _) -> true);
+    write(8);
+    assertFalse(there.of(APP).isCompleteAt(neighbour.nowNanos()));
   }
 
   @Test

@@ -44,7 +44,7 @@ class UplinkTest {
           List.of(home.self()),
           home::self,
           () -> Uplink.Mode.POSTGRES,
-          new SharedTokens(node, node, List::of),
+          new SharedTokens(node, node, List::of, world.newRandom()),
           world.newRandom());
   private final List<LoginShare> sessions = new ArrayList<>();
   private final List<String> refusals = new ArrayList<>();
@@ -129,7 +129,7 @@ class UplinkTest {
             List.of(),
             home::self,
             known::get,
-            new SharedTokens(starting, starting, List::of),
+            new SharedTokens(starting, starting, List::of, world.newRandom()),
             world.newRandom());
     known.set(Uplink.Mode.POSTGRES);
     assertEquals(Uplink.Mode.POSTGRES, fresh.mode());
@@ -145,7 +145,7 @@ class UplinkTest {
             List.of(home.self()),
             home::self,
             () -> Uplink.Mode.UNKNOWN,
-            new SharedTokens(starting, starting, List::of),
+            new SharedTokens(starting, starting, List::of, world.newRandom()),
             world.newRandom());
     world.runFor(2 * SECONDS);
     assertEquals(Uplink.Mode.POSTGRES, fresh.mode());
@@ -262,7 +262,7 @@ class UplinkTest {
             List.of(home.self(), second.self()),
             home::self,
             () -> Uplink.Mode.POSTGRES,
-            new SharedTokens(cache, cache, List::of),
+            new SharedTokens(cache, cache, List::of, world.newRandom()),
             world.newRandom());
     PostgresLogin login = sessions.getFirst().login();
     sessions.clear();

@@ -287,6 +287,8 @@ final class Deployment {
             feed.members().stream()
                 .filter(peer -> !peer.name().equals(node.self().name()))
                 .toList();
+    SharedTokens sharedTokens = new SharedTokens(node, node, neighbours, random);
+    sharedTokens.proveBy(cache);
     Uplink uplink =
         new Uplink(
             node,
@@ -294,7 +296,7 @@ final class Deployment {
             home,
             feed::leader,
             () -> cache.catalogAt(0) == null ? Uplink.Mode.UNKNOWN : Uplink.Mode.POSTGRES,
-            new SharedTokens(node, node, neighbours),
+            sharedTokens,
             random);
     SqlPort port =
         new SqlPort(

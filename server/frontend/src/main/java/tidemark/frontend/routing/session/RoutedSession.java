@@ -26,6 +26,9 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
   /** When the turn came of the group that is being tried in the site. */
   public long triedNanos;
 
+  /** Whether the shared token has all that the site's other nodes had confirmed by then. */
+  public boolean hasHeardNeighbours;
+
   private Set<String> refusedShapes = Set.of();
   private long refusedNanos;
   private long readsOfRetry;

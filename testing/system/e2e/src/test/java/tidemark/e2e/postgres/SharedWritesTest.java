@@ -2,6 +2,7 @@ package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.file.Path;
@@ -170,22 +171,48 @@ class SharedWritesTest {
   void theSitesOtherNodesAreToldWithoutTheLog() throws Exception {
     String read = "SELECT count FROM stock WHERE id = 1";
     try (Session writer = fronted.far();
-        Session reader =
-            new Session(Fronted.connect(fronted.port("eu-2"), "shop", "app", "secret"))) {
-      Eventually.expect(
-          "the other node to answer",
-          () -> reader.read(read) != null && reader.source().equals("node"));
+        Session reader = neighbourThatAnswers(read)) {
       String before = reader.read(read);
       fronted.cluster().fault("stall", "eu");
       try {
         writer.write("UPDATE stock SET count = count + 1 WHERE id = 1");
-        // The message takes well under a millisecond, and the bound on staleness two seconds.
-        Thread.sleep(500);
         assertNotEquals(before, reader.read(read));
         assertEquals(fronted.direct(read), reader.read(read));
       } finally {
         fronted.cluster().fault("heal");
       }
+    }
+  }
+
+  @Test
+  void aNodeThatIsCutOffFromItsNeighbourShowsTheWriteOrNothing() throws Exception {
+    String read = "SELECT count FROM stock WHERE id = 1";
+    try (Session writer = fronted.far();
+        Session reader = neighbourThatAnswers(read)) {
+      fronted.cluster().fault("cut", "eu-2");
+      try {
+        writer.write("UPDATE stock SET count = count + 1 WHERE id = 1");
+        assertEquals(
+            "72000", assertThrows(SQLException.class, () -> reader.read(read)).getSQLState());
+      } finally {
+        fronted.cluster().fault("heal");
+      }
+      Eventually.expect("the other node to answer again", () -> isAnsweredByNode(reader, read));
+      assertEquals(fronted.direct(read), reader.read(read));
+    }
+  }
+
+  private static Session neighbourThatAnswers(String read) throws Exception {
+    Session reader = new Session(Fronted.connect(fronted.port("eu-2"), "shop", "app", "secret"));
+    Eventually.expect("the other node to answer", () -> isAnsweredByNode(reader, read));
+    return reader;
+  }
+
+  private static boolean isAnsweredByNode(Session reader, String read) {
+    try {
+      return reader.read(read) != null && reader.source().equals("node");
+    } catch (SQLException _) {
+      return false;
     }
   }
 
