@@ -376,6 +376,7 @@ among [the known issues](../docs/known-issues.md).
 - [The clients and recipes lost tokens](bug-clients-lost-tokens.md)
 - [Under an overload of reads, Rails confirmed a write and set no cookie](bug-hand-over-shed.md)
 - [A cache that was stalled, cut off or joining missed its neighbour's write](bug-neighbour-missed-a-notice.md)
+- [A direct writer's token got 22023 after a PostgreSQL process crashed](bug-direct-token-after-a-crash.md)
 - [A healthy neighbour missed the first write through a cache](bug-first-notice-late.md)
 - [With over 32 schemas, a transaction that had written read nothing in the site](bug-many-schemas.md)
 - [Paused downloads made a fast client's requests fail](bug-paused-downloads-failed-a-fast-one.md)

@@ -147,11 +147,25 @@ public final class Tokens {
     return token > Math.max(highest, timeline.closedTs() + 1);
   }
 
-  /** On a new server, a token of the old one's may be ahead until its offset is agreed. */
+  /**
+   * On a new server, a token of the old one's may be ahead until its offset is agreed. The log is
+   * padded to one that a direct writer can have taken just before a crash.
+   */
   public boolean isAhead(long token, String server, long position) {
     long newest = of(server, position);
+    long origin = exactly(server, 0);
+    if (newest != 0 && origin != 0 && token > newest && mayPrecedeCrash(server, token - origin)) {
+      furthest = Math.max(furthest, token - origin);
+      pad(position);
+      return false;
+    }
     long leeway = offsets.mayAwaitOthersPadding() ? Offsets.MAX_PADDED_BYTES : 0;
     return newest != 0 && token > Math.max(newest + leeway, highestIssued);
+  }
+
+  private boolean mayPrecedeCrash(String server, long position) {
+    long recovered = offsets.recoveredPosition(server);
+    return recovered != 0 && position <= recovered + Offsets.MAX_PADDED_BYTES;
   }
 
   /**

@@ -70,6 +70,30 @@ class TokenMakingTest {
   }
 
   @Test
+  void aDirectWritersTokenStaysGoodIfACrashLosesTheEndOfTheLog() {
+    readBoard(400);
+    long direct = tokens.exactly(sighted(SEALED), 800);
+    assertTrue(tokens.isAhead(direct, SEALED, 400));
+
+    nodes.getFirst().onBoardLost();
+    readBoard(400);
+
+    assertFalse(tokens.isAhead(direct, SEALED, 400));
+    assertFalse(tokens.isUnforeseen(direct, SEALED, 400));
+    assertEquals(800, paddedTo);
+    assertTrue(tokens.of(SEALED, 480) > direct);
+    assertTrue(tokens.isAhead(direct + Offsets.MAX_PADDED_BYTES, SEALED, 800));
+  }
+
+  private void readBoard(long position) {
+    nodes
+        .getFirst()
+        .onReading(
+            new Offsets.Reading(
+                SEALED, world.nowNanos(), position, 0, List.of(), 0, 0, false, true));
+  }
+
+  @Test
   void tokensRiseWhileTheLogIsShortOfThem() {
     tokens.of(sighted(SEALED), 800);
     world.runFor(2 * Scheduler.SECONDS);

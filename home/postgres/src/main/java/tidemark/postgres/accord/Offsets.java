@@ -117,6 +117,8 @@ public final class Offsets {
   private OptionalLong setUpNanos = OptionalLong.empty();
 
   private boolean isOnBoard;
+  private String boardServer = "";
+  private long recoveredPosition;
 
   /** The highest that has made a timestamp, here or in this node's earlier processes. */
   private Claim used;
@@ -174,6 +176,14 @@ public final class Offsets {
    */
   public synchronized boolean mayAwaitOthersPadding() {
     return isShared && machine.nowNanos() - settledNanos < 0;
+  }
+
+  /**
+   * Where a server's log ended after it last dropped this node's connection without a restart, as
+   * it does when one of its processes crashes; 0 if it has not.
+   */
+  public synchronized long recoveredPosition(String server) {
+    return server.equals(boardServer) ? recoveredPosition : 0;
   }
 
   /**
@@ -284,6 +294,12 @@ public final class Offsets {
   public synchronized void onReading(Reading reading) {
     noteTry();
     onSighting(reading.server, reading.beganNanos, reading.isShared);
+    if (!reading.server.equals(boardServer)) {
+      boardServer = reading.server;
+      recoveredPosition = 0;
+    } else if (!isOnBoard) {
+      recoveredPosition = reading.position;
+    }
     isOnBoard = true;
     setUpNanos =
         reading.isSetUp
