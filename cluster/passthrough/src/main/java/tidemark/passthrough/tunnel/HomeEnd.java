@@ -224,7 +224,7 @@ public final class HomeEnd implements Network.Receiver {
         streams.values().forEach(Stream::tick);
         // As of the last tick, so that after a stall it first reads the permits that have come.
         streams.values().forEach(stream -> stream.maybeForsake(tickNanos));
-        tickNanos = clock.nowNanos();
+        tickNanos = clock.lenientNanos();
       } else {
         byCaller.remove(caller);
         byEpoch.remove(epoch);

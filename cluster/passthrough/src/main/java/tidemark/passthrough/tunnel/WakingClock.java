@@ -13,6 +13,8 @@ final class WakingClock {
   private final Scheduler scheduler;
   private long leadMicros;
   private long leaptNanos;
+  private long recentLeapsNanos;
+  private long lastLeapNanos;
 
   WakingClock(Scheduler scheduler) {
     this.scheduler = scheduler;
@@ -23,7 +25,20 @@ final class WakingClock {
     long elapsedNanos = scheduler.nowNanos();
     long leapMicros = scheduler.wallMicros() - elapsedNanos / 1_000 - leadMicros;
     leadMicros += leapMicros;
-    leaptNanos += leapMicros * 1_000 > LEAST_LEAP_NANOS ? leapMicros * 1_000 : 0;
+    if (elapsedNanos - lastLeapNanos > SiteEnd.GIVE_UP_NANOS) {
+      recentLeapsNanos = 0;
+    }
+    if (leapMicros * 1_000 > LEAST_LEAP_NANOS) {
+      leaptNanos += leapMicros * 1_000;
+      recentLeapsNanos += leapMicros * 1_000;
+      lastLeapNanos = elapsedNanos;
+    }
     return elapsedNanos + leaptNanos;
+  }
+
+  /** Leaves out the leaps that a site may not have had time to answer with new permits. */
+  long lenientNanos() {
+    long nanos = nowNanos();
+    return nanos - recentLeapsNanos;
   }
 }

@@ -201,6 +201,19 @@ class TunnelTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {6, 3_600})
+  void butNotBecauseItsClockIsSetForward(long seconds) {
+    for (long stepNanos = 5 * SECONDS; stepNanos < 6 * SECONDS; stepNanos += 130 * MILLIS) {
+      Rig rig = new Rig(stepNanos, Weather.CALM);
+      rig.open(new byte[1]);
+      rig.world.runFor(stepNanos);
+      rig.home.stepWallClock(seconds * 1_000_000);
+      rig.world.runFor(10 * SECONDS);
+      assertFalse(rig.accepted.getFirst().isForsaken, "set at " + stepNanos);
+    }
+  }
+
   @Test
   void aSiteDoesNotTakeAStallOfItsOwnForHomesSilence() {
     for (long startNanos = 2 * SECONDS; startNanos < 5 * SECONDS; startNanos += 70 * MILLIS) {
