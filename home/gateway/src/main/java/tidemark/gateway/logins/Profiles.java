@@ -133,6 +133,12 @@ public final class Profiles {
   private static final String OWNERS =
       "SELECT refobjid FROM pg_catalog.pg_shdepend WHERE deptype OPERATOR(pg_catalog.=) 'o' UNION";
 
+  private static final String OF_LOGIN_TRIGGERS =
+      """
+      FROM pg_catalog.pg_event_trigger AS t
+      WHERE evtevent OPERATOR(pg_catalog.=) 'login' AND evtenabled OPERATOR(pg_catalog.<>) 'D'
+      """;
+
   /** The server's files or a login trigger may give these, and then no catalog names them. */
   private static final Set<String> OWN_NAMES =
       Set.of(
@@ -231,11 +237,7 @@ public final class Profiles {
     private void findUnreadTriggers(Runnable then) {
       connection.ask(
           loginTriggers(graphXmin),
-          ifDenied(
-              () -> {
-                triggers = mayHideTriggers() ? ofUnreadTriggers(graph) : triggers;
-                then.run();
-              }),
+          ifDenied(() -> onTriggersHidden(then)),
           rows -> {
             boolean areNewer = rows.stream().anyMatch(row -> "t".equals(row.getFirst()));
             triggers =
@@ -246,10 +248,23 @@ public final class Profiles {
           });
     }
 
-    /** A look into the mirrored database is only late, which must not end its sessions. */
-    private boolean mayHideTriggers() {
-      return !pool.isMirrored(connection.login)
-          && reported.getOrDefault("server_version", "").compareTo(FIRST_WITH_TRIGGERS) >= 0;
+    private void onTriggersHidden(Runnable then) {
+      if (reported.getOrDefault("server_version", "").compareTo(FIRST_WITH_TRIGGERS) < 0) {
+        then.run();
+        return;
+      }
+      Runnable asUnread =
+          () -> {
+            triggers = ofUnreadTriggers(graph);
+            then.run();
+          };
+      // A look into the mirrored database is only late, and a pin would end its open sessions.
+      Runnable refuse =
+          () -> reply.fail(new SqlException("57P03", "home cannot read the login triggers"));
+      connection.ask(
+          "SELECT 1 " + OF_LOGIN_TRIGGERS,
+          ifDenied(pool.isMirrored(connection.login) ? refuse : asUnread),
+          rows -> (rows.isEmpty() ? then : asUnread).run());
     }
 
     /**
@@ -308,10 +323,9 @@ public final class Profiles {
             WHERE oid OPERATOR(pg_catalog.>=) 16384::pg_catalog.oid) AS code (writer)
           WHERE pg_catalog.age(writer) OPERATOR(pg_catalog.>=) 0 AND pg_catalog.age(writer)
             OPERATOR(pg_catalog.<=) pg_catalog.age('%s'::pg_catalog.xid8::pg_catalog.xid))
-      FROM pg_catalog.pg_event_trigger AS t
-      WHERE evtevent OPERATOR(pg_catalog.=) 'login' AND evtenabled OPERATOR(pg_catalog.<>) 'D'
+      %s
       """
-        .formatted(xid);
+        .formatted(xid, OF_LOGIN_TRIGGERS);
   }
 
   private static Set<String> customNames(ServerConnection connection, CatalogGraph graph) {
