@@ -103,6 +103,9 @@ public final class CatalogGraph {
 
   final Set<Routine> pinningRoutines = new HashSet<>();
 
+  /** The routines that are known only to read, though not from what. */
+  final Set<String> readersOfUnknownTables = new HashSet<>();
+
   /** By the routines' names. */
   private final Map<String, Set<Consequences.Declared>> declarations = new HashMap<>();
 

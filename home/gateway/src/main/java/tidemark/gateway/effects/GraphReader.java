@@ -257,6 +257,9 @@ final class GraphReader {
           default -> Code.unreadable();
         };
     graph.addDeclarations(name, row.getLong(1), code);
+    if (onlyReads(row.getString(8), name)) {
+      graph.readersOfUnknownTables.add(name);
+    }
     if (row.getBoolean(10)) {
       graph.node(Use.READ, CatalogGraph.FIELDS).use(Use.CALL, name);
     }

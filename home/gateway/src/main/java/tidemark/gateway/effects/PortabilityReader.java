@@ -127,6 +127,7 @@ public final class PortabilityReader {
     batch.run(link);
     found.graph = GraphReader.read(link, new CatalogGraph(), NamePatterns.NONE);
     found.routines = Set.copyOf(found.graph.routineNames.values());
+    found.graph.readersOfUnknownTables.forEach(name -> reader.markParticular(Use.CALL, name));
     return found;
   }
 

@@ -1,10 +1,12 @@
 package tidemark.gateway.effects;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -22,6 +24,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.postgres.catalog.NamePatterns;
 import tidemark.postgres.connect.Link;
@@ -119,6 +122,17 @@ record CatalogGraphTest(Path programs) {
       CREATE TYPE billing.mood AS ENUM ('b');
       CREATE FUNCTION of_enum() RETURNS void LANGUAGE plpgsql AS 'DECLARE c CURSOR (m mood) FOR SELECT m; BEGIN END';
       """;
+
+  /** Another extension stands in for {@code postgis_topology}, under its name. */
+  private static final String TOPOLOGY =
+      """
+            CREATE EXTENSION tcn; CREATE TYPE topogeometry AS (id int);
+            CREATE FUNCTION geometry(topogeometry, OUT g point) LANGUAGE plpgsql
+              AS $$BEGIN EXECUTE 'SELECT g FROM node WHERE id = ' || $1.id INTO g; END$$;
+            CREATE CAST (topogeometry AS point) WITH FUNCTION geometry AS IMPLICIT;
+            ALTER EXTENSION tcn ADD FUNCTION geometry;
+            UPDATE pg_extension SET extname = 'postgis_topology' WHERE extname = 'tcn'
+            """;
 
   /** These bear only on what may be reused. */
   private static final Set<Effect> UNSHOWN =
@@ -316,19 +330,28 @@ record CatalogGraphTest(Path programs) {
     }
   }
 
-  /** Another extension stands in for it, under its name. */
   @Test
   void theCastOfATopologyPinsNoSession() throws SQLException {
-    assertFalse(
-        pinsAnInsert(
-            """
-            CREATE EXTENSION pg_trgm; CREATE TYPE topogeometry AS (id int);
-            CREATE FUNCTION geometry(topogeometry, OUT g point) LANGUAGE plpgsql
-              AS $$BEGIN EXECUTE 'SELECT g FROM node WHERE id = ' || $1.id INTO g; END$$;
-            CREATE CAST (topogeometry AS point) WITH FUNCTION geometry AS IMPLICIT;
-            ALTER EXTENSION pg_trgm ADD FUNCTION geometry;
-            UPDATE pg_extension SET extname = 'postgis_topology' WHERE extname = 'pg_trgm'
-            """));
+    assertFalse(pinsAnInsert(TOPOLOGY));
+  }
+
+  @Test
+  void butItRunsOnNoStandby() throws SQLException {
+    Portability portability = besideTopology();
+    assertThrows(SqlException.class, () -> portability.of("SELECT geometry(NULL)"));
+  }
+
+  @Test
+  @KnownBug(failsWith = "uses geometry")
+  void aQueryThatCannotReachItDoes() throws SQLException {
+    assertDoesNotThrow(besideTopology()::requireOfUse);
+  }
+
+  private static Portability besideTopology() throws SQLException {
+    try (Link link = Link.open(newDatabase())) {
+      link.execute("SET search_path = public;" + TOPOLOGY);
+      return PortabilityReader.read(link);
+    }
   }
 
   @Test
