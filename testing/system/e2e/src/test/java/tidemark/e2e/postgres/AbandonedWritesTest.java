@@ -13,6 +13,7 @@ import static tidemark.e2e.postgres.RawClient.valuesIn;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -160,6 +161,46 @@ class AbandonedWritesTest {
     }
   }
 
+  @Test
+  @KnownBug(failsWith = "no answer in time")
+  void aWriteThatAStoppedServerProcessCannotStartGetsAnError() throws Exception {
+    // A stall of home's own may happen to give an error too.
+    for (int tries = 0; tries < 3; tries++) {
+      assertTrue(isAnsweredDespiteAStoppedProcess(), "no answer in time");
+    }
+  }
+
+  /** It has three tries, since a cancel may happen to come just as the write runs. */
+  @Test
+  @KnownBug(failsWith = "it ran")
+  void andDoesNotStartWhenThatWakes() throws Exception {
+    for (int tries = 0; tries < 3; tries++) {
+      var _ = isAnsweredDespiteAStoppedProcess();
+      assertEquals("0", fronted.direct("SELECT count(*) FROM t WHERE v <> ''"), "it ran");
+    }
+  }
+
+  /** The process wakes once home has given up its session, and has ended when this returns. */
+  private static boolean isAnsweredDespiteAStoppedProcess() throws Exception {
+    RawClient client = connect();
+    String pid = valuesIn(client.run("SELECT pg_backend_pid() FROM pg_advisory_lock(1)"));
+    signal(pid, "-STOP");
+    try {
+      client.send(query("UPDATE t SET v = 'old' WHERE id = 1"));
+      Thread reader = Thread.ofVirtual().start(new FutureTask<>(() -> client.until("E")));
+      boolean isAnswered = reader.join(Duration.ofMillis(5_500));
+      client.close();
+      Eventually.expect(
+          "the session to end",
+          () -> fronted.cluster().metric("db-1", "tidemark_pool_pinned") == 0);
+      return isAnswered;
+    } finally {
+      signal(pid, "-CONT");
+      String count = "SELECT count(*) FROM pg_stat_activity WHERE pid = " + pid;
+      Eventually.expect("the process to end", () -> fronted.direct(count).equals("0"));
+    }
+  }
+
   private static Session holdRow() throws Exception {
     Session holder = fronted.admin();
     holder.jdbc().setAutoCommit(false);
@@ -179,7 +220,10 @@ class AbandonedWritesTest {
 
   /** The command for faults starts so slowly that home could have forgotten the site by then. */
   private static void signalHome(String signal) throws Exception {
-    String pid = String.valueOf(fronted.cluster().node("db-1").pid());
+    signal(String.valueOf(fronted.cluster().node("db-1").pid()), signal);
+  }
+
+  private static void signal(String pid, String signal) throws Exception {
     assertEquals(0, new ProcessBuilder("kill", signal, pid).start().waitFor());
   }
 }
