@@ -42,7 +42,7 @@ public final class TableOptions {
     return tables.stream().filter(table -> !table.isBlank()).toList();
   }
 
-  /** A name in quotes, or several in one, would match nothing. */
+  /** A name in quotes, several in one, or one with a stray mark would match nothing. */
   static final class Unquoted implements ITypeConverter<String> {
     @Override
     public String convert(String table) {
@@ -50,7 +50,7 @@ public final class TableOptions {
         throw new TypeConversionException(
             "write %s without quotes, and with its capitals".formatted(table));
       }
-      if (table.strip().matches(".*[\\s;%].*")) {
+      if (!table.strip().matches("[\\p{L}\\p{M}\\p{N}_$.*-]*")) {
         throw new TypeConversionException(
             "put commas between names, and * for any text or odd character: " + table);
       }

@@ -126,6 +126,8 @@ class NodeSettingsTest {
           include = 'logs'                | without quotes
           exclude = logs cards            | commas between names
           exclude = log%                  | commas between names
+          exclude = [logs, cards]         | commas between names
+          exclude = logs,\u00a0cards      | commas between names
           """)
   void aFileThatWouldMeanSomethingElseIsAnError(String lines, String explanation)
       throws IOException {
