@@ -168,6 +168,9 @@ public final class Proof {
                   && NameLookup.isInlined(name, definitions)))) {
         throw Refusal.because("the site knows of no function " + name);
       }
+      if (words.at(i).isName() && words.at(i + 1).is("(")) {
+        requireNoType(name, path);
+      }
     }
     requireNoOwn(used, Stream.concat(Stream.of(BUILT_IN), path.stream()).toList());
   }
@@ -196,6 +199,16 @@ public final class Proof {
       case "any", "all" -> words.at(i - 2).is(")");
       default -> false;
     };
+  }
+
+  /** PostgreSQL may read a call as a cast, if a type has the function's name. */
+  private void requireNoType(String called, Collection<String> path) {
+    for (String name : path) {
+      Schema schema = definitions.schemas().get(name);
+      if (schema != null && !name.equals(BUILT_IN) && schema.types().contains(called)) {
+        throw Refusal.because("it may cast to the database's own " + name + "." + called);
+      }
+    }
   }
 
   private void requireNoOwn(Set<String> used, Collection<String> schemas) {

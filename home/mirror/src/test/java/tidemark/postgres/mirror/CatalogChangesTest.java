@@ -58,8 +58,10 @@ class CatalogChangesTest extends MirrorTest {
       ALTER OPERATOR FAMILY family USING btree ADD FUNCTION 1 btint48cmp(int, int8)
       GRANT SET ON PARAMETER work_mem TO app
       UPDATE pg_aggregate SET agginitval = '1' WHERE aggfnoid = 'sum(int2)'::regprocedure
+      CREATE TYPE before_wraparound; UPDATE pg_type SET oid = 4294967000 WHERE NOT typisdefined
       CREATE TYPE mood AS ENUM ('sad')
       ALTER TYPE mood ADD VALUE 'glad'
+      CREATE DOMAIN length AS numeric
       CREATE DOMAIN r.mood AS int
       ALTER DOMAIN r.mood RENAME TO level
       CREATE FUNCTION f(int, int) RETURNS int RETURN 1

@@ -33,10 +33,10 @@ import tidemark.postgres.connect.Link;
  * </ul>
  *
  * <p>The remaining catalogs are small, and are hashed each time. Of the types, that goes only for
- * the newest, and those that share a name with one that is known and so could hide it. A
- * transaction sends its word after it has become visible, but before it lets go of its locks, so a
- * first statement looks for one that is in between. It also looks for one that is altering a
- * publication, which the stream obeys before either.
+ * the newest, those that users have declared, and those that share a name with one that is known
+ * and so could hide it. A transaction sends its word after it has become visible, but before it
+ * lets go of its locks, so a first statement looks for one that is in between. It also looks for
+ * one that is altering a publication, which the stream obeys before either.
  *
  * <p>A superuser can edit some large catalogs, such as {@code pg_trigger}, and trip nothing. So a
  * <b>sweep</b> hashes them all now and then.
@@ -92,7 +92,8 @@ public final class Tripwires {
               RELATION_WIRE,
               ROUTINE_WIRE,
               Fingerprint.SMALL_CATALOGS,
-              Fingerprint.hashOf(SystemCatalog.UNANNOUNCED_WRITERS),
+              Fingerprint.hashOf(
+                  SystemCatalog.UNANNOUNCED_WRITERS, "xmin FROM " + Fingerprint.OWN_TYPES),
               TEXT_SEARCH_WIRE);
 
   /** A glance. It may follow other statements in one round trip. */

@@ -184,6 +184,21 @@ class AlteredBuiltInsTest {
   }
 
   @Test
+  void aDomainThatIsNamedLikeAFunctionMakesItsCallACast() throws Exception {
+    String sql = "SELECT length('12.345') FROM word";
+    fronted.awaitLocal(sql);
+    try (Session far = fronted.far()) {
+      far.write("CREATE DOMAIN length AS numeric(8, 1)");
+      Eventually.expect(
+          "the site to have the domain",
+          () -> !far.read("SELECT id FROM word").isEmpty() && !far.source().equals("postgres"));
+      assertEquals("12.3", far.read(sql));
+    } finally {
+      fronted.direct("DROP DOMAIN IF EXISTS length");
+    }
+  }
+
+  @Test
   void anAggregateThatIsEditedByHandIsObeyed() throws Exception {
     String sql = "SELECT sum(id) FROM word";
     String edit =
