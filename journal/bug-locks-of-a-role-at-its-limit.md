@@ -12,4 +12,5 @@
 
 **Test.** `StalledGatewayTest.aPausedNodeLosesItsLocksAndOneThatIsOnlyCutOffKeepsThem` has such a role, and failed before.
 
-**Still open.** If the paused node has every connection of the role, nothing that is awake has the right to end them. A cancel needs no login, but does nothing to an idle transaction. This is the lone node's case again, and `aPausedNodeThatHoldsAllOfARolesConnectionsLosesItsLocks` is expected to fail.
+**Still open.** A tester of this fix showed that it does not mend the first case, where the locks stayed for 41 s. A role with a limit uses only the leader's gateway, so another node has a connection of it only just after a cut or a change of leader. We had guessed that they were spread.
+If the paused node has every connection of the role, nothing that is awake has the right to end them. A cancel needs no login, but does nothing to an idle transaction. This is the lone node's case again, and `aPausedNodeThatHoldsAllOfARolesConnectionsLosesItsLocks` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** In the second case every session is pinned, trigger or not. In the third, a start-up option cannot raise the bound above the default, though a `SET` can.
 
-**Still open.** In the mirrored database, a role that may not read `pg_event_trigger` or `pg_proc` is judged by the last catalog while a look fails. There a failure is only a slow moment, and counting it as a trigger would end that role's sessions. This has no test.
+In the mirrored database a failed look is as a rule only a slow moment, and a pin would end the role's open sessions. So there such a role's new connection is refused with `57P03` instead. That branch has no test.
 
 **Tests.** In `LoginStateTest`, both cases of `andIfHomeCouldOnceOrItsRoleMayNotListTriggers`, and `aTriggersBoundOnStalenessHoldsThoughItIsTheDefault`. All failed before.

@@ -408,3 +408,5 @@ among [the known issues](../docs/known-issues.md).
 - [A new session's `regrole` literal meant the role that had had the name before](bug-old-role-in-a-shared-statement.md)
 - [`postgis_topology` and common audit triggers pinned every session, and other databases' pins never gave way](bug-needless-pins.md)
 - [Writers were refused while a far transaction held their row](bug-row-of-a-far-transaction.md)
+- [Setting a home node's clock forward stopped its running statements](bug-clock-step-stopped-statements.md)
+- [A write that lies in a stopped server process's socket starts late (open)](bug-write-in-a-stopped-servers-socket.md)
