@@ -37,6 +37,7 @@ model, which had not written the code in question.
 - [Large transactions in PostgreSQL](large-transactions.md)
 - [Drafting a large transaction before its commit](drafts.md)
 - [The memory of a seal](memory-of-a-seal.md)
+- [Attempts at six bugs that stay open](unmended-harms.md)
 - [Comparing the mirror with PostgreSQL](compare-and-repair.md)
 - [A mirrored table through a migration](surviving-change.md)
 - [Long values beside a counter](long-values.md)

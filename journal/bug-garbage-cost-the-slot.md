@@ -22,6 +22,6 @@ The first belief had a second effect: a seal of one short row gave its table up 
 
 **Cost.** The estimate now errs low, and a heap that is really full takes three collections to be noticed.
 
-**Tests.** `HeapReserveTest` runs ZGC behind a thread that makes garbage. It failed without either half of the fix. `LargeCommitsTest` is as strict as it was, and now prints home's log.
+**Tests.** `HeapReserveTest` runs ZGC behind a thread that makes garbage. It failed without either half of the fix. `LargeCommitsTest` is as strict as it was, and now prints home's log. It passes with all its processes on two cores.
 Two cores alone did not reproduce the failure, probably since they slow the copy as much as the collector. With only the collector's threads held to one busy core, a collection came within 6 MB of it.
 With soft references also aged a hundred times as fast, the old code lost its slot in the first round of the test's second case. The new code kept it through five rounds and 22 lost reserves, five of which ended above the old mark.

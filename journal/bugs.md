@@ -54,6 +54,7 @@ among [the known issues](../docs/known-issues.md).
 - [A path that narrowed under an open connection was not noticed](bug-path-narrowed.md)
 - [The slot could fill PostgreSQL's disk while home ran without a leader](bug-slot-without-a-leader.md)
 - [A bulk change that lengthened rows could fill a cache's heap](bug-lengthened-rows.md)
+- [Home kept the text of every statement that a transaction had closed](bug-closed-statements-stayed.md)
 - [A very long Parse stalled home, and failed](bug-long-parse-stalled-home.md)
 - [A statement that waited for its permit passed for one that was running](bug-unpermitted-statement-was-excused.md)
 - [One long statement within the limit killed a cache](bug-long-text-killed-a-cache.md)

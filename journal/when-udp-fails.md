@@ -7,7 +7,7 @@ A firewall that blocked UDP took a site down. A tunnel that dropped datagrams of
 ## The size
 
 Datagrams now carry at most 1,200 bytes, the least that QUIC allows, where they had 1,350. Finding the path's size would save an eighth of the packets of large transfers, but a shard's size is part of its coding, and a path can narrow at any time.
-We did not measure the cost. A path that narrows below 1,200 bytes under an open connection is still not noticed.
+We did not measure the cost. A path that narrows below 1,200 bytes under an open connection [was noticed only later](bug-path-narrowed.md).
 
 ## TCP
 
