@@ -457,9 +457,8 @@ public final class OverwriteGuard {
   /** A group is about to be sent, and will wait no longer. */
   public void onSend(List<WaitingMessage> group) {
     follow(client.state);
-    if (!way.isBusy()) {
-      underWay.clear();
-    }
+    // A client that never waits for its replies keeps the way busy for ever.
+    underWay.removeIf(sent -> sent.acts.isEmpty() || !way.isBusy());
     if (ignores(group)) {
       foreseen.clear();
       return;
