@@ -15,4 +15,6 @@ The lookup also gives an open transaction's second look a start of 20 ms on its 
 
 **Tests.** `LostUpdatesTest.anotherConnectionOfThePoolCannotPutTheStaleValueBack` had been expected to fail. `aRowsOnlyWriterIsNotRefusedForThoseWhoWatchIt` has the first fix's mistake.
 
+**Cost.** Every update is now parsed in the site. A tester's pipeline of 40,000 took 6.6 s in place of 1.5 s. A client that never waited for replies also fell seconds behind, since each write looked at all earlier ones. Answered writes are now forgotten.
+
 **Still open.** A computed value passes on another connection, since it looks like any blind write. So does whatever these rules leave out.

@@ -26,7 +26,7 @@ Ten tests of release 0.2.0 have no namesake in 0.3.0. We traced eight of them, a
 
 A reviewer who had written none of the changes found these, and they are still to be restored:
 
-- `LostUpdatesTest` gives the stories that need the log a second try, and no longer plays harmless stories beside a migration.
+- `LostUpdatesTest` no longer plays harmless stories beside a migration. `aWriteToAnotherRowCommitsBesideAMigration` is expected to fail for that. The stories that need the log have one try again.
 - In the simulator's `Loaded`, an earlier read explains a refusal for ever.
 - The fault check [excuses some `40001`s](cost-of-correctness.md#a-rule-that-the-fault-check-lost).
 

@@ -25,12 +25,28 @@ A tester also measured sessions that never write, on a busy machine. A page of 6
 
 **Why they stay.** The release silently lost 19 of 20 increments under Django's defaults. A slow read and a refused write are both seen, and lose nothing.
 
-**What to try next.** Compare a read with newer rows only once a write names its table. End a query's wait for fresh data sooner. Then find the shortcuts for the shared token that hold whatever others have committed.
+**What to try next.** Find the shortcuts for the shared token that hold whatever others have committed.
 
 ## A rule that the fault check lost
 
 `tidemark check` held that a write which is sent whole never gets `40001`. In front of PostgreSQL that is no longer true, since such a write may rest on its session's earlier read. The first replacement excused it after any read at that node. Now the node must have read a shelf that the write changes and missed a commit there, and at most one write in 40 may be refused so. The stricter rule failed one run of six at once: a home node that had just woken refused `amount = amount + 4` with `40001`. We took it to have had no fresh catalog to read the statement by, and such a refusal is now `53000`, like any other for want of an answer. The rule is still looser than it should be: the history names no sessions, so a needless refusal can hide behind another session's read. A reviewer judged that mostly the bound of one in 40 binds.
 
-## A retry that was refused again
+The check now also allows no `40001` in a session that has read nothing. Most of its writers have soon read every shelf, so the bound of one in 40 still does most of the work.
 
-`GeneratedSavesTest` failed in one of five runs, while the machine was overloaded. Seed 64 reads, in a transaction, a row that home has just deleted, and then upserts it. It got `40001` as it should, and then again on its one retry. We have not found the cause. Our guess is that the second look at the row ran out of time. The test still allows one retry, since more would hide a needless refusal.
+## After the comparison became lazy
+
+We ran the same command before and after [that change](bug-busy-reads-were-slow.md), alternately. The second commit also had other fixes, among them those of tokens.
+
+| | Before | After |
+|---|---|---|
+| Median read, ms | 8.5, 8.1, 6.3 | 26.1, 6.5, 6.1 |
+| p99, ms | 109, 111, 104 | 2,212, 27, 24 |
+| Reads that left the site | 18.5%, 17.0%, 17.8% | 0.08%, 0.13%, 0.09% |
+| Writes that got `40001` | 26, 39, 24 | 22, 24, 17 |
+| Median write, ms | 95, 95, 93 | 203, 120, 120 |
+| The cache's cores | 5.1, 5.1, 4.9 | 5.8, 5.1, 5.0 |
+| PostgreSQL's cores | 6.0, 5.5, 5.4 | 2.1, 1.8, 1.8 |
+
+We do not know why the first run fell 2 s behind. Writes are probably slower because searches now stay in the site, so that more reads are in doubt at each write. The benchmark's connections read the rows that they then write blindly, so some refusals are right. We did not count how many.
+
+The tester's page of 60 rows now takes 32, 88 and 223 µs, and the busiest runs at 14,676 a second. That is one run on a busy machine, made before the allowance for a burst of comparisons grew from 0.5 to 8 MB. What is left is probably the second read.

@@ -3,6 +3,8 @@
 [The first check](lost-updates.md) refused the writes that it recognised as overwrites, in the read's own transaction. Each review
 found [forms that it did not recognise](bug-writes-that-were-not-recognised.md), and ORMs mostly [read outside a transaction](bug-read-outside-a-transaction.md).
 Now a write after a stale read fails unless one of these holds. Where the two entries differ, this one is right.
+Since then [the comparison has become lazy](bug-busy-reads-were-slow.md), [several exemptions have gone](bug-stale-reads-that-were-excused.md),
+and [a pool's other connections are asked again](bug-stale-copy-on-another-connection.md).
 
 | Proof | What it rests on |
 |---|---|
