@@ -14,8 +14,9 @@ We considered never comparing for a summary. Then 64 stale reads of one table wo
 
 A new tester broke the first version within ten minutes:
 
-- With a burst of 0.5 MB, a job that read 20 pages of 100 KB lost its keys, and undid 14 of 20 commits as it skipped the refused rows. A far larger job still can.
+- With a burst of 0.5 MB, a job that read 20 pages of 100 KB lost its keys, and undid 14 of 20 commits as it skipped the refused rows. It still does, 18 of 20, if other sessions have used up the loop's allowance. That job lost nothing before this change.
 - A retry of 400 fresh reads was refused for ever, since a summary looked for each row among the last 64 reads. After a refusal, any read now frees the refused rows of a summary.
 - A retry of 30 busy rows had always outlasted its 3 s of fresh reads. Each such read now renews them.
+- A blind write of an unread row is refused for 10 s after 300 stale pages, where it was refused once. A table's only client is refused once after 20 reads on a standby. Both stay.
 
 **Test.** No test asserts a speed. [The figures](cost-of-correctness.md#after-the-comparison-became-lazy) are from the tester's script and the benchmark.

@@ -26,3 +26,6 @@ A tester also saw a refused `COPY` of the extended protocol end its session, sin
 - **A summary that does not know its keys** ends if the client goes on to another write after a refusal, without reading. Otherwise a pooled connection would fail its first blind write to every row, for ever.
 - **A second read that PostgreSQL answers** is known only by its words, so it may be of another schema's table.
 - **A trigger that is made while a lone simple query waits for its lock.** Home cannot look at the catalog between such a query and its commit, and doubting each would refuse every write after a stale read. It would have to run the query by the extended protocol, which we have not tried.
+- **We had no time for** an outer join's empty row, which `Misses.byKey` skips, an empty read with no plain equality, values that drivers spell in yet other ways, or a save of one of hundreds of rows that is sent again after any read.
+
+The test of the token, and that of `jsonb`, also passed before their fixes, so they do not show them. The stories of claims were not run before theirs.
