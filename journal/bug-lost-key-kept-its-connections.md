@@ -24,7 +24,7 @@ Caches tell home nodes of failovers, so that one with an empty disk and no peers
 | Option | Against it |
 |---|---|
 | Ignore what caches say | Plain faults would lose confirmed writes again. |
-| Have a home node sign it | The node that needs the word knows no peer's key, so the certificate must come along, at about 500 bytes. A cache sends 15 pings a second with up to three such words, or over 3 MB a second for a site of 150. |
+| Have a home node sign it | The node that needs the word knows no peer's key, so the certificate must come along, at an estimated 500 bytes. A cache sends 15 pings a second with up to three such words, or over 3 MB a second for a site of 150. |
 | Send the signature only on request | The word must count before the cache's first stream. And a true word would be void once its signer had been replaced, as it may be after the very fault that it tells of. |
 
 None would close the kind. The same key can say that caches have moved to the second home, and in its own site it can give neighbours false rows and a false log. Those need a design for nodes that lie, which the guarantees rule out.

@@ -2,7 +2,7 @@
 
 **Found by** the author of [`take-out`](taking-out.md), who listed the ways. A reviewer added the upgrade.
 
-**How it showed.** Sites answered for the table again after a rename, in the new cluster of an upgrade, after every node had lost the list, and for a second under a leader with an old file.
+**How it showed.** Sites answered for the table again after a rename. From reading, so they would in the new cluster of an upgrade, after every node had lost the list, and for a second under a leader with an old file.
 
 **Cause.** An order had only a pattern for names, and lived only in one cluster's nodes.
 

@@ -122,6 +122,7 @@ among [the known issues](../docs/known-issues.md).
 - [A node read some settings as something else, with no word](bug-settings-read-as-something-else.md)
 - [A parallel `pg_dump` with a token got `40001`](bug-parallel-dump-with-a-token.md)
 - [A Parse was confirmed, and then failed](bug-parse-confirmed-and-failed.md)
+- [A pasted `exclude` line mirrored the table that it named](bug-pasted-exclude.md)
 - [A path in quotes, or tables without commas, were taken as written](bug-paths-and-tables-taken-as-written.md)
 - [A pipeline took a round trip for each query that home objected to](bug-pipeline-objections.md)
 - [A pipelined read was answered for a tenant whose SET had been rolled back](bug-read-ahead-under-a-lost-setting.md)
@@ -378,6 +379,7 @@ among [the known issues](../docs/known-issues.md).
 - [Under an overload of reads, Rails confirmed a write and set no cookie](bug-hand-over-shed.md)
 - [A cache that was stalled, cut off or joining missed its neighbour's write](bug-neighbour-missed-a-notice.md)
 - [A direct writer's token got 22023 after a PostgreSQL process crashed](bug-direct-token-after-a-crash.md)
+- [A domain that was named like a function gave wrong answers](bug-domain-named-like-a-function.md)
 - [A healthy neighbour missed the first write through a cache](bug-first-notice-late.md)
 - [With over 32 schemas, a transaction that had written read nothing in the site](bug-many-schemas.md)
 - [Paused downloads made a fast client's requests fail](bug-paused-downloads-failed-a-fast-one.md)
