@@ -16,3 +16,4 @@ has mostly gone to a newer page. The last range is now open, and the two runs of
 **Cost.** Such a table is read at least twice. A row that moves between ranges can slip through a pass, which costs another.
 
 **Tests.** In `SortedCopyTest`, `aCopyEndsThoughALongRowGetsANewKeyBeforeEverySeal` was an expected failure of `Merge` alone, and now runs against PostgreSQL. `aRowThatHasMovedIsKnownOnlyByAKeyThatItAloneHasHad` holds the two conditions.
+With the old rule the second failed in both of two runs, and the first in one. With the fix the first passed ten times of ten.
