@@ -58,3 +58,10 @@ which would have let an ignorant node's belief in a copy spread to the others.
 `OffsetsTest` plays 300 histories of pauses, cuts, lost memory and wrong clocks. It fails if the notice is 1.5 s or the lease 3 s. It does not fail without the check that the *other* members have run for 2.1 s, which rests on the argument above.
 The simulator runs the same classes, and found that a reply which waited for its token in the midst of a group was taken for a running statement, and so passed 5 s.
 It did not catch, in 200 seeds, a planted bug that used one server's offset for the next, since the board is read again within moments. `TokenMakingTest` catches that one.
+
+## A node that has lost all memory of quick restarts
+
+Each restart adds a leap, so quick ones take the offset past the clock's. A node with an empty disk then guesses too low, and valid tokens get `22023`. This is still open. Two fixes were thought through and not built.
+
+- A margin on the clock's guess gains nothing, since the lost offset began with the same margin.
+- Raising the offset to a client's token would let any made-up token start a new history in every site, and use up the timestamps.

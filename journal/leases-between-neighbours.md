@@ -29,7 +29,19 @@ We had thought that only such a list could tell a dead neighbour from one that i
 
 ## Cost
 
-These figures are worked out, not measured.
+We ran [the main job with writes](cost-of-correctness.md) with two caches (`NODES=2`), alternately without and with the lease. No answer was wrong. The host kept the first two runs without it waiting, so the lease is no gain.
+
+| | Without | With |
+|---|---|---|
+| Median read, ms | 4.4, 5.1, 4.7 | 3.7, 4.3, 4.5 |
+| p99, ms | 19.7, 19.6, 21.4 | 18.1, 19.1, 20.5 |
+| Reads that left the site | 0.14%, 0.14%, 0.17% | 0.25%, 0.20%, 0.22% |
+| Writes that got `40001` | 26, 22, 31 | 45, 29, 36 |
+| The caches' cores | 8.0, 8.7, 8.0 | 7.9, 8.0, 7.5 |
+
+We have not traced the rise in refusals. In one run each on a busy machine, a tester saw a read 20 ms after the last take 2.3 ms in place of 0.28, and every read take about 0.2 s while a neighbour was cut off.
+
+The rest is worked out, not measured.
 
 - A cache with steady reads sends about 210 questions a second to each neighbour, and answers as many. In a site of 150 that is 63,000 small messages a second from each. A cache that is alone sends none, and an idle one two a second to each.
 - A read after 9 ms without any waits for one round trip within the site.

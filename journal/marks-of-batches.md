@@ -48,3 +48,7 @@ By reading, a cache that has no proof yet could also hand undone rows to a neigh
 - A resume is missed only if a cache sees no pause of 100 ms between the two runs, and no probe of its relay falls between them.
 - A cache that was cut off for longer than the kept log now always joins afresh. Before, a quiet home could still bring it up from memory.
 - The ids of later epochs still rest on the guest's kernel reseeding its random numbers. If it does not, the marks within them differ anyway.
+
+## Can the 2 s after a resume be closed?
+
+Not for the old log. A cache with a young proof has the same memory, clocks and inbox whether or not home has just been resumed, so [it answers alike](paused-clocks.md#what-cannot-be-had). That argument does not cover a mixture, which takes a frame or a row of the new log. The chain of marks in the table above would catch the frames. It has not been built.
