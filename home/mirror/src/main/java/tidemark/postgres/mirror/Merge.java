@@ -38,7 +38,7 @@ import tidemark.store.intake.RowSorter;
 final class Merge extends Reading {
   private static final int BYTES_PER_PARTIAL = 1_000;
   private static final int BYTES_PER_TOUCHED_KEY = 100;
-  private static final int MAX_MISSES = 10;
+  private static final int FIRST_MISSES = 10;
 
   /**
    * The reading of one snapshot, or of a {@link SortedRound}'s many. It is opened before any is
@@ -112,6 +112,10 @@ final class Merge extends Reading {
 
   private long seals;
   private long partialBytes;
+
+  /** It grows, since no pass finds rows that swap their keys, and each burdens PostgreSQL. */
+  private long missesPerPass = FIRST_MISSES;
+
   private boolean hasForgotten;
   private boolean isRead;
   private volatile boolean hasBegun;
@@ -292,10 +296,11 @@ final class Merge extends Reading {
 
   /** Whether the pages are now to be read again, for a row that is never found by its key. */
   synchronized boolean maybeBeginPass() {
-    if (partials.values().stream().noneMatch(partial -> partial.misses >= MAX_MISSES)) {
+    if (partials.values().stream().noneMatch(partial -> partial.misses >= missesPerPass)) {
       return false;
     }
     partials.values().forEach(partial -> partial.misses = 0);
+    missesPerPass *= 2;
     isRead = false;
     return true;
   }
