@@ -62,7 +62,10 @@ final class Misses {
     var before = byKey(old);
     var after = byKey(newer);
     List<Miss> found = new ArrayList<>();
-    if (before == null || after == null || hasMoved(before.keySet(), after.keySet())) {
+    if (before == null
+        || after == null
+        || !withoutKeys(old).hasRowsOf(withoutKeys(newer))
+        || hasMoved(before.keySet(), after.keySet())) {
       found.add(appeared(reading.selected(), old));
       if (!old.rows().isEmpty() && !old.isProperPartOf(newer)) {
         Miss any =
@@ -123,6 +126,11 @@ final class Misses {
     return reading.tellsRows() ? rows : null;
   }
 
+  /** The rows of outer joins and totals, which tell of the table and are none of its own. */
+  private Answer withoutKeys(Answer answer) {
+    return new Answer(fields, answer.rows().stream().filter(this::hasNullKey).toList());
+  }
+
   private boolean hasNullKey(List<@Nullable ByteBuffer> row) {
     return shown.entrySet().stream()
         .anyMatch(at -> table.key().contains(at.getValue().name()) && row.get(at.getKey()) == null);
@@ -143,9 +151,7 @@ final class Misses {
     Miss.Inserts inserts =
         table.isKeyedBy(reading.selected())
             ? Miss.Inserts.NONE
-            : (old.rows().isEmpty() && !reading.selected().isEmpty())
-                ? Miss.Inserts.ALL
-                : Miss.Inserts.OF_ITS_TRANSACTION;
+            : old.rows().isEmpty() ? Miss.Inserts.ALL : Miss.Inserts.OF_ITS_TRANSACTION;
     return new Miss(
         Miss.Kind.APPEARED, reading, rows, reading.named(), Map.of(), Map.of(), inserts, null);
   }

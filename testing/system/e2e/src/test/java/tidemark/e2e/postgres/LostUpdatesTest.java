@@ -232,6 +232,10 @@ class LostUpdatesTest {
           story(TOTAL, ADD, "UPDATE @ SET version = 9 WHERE id = 1"),
           story(BY_TOTAL, ADD, "UPDATE @ SET note = 'x' WHERE id = 1"),
           story(ROW, ADD, STAMP.formatted(2100)),
+          story(
+              "SELECT * FROM @ c LEFT JOIN @_line l ON l.cart = c.id WHERE l.id IS NULL ORDER BY 1",
+              "INSERT INTO @_line VALUES (3, 2, 5)",
+              "INSERT INTO @_line VALUES (4, 2, 5)"),
           story("SELECT * FROM @ WHERE updated_at < '2021-01-01' ORDER BY id", CLAIM, CLAIM),
           story("SELECT id FROM @ ORDER BY updated_at, id LIMIT 1", CLAIM, CLAIM),
           story(
@@ -831,6 +835,10 @@ class LostUpdatesTest {
     for (Story story :
         List.of(
             story(MISSING, ADD_ROW, "UPDATE @ SET total = 1 WHERE id = 9"),
+            story(
+                "SELECT id FROM @ WHERE upper(owner) = 'X'",
+                "INSERT INTO @ VALUES (8, 'x')",
+                "INSERT INTO @ VALUES (9, 'x')"),
             story("SELECT count(*) FROM @_line", ADD_LINE, "DELETE FROM @_line"),
             story("SELECT * FROM @ WHERE total = 0", ADD, ROW, putBack),
             story(TOTAL, ADD, "SELECT 1 FROM @ WHERE id = 1 AND total >= 0", SAVE))) {
