@@ -49,4 +49,4 @@ We ran the same command before and after [that change](bug-busy-reads-were-slow.
 
 We do not know why the first run fell 2 s behind. Writes are probably slower because searches now stay in the site, so that more reads are in doubt at each write. The benchmark's connections read the rows that they then write blindly, so some refusals are right. We did not count how many.
 
-The tester's page of 60 rows now takes 32, 88 and 223 µs, and the busiest runs at 14,676 a second. That is one run on a busy machine, made before the allowance for a burst of comparisons grew from 0.5 to 8 MB. What is left is probably the second read.
+The tester's page of 60 rows now takes 32, 88 and 223 µs, and the busiest runs at 14,676 a second. That is one run on a busy machine, made before the allowance for a burst of comparisons grew from 0.5 to 8 MB. What is left is probably the second read. That allowance lost writes and [was deleted](bug-busy-reads-were-slow.md), so these figures no longer hold.

@@ -30,8 +30,6 @@ import tidemark.sql.imprint.Targets;
 final class Load {
   private static final long RETRY_NANOS = 250 * Scheduler.MILLIS;
   private static final int ENTRY_BYTES = 512;
-  private static final long NANOS_PER_COMPARED_BYTE = Scheduler.SECONDS / (256 << 10);
-  private static final long MAX_SAVED_NANOS = 32 * Scheduler.SECONDS;
 
   /** How long before a commit a second look has to leave, if it is not to see that commit. */
   static final long HEAD_START_NANOS = 20 * Scheduler.MILLIS;
@@ -125,9 +123,8 @@ final class Load {
     Load last = all.getLast();
     Gap gap = all.stream().map(load -> load.gap).reduce(Gap::and).orElseThrow();
     Map<Group, List<Miss>> groups = new LinkedHashMap<>();
-    List<Layout> unknown = new ArrayList<>();
     for (Load load : all) {
-      for (Miss miss : load.missesForSummary(unknown)) {
+      for (Miss miss : load.missesForSummary()) {
         groups
             .computeIfAbsent(
                 new Group(miss.table(), miss.knownKeys() != null), _ -> new ArrayList<>())
@@ -147,19 +144,9 @@ final class Load {
     return summary;
   }
 
-  /**
-   * @param unknown the tables of which the summary already has to assume everything. It adds to
-   *     them.
-   */
-  private List<Miss> missesForSummary(List<Layout> unknown) {
-    if (copies == null) {
-      List<Layout> known = layouts().stream().filter(table -> !unknown.contains(table)).toList();
-      if (known.stream().allMatch(this::wasAskedAgainOf)) {
-        return List.of();
-      } else if (!hasTimeToCompare()) {
-        unknown.addAll(known);
-        return known.stream().map(Reading::anyOf).map(Miss::anyOf).toList();
-      }
+  private List<Miss> missesForSummary() {
+    if (copies == null && layouts().stream().allMatch(this::wasAskedAgainOf)) {
+      return List.of();
     }
     copies().forEach(copy -> copy.follow(asking, rereads));
     forgetWhatIsGone();
@@ -168,18 +155,6 @@ final class Load {
 
   private boolean wasAskedAgainOf(Layout table) {
     return asking != null && asking.hasReadAfter(number, table);
-  }
-
-  /** Comparisons that no write has asked for get only a small share of the loop's time. */
-  private boolean hasTimeToCompare() {
-    long nowNanos = routing.nowNanos();
-    long savedNanos =
-        routing.comparedNanos == 0 ? MAX_SAVED_NANOS : nowNanos - routing.comparedNanos;
-    if (savedNanos > 0) {
-      routing.comparedNanos =
-          nowNanos - Math.min(savedNanos, MAX_SAVED_NANOS) + heldBytes() * NANOS_PER_COMPARED_BYTE;
-    }
-    return savedNanos > 0;
   }
 
   /** Has one that had no room stand for a later read too, if it can. */

@@ -52,9 +52,6 @@ public final class Routing extends LoopShare {
   /** What its sessions keep of reads that may have been stale, and of those that were. */
   public long uncheckedBytes;
 
-  /** Up to when its sessions have spent their time for comparing old reads; 0 if they have not. */
-  public long comparedNanos;
-
   public long staleBytes;
 
   /** False for a rehearsal that has no timers, and never writes. */

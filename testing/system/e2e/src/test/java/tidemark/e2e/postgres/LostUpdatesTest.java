@@ -1057,8 +1057,9 @@ class LostUpdatesTest {
           shop.far.run(shop.sql(reads));
           return shop.far.run(last);
         });
-    // The outcome is the same before they are summed up, so this only makes the test sharper.
-    Thread.sleep(1_000);
+    // They are summed up soon after the log has come, and nothing shows when.
+    fronted.awaitLocal(shop.sql("SELECT n FROM @_many WHERE id = 80"));
+    Thread.sleep(3_000);
   }
 
   @Test
