@@ -39,9 +39,16 @@ public final class Lookout implements AutoCloseable {
         UNION ALL SELECT xmin FROM pg_type WHERE typname = ANY (?::name[]) AND typtype <> 'c'
         UNION ALL SELECT xmin FROM pg_event_trigger), 0)), %s,
         pg_snapshot_xmin(pg_current_snapshot())::text::int8,
-        (SELECT sum(hashnameextended(rolname, oid::int8) >> 24)::int8 FROM pg_roles)
       """
           .formatted(Tripwires.RELATION_WIRE, GraphReader.FIXED_BY_PARSING, Tripwires.ROUTINE_WIRE);
+
+  private static final String ROLE_NAMES =
+      "(SELECT sum(hashnameextended(rolname, oid::int8) >> 24)::int8 FROM pg_roles)";
+
+  /** Where the roles are hidden, any write may have renamed one. */
+  private static final String HIDDEN_ROLE_NAMES = "(pg_current_wal_insert_lsn() - '0/0')::int8";
+
+  private static final String DENIED = "42501";
 
   /**
    * What held at some moment during a look.
@@ -84,6 +91,7 @@ public final class Lookout implements AutoCloseable {
   private String hash = "";
   private final Traces traces = new Traces();
   private final RoutineTraces routineTraces = new RoutineTraces();
+  private boolean mayReadRoles = true;
   private long blindSpots;
   private long xmin;
   private long recountNanos;
@@ -126,7 +134,11 @@ public final class Lookout implements AutoCloseable {
       return lookOnce();
     } catch (SQLException e) {
       close();
-      throw e;
+      mayReadRoles = !(mayReadRoles && DENIED.equals(e.getSQLState()));
+      if (mayReadRoles) {
+        throw e;
+      }
+      return look();
     }
   }
 
@@ -138,7 +150,7 @@ public final class Lookout implements AutoCloseable {
     }
     Seen seen =
         open.one(
-            LOOK,
+            LOOK + (mayReadRoles ? ROLE_NAMES : HIDDEN_ROLE_NAMES),
             row ->
                 new Seen(
                     row.getLong(1) != row.getLong(2) || !row.getBoolean(3),

@@ -1,4 +1,5 @@
 package tidemark.gateway.effects;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -577,6 +578,21 @@ record CatalogGraphTest(Path programs) {
           after.graph().agreesOn(TextScan.ofStatements("SELECT known()"), before.graph()));
       String call = statements.contains("pg_temp") ? "SELECT pg_temp.f()" : "SELECT f()";
       assertFalse(after.graph().agreesOn(TextScan.ofStatements(call), before.graph()));
+    }
+  }
+
+  @Test
+  void aLookNeedsNoRightToReadTheRolesAndStillMissesNoRename() throws SQLException {
+    PostgresUrl url = newDatabase();
+    String asGuest = "postgresql://lookout_guest:secret@127.0.0.1:%d/%s".formatted(server.port(), url.database());
+    try (Link link = Link.open(url);
+        Lookout own = new Lookout(PostgresUrl.parse(asGuest, _ -> null), NamePatterns.NONE)) {
+      link.execute("CREATE ROLE lookout_guest LOGIN PASSWORD 'secret'");
+      link.execute("CREATE ROLE lookout_old");
+      link.execute("REVOKE SELECT ON pg_roles FROM PUBLIC");
+      long before = own.look().roleNames();
+      link.execute("ALTER ROLE lookout_old RENAME TO lookout_new");
+      assertNotEquals(before, own.look().roleNames());
     }
   }
 
