@@ -374,7 +374,8 @@ class StandbyTest {
     // On a busy machine, any one try may go home, or be paused before or after its sleep.
     for (int i = 0; i < 20; i++) {
       awaitStandby();
-      String sql = "SELECT 'new %d,', pg_sleep(1)".formatted(i);
+      // Each has a shape of its own, since one that has ended there makes its like no longer new.
+      String sql = "SELECT 'new %d,', pg_sleep(1) AS %s".formatted(i, "p".repeat(i + 1));
       ours.send(query(sql));
       Thread.sleep(300);
       try (AutoCloseable _ = pauseBackends()) {
