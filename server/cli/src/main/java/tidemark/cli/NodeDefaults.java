@@ -86,6 +86,9 @@ final class NodeDefaults implements IDefaultValueProvider {
   private static final class Settings extends Properties {
     private static final Pattern COMMENT = Pattern.compile("(^|\\s)#");
 
+    /** Any other error would quote the value, with its password. */
+    private static final Pattern JOINED_URL = Pattern.compile(".postgres(ql)?://");
+
     @Override
     public synchronized @Nullable Object put(Object key, Object value) {
       if (containsKey(key)) {
@@ -94,6 +97,10 @@ final class NodeDefaults implements IDefaultValueProvider {
       if (COMMENT.matcher(value.toString()).find()) {
         throw new IllegalArgumentException(
             "after '%s', a comment needs a line of its own".formatted(key));
+      }
+      if (JOINED_URL.matcher(value.toString()).find()) {
+        throw new IllegalArgumentException(
+            "the line of '%s' runs on into the next: take the \\ off its end".formatted(key));
       }
       return super.put(key, value.toString().strip());
     }

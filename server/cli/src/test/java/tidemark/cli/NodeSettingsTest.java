@@ -125,6 +125,7 @@ class NodeSettingsTest {
           exclude = "logs,cards"          | without quotes
           include = 'logs'                | without quotes
           exclude = logs cards            | commas between names
+          exclude = a\\;postgres = postgres://u:pw@h/d | runs on into the next
           exclude = log%                  | commas between names
           exclude = [logs, cards]         | commas between names
           exclude = logs,\u00a0cards      | commas between names
