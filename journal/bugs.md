@@ -417,3 +417,9 @@ among [the known issues](../docs/known-issues.md).
 - [The check of stale reads slowed sessions that never wrote, and sent reads home](bug-busy-reads-were-slow.md)
 - [Ten shortcuts let a stale read undo a commit](bug-stale-reads-that-were-excused.md)
 - [A pool saved a stale copy on another connection](bug-stale-copy-on-another-connection.md)
+- [`postgres check` and `setup` failed while a listed standby's machine was off](bug-absent-standby-failed-the-check.md)
+- [Where `pg_roles` was hidden, every write pinned its session](bug-hidden-roles-pinned-sessions.md)
+- [A stray backslash in a configuration file could print a password](bug-joined-line-showed-a-password.md)
+- [With the shipped nginx rules, one POST ran 11 times](bug-redirect-ran-a-post-again.md)
+- [A replica never came back after a brief disk error](bug-replica-that-never-closed.md)
+- [A stale outer join, or an empty read by an expression, let a duplicate in](bug-rows-that-were-not-there.md)
