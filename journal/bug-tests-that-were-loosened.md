@@ -27,6 +27,7 @@ Ten tests of release 0.2.0 have no namesake in 0.3.0. We traced eight of them, a
 A reviewer who had written none of the changes found these, and they are still to be restored:
 
 - `LostUpdatesTest` no longer plays harmless stories beside a migration. `aWriteToAnotherRowCommitsBesideAMigration` is expected to fail for that. The stories that need the log have one try again.
+- `RoamingUsers`, the load of `UpgradeTest`, reads and writes on separate connections. On one connection, a blind write can get a needless `40001` for a read that came just before the user's own write elsewhere.
 - In the simulator's `Loaded`, an earlier read explains a refusal for ever.
 - The fault check [excuses some `40001`s](cost-of-correctness.md#a-rule-that-the-fault-check-lost).
 

@@ -50,3 +50,17 @@ We ran the same command before and after [that change](bug-busy-reads-were-slow.
 We do not know why the first run fell 2 s behind. Writes are probably slower because searches now stay in the site, so that more reads are in doubt at each write. The benchmark's connections read the rows that they then write blindly, so some refusals are right. We did not count how many.
 
 The tester's page of 60 rows now takes 32, 88 and 223 µs, and the busiest runs at 14,676 a second. That is one run on a busy machine, made before the allowance for a burst of comparisons grew from 0.5 to 8 MB. What is left is probably the second read. That allowance lost writes and [was deleted](bug-busy-reads-were-slow.md), so these figures no longer hold.
+
+## Without the allowance
+
+We then ran the same command against 0.3.0 again, alternately. No answer was wrong in any run.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Median read, ms | 0.23, 0.25, 0.24 | 10.2, 6.5, 7.7 |
+| p99, ms | 2.4, 2.5, 2.5 | 1,294, 74, 31 |
+| Reads that left the site | None | 0.14%, 0.20%, 0.21% |
+| Writes that got `40001` | None | 29, 32, 33 |
+| Median write, ms | 84, 84, 84 | 176, 117, 115 |
+
+This is the third series whose first run of the new code fell over a second behind. We had blamed the host's processors, but one run of the old code waited longer for them here and did not suffer. The slow run seems to have begun with a backlog from its warm-up, since it answered 44,760 reads a second. We have not found why.
