@@ -1,9 +1,9 @@
 package tidemark.gateway.effects;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertSame;
@@ -584,7 +584,9 @@ record CatalogGraphTest(Path programs) {
   @Test
   void aLookNeedsNoRightToReadTheRolesAndStillMissesNoRename() throws SQLException {
     PostgresUrl url = newDatabase();
-    String asGuest = "postgresql://lookout_guest:secret@127.0.0.1:%d/%s".formatted(server.port(), url.database());
+    String asGuest =
+        "postgresql://lookout_guest:secret@127.0.0.1:%d/%s"
+            .formatted(server.port(), url.database());
     try (Link link = Link.open(url);
         Lookout own = new Lookout(PostgresUrl.parse(asGuest, _ -> null), NamePatterns.NONE)) {
       link.execute("CREATE ROLE lookout_guest LOGIN PASSWORD 'secret'");

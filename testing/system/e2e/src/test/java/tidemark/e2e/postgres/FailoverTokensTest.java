@@ -107,10 +107,13 @@ class FailoverTokensTest {
           String outcome = last(client.get(), "UPDATE t SET n = " + n);
           if (outcome.equals("08007")) {
             String token = tokenOf(client.get());
-            Eventually.expect("a login", () -> {
-              client.set(kept(new RawClient(first.port(), "tidemark", "tidemark.token", token)));
-              return true;
-            });
+            Eventually.expect(
+                "a login",
+                () -> {
+                  client.set(
+                      kept(new RawClient(first.port(), "tidemark", "tidemark.token", token)));
+                  return true;
+                });
           }
           return outcome.equals("UPDATE 1");
         });
