@@ -1,4 +1,4 @@
-# A write that lies in a stopped server process's socket starts late (open)
+# A write that lies in a stopped server process's socket starts late
 
 **Found by** a tester who checked a record of requests against the promises.
 
@@ -6,6 +6,10 @@
 
 **Cause.** PostgreSQL still reads what is in its socket after a reset, and an idle process ignores a cancel. Its kernel answers meanwhile, so home takes it to be running the statement.
 
-**What is left to try.** Nothing has been tried yet. `pg_terminate_backend`, over a login of the same role as for [a stalled gateway](a-stalled-gateways-processes.md), would stop a single process. It cannot reach a whole machine that is frozen. For the wait, home could ask `pg_stat_activity` whether an overdue statement has begun.
+**Fix.** A process that is still there 250 ms after home gave it up is terminated, over a login of its own role, as [a stalled gateway's](a-stalled-gateways-processes.md) are. The signal waits while the process is stopped, and ends it before it reads its socket. Terminating each one at once would take a login for every client that hangs up, though nearly all obey the cancel.
 
-**Tests.** In `AbandonedWritesTest`, `aWriteThatAStoppedServerProcessCannotStartGetsAnError` and `andDoesNotStartWhenThatWakes` are expected to fail.
+**Cost.** Each home node may briefly have one connection beyond its pool.
+
+**What is left.** No signal reaches a whole machine that is frozen, a role at its connection limit cannot log in to send one, and a process may wake within those 250 ms. The client also still waits while its process is stopped. For that, home could ask `pg_stat_activity` whether an overdue statement has begun.
+
+**Tests.** `AbandonedWritesTest.andDoesNotStartWhenThatWakes` was an expected failure. It now wakes the process only once the signal is pending. `aWriteThatAStoppedServerProcessCannotStartGetsAnError` is still expected to fail.

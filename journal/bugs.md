@@ -412,7 +412,7 @@ among [the known issues](../docs/known-issues.md).
 - [`postgis_topology` and common audit triggers pinned every session, and other databases' pins never gave way](bug-needless-pins.md)
 - [Writers were refused while a far transaction held their row](bug-row-of-a-far-transaction.md)
 - [Setting a home node's clock forward stopped its running statements](bug-clock-step-stopped-statements.md)
-- [A write that lies in a stopped server process's socket starts late (open)](bug-write-in-a-stopped-servers-socket.md)
+- [A write that lies in a stopped server process's socket starts late](bug-write-in-a-stopped-servers-socket.md)
 - [A retry that had read again got a second `40001`](bug-retry-refused-again.md)
 - [The check of stale reads slowed sessions that never wrote, and sent reads home](bug-busy-reads-were-slow.md)
 - [Ten shortcuts let a stale read undo a commit](bug-stale-reads-that-were-excused.md)

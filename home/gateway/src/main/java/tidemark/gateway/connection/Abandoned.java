@@ -5,19 +5,28 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tidemark.core.Reply;
 import tidemark.core.Scheduler;
+import tidemark.core.SqlException;
 
 /**
  * Stops the server processes of connections that are given up in the middle of a statement, and
  * says when each has gone. A reset alone is noticed only at PostgreSQL's next check, which a
- * session can turn off and a proxy can hold up, so the statement is cancelled too.
+ * session can turn off and a proxy can hold up, so the statement is cancelled too. A process that
+ * has yet to read its statement ignores both, so one that lingers is terminated.
  */
 public final class Abandoned {
+  private static final Logger LOG = LoggerFactory.getLogger(Abandoned.class);
   private static final long FIRST_PAUSE_NANOS = 10 * Scheduler.MILLIS;
   private static final long LONGEST_PAUSE_NANOS = 500 * Scheduler.MILLIS;
 
   /** While no census can be had, a process is taken to notice its reset within this. */
   private static final long UNSEEN_NANOS = 2 * Scheduler.SECONDS;
+
+  /** Most have gone by then, and termination takes a connection beyond the pool's. */
+  private static final long LINGERING_NANOS = 250 * Scheduler.MILLIS;
 
   /** Looks at processes from another connection. */
   public interface Census {
@@ -37,7 +46,9 @@ public final class Abandoned {
     final ServerConnection connection;
     final String server;
     final Runnable onGone;
+    long abandonedNanos;
     long seenNanos;
+    boolean wasTerminated;
     boolean isCancelling;
 
     Backend(ServerConnection connection, String server, Runnable onGone) {
@@ -57,6 +68,7 @@ public final class Abandoned {
   private long round;
 
   private boolean isLooking;
+  private boolean isTerminating;
 
   public Abandoned(Scheduler scheduler, Dialler dialler, Census census) {
     this.scheduler = scheduler;
@@ -69,6 +81,7 @@ public final class Abandoned {
     connection.reset();
     Backend process = new Backend(connection, server, onGone);
     process.seenNanos = scheduler.nowNanos();
+    process.abandonedNanos = process.seenNanos;
     processes.add(process);
     pauseNanos = FIRST_PAUSE_NANOS;
     look();
@@ -97,6 +110,35 @@ public final class Abandoned {
         });
   }
 
+  private void maybeTerminate(Backend process) {
+    if (isTerminating || process.wasTerminated || ageNanos(process) < LINGERING_NANOS) {
+      return;
+    }
+    isTerminating = true;
+    process.wasTerminated = true;
+    int pid = process.connection.pid();
+    Consumer<SqlException> log =
+        error -> LOG.warn("Cannot end the abandoned process {}: {}", pid, error.getMessage());
+    dialler.dial(
+        process.connection.login,
+        Reply.of(
+            own ->
+                Termination.run(
+                    scheduler,
+                    own,
+                    Termination.sql(List.of(pid), ageNanos(process)),
+                    log,
+                    () -> isTerminating = false),
+            error -> {
+              log.accept(error);
+              isTerminating = false;
+            }));
+  }
+
+  private long ageNanos(Backend process) {
+    return scheduler.nowNanos() - process.abandonedNanos;
+  }
+
   private void judge(Backend process, @Nullable Map<Integer, Sighting> found) {
     Sighting sighting = found == null ? null : found.get(process.connection.pid());
     if (sighting != null && sighting.server.equals(process.server)) {
@@ -104,6 +146,9 @@ public final class Abandoned {
       if (!sighting.mayAwaitStandby && !process.isCancelling) {
         process.isCancelling = true;
         dialler.cancel(process.connection, () -> process.isCancelling = false);
+      }
+      if (!sighting.mayAwaitStandby) {
+        maybeTerminate(process);
       }
     } else if (found != null || scheduler.nowNanos() - process.seenNanos >= UNSEEN_NANOS) {
       processes.remove(process);

@@ -6,12 +6,11 @@ import java.util.Objects;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Reply;
-import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.gateway.connection.ServerConnection;
+import tidemark.gateway.connection.Termination;
 import tidemark.gateway.lending.Rosters.Entry;
 import tidemark.gateway.lending.Rosters.Roster;
-import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.PostgresLogin;
 
 /**
@@ -59,17 +58,8 @@ final class Eviction {
     return left.stream().map(Entry::pid).toList();
   }
 
-  /**
-   * One that started later has only been given the same id. Ending a wait for a standby would show
-   * a commit that no standby has.
-   */
   private String sql() {
-    return """
-      SELECT pid, pg_terminate_backend(pid) FROM pg_stat_get_activity(NULL)
-      WHERE pid = ANY (ARRAY%s) AND pg_has_role(usesysid, 'USAGE')
-        AND backend_start < now() - interval '%s ms' AND wait_event IS DISTINCT FROM 'SyncRep'
-      """
-        .formatted(pids(), (pool.scheduler.nowNanos() - heardNanos) / Scheduler.MILLIS);
+    return Termination.sql(pids(), pool.scheduler.nowNanos() - heardNanos);
   }
 
   private void endAsHome() {
@@ -89,7 +79,7 @@ final class Eviction {
         Objects.requireNonNullElse(pool.external.newestFor(login), login), new Visit(login.user()));
   }
 
-  private final class Visit implements Reply<ServerConnection>, ServerConnection.Listener {
+  private final class Visit implements Reply<ServerConnection> {
     private final String user;
 
     Visit(String user) {
@@ -98,18 +88,7 @@ final class Eviction {
 
     @Override
     public void succeed(ServerConnection connection) {
-      connection.handOver(this);
-      ServerConnection.closeSoon(pool.scheduler, connection.channel);
-      connection.query(
-          "SET statement_timeout = 0; SET TRANSACTION NOT DEFERRABLE; SET ROLE NONE;"
-              + " SET search_path = pg_catalog;"
-              + sql(),
-          outcome -> {
-            if (outcome.error() != null) {
-              log(outcome.error());
-            }
-            connection.leave(this::onClosed);
-          });
+      Termination.run(pool.scheduler, connection, sql(), this::log, this::onClosed);
     }
 
     @Override
@@ -134,11 +113,7 @@ final class Eviction {
       LOG.warn("Cannot end {}'s connections of {}: {}", roster.node, user, error.getMessage());
     }
 
-    @Override
-    public void onMessage(FramedMessage message) {}
-
-    @Override
-    public void onClosed() {
+    private void onClosed() {
       left.removeIf(entry -> entry.login().user().equals(user));
       unlessDone(Eviction.this::endAsNextRole);
     }

@@ -11,6 +11,8 @@ import static tidemark.e2e.postgres.RawClient.query;
 import static tidemark.e2e.postgres.RawClient.valuesIn;
 
 import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.FutureTask;
@@ -172,7 +174,6 @@ class AbandonedWritesTest {
 
   /** It has three tries, since a cancel may happen to come just as the write runs. */
   @Test
-  @KnownBug(failsWith = "it ran")
   void andDoesNotStartWhenThatWakes() throws Exception {
     for (int tries = 0; tries < 3; tries++) {
       var _ = isAnsweredDespiteAStoppedProcess();
@@ -193,12 +194,20 @@ class AbandonedWritesTest {
       Eventually.expect(
           "the session to end",
           () -> fronted.cluster().metric("db-1", "tidemark_pool_pinned") == 0);
+      Eventually.expect("home to terminate the process", () -> hasPendingSigterm(pid));
       return isAnswered;
     } finally {
       signal(pid, "-CONT");
       String count = "SELECT count(*) FROM pg_stat_activity WHERE pid = " + pid;
       Eventually.expect("the process to end", () -> fronted.direct(count).equals("0"));
     }
+  }
+
+  private static boolean hasPendingSigterm(String pid) throws IOException {
+    int sigterm = 15;
+    return Files.readAllLines(Path.of("/proc", pid, "status")).stream()
+        .filter(line -> line.startsWith("ShdPnd:"))
+        .anyMatch(line -> new BigInteger(line.split("\t", -1)[1], 16).testBit(sigterm - 1));
   }
 
   private static Session holdRow() throws Exception {
