@@ -423,3 +423,4 @@ among [the known issues](../docs/known-issues.md).
 - [With the shipped nginx rules, one POST ran 11 times](bug-redirect-ran-a-post-again.md)
 - [A replica never came back after a brief disk error](bug-replica-that-never-closed.md)
 - [A stale outer join, or an empty read by an expression, let a duplicate in](bug-rows-that-were-not-there.md)
+- [A refused save of one row of a long list committed when it was sent again](bug-resent-save-from-a-long-list.md)

@@ -134,7 +134,7 @@ final class StaleCopy {
       case HELD -> true;
       case REFUSED ->
           ageNanos < RESENDING_NANOS
-              ? (mayBeResent(write) || repeatsRefused(write, rereads))
+              ? (mayBeResent(write, load) || repeatsRefused(write, rereads))
               : (ageNanos < OUTLIVING_NANOS && isResent(write));
       case READ_AGAIN ->
           ageNanos < OUTLIVING_NANOS
@@ -167,8 +167,11 @@ final class StaleCopy {
         && !rereads.hasAnyAfter(readBeforeRefusal);
   }
 
-  private boolean mayBeResent(Overwrite write) {
+  private boolean mayBeResent(Overwrite write, Load load) {
+    // A long answer has too many stale values to keep.
+    boolean isOfLongAnswer = miss.kind() == Miss.Kind.MANY && !load.isSummary();
     return write.mayPutBack(miss)
+        || (isOfLongAnswer && write.columns().stream().anyMatch(miss.columns()::contains))
         || write.columns().stream()
             .anyMatch(column -> !miss.stale().getOrDefault(column, Set.of()).isEmpty());
   }

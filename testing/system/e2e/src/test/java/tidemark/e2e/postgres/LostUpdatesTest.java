@@ -715,6 +715,30 @@ class LostUpdatesTest {
   }
 
   @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void norDoesThatOfAnAddress() throws Exception {
+    norDoesAnotherSpellingOfIt("inet|'10.0.0.1/32'");
+  }
+
+  @Test
+  void aRefusedSaveFromALongListIsNotFreedByAReadOfSomethingElse() throws Exception {
+    String list = "SELECT * FROM @_long ORDER BY id";
+    String save = "UPDATE @_long SET n = 5 WHERE id = 5";
+    try (Shop shop = new Shop()) {
+      shop.home.run(
+          shop.sql(
+              "CREATE TABLE @_long (id int PRIMARY KEY, n int); INSERT INTO @_long SELECT g, g FROM generate_series(1, 700) g"));
+      shop.reset = "UPDATE @_long SET n = id";
+      shop.readStaleAlone(list, "UPDATE @_long SET n = n + 10000", Form.QUERIES);
+      assertEquals("40001", shop.errorsOf(save));
+      assertEquals("", shop.errorsOf(ROW));
+      assertEquals("40001", shop.errorsOf(save), "sent again");
+      assertEquals("", shop.errorsOf(list));
+      assertEquals("", shop.errorsOf("UPDATE @_long SET n = 10006 WHERE id = 5"));
+    }
+  }
+
+  @Test
   void aLaterRequestOnTheConnectionIsNotBlamed() throws Exception {
     try (Shop shop = new Shop()) {
       shop.readStaleAlone(ROW, ADD, Form.QUERIES);
