@@ -48,7 +48,7 @@ public final class Abandoned {
     final Runnable onGone;
     long abandonedNanos;
     long seenNanos;
-    boolean wasTerminated;
+    long nextTerminationAgeNanos = LINGERING_NANOS;
     boolean isCancelling;
 
     Backend(ServerConnection connection, String server, Runnable onGone) {
@@ -111,11 +111,11 @@ public final class Abandoned {
   }
 
   private void maybeTerminate(Backend process) {
-    if (isTerminating || process.wasTerminated || ageNanos(process) < LINGERING_NANOS) {
+    if (isTerminating || ageNanos(process) < process.nextTerminationAgeNanos) {
       return;
     }
     isTerminating = true;
-    process.wasTerminated = true;
+    process.nextTerminationAgeNanos = 4 * ageNanos(process);
     int pid = process.connection.pid();
     Consumer<SqlException> log =
         error -> LOG.warn("Cannot end the abandoned process {}: {}", pid, error.getMessage());
@@ -126,7 +126,7 @@ public final class Abandoned {
                 Termination.run(
                     scheduler,
                     own,
-                    Termination.sql(List.of(pid), ageNanos(process)),
+                    Termination.sqlUnlessCommitting(pid, ageNanos(process)),
                     log,
                     () -> isTerminating = false),
             error -> {
@@ -147,9 +147,7 @@ public final class Abandoned {
         process.isCancelling = true;
         dialler.cancel(process.connection, () -> process.isCancelling = false);
       }
-      if (!sighting.mayAwaitStandby) {
-        maybeTerminate(process);
-      }
+      maybeTerminate(process);
     } else if (found != null || scheduler.nowNanos() - process.seenNanos >= UNSEEN_NANOS) {
       processes.remove(process);
       process.onGone.run();

@@ -23,6 +23,15 @@ public final class Termination {
         .formatted(pids, ageNanos / Scheduler.MILLIS);
   }
 
+  /** The same for one that may be on its way to that wait, which only its own role can see. */
+  static String sqlUnlessCommitting(int pid, long ageNanos) {
+    return sql(List.of(pid), ageNanos)
+        + """
+        AND (current_setting('synchronous_standby_names') = ''
+          OR wait_event_type IN ('Client', 'Lock') OR wait_event = 'PgSleep')
+        """;
+  }
+
   /** Runs that on a connection of their role, and closes it. */
   public static void run(
       Scheduler scheduler,
