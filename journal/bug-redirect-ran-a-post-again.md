@@ -8,7 +8,7 @@
 
 **Fix.** The inner hop hands the `X-Accel-` headers on, so that the first server obeys them, as it did before there was a hop. Its maps of methods are volatile, since nginx otherwise keeps a variable's first value through the redirect.
 
-That was not enough, and our test hung for a minute. When the body arrives after its head, nginx streams it and keeps no copy, but the redirected request still announces its length. The rules of 0.3.0 hang in the same way. A redirected request now goes through a location that sends no body.
+That was not enough, and our test hung for a minute. When the body arrives after its head, nginx streams it and keeps no copy, but the redirected request still announces its length. The rules of 0.3.0 hang in the same way. A redirected request now goes through a location that sends no body. A tester of that got 418 after two redirects in a row, which `recursive_error_pages` mends.
 
 **Cost.** None that we know of.
 

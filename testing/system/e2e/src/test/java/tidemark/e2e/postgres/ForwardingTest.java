@@ -118,7 +118,7 @@ class ForwardingTest {
         }
         case "/order" -> {
           ORDER_METHODS.add(exchange.getRequestMethod());
-          if (exchange.getRequestMethod().equals("POST")) {
+          if (ORDER_METHODS.size() < 3) {
             exchange.getResponseHeaders().add("X-Accel-Redirect", "/order");
           }
           reply(exchange, "ordered");
@@ -263,7 +263,8 @@ class ForwardingTest {
 
       ORDER_METHODS.clear();
       send(port, "POST", "/order", "!");
-      assertEquals(name.equals("nginx") ? List.of("POST", "GET") : List.of("POST"), ORDER_METHODS);
+      assertEquals(
+          name.equals("nginx") ? List.of("POST", "GET", "GET") : List.of("POST"), ORDER_METHODS);
 
       BROKEN_RUNS.set(0);
       assertEquals(502, send(port, "DELETE", "/broken", "").statusCode());
