@@ -98,6 +98,23 @@ class FailoverTokensTest {
         });
   }
 
+  private RawClient logInOncePossible(int port, String token) throws InterruptedException {
+    AtomicReference<RawClient> client = new AtomicReference<>();
+    List<String> refusals = new ArrayList<>();
+    Eventually.expect(
+        "a login",
+        () -> {
+          try {
+            client.set(kept(new RawClient(port, "tidemark", "tidemark.token", token)));
+          } catch (IOException e) {
+            refusals.add(String.valueOf(e.getMessage()));
+          }
+          return client.get() != null;
+        });
+    assertTrue(refusals.stream().noneMatch(it -> it.startsWith("22023")), refusals.toString());
+    return client.get();
+  }
+
   /** Gives the client that has written, which is a new one if a try was left in doubt. */
   private RawClient writeOncePossible(RawClient first, int n) throws InterruptedException {
     AtomicReference<RawClient> client = new AtomicReference<>(first);
@@ -107,13 +124,7 @@ class FailoverTokensTest {
           String outcome = last(client.get(), "UPDATE t SET n = " + n);
           if (outcome.equals("08007")) {
             String token = tokenOf(client.get());
-            Eventually.expect(
-                "a login",
-                () -> {
-                  client.set(
-                      kept(new RawClient(first.port(), "tidemark", "tidemark.token", token)));
-                  return true;
-                });
+            client.set(logInOncePossible(first.port(), token));
           }
           return outcome.equals("UPDATE 1");
         });
