@@ -8,6 +8,8 @@
 
 **Fix.** The rows without a key must agree too, or the read counts as having missed any row of that table. Any empty read that has missed a row forbids the inserts that it could have shown.
 
+A new tester found that the first version lost writes. It put that coarse verdict in the place of the comparison by key, and so forgot a row's stale value if any other row had the same. It now adds the one to the other, as `LostUpdatesTest.aChangeInTheEmptyPartOfAnOuterJoinHidesNoStaleValue` shows.
+
 **Cost.** A connection that polls a table, finds nothing, misses a row and then inserts there gets `40001`, whether or not the two are related. We did not count how often.
 
 **Tests.** Two stories in `LostUpdatesTest`.

@@ -62,23 +62,10 @@ final class Misses {
     var before = byKey(old);
     var after = byKey(newer);
     List<Miss> found = new ArrayList<>();
-    if (before == null
-        || after == null
-        || !withoutKeys(old).hasRowsOf(withoutKeys(newer))
-        || hasMoved(before.keySet(), after.keySet())) {
-      found.add(appeared(reading.selected(), old));
-      if (!old.rows().isEmpty() && !old.isProperPartOf(newer)) {
-        Miss any =
-            outdated(
-                newer.rows().size() < old.rows().size() || reading.isAbridged()
-                    ? Miss.Kind.VANISHED
-                    : Miss.Kind.OUTDATED,
-                old.rows(),
-                ofGone);
-        newer.rows().forEach(row -> forgetValuesOf(row, any));
-        found.add(any);
-      }
-      return found;
+    if (before == null || after == null || hasMoved(before.keySet(), after.keySet())) {
+      return ofAnyRows(old, newer, ofGone);
+    } else if (!withoutKeys(old).hasRowsOf(withoutKeys(newer))) {
+      found.addAll(ofAnyRows(old, newer, ofGone));
     }
     before.forEach(
         (key, rows) -> {
@@ -98,6 +85,18 @@ final class Misses {
     return found.size() <= MAX_ROWS
         ? found
         : List.of(Miss.covering(found, Miss.Kind.MANY, reading, mostInserts(found)));
+  }
+
+  /** For a difference that no key accounts for. */
+  private List<Miss> ofAnyRows(Answer old, Answer newer, Miss.Inserts ofGone) {
+    Miss come = appeared(reading.selected(), old);
+    if (old.rows().isEmpty() || old.isProperPartOf(newer)) {
+      return List.of(come);
+    }
+    boolean mayHaveGone = newer.rows().size() < old.rows().size() || reading.isAbridged();
+    Miss any = outdated(mayHaveGone ? Miss.Kind.VANISHED : Miss.Kind.OUTDATED, old.rows(), ofGone);
+    newer.rows().forEach(row -> forgetValuesOf(row, any));
+    return List.of(come, any);
   }
 
   private static Miss.Inserts mostInserts(List<Miss> all) {

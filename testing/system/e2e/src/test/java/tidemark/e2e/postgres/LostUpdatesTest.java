@@ -739,6 +739,22 @@ class LostUpdatesTest {
   }
 
   @Test
+  void aChangeInTheEmptyPartOfAnOuterJoinHidesNoStaleValue() throws Exception {
+    String list = "SELECT * FROM @ c LEFT JOIN @_bill b ON b.cart = c.id ORDER BY c.id, b.id";
+    String save = "UPDATE @_bill SET paid = 0 WHERE id = 1";
+    try (Shop shop = new Shop()) {
+      shop.home.run(
+          shop.sql(
+              "CREATE TABLE @_bill (id int PRIMARY KEY, cart int, paid int); INSERT INTO @_bill VALUES (1, 2, 0), (2, 2, 0)"));
+      shop.reset += "; UPDATE @_bill SET paid = 0";
+      shop.readStaleAlone(list, ADD + "; UPDATE @_bill SET paid = 7 WHERE id = 1", Form.QUERIES);
+      assertEquals("40001", shop.errorsOf(save));
+      assertEquals("", shop.errorsOf(ROW));
+      assertEquals("40001", shop.errorsOf(save), "sent again");
+    }
+  }
+
+  @Test
   void aLaterRequestOnTheConnectionIsNotBlamed() throws Exception {
     try (Shop shop = new Shop()) {
       shop.readStaleAlone(ROW, ADD, Form.QUERIES);
