@@ -424,3 +424,4 @@ among [the known issues](../docs/known-issues.md).
 - [A replica never came back after a brief disk error](bug-replica-that-never-closed.md)
 - [A stale outer join, or an empty read by an expression, let a duplicate in](bug-rows-that-were-not-there.md)
 - [A refused save of one row of a long list committed when it was sent again](bug-resent-save-from-a-long-list.md)
+- [A view that named a new custom setting cost sessions their connections](bug-named-setting-cost-a-connection.md)

@@ -91,6 +91,17 @@ public record Profile(
     return !hasLoginTriggers() && defaults.equals(given);
   }
 
+  /** Which unset names the catalog's code mentions has no bearing on how a connection starts. */
+  public boolean startsAlike(Profile other) {
+    return withoutMissingNames().equals(other.withoutMissingNames());
+  }
+
+  private Profile withoutMissingNames() {
+    Map<String, String> rest = new HashMap<>(settings);
+    rest.remove(MISSING_NAMES);
+    return new Profile(isMirrored, reported, rest, defaults, preset, own);
+  }
+
   public boolean hasOwnStaleness() {
     return settings.containsKey(HAS_OWN_STALENESS);
   }

@@ -338,7 +338,7 @@ public final class LoginChecks {
       pool.external.onAccepted(login, watch.mayExpire());
       if (before != null && !before.start.server.equals(start.server)) {
         pool.retirement.retire(login);
-      } else if (before != null && !before.start.profile.equals(start.profile)) {
+      } else if (before != null && !before.start.profile.startsAlike(start.profile)) {
         pool.retirement.renew(login, start.fixedAtLogin);
       }
       pool.allowance.learn(start.profile);

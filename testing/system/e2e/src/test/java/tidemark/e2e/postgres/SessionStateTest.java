@@ -139,6 +139,30 @@ class SessionStateTest {
   }
 
   @Test
+  void aViewThatOnlyNamesANewSettingCostsNoConnection() throws Exception {
+    String pid = "SELECT pg_backend_pid()";
+    // No other test's change to a role's defaults is then still to be noticed.
+    fronted.direct("CREATE ROLE namer LOGIN PASSWORD 'secret'");
+    awaitLoginCheck();
+    try (RawClient client = connect("namer")) {
+      String before = ask(client, pid);
+      fronted.direct("CREATE VIEW naming AS SELECT current_setting('never.given', true)");
+      for (int i = 0; i < 2; i++) {
+        awaitLoginCheck();
+        assertEquals(before, ask(client, pid));
+      }
+    } finally {
+      fronted.direct("DROP VIEW naming");
+    }
+  }
+
+  /** Home shares the check of a login for 2 s, and nothing shows when it makes the next. */
+  private static void awaitLoginCheck() throws Exception {
+    Thread.sleep(2_500);
+    connect("namer").close();
+  }
+
+  @Test
   void nothingOfOneSessionIsLeftForTheNext() throws Exception {
     assertEquals("1", askOnce("app", "SET app.tenant = 'a'; SELECT planned()"));
     try (RawClient next = connect("app")) {
