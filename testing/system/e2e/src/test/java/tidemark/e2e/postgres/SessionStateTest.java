@@ -147,7 +147,7 @@ class SessionStateTest {
     try (RawClient client = connect("namer")) {
       String before = ask(client, pid);
       fronted.direct("CREATE VIEW naming AS SELECT current_setting('never.given', true)");
-      for (int i = 0; i < 2; i++) {
+      for (int i = 0; i < 4; i++) {
         awaitLoginCheck();
         assertEquals(before, ask(client, pid));
       }
