@@ -142,9 +142,9 @@ class SessionStateTest {
   void aViewThatOnlyNamesANewSettingCostsNoConnection() throws Exception {
     String pid = "SELECT pg_backend_pid()";
     // No other test's change to a role's defaults is then still to be noticed.
-    fronted.direct("CREATE ROLE namer LOGIN PASSWORD 'secret'");
     awaitLoginCheck();
-    try (RawClient client = connect("namer")) {
+    awaitLoginCheck();
+    try (RawClient client = connect("app")) {
       String before = ask(client, pid);
       fronted.direct("CREATE VIEW naming AS SELECT current_setting('never.given', true)");
       for (int i = 0; i < 4; i++) {
@@ -159,7 +159,7 @@ class SessionStateTest {
   /** Home shares the check of a login for 2 s, and nothing shows when it makes the next. */
   private static void awaitLoginCheck() throws Exception {
     Thread.sleep(2_500);
-    connect("namer").close();
+    connect("app").close();
   }
 
   @Test
