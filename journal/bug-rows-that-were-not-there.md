@@ -10,7 +10,7 @@
 
 A new tester found that the first version lost writes. It put that coarse verdict in the place of the comparison by key, and so forgot a row's stale value if any other row had the same. It now adds the one to the other, as `LostUpdatesTest.aChangeInTheEmptyPartOfAnOuterJoinHidesNoStaleValue` shows.
 
-`GeneratedOutcomesTest` then failed one run of three. A session had read the newest row of a table that was still empty, and its unrelated insert was refused. A sorted read with `LIMIT` and no plain equality is therefore left as it was, so a duplicate can still follow one that has another condition.
+`GeneratedOutcomesTest` then failed one run of three. A session had read the newest row of a table that was still empty, and its unrelated insert was refused. We exempted such reads, which let duplicates in and did not cure the test. [That exemption is gone](bug-refusals-in-random-pipelines.md).
 
 **Cost.** A connection that polls a table, finds nothing, misses a row and then inserts there gets `40001`, whether or not the two are related. We did not count how often.
 

@@ -147,12 +147,10 @@ final class Misses {
 
   /** An insert can only collide with a row that has come under the very key that was read. */
   private Miss appeared(Map<String, Set<Object>> rows, Answer old) {
-    // The top of a whole table would forbid every insert.
-    boolean isTop = reading.isSorted() && reading.isAbridged() && reading.selected().isEmpty();
     Miss.Inserts inserts =
         table.isKeyedBy(reading.selected())
             ? Miss.Inserts.NONE
-            : (old.rows().isEmpty() && !isTop) ? Miss.Inserts.ALL : Miss.Inserts.OF_ITS_TRANSACTION;
+            : old.rows().isEmpty() ? Miss.Inserts.ALL : Miss.Inserts.OF_ITS_TRANSACTION;
     return new Miss(
         Miss.Kind.APPEARED, reading, rows, reading.named(), Map.of(), Map.of(), inserts, null);
   }

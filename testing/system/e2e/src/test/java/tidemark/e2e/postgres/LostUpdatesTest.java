@@ -474,7 +474,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN, HARMLESS_BY_LOG).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 112;
+  private static final int TABLES = STORIES.size() + 132;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -522,6 +522,8 @@ class LostUpdatesTest {
             "CREATE EXTENSION hstore;"
                 + schema
                 + "CREATE SEQUENCE ids START 100; CREATE EXTENSION pgcrypto;");
+    // What it does to the catalog can leave the log unable to prove a write harmless.
+    fronted.direct("ALTER SYSTEM SET autovacuum = off");
     fronted.trustEveryone();
   }
 
@@ -586,6 +588,19 @@ class LostUpdatesTest {
         assertEquals(
             "", errorsIn(shop.finish(List.of("UPDATE @ SET total = 1 WHERE id = 2"), form)));
       }
+    }
+  }
+
+  /** Only the log can show that the row which was read has just made way for another. */
+  @Test
+  @KnownBug(failsWith = "expected: <> but was: <40001>")
+  void soDoesACallAfterAReadOfTheNewestRow() throws Exception {
+    try (Shop shop = new Shop()) {
+      String newest = "SELECT id FROM @_line ORDER BY id DESC LIMIT 1";
+      String migration = "; CREATE OR REPLACE FUNCTION @_unused() RETURNS int RETURN 1";
+      shop.readStaleAlone(newest, ADD_LINE + migration, Form.QUERIES);
+      shop.awaitLocal(shop.sql(newest), Form.QUERIES);
+      assertEquals("", shop.errorsOf("SELECT @_log(8)"));
     }
   }
 
@@ -877,6 +892,10 @@ class LostUpdatesTest {
             story(MISSING, ADD_ROW, "UPDATE @ SET total = 1 WHERE id = 9"),
             story(
                 "SELECT id FROM @ WHERE upper(owner) = 'X'",
+                "INSERT INTO @ VALUES (8, 'x')",
+                "INSERT INTO @ VALUES (9, 'x')"),
+            story(
+                "SELECT id FROM @ WHERE upper(owner) = 'X' ORDER BY id LIMIT 1",
                 "INSERT INTO @ VALUES (8, 'x')",
                 "INSERT INTO @ VALUES (9, 'x')"),
             story("SELECT count(*) FROM @_line", ADD_LINE, "DELETE FROM @_line"),

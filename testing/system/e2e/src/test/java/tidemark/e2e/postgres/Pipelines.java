@@ -62,6 +62,10 @@ final class Pipelines {
 
   /** The number is that of the entry that it writes, or of the mark that it sets. */
   record Statement(Kind kind, int number, String sql) {
+    boolean mayBeReadInSite() {
+      return kind == Kind.READ ? !sql.contains("random()") : sql.equals(READ_OF_ALL);
+    }
+
     @Override
     public String toString() {
       return sql;
