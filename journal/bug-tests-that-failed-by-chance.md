@@ -19,3 +19,5 @@ four runs of four failed with it, each after about 5 s, and none with ZGC, thoug
 one if home had yet to read the routines, and one if five moves of an address were all seen at once.
 
 **What is steady.** Each mode of the simulator gave the same totals on 32 and on 3 processors, and with other identity hashes. The whole suite, with other builds beside it, held 136 of the 247 blocks of ports at most.
+
+**On starved cores.** At a load of about 100 on 32 cores, `SessionsTest.aHomeNodeThatIsStoppedLeavesNoWriteInDoubt` once got `57P01` where it expects `53000`. That run took 20 s, and a cache that has heard no home node for 15 s sends its clients away with that code, as it should. We infer that this was the cause, since the test did not print the message. It now does, and is otherwise unchanged.

@@ -702,7 +702,7 @@ class SessionsTest {
           session.write("INSERT INTO event (what) VALUES ('draining')");
           confirmed++;
         } catch (SQLException refused) {
-          assertEquals("53000", refused.getSQLState());
+          assertEquals("53000", refused.getSQLState(), refused.getMessage());
         }
       }
       stopping.get();
