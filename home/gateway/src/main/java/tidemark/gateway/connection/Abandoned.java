@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -15,24 +16,36 @@ import tidemark.core.SqlException;
  * Stops the server processes of connections that are given up in the middle of a statement, and
  * says when each has gone. A reset alone is noticed only at PostgreSQL's next check, which a
  * session can turn off and a proxy can hold up, so the statement is cancelled too. A process that
- * has yet to read its statement ignores both, so one that lingers is terminated.
+ * has yet to read its statement ignores both, so one that lingers is terminated. A write is in
+ * doubt until its process has gone or has that signal, however long PostgreSQL is out of reach.
  */
 public final class Abandoned {
   private static final Logger LOG = LoggerFactory.getLogger(Abandoned.class);
   private static final long FIRST_PAUSE_NANOS = 10 * Scheduler.MILLIS;
   private static final long LONGEST_PAUSE_NANOS = 500 * Scheduler.MILLIS;
 
-  /** While no census can be had, a process is taken to notice its reset within this. */
+  /** While PostgreSQL refuses a census, a process is taken to notice its reset within this. */
   private static final long UNSEEN_NANOS = 2 * Scheduler.SECONDS;
 
   /** Most have gone by then, and termination takes a connection beyond the pool's. */
   private static final long LINGERING_NANOS = 250 * Scheduler.MILLIS;
 
+  /** One that is seen for so long may be another, which has been given the same id. */
+  private static final long LONGEST_DOUBT_NANOS = 60 * Scheduler.SECONDS;
+
   /** Looks at processes from another connection. */
   public interface Census {
-    /** Gives those that are still there, on the scheduler's thread, or null if it cannot tell. */
-    void find(List<Integer> pids, Consumer<@Nullable Map<Integer, Sighting>> then);
+    /** Answers on the scheduler's thread. */
+    void find(List<Integer> pids, Consumer<Count> then);
   }
+
+  /**
+   * What a census gave.
+   *
+   * @param found those that are still there, or null if it cannot tell
+   * @param isServerUp whether PostgreSQL has answered, if only with a refusal
+   */
+  public record Count(@Nullable Map<Integer, Sighting> found, boolean isServerUp) {}
 
   /**
    * A process that is still there.
@@ -45,10 +58,15 @@ public final class Abandoned {
   private static final class Backend {
     final ServerConnection connection;
     final String server;
-    final Runnable onGone;
+    Runnable onGone;
     long abandonedNanos;
     long seenNanos;
-    long nextTerminationAgeNanos = LINGERING_NANOS;
+
+    /** When its server was last out of reach, or else when it was abandoned. */
+    long missedNanos;
+
+    long nextTerminationNanos;
+    boolean isInDoubt;
     boolean isCancelling;
 
     Backend(ServerConnection connection, String server, Runnable onGone) {
@@ -57,6 +75,9 @@ public final class Abandoned {
       this.onGone = onGone;
     }
   }
+
+  /** Run when {@link #inDoubt} has changed. */
+  public Runnable onDoubtsChanged = () -> {};
 
   private final Scheduler scheduler;
   private final Dialler dialler;
@@ -69,6 +90,7 @@ public final class Abandoned {
 
   private boolean isLooking;
   private boolean isTerminating;
+  private boolean hasCensusFailed;
 
   public Abandoned(Scheduler scheduler, Dialler dialler, Census census) {
     this.scheduler = scheduler;
@@ -76,13 +98,43 @@ public final class Abandoned {
     this.census = census;
   }
 
-  /** Gives up a connection to that run of a server. */
-  public void add(ServerConnection connection, String server, Runnable onGone) {
+  /**
+   * Gives up a connection to that run of a server.
+   *
+   * @param onGone run once it need no longer count against the pool's size
+   */
+  public void add(ServerConnection connection, String server, boolean mayWrite, Runnable onGone) {
     connection.reset();
     Backend process = new Backend(connection, server, onGone);
     process.seenNanos = scheduler.nowNanos();
     process.abandonedNanos = process.seenNanos;
+    process.missedNanos = process.seenNanos;
+    process.nextTerminationNanos = process.seenNanos + LINGERING_NANOS;
     processes.add(process);
+    setInDoubt(process, mayWrite);
+    lookOften();
+  }
+
+  /** The connections whose writes could still start, or go on. */
+  public Stream<ServerConnection> inDoubt() {
+    return processes.stream().filter(it -> it.isInDoubt).map(it -> it.connection);
+  }
+
+  /** A write waits for these, with a connection, so PostgreSQL may be back. */
+  public void onAwaited() {
+    if (hasCensusFailed) {
+      lookOften();
+    }
+  }
+
+  private void setInDoubt(Backend process, boolean isInDoubt) {
+    if (process.isInDoubt != isInDoubt) {
+      process.isInDoubt = isInDoubt;
+      onDoubtsChanged.run();
+    }
+  }
+
+  private void lookOften() {
     pauseNanos = FIRST_PAUSE_NANOS;
     look();
   }
@@ -96,8 +148,9 @@ public final class Abandoned {
     List<Backend> sought = List.copyOf(processes);
     census.find(
         sought.stream().map(it -> it.connection.pid()).toList(),
-        found -> {
-          sought.forEach(process -> judge(process, found));
+        count -> {
+          hasCensusFailed = count.found == null;
+          sought.forEach(process -> judge(process, count));
           isLooking = false;
           scheduler.schedule(
               pauseNanos,
@@ -111,11 +164,13 @@ public final class Abandoned {
   }
 
   private void maybeTerminate(Backend process) {
-    if (isTerminating || ageNanos(process) < process.nextTerminationAgeNanos) {
+    long nowNanos = scheduler.nowNanos();
+    if (isTerminating || nowNanos < process.nextTerminationNanos) {
       return;
     }
     isTerminating = true;
-    process.nextTerminationAgeNanos = 4 * ageNanos(process);
+    process.nextTerminationNanos =
+        nowNanos + 3 * Math.max(LINGERING_NANOS, nowNanos - process.missedNanos);
     int pid = process.connection.pid();
     Consumer<SqlException> log =
         error -> LOG.warn("Cannot end the abandoned process {}: {}", pid, error.getMessage());
@@ -127,8 +182,11 @@ public final class Abandoned {
                     scheduler,
                     own,
                     Termination.sqlUnlessCommitting(pid, ageNanos(process)),
-                    log,
-                    () -> isTerminating = false),
+                    Reply.of(any -> setInDoubt(process, process.isInDoubt && !any), log),
+                    () -> {
+                      isTerminating = false;
+                      lookOften();
+                    }),
             error -> {
               log.accept(error);
               isTerminating = false;
@@ -139,18 +197,28 @@ public final class Abandoned {
     return scheduler.nowNanos() - process.abandonedNanos;
   }
 
-  private void judge(Backend process, @Nullable Map<Integer, Sighting> found) {
+  private void judge(Backend process, Count count) {
+    long nowNanos = scheduler.nowNanos();
+    Map<Integer, Sighting> found = count.found;
+    process.missedNanos = count.isServerUp ? process.missedNanos : nowNanos;
     Sighting sighting = found == null ? null : found.get(process.connection.pid());
     if (sighting != null && sighting.server.equals(process.server)) {
-      process.seenNanos = scheduler.nowNanos();
+      process.seenNanos = nowNanos;
+      if (nowNanos - process.missedNanos >= LONGEST_DOUBT_NANOS) {
+        setInDoubt(process, false);
+      }
       if (!sighting.mayAwaitStandby && !process.isCancelling) {
         process.isCancelling = true;
         dialler.cancel(process.connection, () -> process.isCancelling = false);
       }
       maybeTerminate(process);
-    } else if (found != null || scheduler.nowNanos() - process.seenNanos >= UNSEEN_NANOS) {
-      processes.remove(process);
+    } else if (found != null || nowNanos - process.seenNanos >= UNSEEN_NANOS) {
+      if (found != null || !process.isInDoubt || nowNanos - process.missedNanos >= UNSEEN_NANOS) {
+        processes.remove(process);
+        setInDoubt(process, false);
+      }
       process.onGone.run();
+      process.onGone = () -> {};
     }
   }
 }

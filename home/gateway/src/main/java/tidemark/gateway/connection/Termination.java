@@ -1,9 +1,8 @@
 package tidemark.gateway.connection;
 
 import java.util.List;
-import java.util.function.Consumer;
+import tidemark.core.Reply;
 import tidemark.core.Scheduler;
-import tidemark.core.SqlException;
 import tidemark.passthrough.wire.FramedMessage;
 
 /** Ends server processes. Home's own role may lack the right, but every role can end its own. */
@@ -32,12 +31,12 @@ public final class Termination {
         """;
   }
 
-  /** Runs that on a connection of their role, and closes it. */
+  /** Runs that on a connection of their role, and closes it. It gives whether any was ended. */
   public static void run(
       Scheduler scheduler,
       ServerConnection connection,
       String sql,
-      Consumer<SqlException> onError,
+      Reply<Boolean> reply,
       Runnable onClosed) {
     connection.handOver(
         new ServerConnection.Listener() {
@@ -56,7 +55,9 @@ public final class Termination {
             + sql,
         outcome -> {
           if (outcome.error() != null) {
-            onError.accept(outcome.error());
+            reply.fail(outcome.error());
+          } else {
+            reply.succeed(!outcome.rows().isEmpty());
           }
           connection.leave(onClosed);
         });

@@ -250,7 +250,7 @@ public final class Convoy implements ServerConnection.Listener {
   private void abandon() {
     if (!isOver) {
       isOver = true;
-      pool.discard(connection, true);
+      pool.discard(connection, Pool.Running.READ);
       seats.forEach(seat -> seat.rider.onSetDown(false));
     }
   }

@@ -3,7 +3,6 @@ package tidemark.gateway.lending;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -14,6 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
 import tidemark.gateway.connection.Abandoned;
+import tidemark.gateway.connection.Abandoned.Count;
 import tidemark.gateway.connection.Abandoned.Sighting;
 import tidemark.gateway.effects.Lookout;
 import tidemark.gateway.lending.LockWaits.Wait;
@@ -98,11 +98,16 @@ public final class DelayProbe implements Abandoned.Census, AutoCloseable {
   }
 
   @Override
-  public void find(List<Integer> pids, Consumer<@Nullable Map<Integer, Sighting>> then) {
-    this.<Optional<Map<Integer, Sighting>>>ask(
-        open -> Optional.of(sight(open, pids)),
-        Optional.empty(),
-        found -> then.accept(found.orElse(null)));
+  public void find(List<Integer> pids, Consumer<Count> then) {
+    tryToAsk(
+        open -> new Count(sight(open, pids), true),
+        then,
+        failure -> then.accept(new Count(null, isRefusal(failure))));
+  }
+
+  /** For want of room, a password or a right. */
+  private static boolean isRefusal(SQLException failure) {
+    return String.valueOf(failure.getSQLState()).matches("(53|28|42|55)...");
   }
 
   private static Map<Integer, Sighting> sight(Link open, List<Integer> pids) throws SQLException {
@@ -139,6 +144,12 @@ public final class DelayProbe implements Abandoned.Census, AutoCloseable {
   }
 
   private <T> void ask(Question<T> question, T onFailure, Consumer<T> then) {
+    tryToAsk(
+        question, then, _ -> scheduler.schedule(Scheduler.SECONDS, () -> then.accept(onFailure)));
+  }
+
+  private <T> void tryToAsk(
+      Question<T> question, Consumer<T> then, Consumer<SQLException> onFailure) {
     thread.execute(
         () -> {
           try {
@@ -152,7 +163,7 @@ public final class DelayProbe implements Abandoned.Census, AutoCloseable {
           } catch (SQLException failure) {
             LOG.debug("Cannot probe PostgreSQL: {}", Link.describe(failure));
             disconnect();
-            scheduler.schedule(Scheduler.SECONDS, () -> then.accept(onFailure));
+            scheduler.execute(() -> onFailure.accept(failure));
           }
         });
   }

@@ -17,7 +17,7 @@ public final class Deputy {
   private static final long TICK_NANOS = 100 * Scheduler.MILLIS;
 
   /** By when every site has given up its streams, though none may be left to say so. */
-  private static final long SILENCE_NANOS = SiteEnd.GIVE_UP_NANOS + Scheduler.SECONDS / 2;
+  static final long SILENCE_NANOS = SiteEnd.GIVE_UP_NANOS + Scheduler.SECONDS / 2;
 
   /** Of one that a site has given up. */
   private static final long REPORTED_SILENCE_NANOS = 900 * Scheduler.MILLIS;

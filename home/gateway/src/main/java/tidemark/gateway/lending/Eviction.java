@@ -88,7 +88,8 @@ final class Eviction {
 
     @Override
     public void succeed(ServerConnection connection) {
-      Termination.run(pool.scheduler, connection, sql(), this::log, this::onClosed);
+      Termination.run(
+          pool.scheduler, connection, sql(), Reply.of(_ -> {}, this::log), this::onClosed);
     }
 
     @Override

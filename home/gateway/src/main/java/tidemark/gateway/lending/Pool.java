@@ -69,6 +69,13 @@ public final class Pool {
     void refuse(SqlException reason);
   }
 
+  /** What a connection may be running when it is discarded. */
+  public enum Running {
+    NOTHING,
+    READ,
+    WRITE
+  }
+
   public final GatewayThread scheduler;
   public final RandomGenerator random;
   public final Dialler dialler;
@@ -91,6 +98,7 @@ public final class Pool {
   public final Matching matching;
   public final Stock stock;
   public final Abandoned abandoned;
+  public final Doubts doubts;
   private final Calls calls;
   final LockWaits lockWaits;
   final Rebuffs rebuffs;
@@ -139,6 +147,7 @@ public final class Pool {
     lockWaits = new LockWaits(probe::findLockWaits, allowance::size, scheduler::nowNanos);
     stock = new Stock(allowance, lockWaits);
     abandoned = new Abandoned(scheduler, dialler, probe);
+    doubts = new Doubts(scheduler, abandoned::onAwaited);
     matching = new Matching(this, stock);
     calls = new Calls(this, stock);
     shedding = new Shedding(this, stock, matching, metrics);
@@ -282,14 +291,22 @@ public final class Pool {
   }
 
   /** Ends a connection that has something of a session's, and with it that session's locks. */
-  public void discard(ServerConnection connection, boolean mayBeRunning) {
+  public void discard(ServerConnection connection, Running running) {
     endLoan(connection);
-    if (!mayBeRunning) {
+    if (running == Running.NOTHING) {
       connection.leave(() -> onDiscarded(connection));
     } else if (connection.residue == null || !connection.isOpen()) {
+      // Its server may be gone, and the next one must find room in the pool.
       connection.close(() -> onDiscarded(connection));
+      if (running == Running.WRITE) {
+        abandoned.add(connection, connection.residue().server, /* mayWrite= */ true, () -> {});
+      }
     } else {
-      abandoned.add(connection, connection.residue.server, () -> onDiscarded(connection));
+      abandoned.add(
+          connection,
+          connection.residue.server,
+          running == Running.WRITE,
+          () -> onDiscarded(connection));
     }
   }
 

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.ByteReader;
 import tidemark.core.ByteWriter;
@@ -22,7 +23,22 @@ final class Rosters implements Network.Receiver {
   private static final int WHOLE = 'w';
   private static final int QUESTION = 'q';
 
-  record Entry(int pid, PostgresLogin login) {}
+  /** By then the {@link Deputy} has ended a silent gateway's processes. */
+  private static final long DOUBTED_NANOS = Deputy.SILENCE_NANOS + Scheduler.SECONDS / 2;
+
+  /**
+   * @param isInDoubt see {@link Doubts}
+   */
+  record Entry(int pid, PostgresLogin login, boolean isInDoubt) {
+    void writeTo(ByteWriter out) {
+      login.writeTo(out.int64(pid));
+      out.bool(isInDoubt);
+    }
+
+    static Entry readFrom(ByteReader in) {
+      return new Entry((int) in.int64(), PostgresLogin.readFrom(in), in.bool());
+    }
+  }
 
   /** That of one process of another node. */
   static final class Roster {
@@ -52,6 +68,7 @@ final class Rosters implements Network.Receiver {
     network.listen(Network.Service.ROSTERS, this);
     pool.scheduler.repeat(PERIOD_NANOS, this::announce);
     pool.stock.onConnected = this::announce;
+    pool.abandoned.onDoubtsChanged = this::announce;
     pool.lockWaits.isPooled = this::lists;
   }
 
@@ -68,20 +85,32 @@ final class Rosters implements Network.Receiver {
 
   private void announce() {
     List<Entry> now =
-        pool.stock.connections().stream()
-            .map(each -> new Entry(each.pid(), each.login))
+        Stream.concat(
+                pool.stock.connections().stream()
+                    .map(each -> new Entry(each.pid(), each.login, false)),
+                pool.abandoned.inDoubt().map(each -> new Entry(each.pid(), each.login, true)))
             .sorted(Comparator.comparingInt(Entry::pid))
             .toList();
     int kind = now.equals(own) ? SIGN_OF_LIFE : WHOLE;
     version += kind == WHOLE ? 1 : 0;
     own = now;
     accord.others.get().forEach(other -> send(other, kind));
+    passOnDoubts();
+  }
+
+  private void passOnDoubts() {
+    Stream<Entry> others =
+        byProcess.values().stream()
+            .filter(it -> pool.scheduler.nowNanos() - it.heardNanos < DOUBTED_NANOS)
+            .flatMap(it -> it.entries.stream());
+    pool.doubts.update(
+        Stream.concat(own.stream(), others).filter(Entry::isInDoubt).collect(Collectors.toSet()));
   }
 
   private void send(Peer to, int kind) {
     ByteWriter out = new ByteWriter().int8(kind).string(accord.process).varLong(version);
     if (kind == WHOLE) {
-      out.list(own, (entry, into) -> entry.login.writeTo(into.int64(entry.pid)));
+      out.list(own, Entry::writeTo);
     }
     network.send(to, Network.Service.ROSTERS, Network.Lane.REQUEST, out.toBytes());
   }
@@ -100,7 +129,8 @@ final class Rosters implements Network.Receiver {
       send(from, WHOLE);
     } else if (latest > roster.version && kind == WHOLE) {
       roster.version = latest;
-      roster.entries = in.list(each -> new Entry((int) each.int64(), PostgresLogin.readFrom(each)));
+      roster.entries = in.list(Entry::readFrom);
+      passOnDoubts();
     } else if (latest > roster.version) {
       send(from, QUESTION);
     }

@@ -52,6 +52,13 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
           "this session has run code that Tidemark cannot read, and so kept its connection to"
               + " PostgreSQL, which others now need: connect again, and see home's --stateless");
 
+  /** Where its next transaction stands with the earlier writes that are in doubt. */
+  private enum Precedence {
+    TO_ASK,
+    WAITING,
+    HAS_WAITED
+  }
+
   private final Pool pool;
   private final Profiles profiles;
   private final Convoys convoys;
@@ -85,6 +92,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
 
   private long waitingSinceNanos;
 
+  private Precedence precedence = Precedence.TO_ASK;
   private long consumedBytes;
   private long groupsRun;
   private long noticeNanos;
@@ -157,6 +165,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     if (message == null) {
       if (exchange != null && !hasMore()) {
         exchange.onCaughtUp();
+        precedence = Precedence.TO_ASK;
       }
       return false;
     }
@@ -174,7 +183,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
       taken.remove();
       confirmLogin();
     } else if (exchange != null) {
-      if (!exchange.offer(message)) {
+      if ((exchange.isIdle() && waitsForEarlierWrites(this::proceed)) || !exchange.offer(message)) {
         return false;
       }
       taken.remove();
@@ -196,6 +205,20 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
       return false;
     }
     return true;
+  }
+
+  /** Only its first group is known to be a read. */
+  private boolean mayWrite() {
+    return opening().need() == Note.Need.WRITE || groupsRun > 0;
+  }
+
+  private boolean waitsForEarlierWrites(Runnable then) {
+    if (precedence == Precedence.TO_ASK
+        && mayWrite()
+        && pool.doubts.holdBack(opening().login().user(), new AfterEarlierWrites(then))) {
+      precedence = Precedence.WAITING;
+    }
+    return precedence == Precedence.WAITING;
   }
 
   private boolean hasMore() {
@@ -409,6 +432,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
       return;
     }
     connection = lent;
+    precedence = Precedence.TO_ASK;
     lent.handOver(new Preparing());
     if (lent.residue == null) {
       profiles.read(lent, Reply.of(_ -> onStarted(lent), this::refuseToRestore));
@@ -533,6 +557,9 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   }
 
   private void start(ServerConnection lent) {
+    if (waitsForEarlierWrites(() -> start(lent))) {
+      return;
+    }
     state().needsNewConnection = false;
     if (pool.tokens.knows(lent.residue().server) && convoys.tryToStart(this, lent)) {
       connection = null;
@@ -599,6 +626,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   @Override
   public void onSettled(boolean usedSequences) {
     ServerConnection held = Objects.requireNonNull(connection);
+    precedence = Precedence.TO_ASK;
     if (state().isPinned()) {
       pool.pin(held, this);
     } else {
@@ -683,10 +711,45 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
       pool.withdraw(this);
     }
     if (connection != null) {
-      pool.discard(connection, exchange == null || exchange.isBusy());
+      pool.discard(connection, running());
     }
     connection = null;
     exchange = null;
+  }
+
+  private Pool.Running running() {
+    if (exchange == null) {
+      return Pool.Running.READ;
+    }
+    if (!exchange.isBusy()) {
+      return Pool.Running.NOTHING;
+    }
+    return mayWrite() ? Pool.Running.WRITE : Pool.Running.READ;
+  }
+
+  /** Does nothing if the connection that it waited with has been lost. */
+  private final class AfterEarlierWrites implements Reply<Boolean> {
+    private final ServerConnection held = Objects.requireNonNull(connection);
+    private final Runnable then;
+
+    AfterEarlierWrites(Runnable then) {
+      this.then = then;
+    }
+
+    @Override
+    public void succeed(Boolean unused) {
+      if (held.equals(connection)) {
+        precedence = Precedence.HAS_WAITED;
+        then.run();
+      }
+    }
+
+    @Override
+    public void fail(SqlException error) {
+      if (held.equals(connection)) {
+        refuse(error);
+      }
+    }
   }
 
   /** Nothing of the session's has been sent yet, so another connection will do as well. */
@@ -696,7 +759,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
 
     @Override
     public void onClosed() {
-      pool.discard(Objects.requireNonNull(connection), false);
+      pool.discard(Objects.requireNonNull(connection), Pool.Running.NOTHING);
       connection = null;
       proceed();
     }

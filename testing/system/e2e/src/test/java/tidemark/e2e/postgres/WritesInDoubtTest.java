@@ -1,0 +1,134 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static tidemark.e2e.postgres.RawClient.query;
+import static tidemark.e2e.postgres.RawClient.valuesIn;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.DevCluster;
+import tidemark.harness.Eventually;
+import tidemark.harness.Session;
+import tidemark.testkit.Postgres;
+
+/** Home has lost a connection under a write, which PostgreSQL has yet to read. */
+class WritesInDoubtTest {
+  private static final int HOME_NODES = 3;
+  private static final String LATE_WRITE = "UPDATE t SET v = 'belated'";
+
+  private static BrittleLine line;
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    Postgres server = Postgres.startLogical(Postgres.versions().getLast());
+    try (Session admin = new Session(Fronted.connect(server.port(), "postgres", "tidemark", ""))) {
+      admin.jdbc().createStatement().execute("CREATE DATABASE shop");
+    }
+    line = new BrittleLine(server.port(), LATE_WRITE);
+    fronted =
+        new Fronted(
+            server,
+            DevCluster.start(
+                dir,
+                "--postgres=postgresql://tidemark@127.0.0.1:" + line.port() + "/shop",
+                "--db-nodes=" + HOME_NODES,
+                "--sites=eu=2",
+                "--nodes=1",
+                "--memory=64m"));
+    fronted.direct(
+        """
+        CREATE TABLE t (id int PRIMARY KEY, v text);
+        INSERT INTO t VALUES (1, '');
+        CREATE ROLE clerk LOGIN;
+        CREATE ROLE other LOGIN;
+        GRANT ALL ON t TO clerk, other
+        """);
+    fronted.trustEveryone();
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+    line.close();
+  }
+
+  @BeforeEach
+  void awaitHome() throws InterruptedException {
+    for (int i = 0; i < HOME_NODES; i++) {
+      Eventually.expect("a write", () -> write("clerk", "").isEmpty());
+    }
+  }
+
+  @Test
+  void itDoesNotReplaceItsClientsNextWrite() throws Exception {
+    try (RawClient client = connect("clerk")) {
+      loseWriteOf(client);
+    }
+    Eventually.expect("the next write", () -> write("clerk", "next").isEmpty());
+    line.deliver();
+    assertEquals("next", fronted.direct("SELECT v FROM t"));
+  }
+
+  @Test
+  void whileItCannotBeStoppedNoHomeNodeStartsAWriteOfItsRole() throws Throwable {
+    besideAnUnstoppableWrite(
+        () -> {
+          Eventually.expect("another role's write", () -> write("other", "").isEmpty());
+          for (int i = 0; i < HOME_NODES; i++) {
+            assertEquals("53000", write("clerk", "next"));
+          }
+        });
+    Eventually.expect("the next write", () -> write("clerk", "next").isEmpty());
+  }
+
+  @Test
+  void norDoesASessionThatHasItsConnectionAlready() throws Throwable {
+    try (RawClient pinned = connect("clerk")) {
+      assertEquals("1", valuesIn(pinned.run("SELECT 1 FROM pg_advisory_lock(1)")));
+      besideAnUnstoppableWrite(
+          () -> {
+            pinned.send(query("UPDATE t SET v = 'next'"));
+            pinned.until("EZ");
+            assertEquals("0", fronted.direct("SELECT count(*) FROM t WHERE v = 'next'"));
+          });
+    }
+  }
+
+  private static void besideAnUnstoppableWrite(Executable check) throws Throwable {
+    String right = "EXECUTE ON FUNCTION pg_terminate_backend";
+    fronted.direct("REVOKE " + right + " FROM PUBLIC");
+    try (RawClient client = connect("clerk")) {
+      loseWriteOf(client);
+      try {
+        check.execute();
+      } finally {
+        line.deliver();
+      }
+    } finally {
+      fronted.direct("GRANT " + right + " TO PUBLIC");
+    }
+  }
+
+  private static void loseWriteOf(RawClient client) throws IOException {
+    client.send(query(LATE_WRITE));
+    assertEquals("08007", valuesIn(client.until("E")));
+  }
+
+  /** Gives its error's code, or nothing. Each new session goes to the next home node. */
+  private static String write(String role, String value) throws IOException {
+    try (RawClient client = connect(role)) {
+      return valuesIn(client.run("UPDATE t SET v = '" + value + "'"));
+    }
+  }
+
+  private static RawClient connect(String role) throws IOException {
+    return new RawClient(fronted.port(Fronted.FAR), role);
+  }
+}
