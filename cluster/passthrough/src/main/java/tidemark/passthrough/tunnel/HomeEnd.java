@@ -224,6 +224,7 @@ public final class HomeEnd implements Network.Receiver {
         streams.values().forEach(Stream::tick);
         // As of the last tick, so that after a stall it first reads the permits that have come.
         streams.values().forEach(stream -> stream.maybeForsake(tickNanos));
+        streams.values().forEach(stream -> stream.listener.onTick());
         tickNanos = clock.lenientNanos();
       } else {
         byCaller.remove(caller);

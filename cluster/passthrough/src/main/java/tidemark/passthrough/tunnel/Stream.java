@@ -66,6 +66,9 @@ public final class Stream {
     /** The site has most likely given it up, though it could not say so. It may be told again. */
     default void onForsaken() {}
 
+    /** At home, ten times a second. */
+    default void onTick() {}
+
     /** The other end can wait no longer for what has yet to start. It may be told again. */
     default void onOverdue() {}
 

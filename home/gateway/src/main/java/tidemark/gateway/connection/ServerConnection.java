@@ -100,6 +100,7 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
   private @Nullable IntConsumer awaitsByte;
   private @Nullable ByteBuf unsent;
   private @Nullable OwnQuery ownQuery;
+  private long transfers;
   private int unseenCloses;
   private boolean isPaused;
   private boolean isDelivering;
@@ -135,6 +136,21 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
 
   public boolean isOpen() {
     return !isClosed;
+  }
+
+  /** Whether a query of Tidemark's own is under way. */
+  public boolean isAsking() {
+    return ownQuery != null;
+  }
+
+  /** Grows whenever bytes are sent or received. */
+  public long transfers() {
+    return transfers;
+  }
+
+  /** Whether bytes to or from PostgreSQL may be waiting at this end. */
+  public boolean holdsBytesBack() {
+    return isPaused || unsent != null || !channel.isWritable();
   }
 
   public void handOver(Listener next) {
@@ -185,6 +201,7 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
     ByteBuf bytes = unsent;
     if (bytes != null) {
       unsent = null;
+      transfers++;
       var _ = channel.writeAndFlush(bytes, channel.voidPromise());
     }
   }
@@ -306,6 +323,7 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
   public void channelRead(ChannelHandlerContext context, Object read) {
     byte[] bytes = ByteBufUtil.getBytes((ByteBuf) read);
     ((ByteBuf) read).release();
+    transfers++;
     IntConsumer waiter = awaitsByte;
     awaitsByte = null;
     if (waiter != null) {

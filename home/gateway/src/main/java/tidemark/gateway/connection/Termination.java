@@ -31,7 +31,9 @@ public final class Termination {
         """;
   }
 
-  /** Runs that on a connection of their role, and closes it. It gives whether any was ended. */
+  /**
+   * Runs a query of processes on a connection of their role, and closes it. Says if it found any.
+   */
   public static void run(
       Scheduler scheduler,
       ServerConnection connection,

@@ -54,6 +54,14 @@ public final class DelayProbe implements Abandoned.Census, AutoCloseable {
       """
           .formatted(Lookout.SERVER);
 
+  /** Without the right to see its state, a wait for a lock or a new transaction shows it busy. */
+  private static final String MAY_BE_IDLE =
+      """
+      SELECT pid FROM pg_stat_activity a WHERE pid = ? AND coalesce(wait_event = 'ClientRead',
+        state IS NULL AND NOT EXISTS (SELECT FROM pg_locks l
+          WHERE l.pid = a.pid AND (NOT granted OR locktype = 'virtualxid' AND NOT ?)))
+      """;
+
   /** A node that is only cut off from the others goes on using its entry. */
   private static final String OF_STALLED_NODE =
       """
@@ -127,6 +135,14 @@ public final class DelayProbe implements Abandoned.Census, AutoCloseable {
     ask(
         open -> open.list(OF_STALLED_NODE, row -> row.getInt(1), array(pids), isGivenUp, entry),
         List.of(),
+        then);
+  }
+
+  /** Says whether a process may be waiting for its client. */
+  void findIfIdle(int pid, boolean wasInTransaction, Consumer<Boolean> then) {
+    ask(
+        open -> !open.list(MAY_BE_IDLE, row -> row.getInt(1), pid, wasInTransaction).isEmpty(),
+        false,
         then);
   }
 

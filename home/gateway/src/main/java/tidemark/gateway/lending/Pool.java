@@ -99,6 +99,7 @@ public final class Pool {
   public final Stock stock;
   public final Abandoned abandoned;
   public final Doubts doubts;
+  public final StoppedProcesses stopped;
   private final Calls calls;
   final LockWaits lockWaits;
   final Rebuffs rebuffs;
@@ -148,6 +149,7 @@ public final class Pool {
     stock = new Stock(allowance, lockWaits);
     abandoned = new Abandoned(scheduler, dialler, probe);
     doubts = new Doubts(scheduler, abandoned::onAwaited);
+    stopped = new StoppedProcesses(this, probe);
     matching = new Matching(this, stock);
     calls = new Calls(this, stock);
     shedding = new Shedding(this, stock, matching, metrics);

@@ -83,6 +83,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private final Preparations preparations;
   private final Clearances clearances;
   private final Cancel cancel;
+  private final Vigil vigil;
   private final Awaited<Sent> awaited = new Awaited<>(_ -> {});
 
   /** Whether nothing more is sent until all has been answered. */
@@ -124,6 +125,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     clearances = new Clearances(connection, this, state.applicationName);
 
     cancel = new Cancel(pool.scheduler, this::requestCancel);
+    vigil = new Vigil(pool.stopped, connection);
     transaction = new Transaction(pool, connection, state);
     proving = new Proving(pool, connection, owner, this, clearances, errands, awaited);
     connection.handOver(this);
@@ -139,6 +141,20 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   boolean isRunning() {
     return !awaited.isEmpty();
+  }
+
+  /** Call it only between the session's messages, since PostgreSQL waits for the rest of one. */
+  void watchProcess() {
+    if (isOwedAnswer() && vigil.findsItStopped(status != 'I')) {
+      owner.lose();
+    }
+  }
+
+  /** Whether PostgreSQL has all that it needs to answer. */
+  private boolean isOwedAnswer() {
+    return ((drains && isRunning()) || connection.isAsking())
+        && copy != Copy.TAKING_DATA
+        && !connection.holdsBytesBack();
   }
 
   /** Whether it has been given nothing since its last transaction. */

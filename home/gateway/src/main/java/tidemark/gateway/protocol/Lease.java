@@ -97,6 +97,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
   private long groupsRun;
   private long noticeNanos;
   private boolean wasAnsweredInTime;
+  private boolean isInLongMessage;
   private boolean awaitsLogin;
   private boolean isWaiting;
   private boolean hasRun;
@@ -154,6 +155,13 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     }
   }
 
+  @Override
+  public void onTick() {
+    if (exchange != null && !isInLongMessage) {
+      exchange.watchProcess();
+    }
+  }
+
   private boolean step() {
     if (awaitsLogin || (open != null && !stream.mayStart())) {
       return false;
@@ -186,6 +194,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
       if ((exchange.isIdle() && waitsForEarlierWrites(this::proceed)) || !exchange.offer(message)) {
         return false;
       }
+      isInLongMessage = !message.isLast();
       taken.remove();
     } else if (connection != null || isWaiting) {
       return false;

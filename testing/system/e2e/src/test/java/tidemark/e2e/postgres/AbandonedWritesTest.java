@@ -163,28 +163,64 @@ class AbandonedWritesTest {
     }
   }
 
-  @Test
-  @KnownBug(failsWith = "no answer in time")
-  void aWriteThatAStoppedServerProcessCannotStartGetsAnError() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN; UPDATE t SET v = 'old' WHERE id = 2"})
+  void aWriteThatAStoppedServerProcessCannotStartGetsAnError(String earlier) throws Exception {
     // A stall of home's own may happen to give an error too.
     for (int tries = 0; tries < 3; tries++) {
-      assertTrue(isAnsweredDespiteAStoppedProcess(), "no answer in time");
+      assertTrue(isAnsweredDespiteAStoppedProcess(earlier), "no answer in time");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN; UPDATE t SET v = 'old' WHERE id = 2"})
+  void butASlowOneIsWaitedFor(String earlier) throws Exception {
+    try (RawClient client = connect()) {
+      client.run(earlier);
+      assertEquals(
+          "1",
+          valuesIn(client.run("UPDATE t SET v = '' FROM pg_sleep(6) WHERE id = 1 RETURNING id")));
     }
   }
 
   /** It has three tries, since a cancel may happen to come just as the write runs. */
   @Test
-  void andDoesNotStartWhenThatWakes() throws Exception {
+  void aWriteDoesNotStartWhenItsStoppedProcessWakes() throws Exception {
     for (int tries = 0; tries < 3; tries++) {
-      var _ = isAnsweredDespiteAStoppedProcess();
+      var _ = isAnsweredDespiteAStoppedProcess("");
       assertEquals("0", fronted.direct("SELECT count(*) FROM t WHERE v <> ''"), "it ran");
     }
   }
 
+  /** Home's own role cannot tell that process from one that waits for the standby. */
+  @Test
+  void norDoesItBesideASynchronousStandby() throws Exception {
+    // Nothing waits for the standby, so none is needed.
+    configure("synchronous_commit", "local");
+    configure("synchronous_standby_names", "absent");
+    try {
+      var _ = isAnsweredDespiteAStoppedProcess("");
+      assertEquals("0", fronted.direct("SELECT count(*) FROM t WHERE v <> ''"), "it ran");
+    } finally {
+      configure("synchronous_standby_names", "");
+    }
+  }
+
+  private static void configure(String setting, String value) throws Exception {
+    fronted.direct("ALTER SYSTEM SET %s = '%s'".formatted(setting, value));
+    fronted.direct("SELECT pg_reload_conf()");
+    String isSet = "SELECT current_setting('%s') = '%s'".formatted(setting, value);
+    Eventually.expect(setting, () -> fronted.direct(isSet).equals("t"));
+  }
+
   /** The process wakes once home has given up its session, and has ended when this returns. */
-  private static boolean isAnsweredDespiteAStoppedProcess() throws Exception {
+  private static boolean isAnsweredDespiteAStoppedProcess(String earlier) throws Exception {
     RawClient client = connect();
     String pid = valuesIn(client.run("SELECT pg_backend_pid() FROM pg_advisory_lock(1)"));
+    client.run(earlier);
+    // It sends its last answer a moment before it waits for more.
+    String event = "SELECT wait_event FROM pg_stat_activity WHERE pid = " + pid;
+    Eventually.expect("an idle process", () -> fronted.direct(event).equals("ClientRead"));
     signal(pid, "-STOP");
     try {
       client.send(query("UPDATE t SET v = 'old' WHERE id = 1"));
