@@ -172,6 +172,24 @@ class AbandonedWritesTest {
     }
   }
 
+  @Test
+  @KnownBug(failsWith = "no answer in time")
+  void soDoesOneWhoseRoleCannotLogIn() throws Exception {
+    for (int tries = 0; tries < 3; tries++) {
+      try (RawClient client = connect()) {
+        String pid = stopProcessOf(client, "");
+        try {
+          fronted.direct("ALTER ROLE clerk CONNECTION LIMIT 1");
+          assertTrue(isWriteAnswered(client), "no answer in time");
+        } finally {
+          fronted.direct("ALTER ROLE clerk CONNECTION LIMIT -1");
+          fronted.direct("SELECT pg_terminate_backend(" + pid + ")");
+          wakeAndAwaitEnd(pid);
+        }
+      }
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "BEGIN; UPDATE t SET v = 'old' WHERE id = 2"})
   void butASlowOneIsWaitedFor(String earlier) throws Exception {
@@ -216,16 +234,9 @@ class AbandonedWritesTest {
   /** The process wakes once home has given up its session, and has ended when this returns. */
   private static boolean isAnsweredDespiteAStoppedProcess(String earlier) throws Exception {
     RawClient client = connect();
-    String pid = valuesIn(client.run("SELECT pg_backend_pid() FROM pg_advisory_lock(1)"));
-    client.run(earlier);
-    // It sends its last answer a moment before it waits for more.
-    String event = "SELECT wait_event FROM pg_stat_activity WHERE pid = " + pid;
-    Eventually.expect("an idle process", () -> fronted.direct(event).equals("ClientRead"));
-    signal(pid, "-STOP");
+    String pid = stopProcessOf(client, earlier);
     try {
-      client.send(query("UPDATE t SET v = 'old' WHERE id = 1"));
-      Thread reader = Thread.ofVirtual().start(new FutureTask<>(() -> client.until("E")));
-      boolean isAnswered = reader.join(Duration.ofMillis(5_500));
+      boolean isAnswered = isWriteAnswered(client);
       client.close();
       Eventually.expect(
           "the session to end",
@@ -233,10 +244,31 @@ class AbandonedWritesTest {
       Eventually.expect("home to terminate the process", () -> hasPendingSigterm(pid));
       return isAnswered;
     } finally {
-      signal(pid, "-CONT");
-      String count = "SELECT count(*) FROM pg_stat_activity WHERE pid = " + pid;
-      Eventually.expect("the process to end", () -> fronted.direct(count).equals("0"));
+      wakeAndAwaitEnd(pid);
     }
+  }
+
+  /** Gives its id. */
+  private static String stopProcessOf(RawClient client, String earlier) throws Exception {
+    String pid = valuesIn(client.run("SELECT pg_backend_pid() FROM pg_advisory_lock(1)"));
+    client.run(earlier);
+    // It sends its last answer a moment before it waits for more.
+    String event = "SELECT wait_event FROM pg_stat_activity WHERE pid = " + pid;
+    Eventually.expect("an idle process", () -> fronted.direct(event).equals("ClientRead"));
+    signal(pid, "-STOP");
+    return pid;
+  }
+
+  private static boolean isWriteAnswered(RawClient client) throws Exception {
+    client.send(query("UPDATE t SET v = 'old' WHERE id = 1"));
+    Thread reader = Thread.ofVirtual().start(new FutureTask<>(() -> client.until("E")));
+    return reader.join(Duration.ofMillis(5_500));
+  }
+
+  private static void wakeAndAwaitEnd(String pid) throws Exception {
+    signal(pid, "-CONT");
+    String count = "SELECT count(*) FROM pg_stat_activity WHERE pid = " + pid;
+    Eventually.expect("the process to end", () -> fronted.direct(count).equals("0"));
   }
 
   private static boolean hasPendingSigterm(String pid) throws IOException {

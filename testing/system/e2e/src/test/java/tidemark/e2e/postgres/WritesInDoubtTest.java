@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** Home has lost a connection under a write, which PostgreSQL has yet to read. */
@@ -29,7 +30,8 @@ class WritesInDoubtTest {
   static void start(@TempDir Path dir) throws Exception {
     Postgres server = Postgres.startLogical(Postgres.versions().getLast());
     try (Session admin = new Session(Fronted.connect(server.port(), "postgres", "tidemark", ""))) {
-      admin.jdbc().createStatement().execute("CREATE DATABASE shop");
+      admin.jdbc().createStatement().execute("CREATE ROLE app LOGIN REPLICATION PASSWORD 'secret'");
+      admin.jdbc().createStatement().execute("CREATE DATABASE shop OWNER app");
     }
     line = new BrittleLine(server.port(), LATE_WRITE);
     fronted =
@@ -37,7 +39,7 @@ class WritesInDoubtTest {
             server,
             DevCluster.start(
                 dir,
-                "--postgres=postgresql://tidemark@127.0.0.1:" + line.port() + "/shop",
+                "--postgres=postgresql://app:secret@127.0.0.1:" + line.port() + "/shop",
                 "--db-nodes=" + HOME_NODES,
                 "--sites=eu=2",
                 "--nodes=1",
@@ -46,6 +48,7 @@ class WritesInDoubtTest {
         """
         CREATE TABLE t (id int PRIMARY KEY, v text);
         INSERT INTO t VALUES (1, '');
+        ALTER TABLE t OWNER TO app;
         CREATE ROLE clerk LOGIN;
         CREATE ROLE other LOGIN;
         GRANT ALL ON t TO clerk, other
@@ -98,6 +101,22 @@ class WritesInDoubtTest {
             pinned.until("EZ");
             assertEquals("0", fronted.direct("SELECT count(*) FROM t WHERE v = 'next'"));
           });
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <next> but was: <belated>")
+  void norDoesItReplaceAnotherRolesWrite() throws Throwable {
+    // One of home's cancels may happen to come just as the late write runs.
+    for (int tries = 0; tries < 20; tries++) {
+      awaitHome();
+      besideAnUnstoppableWrite(
+          () -> {
+            // By its refusal, the cancels are half a second apart.
+            var _ = write("clerk", "");
+            Eventually.expect("another role's write", () -> write("other", "next").isEmpty());
+          });
+      assertEquals("next", fronted.direct("SELECT v FROM t"));
     }
   }
 
