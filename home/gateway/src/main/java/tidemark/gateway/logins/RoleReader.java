@@ -156,7 +156,7 @@ final class RoleReader {
     }
   }
 
-  private final Link link;
+  final Link link;
   private Server server = new Server("", false, false, 0);
   private Map<String, Stamp> stamps;
 

@@ -49,12 +49,14 @@ public final class RoleWatch implements AutoCloseable {
   private boolean isWanted;
   private boolean isLooking;
 
-  // These two belong to whichever thread is looking.
+  // These belong to whichever thread is looking.
+  private final HandEdits handEdits = new HandEdits();
   private volatile @Nullable Link link;
   private volatile @Nullable RoleReader reader;
 
   /**
-   * @param onAltered takes the roles whose rights may have changed
+   * @param onAltered takes the roles whose rights may have changed, or all after one of the {@link
+   *     HandEdits}
    */
   public RoleWatch(
       Scheduler scheduler,
@@ -171,6 +173,10 @@ public final class RoleWatch implements AutoCloseable {
         link = opened;
         current = new RoleReader(opened, stamps);
         reader = current;
+      }
+      if (handEdits.areNew(current.link)) {
+        Set<String> all = stamps.keySet();
+        scheduler.execute(() -> onAltered.accept(all));
       }
       return current.look();
     } catch (SQLException failure) {

@@ -94,6 +94,8 @@ final class OwnStatements {
       return one(contents.catalogVersion(), 0, server.printedPosition());
     } else if (sql.startsWith("WITH relations")) {
       return tables.map(OwnStatements::stamped).toList();
+    } else if (sql.startsWith("WITH definitions")) {
+      return one(0);
     } else if (sql.startsWith("WITH newest")) {
       return one(0, "", false, contents.triggersVersion(), xid, xid);
     } else if (sql.contains("AS lasting") || sql.contains("AS gaps")) {

@@ -160,7 +160,6 @@ class AlteredBuiltInsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the pool has the old policy")
   void soItIsByANewSessionsReadThatIsPassedThrough() throws Exception {
     String sql = "SELECT count(*), random() < 2 FROM locked";
     fronted.direct(
@@ -172,6 +171,45 @@ class AlteredBuiltInsTest {
       fronted.direct(
           "UPDATE pg_policy SET polpermissive = NOT polpermissive WHERE polname = 'open'");
       assertSameInNewSessions("clerk", sql, "the pool has the old policy");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          silenced | UPDATE pg_trigger SET tgenabled = 'D' WHERE tgrelid = 'silenced'::regclass
+          bared    | DELETE FROM pg_trigger WHERE tgrelid = 'bared'::regclass
+          """)
+  void soIsATriggerByANewSessionsWrite(String table, String edit) throws Exception {
+    assertAWriteObeys(table, edit);
+  }
+
+  @Test
+  @KnownBug(failsWith = "the pool has the old definition")
+  void soIsACheck() throws Exception {
+    assertAWriteObeys(
+        "tightened",
+        """
+        UPDATE pg_constraint c SET conbin = other.conbin FROM pg_constraint other
+        WHERE c.conname ~ '^tightened' AND other.conname ~ '^tightened' AND c.oid <> other.oid""");
+  }
+
+  private static void assertAWriteObeys(String table, String edit) throws Exception {
+    fronted.direct(
+        """
+        CREATE UNLOGGED TABLE @ (n int CHECK (n > 0)); CREATE UNLOGGED TABLE @_twin (n int CHECK (n < 0));
+        CREATE ROLE @ LOGIN; GRANT ALL ON @ TO @;
+        CREATE FUNCTION @_twice() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n = 2; RETURN NEW; END';
+        CREATE TRIGGER twice BEFORE INSERT ON @ FOR EACH ROW EXECUTE FUNCTION @_twice()"""
+            .replace("@", table));
+    String sql = "INSERT INTO %s VALUES (1) RETURNING n".formatted(table);
+    assertSameInNewSessions(table, sql, "they differ before the edit");
+    // Any one write may happen to get a new connection.
+    for (int i = 0; i < 20; i++) {
+      fronted.direct(edit);
+      assertSameInNewSessions(table, sql, "the pool has the old definition");
     }
   }
 

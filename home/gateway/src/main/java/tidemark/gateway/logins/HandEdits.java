@@ -1,0 +1,55 @@
+package tidemark.gateway.logins;
+
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import tidemark.postgres.connect.Link;
+
+/**
+ * Notices that a superuser has written straight to the catalog of policies, rules, triggers or
+ * defaults. PostgreSQL tells no open session of that, so each keeps the definition that it has.
+ *
+ * <p>PostgreSQL's own commands write such a row together with its rows of {@code pg_depend}. It
+ * errs towards yes, since a few do not, such as a renaming and {@code DISABLE TRIGGER}.
+ */
+final class HandEdits {
+  private static final List<String> CATALOGS =
+      List.of("pg_policy", "pg_rewrite", "pg_trigger", "pg_attrdef");
+
+  private static final String DEFINITIONS =
+      CATALOGS.stream()
+          .map("SELECT tableoid, oid, xmin FROM %s"::formatted)
+          .collect(Collectors.joining(" UNION ALL ", "WITH definitions AS (", ") "));
+
+  private static final String HASH =
+      DEFINITIONS + "SELECT hash_array_extended(ARRAY(SELECT xmin FROM definitions), 0)";
+
+  /** The rows that were written alone, and those that were deleted alone. */
+  private static final String LONE_WRITES =
+      DEFINITIONS
+          + """
+          SELECT concat_ws(' ', tableoid, oid, xmin) FROM (
+            SELECT * FROM definitions EXCEPT SELECT classid, objid, xmin FROM pg_depend) AS written
+          WHERE oid >= 16384
+          UNION ALL SELECT concat_ws(' ', classid, objid) FROM (
+            SELECT classid, objid FROM pg_depend WHERE classid = ANY ('{%s}'::regclass[])
+            EXCEPT SELECT tableoid, oid FROM definitions) AS deleted
+          """
+              .formatted(String.join(",", CATALOGS));
+
+  private long hash;
+  private Set<String> known = Set.of();
+
+  /** Whether there is one that no earlier call has told of. Calls must not overlap. */
+  boolean areNew(Link link) throws SQLException {
+    long newHash = link.one(HASH, row -> row.getLong(1));
+    if (newHash == hash) {
+      return false;
+    }
+    Set<String> earlier = known;
+    known = Set.copyOf(link.list(LONE_WRITES, row -> row.getString(1)));
+    hash = newHash;
+    return !earlier.containsAll(known);
+  }
+}
