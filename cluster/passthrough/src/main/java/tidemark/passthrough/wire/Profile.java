@@ -54,7 +54,10 @@ public record Profile(
   /** Among the settings, if the database has a login trigger. */
   public static final String HAS_LOGIN_TRIGGERS = "tidemark.has_login_triggers";
 
-  /** Among the settings, if such a trigger may leave what only its own connection can have. */
+  /** Among the settings, if a routine of the database may reset {@code application_name}. */
+  public static final String RESETS_NAME = "tidemark.resets_name";
+
+  /** Among the settings, if a login trigger may leave what only its own connection can have. */
   public static final String PINS_AT_LOGIN = "tidemark.pins_at_login";
 
   /**
@@ -86,19 +89,25 @@ public record Profile(
     return settings.containsKey(HAS_LOGIN_TRIGGERS);
   }
 
+  /** Whether its connections must log in with their session's {@code application_name}. */
+  public boolean needsNameAtLogin() {
+    return hasLoginTriggers() || settings.containsKey(RESETS_NAME);
+  }
+
   /** Whether a session gets these defaults from it, and nothing from a trigger. */
   public boolean startsWith(Map<String, String> given) {
     return !hasLoginTriggers() && defaults.equals(given);
   }
 
-  /** Which unset names the catalog's code mentions has no bearing on how a connection starts. */
+  /** What the catalog's code mentions has no bearing on how a connection starts. */
   public boolean startsAlike(Profile other) {
-    return withoutMissingNames().equals(other.withoutMissingNames());
+    return withoutMentions().equals(other.withoutMentions());
   }
 
-  private Profile withoutMissingNames() {
+  private Profile withoutMentions() {
     Map<String, String> rest = new HashMap<>(settings);
     rest.remove(MISSING_NAMES);
+    rest.remove(RESETS_NAME);
     return new Profile(isMirrored, reported, rest, defaults, preset, own);
   }
 

@@ -103,6 +103,8 @@ public final class CatalogGraph {
 
   final Set<Routine> pinningRoutines = new HashSet<>();
 
+  boolean mayResetName;
+
   /** The routines that are known only to read, though not from what. */
   final Set<String> readersOfUnknownTables = new HashSet<>();
 
@@ -244,6 +246,11 @@ public final class CatalogGraph {
     Code code = new Code();
     code.use(Use.CALL, ON_LOGIN);
     return code;
+  }
+
+  /** Whether a routine's source has something that resets {@code application_name}. */
+  public boolean mayResetName() {
+    return mayResetName;
   }
 
   public boolean hasLoginTriggers() {

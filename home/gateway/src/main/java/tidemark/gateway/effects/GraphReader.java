@@ -176,6 +176,13 @@ final class GraphReader {
   /** A site takes a routine of such a name to do nothing but make a key. */
   private static final Pattern KEY_MAKERS = Pattern.compile("nextval|gen_random_uuid|uuid.*");
 
+  /** A null makes a reset of {@code set_config}. */
+  private static final Pattern RESETS_NAME =
+      Pattern.compile(
+          "(?i)\\breset\\s+(all\\s*(;|'|\\$|$)|\"?application_name)"
+              + "|application_name\"?\\s*(to|=)\\s*default"
+              + "|set_config\\s*\\(\\s*'+application_name'+(::text)?\\s*,\\s*+[^']");
+
   private final CatalogGraph graph;
   private final NamePatterns stateless;
   private final Map<Long, String> relations = new HashMap<>();
@@ -273,6 +280,7 @@ final class GraphReader {
     if (language.endsWith("sql")) {
       code.effects.add(Effect.RUNS_ROUTINES);
     }
+    graph.mayResetName |= RESETS_NAME.matcher(row.getString(5)).find();
     if (!volatility.equals("v")
         || language.isEmpty()
         || row.getBoolean(10)

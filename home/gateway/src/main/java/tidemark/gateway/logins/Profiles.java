@@ -364,6 +364,9 @@ public final class Profiles {
     if (hasLoginTriggers) {
       settings.put(Profile.HAS_LOGIN_TRIGGERS, "on");
     }
+    if (pool.watchOf(connection).graph().mayResetName()) {
+      settings.put(Profile.RESETS_NAME, "on");
+    }
     if (reset.ownFromLogin.contains(Profile.STALENESS)) {
       settings.put(Profile.HAS_OWN_STALENESS, "on");
     }

@@ -151,7 +151,8 @@ public final class Logins {
 
   /**
    * What differs from client to client stays out of the login, which they then share. But a login
-   * trigger may go by the application's name, so where there is one it is tried again with that.
+   * trigger may go by the application's name, and a routine may reset to it, so then it is tried
+   * again with that.
    */
   private void logIn(boolean showsName) {
     Map<String, String> shared = new HashMap<>();
@@ -178,7 +179,7 @@ public final class Logins {
         wake,
         Reply.of(
             admission -> {
-              if (own.containsKey(NAME) && admission.profile().hasLoginTriggers()) {
+              if (own.containsKey(NAME) && admission.profile().needsNameAtLogin()) {
                 admission.leave();
                 logIn(/* showsName= */ true);
               } else if (isForQuery) {
