@@ -56,7 +56,6 @@ final class Likeness {
 
   private final LongSupplier clock;
   private Map<String, String> libraries = Map.of();
-  private List<Dictionaries.Dictionary> dictionaries = List.of();
   private long librariesNanos;
 
   Likeness(LongSupplier clock) {
@@ -66,21 +65,18 @@ final class Likeness {
   /** By what an operator would call each, and with the server's {@link #START}. */
   Map<String, String> read(Link link) throws SQLException {
     String start = link.serverStart();
-    List<Dictionaries.Dictionary> listed = Dictionaries.list(link);
     if (!start.equals(libraries.get(START))
-        || !listed.equals(dictionaries)
         || clock.getAsLong() - librariesNanos > LIBRARY_MEMORY_NANOS) {
       Map<String, String> fresh =
           pairs(link, COLLATIONS, (Object) Sample.TEXTS.toArray(String[]::new));
       fresh.put("checksum of the time zones' rules", ZoneReader.glance(link));
-      fresh.putAll(Dictionaries.checksums(link, listed));
       fresh.put(START, start);
-      dictionaries = listed;
       libraries = fresh;
       librariesNanos = clock.getAsLong();
     }
     Map<String, String> all = pairs(link, SETTINGS);
     all.putAll(libraries);
+    all.putAll(Dictionaries.checksums(link));
     return all;
   }
 

@@ -102,7 +102,9 @@ final class Surveyor implements Surveys.Surveyor<Judge> {
       try (Link link = Link.openUnguarded(url, url.hosts().getFirst())) {
         Map<String, String> own = likeness.read(link);
         own.put(Likeness.TIMELINE, Long.toString(era.server().timeline()));
-        Reading read = new Reading(own, Fitness.of(link), PortabilityReader.read(link));
+        Reading read =
+            new Reading(
+                own, Fitness.of(link), PortabilityReader.read(link, Dictionaries.areIn(own)));
         link.hangUp();
         scheduler.execute(() -> onStandby(read));
       } catch (SQLException e) {

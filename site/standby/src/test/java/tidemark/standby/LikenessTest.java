@@ -1,14 +1,13 @@
 package tidemark.standby;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.sql.SQLException;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -20,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.core.SqlException;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
-import tidemark.testkit.KnownBug;
+import tidemark.testkit.Manual;
 import tidemark.testkit.Postgres;
 
 /** The server runs from a copy of its installation, so that its dictionaries can be edited. */
@@ -30,7 +29,6 @@ class LikenessTest {
       """
       cp -RL --parents "$1" "$2" .
       mkdir -p ".$(dirname "$3")" && ln -s "$3" ".$3"
-      printf 'tv television\\n' > ".$2/tsearch_data/shop.syn"
       chmod -R a+rX .
       """;
 
@@ -56,11 +54,7 @@ class LikenessTest {
     assertEquals(0, copy.directory(root.toFile()).start().waitFor());
     files = Path.of(root + folders[1], "tsearch_data");
     server = Postgres.start(Path.of(root + folders[0]));
-    execute(
-        """
-        CREATE EXTENSION unaccent SCHEMA public;
-        CREATE TEXT SEARCH DICTIONARY public.shop (TEMPLATE = synonym, SYNONYMS = shop)
-        """);
+    execute(Manual.sqlIn("standby.md"));
   }
 
   @AfterAll
@@ -72,43 +66,34 @@ class LikenessTest {
 
   @ParameterizedTest
   @CsvSource({
-    "english.stop, between, '', pg_catalog.english_stem",
-    "german.stop, zu, '', pg_catalog.german_stem",
-    "shop.syn, tv.*, tv telly, public.shop",
-    "unaccent.rules, ö.*, ö oe, public.unaccent"
+    "english.stop, between, ''",
+    "german.stop, zu, ''",
+    "english.stop, very, 'very\nsettee'",
+    "unaccent.rules, ö.*, ö oe"
   })
-  void anEditedDictionaryIsNoticed(String name, String line, String edited, String dictionary)
-      throws Exception {
-    Map<String, String> primary = read(new Likeness(() -> 0));
+  void anEditedDictionaryIsNoticed(String name, String line, String edited) throws Exception {
+    Likeness likeness = new Likeness(() -> 0);
+    Map<String, String> primary = read(likeness);
     Path file = files.resolve(name);
     Files.writeString(file, Files.readString(file).replaceAll("(?m)^" + line + "$", edited));
 
-    Map<String, String> standby = read(new Likeness(() -> 0));
+    Map<String, String> standby = read(likeness);
 
     String reason =
         assertThrows(SqlException.class, () -> Likeness.requireEqual(standby, primary))
             .getMessage();
-    assertTrue(reason.contains("dictionary " + dictionary), reason);
+    assertTrue(reason.contains("dictionary file " + name), reason);
   }
 
   @Test
-  void aNewDictionaryIsNoDifferenceEvenWithoutItsFile() throws Exception {
-    Likeness earlier = new Likeness(() -> 0);
-    var _ = read(earlier);
-    Path file = Files.copy(files.resolve("shop.syn"), files.resolve("lost.syn"));
-    execute("CREATE TEXT SEARCH DICTIONARY public.lost (TEMPLATE = synonym, SYNONYMS = lost)");
-    Files.delete(file);
-
-    assertEquals(read(new Likeness(() -> 0)), read(earlier));
-  }
-
-  @Test
-  @KnownBug(failsWith = "the two dictionaries pass for one")
-  void aRareWordAddedToPostgresqlsOwnStopWordsIsNoticed() throws Exception {
-    Map<String, String> primary = read(new Likeness(() -> 0));
-    Files.writeString(files.resolve("english.stop"), "settee\n", StandardOpenOption.APPEND);
-
-    assertNotEquals(primary, read(new Likeness(() -> 0)), "the two dictionaries pass for one");
+  void checksumsThatAnOrdinaryRoleCanHaveWrittenAreNotAskedFor() throws Exception {
+    assertTrue(Dictionaries.areIn(read(new Likeness(() -> 0))));
+    execute("CREATE ROLE clerk; ALTER SCHEMA tidemark_search OWNER TO clerk");
+    try {
+      assertFalse(Dictionaries.areIn(read(new Likeness(() -> 0))));
+    } finally {
+      execute("ALTER SCHEMA tidemark_search OWNER TO CURRENT_USER");
+    }
   }
 
   private static Map<String, String> read(Likeness likeness) throws SQLException {

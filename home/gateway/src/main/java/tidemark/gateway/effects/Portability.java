@@ -172,7 +172,7 @@ public final class Portability {
       refuse("it" + SEARCHES_UNPROVED);
     }
     Walk walk = new Walk();
-    walk.addIf(searches.areInText(sql), Trait.MAY_SEARCH_BY_DEFAULT);
+    walk.addIf(searches.mayUseDefault(words), Trait.MAY_SEARCH_BY_DEFAULT);
     walk.addIf(
         words.all().stream()
             .anyMatch(word -> word.isString() && Mentions.CLOCK_WORD.matcher(word.text()).find()),

@@ -106,10 +106,15 @@ public final class PortabilityReader {
     this.found = found;
   }
 
-  /** It takes no lock on any of the user's objects, and works on a standby. */
-  public static Portability read(Link link) throws SQLException {
+  /**
+   * It takes no lock on any of the user's objects, and works on a standby.
+   *
+   * @param areFilesCompared whether the dictionary files that come with PostgreSQL are
+   */
+  public static Portability read(Link link, boolean areFilesCompared) throws SQLException {
     Batch batch = new Batch();
-    Portability found = new Portability(new TextDates(batch), new Searches(batch));
+    Portability found =
+        new Portability(new TextDates(batch), new Searches(batch, areFilesCompared));
     PortabilityReader reader = new PortabilityReader(found);
     PortableBuiltIns.ROW_FILLERS.forEach(name -> found.ofClock.add(new Name(Use.CALL, name)));
     PortableBuiltIns.PARTICULAR_WORDS.forEach(word -> reader.markParticular(Use.READ, word));

@@ -3,24 +3,25 @@ package tidemark.gateway.effects;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import tidemark.postgres.connect.Batch;
 import tidemark.sql.syntax.Lexeme;
 import tidemark.sql.syntax.Lexemes;
 
 /**
- * Finds code that may search text by a dictionary which reads a file of the user's. The WAL does
- * not carry such a file, and an ordinary role cannot read it, so nothing proves that two servers
- * have the same one. It errs wide, but only in a database that has such a dictionary.
+ * Finds code that may search text by a dictionary whose file has not been compared between two
+ * servers. The WAL does not carry such a file. It errs wide, but only where there is such a
+ * dictionary.
  */
 final class Searches {
-  /** All but those that read no file, or only one that PostgreSQL comes with. */
+  /** All but those that read no file, or a compared one that PostgreSQL comes with. */
   private static final String UNPROVED =
       """
       WITH unproved AS (SELECT d.oid FROM pg_ts_dict d JOIN pg_ts_template t ON t.oid = dicttemplate
-        WHERE CASE WHEN tmplname IN ('simple', 'snowball') THEN dictinitoption
+        WHERE CASE WHEN NOT ? AND dictinitoption ~* 'stopwords|rules' THEN true
+          WHEN tmplname IN ('simple', 'snowball') THEN dictinitoption
             ~* ('stopwords"? = (?!''(danish|dutch|english|finnish|french|german|hungarian|italian'
               || '|nepali|norwegian|portuguese|russian|spanish|swedish|turkish)'')')
           WHEN tmplname = 'unaccent' THEN dictinitoption <> 'rules = ''unaccent'''
@@ -49,6 +50,12 @@ final class Searches {
 
   private static final Pattern CALLED_IDS = Pattern.compile("(?<=funcid )\\d+");
 
+  private static final int MAX_OPERAND_WORDS = 200;
+
+  /** None of these binds more tightly than an operator. */
+  private static final Set<String> BEFORE_OPERAND =
+      Set.of("(", ",", "and", "having", "not", "on", "or", "select", "when", "where");
+
   private final Set<String> provedConfigurations = new HashSet<>();
   private boolean hasUnprovedConfiguration;
 
@@ -58,9 +65,9 @@ final class Searches {
   private final Set<String> byConfiguration = new HashSet<>();
 
   /** It is of use to whatever follows in that batch. */
-  Searches(Batch batch) {
-    batch.each(CONFIGURATIONS, this::addConfiguration);
-    batch.each(FUNCTIONS, this::addFunction);
+  Searches(Batch batch, boolean areFilesCompared) {
+    batch.each(CONFIGURATIONS, this::addConfiguration, areFilesCompared);
+    batch.each(FUNCTIONS, this::addFunction, areFilesCompared);
   }
 
   private void addConfiguration(ResultSet row) throws SQLException {
@@ -112,18 +119,49 @@ final class Searches {
   }
 
   private boolean namesProved(Lexemes words, int call) {
-    if (!words.at(call + 1).is("(")) {
+    if (extraArguments(words, call) <= 0) {
       return true;
     }
-    List<Lexemes> arguments = words.argumentsOf(call);
-    int withDefault = words.at(call).text().matches("ts_headline|json.*") ? 2 : 1;
-    if (arguments.size() <= withDefault) {
-      return true;
-    }
-    Lexemes first = arguments.getFirst();
+    Lexemes first = words.argumentsOf(call).getFirst();
     boolean isAlone =
         first.size() == 1
             || (first.size() == 3 && first.at(1).is("::") && first.at(2).is("regconfig"));
     return isAlone && first.at(0).isString() && isProved(first.at(0).text());
+  }
+
+  /** Whether a search in a query may go by the session's default configuration. */
+  boolean mayUseDefault(Lexemes words) {
+    return hasUnprovedConfiguration
+        && IntStream.range(0, words.size()).anyMatch(at -> mayUseDefault(words, at));
+  }
+
+  private boolean mayUseDefault(Lexemes words, int at) {
+    Lexeme word = words.at(at);
+    if (!word.isName()) {
+      return word.keyword().contains("@@") && !followsVector(words, at);
+    }
+    // One more argument of a headline may be its options.
+    return byConfiguration.contains(word.text())
+        && extraArguments(words, at) <= (word.text().equals("ts_headline") ? 1 : 0);
+  }
+
+  /** A match parses only text on its left. */
+  private static boolean followsVector(Lexemes words, int match) {
+    int at = match;
+    int depth = 0;
+    do {
+      at--;
+      depth += words.at(at).is(")") ? 1 : words.at(at).is("(") ? -1 : 0;
+    } while (depth > 0 && at > Math.max(0, match - MAX_OPERAND_WORDS));
+    return depth == 0
+        && words.at(at).is("(")
+        && words.at(at - 1).is("to_tsvector")
+        && BEFORE_OPERAND.contains(words.at(at - 2).keyword());
+  }
+
+  /** Those beyond the fewest that the function takes. */
+  private static int extraArguments(Lexemes words, int call) {
+    int fewest = words.at(call).text().matches("ts_headline|json.*") ? 2 : 1;
+    return words.at(call + 1).is("(") ? words.argumentsOf(call).size() - fewest : 0;
   }
 }

@@ -351,7 +351,7 @@ record CatalogGraphTest(Path programs) {
   private static Portability besideTopology() throws SQLException {
     try (Link link = Link.open(newDatabase())) {
       link.execute("SET search_path = public;" + TOPOLOGY);
-      return PortabilityReader.read(link);
+      return PortabilityReader.read(link, /* areFilesCompared= */ false);
     }
   }
 
@@ -365,6 +365,32 @@ record CatalogGraphTest(Path programs) {
               AS $$BEGIN EXECUTE 'INSERT INTO ' || TG_ARGV[0] || ' DEFAULT VALUES'; RETURN NULL; END$$;
             CREATE TRIGGER audit AFTER INSERT ON t EXECUTE FUNCTION audit('log')
             """));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          true  | RESET ALL
+          true  | EXECUTE 'reset all'
+          true  | RESET "application_name"
+          true  | SET LOCAL application_name TO DEFAULT
+          true  | PERFORM set_config('application_name', $1, false)
+          false | PERFORM set_config('application_name', 'job', false)
+          false | RAISE 'cannot reset all counters'
+          false | RESET work_mem
+          """)
+  void aRoutineThatMayResetTheApplicationsNameIsFound(boolean resets, String statement)
+      throws SQLException {
+    admin.execute(
+        "CREATE PROCEDURE tidy(text) LANGUAGE plpgsql AS $$BEGIN %s; END$$".formatted(statement));
+    try {
+      assertEquals(resets, lookout.look().graph().mayResetName());
+    } finally {
+      admin.execute("DROP PROCEDURE tidy");
+    }
   }
 
   private static boolean pinsAnInsert(String schema) throws SQLException {

@@ -14,17 +14,10 @@ public final class VerifierFunction {
   // A schema named like a role would come first on that role's search path.
   private static final String SCHEMA = "tidemark_logins";
 
-  public static final String CALL = SCHEMA + ".scram_verifiers()";
+  private static final TrustedFunction FUNCTION = new TrustedFunction(SCHEMA, "scram_verifiers");
 
-  /** Its owner, if the current role may call it, and only a superuser can have written it. */
-  public static final String OWNER =
-      """
-      (SELECT proowner FROM pg_proc p JOIN pg_namespace n ON n.oid = pronamespace
-        JOIN pg_roles r ON r.oid = proowner AND r.oid = nspowner
-        WHERE nspname = '%s' AND proname = 'scram_verifiers' AND pronargs = 0 AND prosecdef
-          AND rolsuper AND has_schema_privilege(n.oid, 'USAGE')
-          AND has_function_privilege(p.oid, 'EXECUTE'))"""
-          .formatted(SCHEMA);
+  public static final String CALL = FUNCTION.call();
+  public static final String OWNER = FUNCTION.owner();
 
   /** Home runs as the publication's owner. A superuser needs no function. */
   private static final String CALLER =

@@ -48,6 +48,7 @@ import tidemark.harness.Programs;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.FreePorts;
 import tidemark.testkit.KnownBug;
+import tidemark.testkit.Manual;
 import tidemark.testkit.Postgres;
 
 /** A far site with a hot standby of its own, whose every answer is held against the primary's. */
@@ -88,6 +89,7 @@ class StandbyTest {
             "--standby=eu=postgresql://app:secret@127.0.0.1:" + port + "/shop",
             "--standby=home=postgresql://app:secret@127.0.0.1:" + port + "/postgres");
     fronted.direct("CREATE ROLE staff BYPASSRLS; CREATE ROLE web LOGIN IN ROLE staff");
+    fronted.direct(Manual.sqlIn("standby.md"));
     fronted.trustEveryone();
     // Each standby is a copy of these. An analysis at the wrong moment makes 40001 of an error.
     configure(fronted.server(), "SET hot_standby_feedback = on", "SET autovacuum = off");
@@ -176,6 +178,24 @@ class StandbyTest {
       expectFromStandby(query(MOVES));
     } finally {
       fronted.direct("DROP TEXT SEARCH DICTIONARY own CASCADE");
+    }
+  }
+
+  @Test
+  void soDoesOneByPostgresqlsOwnFilesUnlessTheyAreCompared() throws Exception {
+    fronted.direct("CREATE EXTENSION unaccent; DROP SCHEMA tidemark_search CASCADE");
+    String select = "SELECT %s FROM memo WHERE random() < 2";
+    try {
+      catchUp();
+      awaitStandby();
+      for (String form : forms.sections().get("search by a file")) {
+        expectFromHome(select.formatted(form));
+      }
+      expectFromStandby(
+          query(select.formatted("to_tsvector('simple', due) @@ to_tsquery('simple', 'dog')")));
+    } finally {
+      fronted.direct("DROP EXTENSION unaccent;" + Manual.sqlIn("standby.md"));
+      catchUp();
     }
   }
 
