@@ -107,13 +107,15 @@ public final class Portability {
 
   final TextDates textDates;
   final Searches searches;
+  final TopologyCasts topology;
 
   /** Whether a domain's check or a cast that no query need name may read the clock. */
   boolean readsClockAnywhere;
 
   boolean searchesAnywhere;
 
-  Portability(TextDates textDates, Searches searches) {
+  Portability(TextDates textDates, Searches searches, TopologyCasts topology) {
+    this.topology = topology;
     this.searches = searches;
     this.textDates = textDates;
   }
@@ -161,6 +163,9 @@ public final class Portability {
     Lexemes words = Lexemes.of(sql, _ -> refuse("a part of it cannot be read"));
     if (SERVERS_SETTING.matcher(sql).find()) {
       refuse("it may read one of the server's own settings");
+    }
+    if (topology.isTypeSpelledIn(sql)) {
+      refuse("it may read a topology's tables by a cast");
     }
     Code code = TextScan.ofStatements(sql);
     dropColumns(code, words);

@@ -62,9 +62,13 @@ public final class PortabilityReader {
       FROM pg_operator WHERE oid >= 16384
       """;
 
+  /** PostGIS's own casts only compute, and would bring in all routines of the same name. */
   private static final String UNNAMED =
-      """
-      SELECT ':funcid ' || castfunc FROM pg_cast WHERE oid >= 16384
+      TopologyCasts.CONFINED
+          + """
+      SELECT ':funcid ' || castfunc FROM pg_cast JOIN pg_proc p ON p.oid = castfunc
+        WHERE pg_cast.oid >= 16384 AND castsource NOT IN (SELECT oid FROM confined)
+          AND (provolatile = 'i' AND probin ~ '/postgis-') IS NOT TRUE
       UNION SELECT ':funcid ' || amproc::oid FROM pg_amproc a JOIN pg_proc p ON p.oid = amproc
         JOIN pg_language l ON l.oid = prolang WHERE a.oid >= 16384 AND lanname NOT IN ('c', 'internal')
       UNION SELECT conbin::text FROM pg_constraint WHERE contypid >= 16384 AND conbin IS NOT NULL
@@ -114,7 +118,8 @@ public final class PortabilityReader {
   public static Portability read(Link link, boolean areFilesCompared) throws SQLException {
     Batch batch = new Batch();
     Portability found =
-        new Portability(new TextDates(batch), new Searches(batch, areFilesCompared));
+        new Portability(
+            new TextDates(batch), new Searches(batch, areFilesCompared), new TopologyCasts(batch));
     PortabilityReader reader = new PortabilityReader(found);
     PortableBuiltIns.ROW_FILLERS.forEach(name -> found.ofClock.add(new Name(Use.CALL, name)));
     PortableBuiltIns.PARTICULAR_WORDS.forEach(word -> reader.markParticular(Use.READ, word));
@@ -133,6 +138,7 @@ public final class PortabilityReader {
     found.graph = GraphReader.read(link, new CatalogGraph(), NamePatterns.NONE);
     found.routines = Set.copyOf(found.graph.routineNames.values());
     found.graph.readersOfUnknownTables.forEach(name -> reader.markParticular(Use.CALL, name));
+    found.topology.routines.forEach(name -> reader.markParticular(Use.CALL, name));
     return found;
   }
 
@@ -170,7 +176,7 @@ public final class PortabilityReader {
 
   private void addReader(ResultSet row) throws SQLException {
     Name name = new Name(row.getBoolean(1) ? Use.CALL : Use.READ, row.getString(2));
-    if (row.getBoolean(3)) {
+    if (row.getBoolean(3) || found.topology.isTypeSpelledIn(row.getString(5))) {
       found.particular.add(name);
     } else if (row.getBoolean(4) || makesDateOfText(row)) {
       found.ofClock.add(name);

@@ -338,19 +338,46 @@ record CatalogGraphTest(Path programs) {
 
   @Test
   void butItRunsOnNoStandby() throws SQLException {
-    Portability portability = besideTopology();
-    assertThrows(SqlException.class, () -> portability.of("SELECT geometry(NULL)"));
+    Portability portability =
+        besideTopology(
+            """
+        CREATE FUNCTION given() RETURNS topogeometry[] RETURN '{(1)}'::topogeometry[];
+        CREATE FUNCTION declared() RETURNS point LANGUAGE plpgsql
+          AS $$DECLARE t TopoGeometry = '(1)'; BEGIN RETURN t; END$$;
+        CREATE VIEW viewed AS SELECT declared()
+        """);
+    for (String value :
+        List.of(
+            "geometry(NULL)",
+            "'(1)'::topogeometry::point",
+            "('{(1)}'::_topogeometry)[1]::point",
+            "(given())[1]::point",
+            "declared()",
+            "(TABLE viewed)")) {
+      assertThrows(SqlException.class, () -> portability.of("SELECT " + value), value);
+    }
+  }
+
+  @Test
+  void aQueryThatCannotReachItDoes() throws SQLException {
+    assertDoesNotThrow(besideTopology("")::requireOfUse);
+  }
+
+  @Test
+  void aColumnOfItsTypeReachesIt() throws SQLException {
+    Portability portability = besideTopology("CREATE TABLE plot (shape topogeometry)");
+    assertThrows(SqlException.class, () -> portability.of("SELECT shape::point FROM plot"));
   }
 
   @Test
   @KnownBug(failsWith = "uses geometry")
-  void aQueryThatCannotReachItDoes() throws SQLException {
-    assertDoesNotThrow(besideTopology()::requireOfUse);
+  void butKeepsNoOtherQueryOffTheStandby() throws SQLException {
+    assertDoesNotThrow(besideTopology("CREATE TABLE plot (shape topogeometry)")::requireOfUse);
   }
 
-  private static Portability besideTopology() throws SQLException {
+  private static Portability besideTopology(String more) throws SQLException {
     try (Link link = Link.open(newDatabase())) {
-      link.execute("SET search_path = public;" + TOPOLOGY);
+      link.execute("SET search_path = public;" + TOPOLOGY + ";" + more);
       return PortabilityReader.read(link, /* areFilesCompared= */ false);
     }
   }
