@@ -12,6 +12,6 @@
 
 **Still open.** A trigger that runs a variable or `TG_ARGV` as SQL pins, since it can set anything. `CatalogGraphTest.aTriggerThatIsOnlyGivenATablesNamePinsNoSession` is expected to fail. Reading the arguments of each trigger would mend that form.
 
-In a rerun with `postgis_topology` no session ended, but none used the standby either. That is now deliberate, since nothing shows which tables the cast reads. `butItRunsOnNoStandby` guards it, and `aQueryThatCannotReachItDoes` is expected to fail.
+In a rerun with `postgis_topology` no session ended, but none used the standby either. That was [mended later](bug-topology-turned-the-standby-off.md).
 
 **Tests.** `CatalogGraphTest.theCastOfATopologyPinsNoSession`, three new cases of `allUnreadCodeMayKeepStateUnlessItIsVouchedFor`, and `GivingWayTest.soDoesOneOfAnotherDatabaseWhenThoseHaveTheirHalfOfThePool`. All failed before.

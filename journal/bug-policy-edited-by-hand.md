@@ -16,6 +16,6 @@
 
 **Cost.** Four of the hashes together took 0.06 ms of a small database's time. With 5,000 policies, theirs took 1.2 ms. Both are medians of 500, and each heartbeat pays them. A tester with 10,000 views and 90 writes a second saw a heartbeat's check go from 1.2 to 5.9 ms, or from 7% to 34% of one of PostgreSQL's cores, in one run each against 0.3.0. Leaving a large catalog to the sweep would undo that, but sites would then show rows after a token that hides them.
 
-**Still open.** An edit of `pg_trigger`, `pg_attrdef`, `pg_constraint` or `pg_depend` waits for the sweep, and so ignores tokens. They can have tens of thousands of rows, at about 0.2 ms a thousand. And a pooled connection keeps what it has cached of a table, as any open session of PostgreSQL does, so a read that is passed through can miss the edit. Home cannot tell a hand edit from a migration when anything else has tripped a wire. It would have to replace its connections after every migration, and could not replace the pinned ones.
+**Still open.** An edit of `pg_trigger`, `pg_attrdef`, `pg_constraint` or `pg_depend` waits for the sweep, and so ignores tokens. They can have tens of thousands of rows, at about 0.2 ms a thousand. The pool's connections were [taken up later](bug-pool-kept-an-edited-policy.md).
 
-**Tests.** `CatalogChangesTest` and `AlteredBuiltInsTest.aPolicyThatIsEditedByHandIsObeyed`. The expected failure is `soItIsByANewSessionsReadThatIsPassedThrough`.
+**Tests.** `CatalogChangesTest` and `AlteredBuiltInsTest.aPolicyThatIsEditedByHandIsObeyed`.

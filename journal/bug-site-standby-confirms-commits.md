@@ -15,6 +15,10 @@
 | Change `synchronous_standby_names`, or the standby's `primary_conninfo` | Permission denied for both. |
 | End the standby's sender every 50 ms, which works as the recipe uses home's role | The standby came back after 5 s, and confirmed all four writes in the moment before it was ended again. The first had waited 4.5 s. |
 | Confirm a write only once another standby has it | `sync_state` and `flush_lsn` are null for that role. A slot shows a position, but a standby need not have one, and nothing says which standby the operator will promote. |
+| Use no such standby | Caches already refuse it. It confirmed a commit with no node of ours running at all. |
+| End its sender and drop its slot, so that it cannot come back | If it streams as a superuser, both are refused, and it confirms the next commit. If it streams as home's role, it stays out. But it was then the only standby, and the next commit was still waiting when we gave up after 12 s. |
+
+**Why no rule can be right.** Take a primary with one sender under the default name, which a cache has been given. Either that is the standby which the operator will promote, or the one meant for that is down and has no slot. The two servers show the same in both cases. The first is a sound cluster, and shutting its standby out or refusing its writes stops it for good. In the second, anything less loses the write. The same write is lost with no Tidemark there.
 
 We did not build the last option, which is to refuse every write while the name is listed. It would not cover direct writers, or a standby that no cache has been given yet, which looks just like a second one at home. A standby without a slot cannot be told from its namesake either, so a sound cluster could be stopped.
 
