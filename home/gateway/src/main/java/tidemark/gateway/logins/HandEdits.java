@@ -38,11 +38,25 @@ final class HandEdits {
           """
               .formatted(String.join(",", CATALOGS));
 
+  private static final String DENIED = "42501";
+
   private long hash;
   private Set<String> known = Set.of();
 
   /** Whether there is one that no earlier call has told of. Calls must not overlap. */
   boolean areNew(Link link) throws SQLException {
+    try {
+      return look(link);
+    } catch (SQLException e) {
+      // A database that hides one of these catalogs must still have its roles watched.
+      if (DENIED.equals(e.getSQLState())) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private boolean look(Link link) throws SQLException {
     long newHash = link.one(HASH, row -> row.getLong(1));
     if (newHash == hash) {
       return false;
