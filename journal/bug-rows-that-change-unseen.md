@@ -47,6 +47,6 @@ We reproduced that with `heap_force_kill` of pg_surgery, which comes with Postgr
 - its counts of inserted, updated, deleted, live and dead rows, even after a forced flush.
 
 Its lock can come and go between two heartbeats. So only the rows or the physical WAL show it. The first means reading every table every 2 s. The second means a second stream of the whole server's WAL, and still misses an extension that logs nothing.
-Mirroring nothing while pg_surgery is installed would close this one case, at the price of every local read for those who have once repaired a table. `postgres verify` puts the mirror right at once. The expected failure is `PlainTablesTest.aRowThatAnExtensionRemovesFromItsPageIsGone`.
+Mirroring nothing while pg_surgery is installed would cost those who have once repaired a table every local read, and not close even this case. We made the extension, removed a row and dropped it again in one transaction, so that no snapshot had it. A site still counted three rows for two 3 s later. `postgres verify` puts the mirror right at once. The expected failure is `PlainTablesTest.aRowThatAnExtensionRemovesFromItsPageIsGone`.
 
 **Tests.** `PlainTablesTest`, in which a superuser does by hand what the extensions do. All but the one for ordinary ties failed before. The simulator has the migration `EXCHANGE_FILE`. The first four rows above were also run on the extensions themselves, with PostgreSQL 18.

@@ -2,15 +2,9 @@
 
 The manual of release 0.3.0 admitted several wrong answers and holes. We held each against the promises. Nothing here was built, unless it says so.
 
-## Bugs with a fix left to try
+## Bugs that were taken up later
 
-| Bug | What would mend it |
-|---|---|
-| A removed node's key reads all data for good | A list of withdrawn certificates, spread as the `users` file is. Today only a new authority shuts a key out. |
-| Each home pod of the chart mounts all three keys | A mount by `subPathExpr` would pick one, but such a mount never sees a renewed certificate. One StatefulSet for each node would do, and changes the pods' names. |
-| A cache's key can lie about failovers | Home nodes would have to sign what caches pass on for them. |
-| A table that was taken out comes back when it is renamed | Keeping the ids that a pattern has matched. |
-| [A function that is gone by the end of its statement](bug-seed-of-a-passing-function.md) can lose a seed of `random()`, and a stable C function is believed to leave nothing | Pinning in both cases. That would pin every session beside a migration, or that uses an unknown extension. |
+[A lost key](bug-lost-key-kept-its-connections.md), [the chart's keys](bug-chart-shared-home-keys.md), [a table that came back](bug-taken-out-came-back.md) and [a lost seed](bug-seed-of-a-passing-function.md) have their own entries.
 
 ## Bugs that conflict with another promise
 
