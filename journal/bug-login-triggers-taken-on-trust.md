@@ -10,6 +10,6 @@
 
 **Cost.** In the second case every session is pinned, trigger or not. In the third, a start-up option cannot raise the bound above the default, though a `SET` can.
 
-In the mirrored database a failed look is as a rule only a slow moment, and a pin would end the role's open sessions. So there such a role's new connection is refused with `57P03` instead. That branch has no test.
+In the mirrored database a failed look is as a rule only a slow moment, and a pin would end the role's open sessions. So there such a role's new connection is refused with `57P03` instead. `aLoginToTheMirroredDatabaseIsRefusedIfNobodyCanListItsTriggers` covers that.
 
 **Tests.** In `LoginStateTest`, both cases of `andIfHomeCouldOnceOrItsRoleMayNotListTriggers`, and `aTriggersBoundOnStalenessHoldsThoughItIsTheDefault`. All failed before.

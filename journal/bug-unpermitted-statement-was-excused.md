@@ -11,5 +11,5 @@ without calling it stalled, so the site took it to be running, and waited. It st
 
 **Cost.** Such a statement now gets an error where it might have succeeded late.
 
-**Test.** `UnpermittedStreamTest`. The three seeds passed with this rule added to the build that they had failed on. They are no test, since other changes moved them within minutes.
+**Tests.** `UnpermittedStreamTest`, and `FullPoolTest.aCommitThatTheLinkHoldsBackIsAnsweredInTime`. Without the rule, the latter leaves a simple query of a write and its `COMMIT` unanswered if the link is slow for 4.1 s. The three seeds passed with this rule added to the build that they had failed on. They are no test, since other changes moved them within minutes.
 The early run was older than permits, so its cause must have been another. We saw no other late answer.

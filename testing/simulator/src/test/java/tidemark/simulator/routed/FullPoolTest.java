@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.postgres.stream.StreamLimits;
 import tidemark.simulator.postgres.Command;
 import tidemark.simulator.postgres.Postgres;
@@ -52,6 +54,36 @@ class FullPoolTest {
           Line.Reply reply = send(run, reader, Step.read(Query.PASSED_THROUGH, "t0", 0));
 
           assertEquals("53000", Objects.requireNonNull(reply.error()).state());
+        });
+  }
+
+  /** It reaches home with a permit that has run out, and the next one is as slow to come. */
+  @ParameterizedTest
+  @ValueSource(longs = {3_900, 4_000, 4_100, 4_200, 4_300})
+  void aCommitThatTheLinkHoldsBackIsAnsweredInTime(long heldMillis) {
+    RoutedRun.run(
+        1,
+        _ -> SETUP,
+        run -> {
+          run.awaitService();
+          run.context.faults().hasStruck = true;
+          run.world.links().setRoundTrip(Deployment.FAR, 500 * MILLIS);
+          run.world.runFor(5 * SECONDS);
+          Client writer = connect(run);
+          assertNull(send(run, writer, Step.of(Step.Plain.OTHER, "BEGIN")).error());
+          assertNull(send(run, writer, write(run, 0)).error());
+
+          run.world.links().setRoundTrip(Deployment.FAR, 8 * SECONDS);
+          List<Line.Reply> replies = new ArrayList<>();
+          writer.send(
+              List.of(write(run, 1), Step.of(Step.Plain.COMMIT, "COMMIT")),
+              Line.Form.SIMPLE,
+              replies::add);
+          run.world.runFor(heldMillis * MILLIS);
+          run.world.links().setRoundTrip(Deployment.FAR, 500 * MILLIS);
+          run.world.runFor(5 * SECONDS - heldMillis * MILLIS);
+
+          assertEquals(1, replies.size(), "answers within 5 s");
         });
   }
 

@@ -491,10 +491,20 @@ class CarriedStateTest {
 
   @Test
   void anotherSessionsTemporaryFunctionEndsNoSession() throws Exception {
+    assertOutlastsAFunctionThatItNeverRan("pg_temp.other");
+  }
+
+  @Test
+  @KnownBug(failsWith = "57P01")
+  void norDoesAnyOtherThatItNeverRan() throws Exception {
+    assertOutlastsAFunctionThatItNeverRan("other");
+  }
+
+  private static void assertOutlastsAFunctionThatItNeverRan(String name) throws Exception {
     try (RawClient client = connect()) {
       runEach(client, "BEGIN; SELECT 1" + ELSEWHERE);
       fronted.direct(
-          "CREATE FUNCTION pg_temp.other() RETURNS int RETURN 1; DROP FUNCTION pg_temp.other");
+          "CREATE FUNCTION %s() RETURNS int RETURN 1; DROP FUNCTION %1$s".formatted(name));
       runEach(client, "COMMIT");
       takeConnection();
       client.send(RawClient.query("SELECT current_setting('app.unset', true) IS NULL"));

@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -419,6 +420,31 @@ class LoginStateTest {
         ask(admin, "UPDATE mood SET value = 'late'");
         assertEquals("early", ask(client, "SHOW app.mood"));
       }
+    }
+  }
+
+  @Test
+  void aLoginToTheMirroredDatabaseIsRefusedIfNobodyCanListItsTriggers(@TempDir Path dir)
+      throws Exception {
+    assumeTrue(fronted.direct("SELECT current_setting('server_version_num')").compareTo("17") > 0);
+    try (Fronted blind = Fronted.start(dir, 2, 2, "CREATE TABLE item (id int PRIMARY KEY)")) {
+      blind.direct(
+          """
+          CREATE ROLE clerk LOGIN PASSWORD 'secret';
+          REVOKE SELECT ON pg_event_trigger FROM PUBLIC;
+          CREATE FUNCTION greet() RETURNS event_trigger LANGUAGE plpgsql AS 'BEGIN END';
+          CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()
+          """);
+      Eventually.expect(
+          "a refusal for that reason",
+          () -> {
+            try (var _ = Fronted.connect(blind.port(Fronted.FAR), "shop", "clerk", "secret")) {
+              return false;
+            } catch (SQLException refusal) {
+              return refusal.getSQLState().equals("57P03")
+                  && refusal.getMessage().contains("login triggers");
+            }
+          });
     }
   }
 
