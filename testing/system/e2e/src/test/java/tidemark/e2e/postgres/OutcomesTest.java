@@ -550,6 +550,27 @@ class OutcomesTest {
     assertEquals(List.of("1"), answers(client));
   }
 
+  @Test
+  @KnownBug(failsWith = "expected: <\\[22P02]> but was: <\\[0]>")
+  void aPreparedStatementsParameterKeepsItsTypeThroughAMigration() throws Exception {
+    String read = "SELECT n FROM retyped WHERE id = 1";
+    String sql = "SELECT count(*) FROM retyped WHERE id = 1 AND n = $1";
+    last(client, "CREATE TABLE retyped (id int PRIMARY KEY, n int)");
+    fronted.awaitLocal(read);
+    Eventually.expect(
+        "a statement that PostgreSQL has not parsed",
+        () -> {
+          client.exchange(FramedMessage.about('C', 'S', "by_n"), FramedMessage.SYNC);
+          client.exchange(
+              parse("by_n", sql), bind("", "by_n", "1"), execute("", 0), FramedMessage.SYNC);
+          return !"postgres".equals(client.parameters.get("tidemark.source"));
+        });
+    last(client, "ALTER TABLE retyped ALTER n TYPE numeric");
+    fronted.awaitLocal(read);
+    client.send(bind("", "by_n", "1.5"), execute("", 0), FramedMessage.SYNC);
+    assertEquals(List.of("22P02"), answers(client));
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void theShortestIdleTimeoutEndsNoLoneQuery(boolean isSetInQuery) throws Exception {
