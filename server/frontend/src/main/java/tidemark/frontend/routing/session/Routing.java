@@ -18,6 +18,7 @@ import tidemark.frontend.routing.state.State;
 import tidemark.frontend.uplink.Uplink;
 import tidemark.origin.Backend;
 import tidemark.origin.LogSight;
+import tidemark.passthrough.tunnel.Bearings;
 import tidemark.sql.catalog.Catalog;
 import tidemark.sql.catalog.Origin;
 import tidemark.sql.imprint.Targets;
@@ -154,10 +155,23 @@ public final class Routing extends LoopShare {
    */
   public long resolve(long givenToken, String text, State session) {
     Origin origin = GivenToken.isPosition(givenToken) ? origin() : null;
-    if (GivenToken.isOfUnknownServer(givenToken, text, origin)) {
+    if (GivenToken.isOfUnknownServer(givenToken, text, origin) || mayHaveLowerOffset(givenToken)) {
       session.demandProofFromNow();
     }
     return GivenToken.resolve(givenToken, text, origin);
+  }
+
+  /**
+   * A cluster of an old release agrees on no offset, so its newest token can seem long covered.
+   * Offsets differ by whole leaps.
+   */
+  private boolean mayHaveLowerOffset(long givenToken) {
+    if (givenToken == 0 || GivenToken.isPosition(givenToken)) {
+      return false;
+    }
+    Bearings bearings = uplink().bearings();
+    return bearings.isShared()
+        && givenToken < Math.max(bearings.offset(), bearings.highestTs()) - Origin.LEAP / 2;
   }
 
   /**

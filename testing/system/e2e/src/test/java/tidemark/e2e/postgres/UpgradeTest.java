@@ -78,6 +78,26 @@ class UpgradeTest {
     }
   }
 
+  /** Of a cluster of 0.2.0, another sees only the publication and the tokens. */
+  @Test
+  void aTokenOfAReleaseThatAgreesOnNoOffsetIsReflected(@TempDir Path dir) throws Exception {
+    String read = "SELECT v FROM item WHERE id = 0";
+    String schema = SCHEMA + "CREATE PUBLICATION tidemark_cluster_old";
+    try (Fronted fronted = Fronted.start(dir, 250, POOL_SIZE, schema)) {
+      fronted.awaitLocal(read);
+      try (Session far = fronted.far();
+          Session home =
+              new Session(Fronted.connect(fronted.port("home-1"), "shop", "app", "secret"))) {
+        for (int v = 1; v <= 5; v++) {
+          far.read(read);
+          long token = home.write("UPDATE item SET v = v + 1 WHERE id = 0");
+          far.read("SELECT tidemark.use_token('%d')".formatted(token - (1L << 32)));
+          assertEquals(Integer.toString(v), far.read(read));
+        }
+      }
+    }
+  }
+
   private static DevCluster startBeside(Fronted first, Path dir) throws Exception {
     return DevCluster.start(
         dir,
