@@ -47,6 +47,6 @@ The rest is worked out, not measured.
 - A read after 9 ms without any waits for one round trip within the site.
 - While one cache is paused, until its site drops it, and while a site is split, **all the site's reads wait for a proof**, which takes a trip home and the wait for the next probe. So they do once when a cache stops or dies. If home is away too, they fail.
 
-## What is left
+## Later
 
-A cache that is on nobody's list can still confirm a write: one that is just starting, or one that its site has dropped and that has not yet become a relay. If its notice is also lost or late, the others miss the write. `SharedTokensTest.aWriteThroughANodeThatItsSiteHasDroppedIsSeen` shows that as a known bug.
+A cache that was on nobody's list could still confirm a write. [The fix for that](bug-write-through-an-unknown-cache.md) makes a dead neighbour cost 2 s of proofs, and not one.

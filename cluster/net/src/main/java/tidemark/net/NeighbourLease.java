@@ -3,10 +3,12 @@ package tidemark.net;
 import static tidemark.core.Scheduler.MILLIS;
 import static tidemark.core.Scheduler.SECONDS;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -27,6 +29,9 @@ public final class NeighbourLease {
   /** The longest that a write waits for the nodes of its own site. */
   public static final long PATIENCE_NANOS = 10 * MILLIS;
 
+  /** For how long a proof lasts, and with it a cache's trust that its site knows of it. */
+  public static final long PROOF_NANOS = 2 * SECONDS;
+
   /** A little is held back, in case this clock runs slow. */
   private static final long LEASE_NANOS = PATIENCE_NANOS * 15 / 16;
 
@@ -38,6 +43,7 @@ public final class NeighbourLease {
 
   private static final int QUESTION = 'q';
   private static final int GRANT = 'g';
+  private static final int FAREWELL = 'f';
   private static final long NEVER = Long.MIN_VALUE;
 
   private static final class Neighbour {
@@ -47,8 +53,11 @@ public final class NeighbourLease {
     long leasedUntilNanos = NEVER;
     long nextQuestionNanos = NEVER;
 
-    /** When it was first missing from the site's members. */
+    /** If it is missing from the site's members, when it stops counting on being one. */
     long leftNanos = NEVER;
+
+    /** It has said that it stops, and no new process of its name is counted on before this. */
+    long stoppedUntilNanos = NEVER;
   }
 
   private final Scheduler scheduler;
@@ -56,11 +65,12 @@ public final class NeighbourLease {
   private final Supplier<List<Peer>> members;
   private final long incarnation;
   private final Map<String, Neighbour> neighbours = new LinkedHashMap<>();
-  private final Map<String, Long> grantedUntilNanos = new HashMap<>();
+  private final Map<Peer, Long> grantedUntilNanos = new HashMap<>();
   private final Map<Runnable, Long> waiters = new LinkedHashMap<>();
   private final AtomicBoolean willRenew = new AtomicBoolean();
   private volatile LongUnaryOperator proofs = _ -> 0;
   private volatile long heardUntilNanos = NEVER;
+  private volatile long heldUntilNanos = NEVER;
   private volatile long renewalNanos = NEVER;
   private volatile boolean knowsNobody = true;
   private volatile FadingToken floor = FadingToken.NONE;
@@ -102,14 +112,30 @@ public final class NeighbourLease {
     }
   }
 
-  /** Whether a neighbour relies on being waited for. Only the scheduler's thread may ask. */
-  public boolean isHeldBy(Peer peer) {
-    return scheduler.nowNanos() < grantedUntilNanos.getOrDefault(peer.name(), NEVER);
+  /** Whether any node relies on being waited for, though it may not be among the members. */
+  public boolean isHeld() {
+    return scheduler.nowNanos() < heldUntilNanos;
+  }
+
+  /** Those nodes. Only the scheduler's thread may ask. */
+  public Set<Peer> holders() {
+    forgetOldGrants();
+    return Collections.unmodifiableSet(grantedUntilNanos.keySet());
+  }
+
+  private void forgetOldGrants() {
+    long nowNanos = scheduler.nowNanos();
+    grantedUntilNanos.values().removeIf(untilNanos -> untilNanos < nowNanos);
   }
 
   /** What all reads have to reflect in the place of notices that were missed; 0 if nothing. */
   public long floorAt(long nanos) {
     return floor.usefulTs(nanos);
+  }
+
+  /** Only the scheduler's thread may call it. */
+  public void raiseFloor(long token) {
+    floor = floor.raised(token, scheduler.nowNanos());
   }
 
   /** Whether the notices and the floor cover all that was confirmed before a read came. */
@@ -154,13 +180,21 @@ public final class NeighbourLease {
         send(peer, question);
       }
     }
-    grantedUntilNanos.values().removeIf(untilNanos -> untilNanos < nowNanos);
+    forgetOldGrants();
     advance();
+  }
+
+  /** Tells the neighbours that this node no longer counts on them to ask, on its own thread. */
+  public void sayFarewell() {
+    members.get().forEach(peer -> send(peer, new ByteWriter().int8(FAREWELL).toBytes()));
   }
 
   private void follow(List<Peer> present, long nowNanos) {
     for (Neighbour neighbour : neighbours.values()) {
-      neighbour.leftNanos = neighbour.leftNanos == NEVER ? nowNanos : neighbour.leftNanos;
+      long leftNanos = nowNanos + (nowNanos < neighbour.stoppedUntilNanos ? 0 : PROOF_NANOS);
+      if (neighbour.leftNanos == NEVER || leftNanos < neighbour.leftNanos) {
+        neighbour.leftNanos = leftNanos;
+      }
     }
     for (Peer member : present) {
       neighbours.computeIfAbsent(member.name(), _ -> new Neighbour()).leftNanos = NEVER;
@@ -215,9 +249,10 @@ public final class NeighbourLease {
   }
 
   private void seekProofSince(long nanos) {
-    long token = nanos > provedNanos ? proofs.applyAsLong(nanos) : 0;
+    long token =
+        nanos > provedNanos && nanos <= scheduler.nowNanos() ? proofs.applyAsLong(nanos) : 0;
     if (token != 0) {
-      floor = floor.raised(token, scheduler.nowNanos());
+      raiseFloor(token);
       provedNanos = nanos;
     }
   }
@@ -228,11 +263,18 @@ public final class NeighbourLease {
     }
     ByteReader in = new ByteReader(message);
     int kind = in.int8();
+    Neighbour neighbour = neighbours.get(from.name());
+    if (kind == FAREWELL) {
+      if (neighbour != null) {
+        neighbour.stoppedUntilNanos = scheduler.nowNanos() + PROOF_NANOS;
+      }
+      return;
+    }
     long asker = in.int64();
     long askedNanos = in.int64();
-    Neighbour neighbour = neighbours.get(from.name());
     if (kind == QUESTION) {
-      grantedUntilNanos.put(from.name(), scheduler.nowNanos() + PATIENCE_NANOS);
+      heldUntilNanos = scheduler.nowNanos() + PATIENCE_NANOS;
+      grantedUntilNanos.put(from, heldUntilNanos);
       send(from, grant(asker, askedNanos));
     } else if (kind != GRANT) {
       throw ByteReader.malformed();
@@ -248,7 +290,7 @@ public final class NeighbourLease {
 
   private void onGrant(Neighbour neighbour, long askedNanos, long number, long token) {
     if (number != neighbour.heardNumber) {
-      floor = floor.raised(token, scheduler.nowNanos());
+      raiseFloor(token);
       neighbour.heardNumber = number;
     }
     neighbour.leasedUntilNanos = Math.max(neighbour.leasedUntilNanos, askedNanos + LEASE_NANOS);

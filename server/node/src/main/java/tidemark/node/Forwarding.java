@@ -25,6 +25,7 @@ final class Forwarding implements AutoCloseable {
   private final @Nullable Security security;
   private final EventLoopScheduler thread = new EventLoopScheduler("floor");
   private final SiteFloors floors;
+  private final SharedTokens reads;
   private @Nullable ForwardServer server;
 
   Forwarding(
@@ -35,6 +36,7 @@ final class Forwarding implements AutoCloseable {
       SharedTokens reads) {
     this.wiring = wiring;
     this.security = security;
+    this.reads = reads;
     Floor floor = new Floor(thread);
     reads.standOn(floor::at);
     floors =
@@ -58,7 +60,8 @@ final class Forwarding implements AutoCloseable {
             address,
             wiring.network()::on,
             wiring.links().inUse(),
-            (token, then) -> thread.execute(() -> floors.raise(token, then)),
+            (token, then) ->
+                thread.execute(() -> floors.raise(token, () -> reads.tellStrangers(token, then))),
             security == null ? null : security::newTlsHandler,
             wiring.metrics());
     LOG.info("Requests to port {} go to the application at home", address.getPort());

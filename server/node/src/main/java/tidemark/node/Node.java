@@ -59,6 +59,7 @@ public final class Node {
   private final Role role;
   private final Frontend frontend;
   private final Uplink wayHome;
+  private final SharedTokens sharedTokens;
   private final @Nullable Forwarding forwarding;
   private final StatusExchange status;
   private final List<HttpRoute> adminRoutes;
@@ -128,12 +129,12 @@ public final class Node {
     EventLoopScheduler uplink = new EventLoopScheduler("uplink");
     Network beside = network.on(uplink);
     Supplier<List<Peer>> neighbours = sampled(role::neighbours);
-    SharedTokens sharedTokens =
-        uplink.call(
-            () ->
-                new SharedTokens(
-                    uplink, beside, () -> withRivals(neighbours.get()), new SecureRandom()));
-    sharedTokens.proveBy(role.backend());
+    Supplier<List<Peer>> wholeSite = () -> withRivals(neighbours.get());
+    sharedTokens =
+        uplink.call(() -> new SharedTokens(uplink, beside, wholeSite, new SecureRandom()));
+    if (!role.isReplica()) {
+      sharedTokens.proveBy(role.backend());
+    }
     uplink.call(
         () -> {
           sharedTokens.keepGreeting();
@@ -146,8 +147,8 @@ public final class Node {
     forwarding =
         role.isReplica()
             ? null
-            : new Forwarding(wiring, security, role.backend(), neighbours, sharedTokens);
-    wayHome = newUplink(uplink, beside, sharedTokens);
+            : new Forwarding(wiring, security, role.backend(), wholeSite, sharedTokens);
+    wayHome = newUplink(uplink, beside);
     role.fallBackOn(wayHome);
     frontend.stayReadyWhile(role::canPassThrough);
     frontend.routeThrough(
@@ -180,7 +181,7 @@ public final class Node {
         : Stream.concat(neighbours.stream(), rivals.stream()).distinct().toList();
   }
 
-  private Uplink newUplink(EventLoopScheduler own, Network network, SharedTokens sharedTokens) {
+  private Uplink newUplink(EventLoopScheduler own, Network network) {
     Supplier<Peer> leader = sampled(role::leader);
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     return own.call(
@@ -303,6 +304,7 @@ public final class Node {
       forwarding.close();
     }
     drained.join();
+    sharedTokens.leave().join();
     role.close();
     LOG.info("Stopped");
   }

@@ -29,9 +29,12 @@ public final class SharedToken {
   private final Neighbours neighbours;
   private final LongUnaryOperator siteFloor;
   private final NeighbourLease lease;
+  private final Standing standing;
 
-  SharedToken(Neighbours neighbours, NeighbourLease lease, LongUnaryOperator siteFloor) {
+  SharedToken(
+      Neighbours neighbours, NeighbourLease lease, Standing standing, LongUnaryOperator siteFloor) {
     this.lease = lease;
+    this.standing = standing;
     this.siteFloor = siteFloor;
     this.neighbours = neighbours;
   }
@@ -40,6 +43,11 @@ public final class SharedToken {
   public boolean share(Committed write, long nowNanos, Runnable onHeard) {
     note(write, nowNanos);
     return neighbours.tell(write, onHeard);
+  }
+
+  /** Whether a reply that has waited {@link SharedTokens#PATIENCE_NANOS} may leave unheard. */
+  public boolean mayLeaveUnheard() {
+    return standing.isKnown();
   }
 
   void note(Committed write, long nowNanos) {

@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -25,7 +27,8 @@ import tidemark.origin.LogSight;
  * Each role's {@link SharedToken}. The nodes of a site tell each other of their writes, so that an
  * application behind a load balancer reads its own too. A write's reply waits for them to answer,
  * but only briefly, and not for one that was late the last time, unless that holds a {@link
- * NeighbourLease}. The messages come and go on one thread, and any may ask for a token.
+ * NeighbourLease}. A node that they may not know of waits longer, with {@link Insistence}. The
+ * messages come and go on one thread, and any may ask for a token.
  */
 public final class SharedTokens {
   /** The longest that a write waits for the nodes of its own site. */
@@ -33,12 +36,17 @@ public final class SharedTokens {
 
   private static final long GREETING_PERIOD_NANOS = 500 * Scheduler.MILLIS;
 
+  /** No user has an empty name. */
+  private static final Role EVERY_ROLE = new Role("", "");
+
   private record Notice(Set<Peer> awaited, Runnable onHeard) {}
 
   private final Scheduler scheduler;
   private final Network network;
   private final Supplier<List<Peer>> neighbours;
   private final NeighbourLease lease;
+  private final Standing standing;
+  private final Insistence insistence;
   private final Map<Role, SharedToken> tokens = new ConcurrentHashMap<>();
   private volatile @Nullable SharedToken echo;
   private LongUnaryOperator siteFloor = _ -> 0;
@@ -49,6 +57,7 @@ public final class SharedTokens {
   /** Those whose last answer was late. */
   private final Set<Peer> tardy = new HashSet<>();
 
+  private volatile boolean isCache;
   private volatile long loginsAlteredNanos = Long.MIN_VALUE;
 
   /** Any thread may call the supplier. */
@@ -58,6 +67,8 @@ public final class SharedTokens {
       Supplier<List<Peer>> neighbours,
       RandomGenerator random) {
     lease = new NeighbourLease(scheduler, network, neighbours, random.nextLong());
+    standing = new Standing(scheduler, neighbours);
+    insistence = new Insistence(scheduler, standing);
     this.scheduler = scheduler;
     this.network = network;
     this.neighbours = neighbours;
@@ -82,15 +93,42 @@ public final class SharedTokens {
    * @param tokenSince gives a token for all that was confirmed before a time, or 0 if it has none
    */
   void proveBy(LongUnaryOperator tokenSince) {
+    isCache = true;
     lease.proveBy(tokenSince);
+    scheduler.execute(() -> standing.keepReviewing(nanos -> tokenSince.applyAsLong(nanos) != 0));
+  }
+
+  /** Spares the neighbours' reads a wait for this node, which is about to stop. */
+  public CompletableFuture<Void> leave() {
+    CompletableFuture<Void> sent = new CompletableFuture<>();
+    scheduler.execute(
+        () -> {
+          standing.end();
+          lease.sayFarewell();
+          scheduler.schedule(PATIENCE_NANOS, () -> sent.complete(null));
+        });
+    return sent;
   }
 
   /**
-   * Once {@link #PATIENCE_NANOS} has passed, all the neighbours' new reads will reflect the token,
-   * even if no message reaches them.
+   * Once {@link #PATIENCE_NANOS} has passed, the new reads of all who know of this node will
+   * reflect the token, even if no message reaches them.
    */
   public void impose(long token) {
     var _ = lease.number(token);
+  }
+
+  /** Runs a task once the caches that may not know of this one reflect a token too. */
+  public void tellStrangers(long token, Runnable onHeard) {
+    if (standing.isKnown()) {
+      onHeard.run();
+      return;
+    }
+    scheduler.execute(
+        () -> {
+          long number = lease.number(token);
+          insistence.hold(number, sender(number, EVERY_ROLE, Committed.ofRows(token)), onHeard);
+        });
   }
 
   SharedToken of(Role role) {
@@ -100,6 +138,7 @@ public final class SharedTokens {
             new SharedToken(
                 (write, onHeard) -> tell(role, write, onHeard),
                 lease,
+                standing,
                 nanos -> siteFloor.applyAsLong(nanos)));
   }
 
@@ -144,23 +183,31 @@ public final class SharedTokens {
     // The session counts its patience from now, and notices have to leave in order.
     synchronized (lease) {
       long number = lease.number(write.token());
-      if (!peers.isEmpty()) {
+      boolean mustWait = !peers.isEmpty() || lease.isHeld() || (isCache && !standing.isKnown());
+      if (mustWait) {
         scheduler.execute(() -> send(number, role, write, peers, onHeard));
       }
+      return mustWait;
     }
-    return !peers.isEmpty();
   }
 
-  private void send(long number, Role role, Committed write, List<Peer> peers, Runnable onHeard) {
+  private Consumer<Peer> sender(long number, Role role, Committed write) {
     ByteWriter out = new ByteWriter().int64(number).string(role.user()).string(role.database());
     write.writeTo(out);
     byte[] message = out.toBytes();
-    peers.forEach(to -> send(to, message));
+    return to -> send(to, message);
+  }
+
+  private void send(long number, Role role, Committed write, List<Peer> peers, Runnable release) {
+    Consumer<Peer> sender = sender(number, role, write);
+    Runnable onHeard = () -> insistence.hold(number, sender, release);
+    peers.forEach(sender);
     if (!tardy.isEmpty()) {
       tardy.retainAll(peers);
     }
     Notice notice = new Notice(new HashSet<>(peers), onHeard);
-    notice.awaited.removeIf(peer -> tardy.contains(peer) && !lease.isHeldBy(peer));
+    notice.awaited.removeAll(tardy);
+    notice.awaited.addAll(lease.holders());
     notices.put(number, notice);
     if (notice.awaited.isEmpty()) {
       // The network writes in tasks of its own, which are queued by now.
@@ -193,8 +240,12 @@ public final class SharedTokens {
       return;
     }
     // The role's first session here may be just about to log in.
-    SharedToken token = of(new Role(in.string(), in.string()));
+    Role role = new Role(in.string(), in.string());
+    SharedToken token = of(role);
     Committed write = Committed.readFrom(in);
+    if (role.equals(EVERY_ROLE)) {
+      lease.raiseFloor(write.token());
+    }
     noteLogins(write);
     Stream.of(token, echo)
         .filter(Objects::nonNull)
@@ -204,6 +255,7 @@ public final class SharedTokens {
   }
 
   private void onAnswer(Peer from, long number) {
+    insistence.onAnswer(from, number);
     Notice notice = notices.get(number);
     if (notice != null) {
       tardy.remove(from);

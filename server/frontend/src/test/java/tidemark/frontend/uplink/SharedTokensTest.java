@@ -9,7 +9,11 @@ import static tidemark.core.Scheduler.SECONDS;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.testkit.KnownBug;
@@ -26,18 +30,39 @@ class SharedTokensTest {
   private final List<Peer> knownHere = new ArrayList<>(List.of(neighbour.self()));
   private final List<Peer> knownThere = new ArrayList<>(List.of(writer.self()));
   private final List<Long> reads = new ArrayList<>();
-  private final SharedTokens here =
-      new SharedTokens(writer, writer, () -> knownHere, world.newRandom());
+  private boolean isProved = true;
+  private SharedTokens here = new SharedTokens(writer, writer, () -> knownHere, world.newRandom());
   private final SharedTokens there =
       new SharedTokens(neighbour, neighbour, () -> knownThere, world.newRandom());
+
+  @BeforeEach
+  void becomeKnown() {
+    here.proveBy(_ -> isProved ? 1 : 0);
+    world.runFor(3 * SECONDS);
+  }
+
+  private void loseHome() {
+    isProved = false;
+    world.runFor(3 * SECONDS);
+  }
+
+  /** From now on the writes go through a node that has just started, and knows nobody. */
+  private void startNewcomer() {
+    SimNode newcomer = world.start("eu-3", "eu");
+    knownHere.clear();
+    isProved = false;
+    here = new SharedTokens(newcomer, newcomer, () -> knownHere, world.newRandom());
+    here.proveBy(_ -> isProved ? 1 : 0);
+  }
 
   /** Gives how long the reply was held. */
   private long write(long token) {
     long startNanos = world.nowNanos();
     AtomicBoolean mayReply = new AtomicBoolean();
-    here.of(APP)
-        .share(new Committed(token, true, false), writer.nowNanos(), () -> mayReply.set(true));
-    assertTrue(world.runUntil(mayReply::get, SECONDS));
+    boolean waits =
+        here.of(APP)
+            .share(new Committed(token, true, false), writer.nowNanos(), () -> mayReply.set(true));
+    assertTrue(!waits || world.runUntil(mayReply::get, 2100 * MILLIS));
     return world.nowNanos() - startNanos;
   }
 
@@ -116,10 +141,13 @@ class SharedTokensTest {
   }
 
   @Test
-  void aWriterThatHasLeftCostsOneProof() {
+  void aWriterThatHasStoppedCostsOneProof() {
     acquaint();
-    var _ = world.links().cut((_, _) -> true);
+    AtomicBoolean isCut = new AtomicBoolean(true);
+    var _ = world.links().cut((_, _) -> isCut.get());
     write(7);
+    isCut.set(false);
+    assertTrue(world.runUntil(here.leave()::isDone, SECONDS));
     knownThere.clear();
     readThere();
     world.runFor(100 * MILLIS);
@@ -131,14 +159,106 @@ class SharedTokensTest {
     assertTrue(there.of(APP).isCompleteAt(neighbour.nowNanos()));
   }
 
-  @Test
-  @KnownBug(failsWith = "a read there may miss the write")
-  void aWriteThroughANodeThatItsSiteHasDroppedIsSeen() {
-    knownThere.clear();
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 1500, 1700, 1900, 2100, 10_000})
+  void aWriteThroughANodeThatItsSiteHasDroppedIsSeen(int millisLater) {
+    acquaint();
+    there.keepGreeting();
+    AtomicLong committedNanos = new AtomicLong(Long.MAX_VALUE);
+    there.proveBy(nanos -> nanos >= committedNanos.get() ? 7 : 1);
     var _ = world.links().cut((_, _) -> true);
+    isProved = false;
+    knownHere.clear();
+    knownThere.clear();
+    acquaint();
+    world.runFor(millisLater * MILLIS);
+    acquaint();
+
+    committedNanos.set(neighbour.nowNanos());
+    assertIsSeen(7);
+  }
+
+  /** After 2 s the bound on staleness covers it. */
+  private void assertIsSeen(long token) {
+    assertTrue(write(token) >= 2 * SECONDS || awaitRead() == token, "a read may miss the write");
+  }
+
+  @Test
+  void aNewcomerHoldsAWriteUntilItHasFoundItsSite() {
+    startNewcomer();
+    writer.schedule(
+        300 * MILLIS,
+        () -> {
+          knownHere.add(neighbour.self());
+          isProved = true;
+        });
+    assertTrue(write(7) < SECONDS);
+    assertEquals(7, tokenThere());
+  }
+
+  @Test
+  @KnownBug(failsWith = "a read may miss the write")
+  void soDoesOneThatHomeNeverIntroduces() {
+    startNewcomer();
+    world.runFor(10 * SECONDS);
+    assertIsSeen(7);
+  }
+
+  @Test
+  void aNodeThatWasPausedTellsThoseWhoHaveJoinedMeanwhile() {
+    knownHere.clear();
+    knownThere.clear();
+    world.runFor(SECONDS);
+    writer.pause();
+    loseHome();
+    writer.resume();
+    writer.schedule(
+        300 * MILLIS,
+        () -> {
+          knownHere.add(neighbour.self());
+          isProved = true;
+        });
     write(7);
-    there.proveBy(_ -> 7);
-    assertEquals(7, awaitRead(), "a read there may miss the write");
+    assertEquals(7, tokenThere());
+  }
+
+  @Test
+  void aForwardedWriteIsRepeatedToANeighbourThatMayNotKnowItsCache() {
+    loseHome();
+    knownThere.clear();
+    AtomicBoolean isCut = new AtomicBoolean(true);
+    var _ = world.links().cut((_, _) -> isCut.get());
+    AtomicBoolean mayReply = new AtomicBoolean();
+    here.tellStrangers(7, () -> mayReply.set(true));
+    assertFalse(world.runUntil(mayReply::get, SECONDS));
+    isCut.set(false);
+    assertTrue(world.runUntil(mayReply::get, 100 * MILLIS));
+    assertEquals(7, tokenThere());
+  }
+
+  @Test
+  void withoutHomeAWriteWaitsOnlyForItsNeighboursAnswers() {
+    loseHome();
+    assertTrue(write(7) < 10 * MILLIS);
+    assertEquals(7, tokenThere());
+  }
+
+  /** Home names each half's relay to the other, so they stay neighbours that never answer. */
+  @Test
+  void inASplitSiteWritesStayPromptAndEachReadTakesALaterProof() {
+    acquaint();
+    AtomicLong committed = new AtomicLong(1);
+    there.proveBy(nanos -> neighbour.nowNanos() - nanos >= 250 * MILLIS ? committed.get() : 0);
+    var _ = world.links().cut((_, _) -> true);
+    for (int i = 0; i < 40; i++) {
+      knownThere.clear();
+      // The other half drops the writer a second before home names it.
+      if (i < 2 || i >= 6) {
+        knownThere.add(writer.self());
+      }
+      assertTrue(write(committed.incrementAndGet()) < 11 * MILLIS);
+      assertEquals(committed.get(), awaitRead());
+    }
   }
 
   @Test

@@ -214,7 +214,13 @@ final class Settlement {
     SharedToken shared = client.admission.sharedToken();
     if (shared.share(write, routing.nowNanos(), () -> routing.loop.execute(release))) {
       lastNotice = number;
-      var _ = routing.loop.schedule(release, SharedTokens.PATIENCE_NANOS, TimeUnit.NANOSECONDS);
+      Runnable giveUp =
+          () -> {
+            if (shared.mayLeaveUnheard()) {
+              release.run();
+            }
+          };
+      var _ = routing.loop.schedule(giveUp, SharedTokens.PATIENCE_NANOS, TimeUnit.NANOSECONDS);
     }
   }
 
