@@ -72,17 +72,26 @@ class TokenMakingTest {
   @Test
   void aDirectWritersTokenStaysGoodIfACrashLosesTheEndOfTheLog() {
     readBoard(400);
-    long direct = tokens.exactly(sighted(SEALED), 800);
-    assertTrue(tokens.isAhead(direct, SEALED, 400));
+    long end = 400 + Offsets.MAX_PADDED_BYTES;
+    assertTrue(tokens.isAhead(tokens.exactly(sighted(SEALED), end + 400), SEALED, end));
 
     nodes.getFirst().onBoardLost();
-    readBoard(400);
+    assertATokenBeyondTheEndIsGood(end);
+  }
 
-    assertFalse(tokens.isAhead(direct, SEALED, 400));
-    assertFalse(tokens.isUnforeseen(direct, SEALED, 400));
-    assertEquals(800, paddedTo);
-    assertTrue(tokens.of(SEALED, 480) > direct);
-    assertTrue(tokens.isAhead(direct + Offsets.MAX_PADDED_BYTES, SEALED, 800));
+  @Test
+  void soItDoesIfTheHomeNodeHasRestartedSince() {
+    assertATokenBeyondTheEndIsGood(400);
+  }
+
+  private void assertATokenBeyondTheEndIsGood(long end) {
+    readBoard(end);
+    long direct = tokens.exactly(sighted(SEALED), end + 400);
+    assertFalse(tokens.isAhead(direct, SEALED, end));
+    assertFalse(tokens.isUnforeseen(direct, SEALED, end));
+    assertEquals(end + 400, paddedTo);
+    assertTrue(tokens.of(SEALED, end + 80) > direct);
+    assertTrue(tokens.isAhead(direct + Offsets.MAX_PADDED_BYTES, SEALED, end + 400));
   }
 
   private void readBoard(long position) {

@@ -94,6 +94,7 @@ public final class Offsets {
   private final Machine machine;
   private final Supplier<? extends Collection<String>> otherMembers;
   private final long seasonedNanos;
+  private final String serverOfLastProcess;
   private final AtomicLong floor = new AtomicLong();
   private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private final Map<String, Answer> answers = new HashMap<>();
@@ -138,6 +139,7 @@ public final class Offsets {
     this.machine = machine;
     this.otherMembers = otherMembers;
     this.used = used;
+    serverOfLastProcess = used.server();
     seasonedNanos = machine.nowNanos() - age.toNanos() + NOTICE_NANOS;
     boardDueNanos = machine.nowNanos() + STUCK_NANOS;
     settledNanos = machine.nowNanos() + BRIEF_OUTAGE_NANOS;
@@ -179,8 +181,8 @@ public final class Offsets {
   }
 
   /**
-   * Where a server's log ended after it last dropped this node's connection without a restart, as
-   * it does when one of its processes crashes; 0 if it has not.
+   * Where a server's log ended when this node last came back to it, since one of its processes may
+   * have crashed meanwhile; 0 if the node has not been away from it.
    */
   public synchronized long recoveredPosition(String server) {
     return server.equals(boardServer) ? recoveredPosition : 0;
@@ -296,7 +298,9 @@ public final class Offsets {
     onSighting(reading.server, reading.beganNanos, reading.isShared);
     if (!reading.server.equals(boardServer)) {
       boardServer = reading.server;
-      recoveredPosition = 0;
+      // Beside another cluster, such a token awaits that one's padding instead.
+      boolean comesBack = boardServer.equals(serverOfLastProcess) && !reading.isShared;
+      recoveredPosition = comesBack ? reading.position : 0;
     } else if (!isOnBoard) {
       recoveredPosition = reading.position;
     }
