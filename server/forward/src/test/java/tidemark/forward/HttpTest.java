@@ -323,6 +323,18 @@ class HttpTest {
     assertThat(writer.channel.config().isAutoRead()).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', 60", "X-Forwarded-For: 10.0.0.1|, 3600"})
+  void aClientMayStallForAMinuteAndAProxyForAnHour(String header, int seconds) {
+    Wire client = site.request(POST + header + "|");
+    client.setStalled(true);
+    site.respond("HTTP/1.1 200 OK|Content-Length: 99000000||xxx");
+    site.run((seconds - 5) * SECONDS);
+    assertThat(client.channel.isOpen()).isTrue();
+    site.run(10 * SECONDS);
+    assertThat(client.channel.isOpen()).isFalse();
+  }
+
   @Test
   void tinyChunksCountForTheMemoryThatTheyTake() {
     Wire client = site.request(POST + "Transfer-Encoding: chunked||");

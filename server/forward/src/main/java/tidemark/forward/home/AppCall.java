@@ -220,7 +220,7 @@ final class AppCall implements Conduit.Owner {
 
   void tick() {
     conduit.reportRest();
-    if (conduit.isClogged()) {
+    if (conduit.isCloggedFor(Conduit.STALL_NANOS)) {
       onClogged();
     } else if (conduit.silentNanos() > longestSilenceNanos()) {
       fail(Failure.TIMED_OUT);

@@ -18,7 +18,9 @@ import tidemark.passthrough.wire.Splitter;
 public final class Conduit implements Stream.Listener {
   private static final int MAX_PIECE_BYTES = 1 << 20;
   private static final int REPORT_BYTES = BodyRoom.LEAST_WINDOW_BYTES / 2;
-  private static final long CLOGGED_NANOS = 60 * SECONDS;
+
+  /** For how long a reader may take nothing. */
+  public static final long STALL_NANOS = 60 * SECONDS;
 
   /** The request's handler at this end. */
   public interface Owner {
@@ -144,9 +146,9 @@ public final class Conduit implements Stream.Listener {
     return scheduler.nowNanos() - activeNanos;
   }
 
-  /** Whether this end's socket has long taken none of what waits for it. */
-  public boolean isClogged() {
-    return receivedBytes > 0 && scheduler.nowNanos() - takenNanos > CLOGGED_NANOS;
+  /** Whether this end's socket has taken none of what waits for it for so long. */
+  public boolean isCloggedFor(long nanos) {
+    return receivedBytes > 0 && scheduler.nowNanos() - takenNanos > nanos;
   }
 
   /** Drops whatever else comes. What it has sent still takes room. */

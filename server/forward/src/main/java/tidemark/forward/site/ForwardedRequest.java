@@ -23,6 +23,12 @@ final class ForwardedRequest implements Conduit.Owner {
 
   private static final long RETRY_NANOS = 50 * MILLIS;
 
+  /**
+   * A proxy's sockets hold megabytes, which hide a slow reader's progress for many minutes. The
+   * proxy itself can tell when that reader stalls.
+   */
+  private static final long PROXY_STALL_NANOS = 3600 * SECONDS;
+
   private enum Stage {
     UNSENT,
     AWAITING_HEAD,
@@ -197,7 +203,7 @@ final class ForwardedRequest implements Conduit.Owner {
 
   void tick() {
     conduit.reportRest();
-    if (conduit.isClogged()) {
+    if (conduit.isCloggedFor(Heads.isProxied(head) ? PROXY_STALL_NANOS : Conduit.STALL_NANOS)) {
       onClogged();
     }
   }

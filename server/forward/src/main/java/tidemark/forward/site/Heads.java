@@ -74,6 +74,10 @@ final class Heads {
     return head.protocolVersion().equals(HttpVersion.HTTP_1_0);
   }
 
+  static boolean isProxied(HttpRequest head) {
+    return head.headers().contains(FORWARDED_FOR);
+  }
+
   static Piece.Request forHome(HttpRequest head, Channel client) {
     boolean upgrades =
         Hop.upgradesToWebSocket(head.headers())
