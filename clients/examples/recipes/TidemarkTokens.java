@@ -1,22 +1,27 @@
 package recipes;
 
-import java.nio.charset.Charset;
-import java.io.Writer;
-import java.io.UncheckedIOException;
-import java.io.OutputStreamWriter;
-import java.io.OutputStream;
-import jakarta.servlet.WriteListener;
 import com.zaxxer.hikari.HikariDataSource;
+import jakarta.servlet.AsyncContext;
 import jakarta.servlet.DispatcherType;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.ServletOutputStream;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.Cookie;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletRequestWrapper;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +33,7 @@ import org.springframework.core.annotation.Order;
 import org.springframework.http.HttpHeaders;
 import org.springframework.http.ResponseCookie;
 import org.springframework.stereotype.Component;
+import org.springframework.util.ReflectionUtils;
 import org.springframework.web.filter.OncePerRequestFilter;
 import org.springframework.web.util.ContentCachingResponseWrapper;
 import tidemark.client.TokenDataSource;
@@ -82,29 +88,33 @@ public class TidemarkTokens extends OncePerRequestFilter {
       if (!request.getMethod().equals("GET")) {
         token.refresh();
       }
-      Thread own = Thread.currentThread();
       Runnable save =
           () -> {
             String value = token.value();
             // Any other value stands only for cookies that the visitor already has.
             boolean isNew = value.matches("[1-9]\\d*") && !saved.contains(value);
-            if (isNew && own.equals(Thread.currentThread())) {
+            // After a later dispatch has begun, that has the newer token.
+            if (isNew && token.equals(request.getAttribute(PREFIX))) {
               replaceCookies(given, value, response);
             }
           };
       // A response that is not held takes no cookie by the time that the chain returns.
-      token.onRise(save);
+      Thread own = Thread.currentThread();
+      token.onRise(
+          () -> {
+            if (own.equals(Thread.currentThread())) {
+              save.run();
+            }
+          });
       save.run();
-      // A forward puts its own request inside this one, which then tells of it.
-      HttpServletRequest seen = new HttpServletRequestWrapper(request);
-      HeldResponse held = new HeldResponse(seen, response);
+      SeenRequest seen = new SeenRequest(request, response, save);
       boolean hasSucceeded = false;
       try {
-        chain.doFilter(seen, held);
+        chain.doFilter(seen, seen.held);
         hasSucceeded = true;
       } finally {
         save.run();
-        held.release(hasSucceeded);
+        seen.held.release(hasSucceeded);
       }
     }
   }
@@ -134,6 +144,47 @@ public class TidemarkTokens extends OncePerRequestFilter {
         .toString();
   }
 
+  /**
+   * A forward puts its own request inside this one, which then tells of it. A task that ends the
+   * response by itself has no later dispatch, so its token is saved as it does that.
+   */
+  private static final class SeenRequest extends HttpServletRequestWrapper {
+    final HeldResponse held;
+
+    SeenRequest(HttpServletRequest real, HttpServletResponse response, Runnable save) {
+      super(real);
+      held = new HeldResponse(this, response, save);
+    }
+
+    @Override
+    public AsyncContext startAsync() {
+      return saving(super.startAsync());
+    }
+
+    @Override
+    public AsyncContext startAsync(ServletRequest request, ServletResponse response) {
+      return saving(super.startAsync(request, response));
+    }
+
+    @Override
+    public AsyncContext getAsyncContext() {
+      return saving(super.getAsyncContext());
+    }
+
+    private AsyncContext saving(AsyncContext real) {
+      InvocationHandler handler =
+          (proxy, method, arguments) -> {
+            if (method.getName().equals("complete")) {
+              held.saveToken();
+            }
+            Object result = ReflectionUtils.invokeMethod(method, real, arguments);
+            return held.real.equals(result) ? held : result;
+          };
+      Class<?>[] types = {AsyncContext.class};
+      return (AsyncContext) Proxy.newProxyInstance(getClass().getClassLoader(), types, handler);
+    }
+  }
+
   private interface Ending {
     void send() throws IOException;
   }
@@ -142,14 +193,23 @@ public class TidemarkTokens extends OncePerRequestFilter {
   private static final class HeldResponse extends ContentCachingResponseWrapper {
     private final HttpServletRequest request;
     private final HttpServletResponse real;
+    private final Runnable save;
     private Ending ending;
     private PrintWriter writer;
     private volatile boolean isReleased;
 
-    HeldResponse(HttpServletRequest request, HttpServletResponse real) {
+    HeldResponse(HttpServletRequest request, HttpServletResponse real, Runnable save) {
       super(real);
       this.request = request;
       this.real = real;
+      this.save = save;
+    }
+
+    /** Only the thread that writes the response may touch its headers. */
+    void saveToken() {
+      if (!real.isCommitted()) {
+        save.run();
+      }
     }
 
     /** The container itself ends a forwarded or an asynchronous response, so those cannot wait. */
@@ -169,7 +229,7 @@ public class TidemarkTokens extends OncePerRequestFilter {
 
     @Override
     public PrintWriter getWriter() throws IOException {
-      if (writer == null && isHeld()) {
+      if (writer == null && (isHeld() || request.isAsyncStarted())) {
         setCharacterEncoding(getCharacterEncoding());
         writer = new PrintWriter(new Unbuffered(new Body(), getCharacterEncoding()));
       }
@@ -245,6 +305,7 @@ public class TidemarkTokens extends OncePerRequestFilter {
 
     private void endWith(int status, Ending given) throws IOException {
       if (!isHeld()) {
+        saveToken();
         given.send();
       } else if (ending == null) {
         setStatus(status);
@@ -268,6 +329,7 @@ public class TidemarkTokens extends OncePerRequestFilter {
     }
 
     private synchronized void sendHeld(boolean isWhole) throws IOException {
+      saveToken();
       copyBodyToResponse(isWhole);
     }
   }

@@ -6,6 +6,27 @@ require 'logger'
 require 'active_record/railtie'
 require 'action_controller/railtie'
 require 'rack/mock'
+
+# Rails 6 has no load_async. This takes the steps by which later versions run one.
+unless defined?(ActiveRecord::FutureResult)
+  class ActiveRecord::FutureResult
+    #: (Symbol) -> void
+    def schedule!(role)
+      @thread = Thread.new { ActiveRecord::Base.connected_to(role: role) { execute_or_skip } }
+    end
+
+    #: () -> String
+    def execute_or_skip
+      Item.connection_pool.with_connection do |db|
+        db.raw_connection.exec('SELECT name FROM item WHERE id = 1').getvalue(0, 0)
+      end
+    end
+
+    #: () -> String
+    def result = @thread.value
+  end
+end
+
 AS_CONCERN = ARGV.first == 'concern'
 require_relative 'tidemark_token' unless AS_CONCERN
 
@@ -25,6 +46,7 @@ Shop.routes.draw do
   match '/read', to: 'items#read', via: %i[get post]
   get '/stream', to: 'items#stream'
   get '/layout', to: 'items#layout'
+  get '/async', to: 'items#async'
   get '/live', to: 'live#read'
   get '/crowd', to: 'live#crowd'
   get '/again', to: 'items#again'
@@ -57,6 +79,14 @@ class ItemsController < ActionController::Base
   def layout
     headers['Last-Modified'] = Time.now.httpdate
     self.response_body = Enumerator.new { |body| body << Fiber.new { Item.find(1).name }.resume }
+  end
+
+  #: () -> void
+  def async
+    items = Item.where(id: 1)
+    return render plain: items.load_async.first.name if items.respond_to?(:load_async)
+
+    render plain: ActiveRecord::FutureResult.new.tap { |query| query.schedule!(Item.current_role) }.result
   end
 
   # Between two loans of a connection, another visitor's request replaces its token.
@@ -172,7 +202,7 @@ end
   visitor.expect_far_away("late #{n}")
 end
 
-%w[/stream /layout /live /again].product([1, 2, 3]).each do |path, n|
+%w[/stream /layout /live /again /async].product([1, 2, 3]).each do |path, n|
   visitor = Visitor.new
   visitor.ask(:far, path)
   visitor.receive(visitor.ask(:writing, '/write/plain', name: "#{path} #{n}"))

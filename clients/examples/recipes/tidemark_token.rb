@@ -85,6 +85,7 @@ module TidemarkToken
     def initialize(token, fresh: false)
       @token = token
       @fresh = fresh
+      @lock = Mutex.new
       @handed = {}.compare_by_identity
       @logins = {}.compare_by_identity
     end
@@ -138,7 +139,7 @@ module TidemarkToken
     #: (PG::Connection) -> void
     def note_token(driver)
       seen = driver.parameter_status('tidemark.token').to_i
-      @token = [token, seen].max
+      @lock.synchronize { @token = [token, seen].max }
       # What a connection has seen since it was asked to be fresh is fresh enough for the others.
       @fresh = false if seen > @handed.fetch(driver, seen)
     end
@@ -179,6 +180,29 @@ module TidemarkToken
       adapters = ActiveRecord::ConnectionAdapters::AbstractAdapter
       adapters.set_callback(:checkout, :after) { |adapter| Carrier.current&.check_out(adapter) }
       adapters.set_callback(:checkin, :before) { |adapter| Carrier.current&.check_in(adapter) }
+    end
+  end
+
+  # Takes a request's carrier to the thread that runs its load_async, which Rails has from version 7 on.
+  module AsyncQuery
+    #: (untyped) -> void
+    def schedule!(session)
+      @tidemark_carrier = Carrier.current
+      super
+    end
+
+    #: () -> void
+    def execute_or_skip
+      # When the executor is full, this runs on the request's own thread.
+      own = Carrier.current
+      Carrier.current = @tidemark_carrier
+      super
+    ensure
+      Carrier.current = own
+    end
+
+    ActiveSupport.on_load(:active_record) do
+      ActiveRecord::FutureResult.prepend(AsyncQuery) if defined?(ActiveRecord::FutureResult)
     end
   end
 

@@ -44,20 +44,32 @@ export class TokenPool extends pg.Pool {
     });
   }
 
-  /** Covers all that any of its connections has written or read, but no position that it was given. */
+  /** Covers all that any of its connections has written or read, and each token that it has taken up. */
   get token() {
     return String(this.#token);
   }
 
-  /** @param {string} token a timestamp, or a direct writer's position */
+  /**
+   * Its queries reflect the token from now on. Await the result before saving `token`, since it takes
+   * a round trip to turn a position into a timestamp.
+   *
+   * @param {string} token a timestamp, or a direct writer's position
+   * @returns {Promise<void>}
+   */
   raiseToken(token) {
     if (POSITION.test(token)) {
       this.#positionMillis = performance.now();
-    } else if (!/^\d{0,19}$/.test(token)) {
+      const covered = this.refresh();
+      // A failure that nobody awaits must not end the process.
+      covered.catch(() => {});
+      return covered;
+    }
+    if (!/^\d{0,19}$/.test(token)) {
       throw new TypeError('a Tidemark token is a decimal integer or a WAL position');
     } else if (BigInt(token) > this.#token && BigInt(token) !== this.#disowned) {
       this.#token = BigInt(token);
     }
+    return Promise.resolve();
   }
 
   /**
@@ -67,7 +79,7 @@ export class TokenPool extends pg.Pool {
   async refresh() {
     const { rows } = await this.query("SELECT set_config('tidemark.token', $1, false) AS token", [EVERYTHING]);
     // The built-in database gives its old token, and raises it only at that connection's next read.
-    if (rows[0].token !== EVERYTHING) this.raiseToken(EVERYTHING);
+    if (rows[0].token !== EVERYTHING) this.#positionMillis = performance.now();
   }
 
   /**

@@ -28,6 +28,13 @@ for (const server of ["''", "'@' || extract(epoch FROM pg_postmaster_start_time(
   for (const { rows } of await Promise.all(reads)) assert.deepEqual(rows, [{ name: server }]);
 }
 
+// A request that runs no query still hands on a position that it was given.
+await near.query("UPDATE item SET name = 'handed on' WHERE id = 1");
+const written = BigInt(near.token);
+const position = await near.query('SELECT pg_current_wal_insert_lsn() AS token');
+await far.raiseToken(position.rows[0].token);
+assert.ok(BigInt(far.token) >= written, 'the saved token leaves the position out');
+
 // A visitor's input may be quoted in an error.
 const held = far.token;
 await assert.rejects(far.query("SELECT set_config('tidemark.max_staleness', $1, true)", [`token ${held} x`]), { code: '22023' });

@@ -1,7 +1,6 @@
 package tidemark.drivers;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -26,7 +25,6 @@ import tidemark.harness.Browser;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
-import tidemark.testkit.KnownBug;
 
 /**
  * Runs what is in clients/examples/: the Node and Python recipes, with their drivers, and the page.
@@ -47,21 +45,6 @@ class ExamplesTest {
         Programs.run(Sites.program("node", "--test", "--test-reporter=tap", "node/tokens.test.js"))
             .requireSuccess();
     assertTrue(output.contains("# pass 12\n"), output);
-  }
-
-  @Test
-  @KnownBug(failsWith = "the saved token leaves the position out")
-  void thePoolsTokenCoversAPositionBeforeAnyQuery() throws Exception {
-    requireNode();
-    String script =
-        """
-        import { TokenPool } from './recipes/token-pool.js';
-        const pool = new TokenPool();
-        pool.raiseToken('1/0');
-        console.log(pool.token);""";
-    String token =
-        Programs.run(Sites.program("node", "--input-type=module", "-e", script)).requireSuccess();
-    assertNotEquals("0", token.strip(), "the saved token leaves the position out");
   }
 
   @Test

@@ -180,6 +180,31 @@ class SpringRecipeTest {
           });
     }
 
+    @RequestMapping("/export/by-itself/{ending}")
+    public void writeInATask(
+        @PathVariable("ending") String ending,
+        @RequestAttribute("tidemark_token") UserToken token,
+        HttpServletRequest request,
+        HttpServletResponse response) {
+      AsyncContext later = request.startAsync();
+      later.start(
+          () -> {
+            awaitRelease();
+            try {
+              written = Integer.parseInt(askAs(token, near, WRITE));
+              switch (ending) {
+                case "writer" -> later.getResponse().getWriter().append("a page").flush();
+                case "stream" -> response.getOutputStream().write(new byte[100_000]);
+                case "redirect" -> response.sendRedirect("/read");
+                default -> response.setStatus(204);
+              }
+            } catch (IOException | SQLException e) {
+              throw new IllegalStateException(e);
+            }
+            later.complete();
+          });
+    }
+
     @RequestMapping("/export/included")
     public void include(HttpServletRequest request, HttpServletResponse response)
         throws IOException, ServletException {
@@ -304,6 +329,14 @@ class SpringRecipeTest {
     assertEquals(status, receive(send("/later/" + task)).statusCode());
     assertEquals(1, cookies.size());
     assertEquals(Integer.toString(written), send("/later/read").body());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"writer, 200", "stream, 200", "redirect, 302", "nothing, 204"})
+  void soDoesATaskThatWritesTheResponseItself(String ending, int status) throws Exception {
+    assertEquals(status, receive(send("/export/by-itself/" + ending)).statusCode());
+    assertEquals(1, cookies.size());
+    assertReadsItsWrite();
   }
 
   @Test

@@ -5,7 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -13,8 +16,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
+import tidemark.testkit.FreePorts;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** Real programs, unchanged, through a far site. One that is not installed is skipped. */
@@ -80,6 +86,66 @@ class FrameworksTest {
     assumeTrue(run(home, "env", language, flag, probe).exitCode() == 0, "cannot run: " + probe);
     String output = run(home, (language + " " + script).split(" ")).requireSuccess();
     assertTrue(output.endsWith("passed\n"), output);
+  }
+
+  /** The recipes hand in a token in one transaction, for those that follow. */
+  @Test
+  @KnownBug(failsWith = "the token stayed on another connection")
+  void soItDoesBehindPgBouncerInTransactionMode(@TempDir Path dir) throws Exception {
+    String read = "SELECT name FROM item WHERE id = 1";
+    int port = FreePorts.one();
+    Process bouncer = startPgBouncer(dir, port);
+    try (Session home =
+            new Session(Fronted.connect(fronted.port("home-1"), "shop", "app", "secret"));
+        Session user = behind(port);
+        Session other = behind(port)) {
+      other.jdbc().setAutoCommit(false);
+      for (int i = 0; i < 50; i++) {
+        fronted.awaitLocal(read);
+        fronted.cluster().fault("stall", "eu");
+        try {
+          long token = home.write("UPDATE item SET name = 'bounced %d' WHERE id = 1".formatted(i));
+          user.read("SELECT tidemark.use_token('%d')".formatted(token));
+          other.read("SELECT 1");
+          assertEquals("bounced " + i, user.read(read), "the token stayed on another connection");
+          other.jdbc().commit();
+        } finally {
+          fronted.cluster().fault("heal");
+        }
+      }
+    } finally {
+      Programs.kill(bouncer);
+    }
+  }
+
+  private static Session behind(int port) throws SQLException {
+    String url =
+        "jdbc:postgresql://127.0.0.1:%d/shop?user=app&preferQueryMode=simple".formatted(port);
+    return new Session(DriverManager.getConnection(url));
+  }
+
+  private static Process startPgBouncer(Path dir, int port) throws Exception {
+    Path program = Programs.find("pgbouncer").orElse(Path.of("/usr/sbin/pgbouncer"));
+    assumeTrue(Files.isExecutable(program), "PgBouncer is not installed");
+    String settings =
+        """
+        [databases]
+        shop = host=127.0.0.1 port=%d user=app password=secret
+        [pgbouncer]
+        listen_addr = 127.0.0.1
+        listen_port = %d
+        unix_socket_dir =
+        auth_type = any
+        pool_mode = transaction
+        ignore_startup_parameters = extra_float_digits
+        """
+            .formatted(fronted.port(Fronted.FAR), port);
+    String user = System.getProperty("user.name").equals("root") ? "user = nobody" : "";
+    Path file = Files.writeString(dir.resolve("pgbouncer.ini"), settings + user);
+    Path log = dir.resolve("log");
+    Process bouncer = Programs.start(new ProcessBuilder(program.toString(), file.toString()), log);
+    Eventually.expect("PgBouncer", () -> Files.readString(log).contains("process up"));
+    return bouncer;
   }
 
   @Test
