@@ -127,6 +127,12 @@ public final class CheckCommand implements Callable<Integer> {
   private boolean listens;
 
   @Option(
+      names = "--pool",
+      description =
+          "In front of PostgreSQL, give each cache a client that carries no tokens. It writes rows of checked_parcels that another has just added, moved or deleted, and reads them on other connections of its site.")
+  private boolean hasPools;
+
+  @Option(
       names = "--doubt",
       description =
           "Give each cache three more writers, and have every fault last 5 s, which leaves many writes in doubt.")
@@ -212,6 +218,7 @@ public final class CheckCommand implements Callable<Integer> {
       if (listens) {
         load.listen(seed);
       }
+      boolean havePoolsBegun = !hasPools || load.addPools();
       if (migrates) {
         load.migrate(seed);
       }
@@ -239,7 +246,12 @@ public final class CheckCommand implements Callable<Integer> {
       if (listens) {
         out.printf("%d letters were confirmed.%n", load.letters());
       }
-      return (!migrates || load.migrations() > 0) && (!listens || load.letters() > 0);
+      if (!havePoolsBegun) {
+        out.println("A pool could not get through its first round.");
+      }
+      return havePoolsBegun
+          && (!migrates || load.migrations() > 0)
+          && (!listens || load.letters() > 0);
     } catch (ExecutionException e) {
       out.println("The run was cut short: " + e.getCause());
       return false;

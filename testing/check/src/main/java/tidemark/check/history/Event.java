@@ -174,6 +174,7 @@ public sealed interface Event {
     public enum Subject {
       NEWS,
       STATE,
+      POOL,
       REFUSAL
     }
   }

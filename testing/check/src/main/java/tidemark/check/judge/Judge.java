@@ -26,6 +26,7 @@ public final class Judge {
           switch (seen.subject()) {
             case NEWS -> Promise.NEWS;
             case STATE -> Promise.STATE;
+            case POOL -> Promise.POOL;
             case REFUSAL -> Promise.ERRORS;
           },
           seen.breach() == null,

@@ -6,6 +6,7 @@ public enum Promise {
   HOME_ONLY("a write waits for no far cache"),
   ONE_ORDER("a commit is above every label seen before it"),
   TOKEN("a read reflects its token"),
+  POOL("a pool's other connections read its write"),
   SNAPSHOT("a result is the database's at its label"),
   PINNED("a REPEATABLE READ keeps one snapshot"),
   FRESH("a read is within its staleness bound"),

@@ -16,6 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
+import tidemark.check.history.Event.Node;
 import tidemark.check.history.Event.Watermark;
 import tidemark.check.history.Event.Write;
 import tidemark.check.history.Recorder;
@@ -102,16 +103,55 @@ public final class Load implements AutoCloseable {
     if (witness == null) {
       throw new IllegalArgumentException("--listen needs a cluster in front of PostgreSQL");
     }
-    try (Session session = new Session(endpoints.getFirst(), login, recorder, true)) {
-      for (String definition : Sender.SCHEMA) {
-        session.execute(definition);
-      }
-    }
+    define(Sender.SCHEMA);
     SplittableRandom own = new SplittableRandom(seed);
     for (Endpoint node : endpoints) {
       if (node.node().cache()) {
         run(node, false, 100, new Sender(node, monitor, recorder, own.split(), letters));
         run(node, false, 100, new Listener(recorder, letters));
+      }
+    }
+  }
+
+  /**
+   * Gives each cache a {@link Pooler}, and says whether each has got through a first round. Call it
+   * after {@link #start}.
+   */
+  public boolean addPools() throws SQLException, InterruptedException {
+    if (witness == null) {
+      throw new IllegalArgumentException("--pool needs a cluster in front of PostgreSQL");
+    }
+    define(Pooler.SCHEMA);
+    boolean haveBegun = true;
+    for (Endpoint node : endpoints) {
+      if (node.node().cache()) {
+        long ids = (long) endpoints.indexOf(node) << Integer.SIZE;
+        Pooler pooler =
+            new Pooler(nodesOf(Node.DATABASE), nodesOf(node.node().site()), login, recorder, ids);
+        haveBegun &= patiently(() -> actsOnce(node, pooler));
+        run(node, false, 20, pooler);
+      }
+    }
+    return haveBegun;
+  }
+
+  private List<Endpoint> nodesOf(String site) {
+    return endpoints.stream().filter(each -> each.node().site().equals(site)).toList();
+  }
+
+  private boolean actsOnce(Endpoint node, Client client) throws InterruptedException {
+    try (Session session = new Session(node, login, recorder, false)) {
+      client.act(session);
+      return true;
+    } catch (SQLException _) {
+      return false;
+    }
+  }
+
+  private void define(List<String> schema) throws SQLException {
+    try (Session session = new Session(endpoints.getFirst(), login, recorder, true)) {
+      for (String definition : schema) {
+        session.execute(definition);
       }
     }
   }

@@ -100,8 +100,12 @@ final class Session implements AutoCloseable {
   }
 
   long number(String sql) throws SQLException {
+    return query(sql).getFirst().getFirst();
+  }
+
+  List<List<Long>> query(String sql) throws SQLException {
     try (var statement = connection.createStatement()) {
-      return rows(statement.executeQuery(sql)).getFirst().getFirst();
+      return rows(statement.executeQuery(sql));
     }
   }
 

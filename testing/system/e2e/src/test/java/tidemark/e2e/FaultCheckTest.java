@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,7 +24,8 @@ class FaultCheckTest {
 
   @Test
   void norInFrontOfPostgres(@TempDir Path dir) throws Exception {
-    checkInFrontOfPostgres(dir, USUAL, "--overlap");
+    String report = checkInFrontOfPostgres(dir, USUAL, "--overlap", "--pool");
+    assertTrue(report.matches("(?s).*connections read its write +[1-9].*"), report);
   }
 
   @Test
@@ -32,7 +34,7 @@ class FaultCheckTest {
     assertTrue(report.matches("(?s).*its client's next +[1-9].*"), report);
   }
 
-  private static String checkInFrontOfPostgres(Path dir, List<String> faults, String flag)
+  private static String checkInFrontOfPostgres(Path dir, List<String> faults, String... flags)
       throws Exception {
     try (Postgres server = Postgres.startLogical(Postgres.versions().getLast())) {
       String address = "127.0.0.1:" + server.port();
@@ -42,11 +44,11 @@ class FaultCheckTest {
           Statement sql = admin.createStatement()) {
         sql.execute("CREATE DATABASE tidemark");
       }
-      return check(dir, "--postgres=postgresql://tidemark@" + address + "/tidemark", faults, flag);
+      return check(dir, "--postgres=postgresql://tidemark@" + address + "/tidemark", faults, flags);
     }
   }
 
-  private static String check(Path dir, String database, List<String> faults, String flag)
+  private static String check(Path dir, String database, List<String> faults, String... flags)
       throws Exception {
     try (DevCluster cluster =
         DevCluster.start(
@@ -57,17 +59,18 @@ class FaultCheckTest {
             "--site-nodes=eu=2",
             "--db-nodes=3",
             "--loss=1")) {
+      List<String> arguments =
+          new ArrayList<>(
+              List.of(
+                  "check",
+                  "--dir=" + cluster.dir(),
+                  "--seed=1",
+                  "--duration=15",
+                  "--speed=0.25",
+                  "--faults=" + String.join(",", faults)));
+      arguments.addAll(List.of(flags));
       String report =
-          Programs.run(
-                  Programs.tidemark(
-                      "check",
-                      "--dir=" + cluster.dir(),
-                      "--seed=1",
-                      "--duration=15",
-                      "--speed=0.25",
-                      flag,
-                      "--faults=" + String.join(",", faults)))
-              .requireSuccess();
+          Programs.run(Programs.tidemark(arguments.toArray(String[]::new))).requireSuccess();
       for (String fault : faults) {
         assertTrue(report.contains(" s  " + fault), report);
       }
