@@ -51,4 +51,4 @@ By reading, a cache that has no proof yet could also hand undone rows to a neigh
 
 ## Can the 2 s after a resume be closed?
 
-Not for the old log. A cache with a young proof has the same memory, clocks and inbox whether or not home has just been resumed, so [it answers alike](paused-clocks.md#what-cannot-be-had). That argument does not cover a mixture, which takes a frame or a row of the new log. The chain of marks in the table above would catch the frames. It has not been built.
+Not for the old log. A cache with a young proof has the same memory, clocks and inbox whether or not home has just been resumed, so [it answers alike](paused-clocks.md#what-cannot-be-had). That argument does not cover a mixture, which takes a frame or a row of the new log. The chain of marks in the table above would catch the frames. It has not been built, and `LogDeliveryTest.untilThenACacheAddsNothingOfTheNewLogToTheOld` is expected to fail.

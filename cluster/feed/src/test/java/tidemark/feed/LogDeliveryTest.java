@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.log.RowChange;
 import tidemark.net.Network.Lane;
 import tidemark.net.Peer;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Links;
 import tidemark.testkit.Weather;
 
@@ -330,6 +331,21 @@ class LogDeliveryTest {
     Scene scene = overtakenByAResumedHome();
     scene.home.failOver(100 * MILLIS);
     assertJoinsAgainOnceHealed(scene);
+  }
+
+  @Test
+  @KnownBug(failsWith = "it serves a mixture of two logs")
+  void untilThenACacheAddsNothingOfTheNewLogToTheOld() {
+    Scene scene = Scene.of(1);
+    CheckedCache cache = scene.relay();
+    scene.world.links().setRoundTrip(SITE, MILLIS / 5);
+    scene.world.runFor(SECONDS);
+    assertTrue(scene.world.runUntil(() -> cache.positionTs == scene.home.closedTs, SECONDS));
+    long lostTs = cache.positionTs;
+    scene.home.resumeEarlier(100_000);
+    var _ = scene.world.links().cut((from, _) -> from.site().equals(SITE));
+    scene.world.runFor(700 * MILLIS);
+    assertFalse(cache.positionTs > lostTs && cache.serves(), "it serves a mixture of two logs");
   }
 
   private static Scene overtakenByAResumedHome() {
