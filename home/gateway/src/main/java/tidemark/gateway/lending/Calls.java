@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import tidemark.core.Reply;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.lending.Pool.Borrower;
 import tidemark.gateway.passwords.Authentication;
 import tidemark.gateway.passwords.ConnectionLimit;
+import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.PostgresLogin;
 
 /** Gets a borrower a new connection, and decides what becomes of it if PostgreSQL gives none. */
@@ -49,14 +51,22 @@ final class Calls {
         new Stock.Call(pool.start(WaitQueue.Line.of(borrower)), pool.queue.sinceNanos(borrower));
     pool.queue.remove(borrower);
     stock.dialling.put(borrower, call);
-    pool.scheduler.schedule(
-        WaitQueue.MAX_WAIT_NANOS,
-        () -> {
-          if (call.equals(stock.dialling.get(borrower))) {
-            borrower.refuse(Pool.notSent("PostgreSQL is slow to take a connection"));
-          }
-        });
+    pool.scheduler.schedule(WaitQueue.MAX_WAIT_NANOS, () -> maybeGiveUp(borrower, call));
     whenThereIsRoom.accept(() -> connect(borrower));
+  }
+
+  /** While other writes end, a write waits for as long as it would have in the queue. */
+  private void maybeGiveUp(Borrower borrower, Stock.Call call) {
+    if (!call.equals(stock.dialling.get(borrower))) {
+      return;
+    }
+    if (borrower.need() == Note.Need.WRITE
+        && borrower.outlook() == WaitQueue.Outlook.MOVING
+        && pool.scheduler.nowNanos() - call.sinceNanos() < WaitQueue.MAX_TURN_NANOS) {
+      pool.scheduler.schedule(Scheduler.SECONDS / 4, () -> maybeGiveUp(borrower, call));
+    } else {
+      borrower.refuse(Pool.notSent("PostgreSQL is slow to take a connection"));
+    }
   }
 
   private void connect(Borrower borrower) {

@@ -38,7 +38,7 @@ public final class WaitQueue<T extends WaitQueue.Waiter> {
   static final long MAX_WAIT_NANOS = 3 * Scheduler.SECONDS;
 
   /** For a write, while the queue moves. */
-  private static final long MAX_TURN_NANOS = 60 * Scheduler.SECONDS;
+  static final long MAX_TURN_NANOS = 60 * Scheduler.SECONDS;
 
   /** The site gives notice before this, in time for its answer. */
   private static final long MAX_OUTAGE_NANOS = 4 * Scheduler.SECONDS;

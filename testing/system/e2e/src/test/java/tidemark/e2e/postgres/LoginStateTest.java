@@ -20,6 +20,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -445,6 +446,35 @@ class LoginStateTest {
                   && refusal.getMessage().contains("login triggers");
             }
           });
+    }
+  }
+
+  @Test
+  void aWriteWaitsForASlowLoginWhileOtherWritesEnd() throws Exception {
+    fronted.direct("CREATE TABLE door (); GRANT SELECT ON door TO PUBLIC");
+    greet("tardy", "PERFORM FROM public.door");
+    fronted.direct("GRANT DELETE ON item TO tardy");
+    String write = "DELETE FROM item WHERE id < 0";
+    String longWaits = "tidemark_pool_long_waits_total";
+    try (RawClient tardy = connect("tardy");
+        RawClient busy = connect("app");
+        var doorman = fronted.admin()) {
+      assertEquals("", ask(busy, "BEGIN;" + write));
+      fronted.direct(
+          "SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE usename = 'tardy'");
+      doorman.jdbc().createStatement().execute("BEGIN; LOCK door");
+      double before = fronted.cluster().metric("db-1", longWaits);
+      FutureTask<String> outcome = new FutureTask<>(() -> ask(tardy, write));
+      assertEquals("", ask(busy, write));
+      Thread.startVirtualThread(outcome);
+      Eventually.expect(
+          "a long wait",
+          () ->
+              ask(busy, write).isEmpty()
+                  && (outcome.isDone() || fronted.cluster().metric("db-1", longWaits) > before));
+      doorman.jdbc().createStatement().execute("COMMIT");
+      Eventually.expect("its end", () -> ask(busy, write).isEmpty() && outcome.isDone());
+      assertEquals("", outcome.get());
     }
   }
 
