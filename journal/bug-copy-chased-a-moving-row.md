@@ -18,4 +18,4 @@ has mostly gone to a newer page. The last range is now open, and the two runs of
 **Tests.** In `SortedCopyTest`, `aCopyEndsThoughALongRowGetsANewKeyBeforeEverySeal` was an expected failure of `Merge` alone, and now runs against PostgreSQL. `aRowThatHasMovedIsKnownOnlyByAKeyThatItAloneHasHad` holds the two conditions.
 With the old rule the second failed in both of two runs, and the first in one. With the fix the first passed ten times of ten.
 
-**What is left.** A tester of the fix found that long rows which keep swapping their keys share every key, so none is ever known. The copy then does not end, as before, but it read the whole table 20 times in 16 s, against twice.
+**What is left.** A tester of the fix found that long rows which keep swapping their keys share every key, so none is ever known. The copy then does not end, as before, but it read the whole table 20 times in 16 s, against twice. [A later fix](bug-copy-of-swapped-keys.md) replaced this rule and its second test.

@@ -3,6 +3,7 @@ package tidemark.postgres.mirror;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.Rows;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.stream.Change;
 import tidemark.store.intake.CopiedRows;
 import tidemark.store.intake.Delta;
@@ -32,8 +34,9 @@ import tidemark.store.intake.RowSorter;
  * <p>An update leaves out the large values that it did not change. If its row has not been read
  * yet, it waits here until a later snapshot supplies them. If there is no room it is forgotten,
  * which leaves its row unread, and the pages are read once more. A stored row never lacks anything
- * again, so those passes end. A row that keeps getting new keys may have left each before it is
- * asked for. It is then sought among the pages too, and known by any key that it alone has had.
+ * again, so those passes end. A row that keeps changing its key is known by the one that it had
+ * before the first move that the snapshot did not see. If it has always left the keys that are
+ * asked for, it is sought among the pages.
  */
 final class Merge extends Reading {
   private static final int BYTES_PER_PARTIAL = 1_000;
@@ -45,14 +48,57 @@ final class Merge extends Reading {
    * taken.
    */
   final class Window implements AutoCloseable {
-    private final Map<RowKey, @Nullable Partial> touched = new HashMap<>(sinceSeal);
+    private final Set<RowKey> touched = new HashSet<>(sinceSeal);
     private final long firstSeal = seals;
+
+    /** They are kept until the snapshot is known. */
+    private final List<Move> unjudged = new ArrayList<>();
+
+    /** The keys that the snapshot shows for the rows that have moved since. */
+    private final Map<Partial, RowKey> formerKeys = new HashMap<>();
+
+    private final Map<RowKey, Partial> byFormerKey = new HashMap<>();
+    private @Nullable Snapshot snapshot;
 
     /** Null unless it is a round's. */
     private final @Nullable Runnable onClose;
 
     private Window(@Nullable Runnable onClose) {
       this.onClose = onClose;
+      movesSinceSeal.forEach(this::onMove);
+    }
+
+    /** Names the snapshot of all its rows. A round has none. */
+    void onSnapshot(Snapshot taken) {
+      synchronized (Merge.this) {
+        snapshot = taken;
+        unjudged.forEach(this::onMove);
+        unjudged.clear();
+      }
+    }
+
+    private void onMove(Move move) {
+      if (move.row.firstSeal >= firstSeal) {
+        return;
+      }
+      if (snapshot == null) {
+        if (onClose == null) {
+          unjudged.add(move);
+        }
+      } else if (!snapshot.sees(move.xid) && formerKeys.putIfAbsent(move.row, move.from) == null) {
+        byFormerKey.putIfAbsent(move.from, move.row);
+      }
+    }
+
+    /** The incomplete row that is known to have had a key when that was read. */
+    private @Nullable Partial rowReadAt(RowKey key) {
+      Partial present = partials.get(key);
+      boolean hasStayed =
+          present != null
+              && (snapshot == null
+                  ? present.keySeal < firstSeal
+                  : !formerKeys.containsKey(present));
+      return byFormerKey.getOrDefault(key, hasStayed ? present : null);
     }
 
     /** Whether the stream's changes take more than its memory, divided by this. */
@@ -100,20 +146,20 @@ final class Merge extends Reading {
     }
   }
 
+  private record Move(Partial row, RowKey from, int xid) {}
+
   private final Intake intake;
   private final long maxBytes;
   private final long maxTouched;
   private final long runBytes;
   private final List<Window> windows = new ArrayList<>();
   private final Map<RowKey, Partial> partials = new LinkedHashMap<>();
-
-  /** The keys that were touched, each with the incomplete row that alone has had it, or null. */
-  private Map<RowKey, @Nullable Partial> sinceSeal = new HashMap<>();
-
+  private Set<RowKey> sinceSeal = new HashSet<>();
+  private List<Move> movesSinceSeal = new ArrayList<>();
   private long seals;
   private long partialBytes;
 
-  /** It grows, since no pass finds rows that swap their keys, and each burdens PostgreSQL. */
+  /** It grows, since a row can slip through a pass, and each burdens PostgreSQL. */
   private long missesPerPass = FIRST_MISSES;
 
   private boolean hasForgotten;
@@ -146,16 +192,19 @@ final class Merge extends Reading {
 
   /** The stream has given the key's whole row, or deleted it. */
   synchronized void onWhole(RowKey key) {
-    touch(key, null);
+    touch(key);
     removePartial(key);
   }
 
   /** An update has left out values that are not known. It may have kept the row's key. */
-  synchronized void putPartial(RowKey oldKey, RowKey key, @Nullable Object[] values) {
+  synchronized void putPartial(RowKey oldKey, RowKey key, @Nullable Object[] values, int xid) {
     Partial partial =
         Objects.requireNonNullElseGet(partials.get(oldKey), () -> new Partial(oldKey, seals));
     if (!key.equals(oldKey)) {
-      touch(oldKey, partial);
+      touch(oldKey);
+      Move move = new Move(partial, oldKey, xid);
+      movesSinceSeal.add(move);
+      windows.forEach(window -> window.onMove(move));
       partials.remove(oldKey);
       if (partials.containsKey(key)) {
         onWhole(key);
@@ -163,18 +212,22 @@ final class Merge extends Reading {
       partial.key = key;
       partial.keySeal = seals;
     }
-    touch(key, partial);
+    touch(key);
     partials.put(key, partial);
-    partialBytes -= partial.bytes;
     partial.values = values;
-    partial.bytes = bytesOf(values);
-    partialBytes += partial.bytes;
+    weigh(partial);
     if (partialBytes > maxBytes && !isRead) {
       removePartial(key);
       hasForgotten = true;
     } else if (partialBytes > 2 * maxBytes) {
       throw new SqlException(SqlState.OVERLOADED, "its rows grow too fast to be copied");
     }
+  }
+
+  private void weigh(Partial partial) {
+    partialBytes -= partial.bytes;
+    partial.bytes = bytesOf(partial.values);
+    partialBytes += partial.bytes;
   }
 
   private static long bytesOf(@Nullable Object[] values) {
@@ -197,19 +250,15 @@ final class Merge extends Reading {
     return partial == null ? null : partial.values;
   }
 
-  private void touch(RowKey key, @Nullable Partial row) {
-    touch(sinceSeal, key, row);
-    windows.forEach(window -> touch(window.touched, key, row));
-  }
-
-  private static void touch(
-      Map<RowKey, @Nullable Partial> touched, RowKey key, @Nullable Partial row) {
-    touched.put(key, Objects.equals(touched.getOrDefault(key, row), row) ? row : null);
+  private void touch(RowKey key) {
+    sinceSeal.add(key);
+    windows.forEach(window -> window.touched.add(key));
   }
 
   /** Follows each seal that has changed the table. */
   synchronized void onSealed() {
-    sinceSeal = new HashMap<>();
+    sinceSeal = new HashSet<>();
+    movesSinceSeal = new ArrayList<>();
     seals++;
     windows.stream()
         .filter(window -> window.onClose != null && window.isFullBy(1))
@@ -246,7 +295,7 @@ final class Merge extends Reading {
   synchronized void store(Window window, RowSorter.Entries entries) {
     if (window.isOpen()) {
       intake.copy(
-          window.touched.isEmpty() ? entries.all() : entries.without(window.touched::containsKey));
+          window.touched.isEmpty() ? entries.all() : entries.without(window.touched::contains));
     }
   }
 
@@ -262,15 +311,14 @@ final class Merge extends Reading {
     int readRows = rows.size();
     Delta completed = new Delta(rows.table());
     for (RowKey key : partials.isEmpty() ? Set.<RowKey>of() : rows.keys()) {
-      Partial partial = window.touched.getOrDefault(key, partials.get(key));
-      if (partial != null && mayComplete(window, partial)) {
-        MirroredTable.fill(
-            partial.values, Rows.decode(Objects.requireNonNull(rows.row(key))), false);
-        completed.put(partial.key, MirroredTable.encode(partial.values));
-        removePartial(partial.key);
+      Partial partial = window.rowReadAt(key);
+      if (partial != null
+          && partial.equals(partials.get(partial.key))
+          && partial.firstSeal < window.firstSeal) {
+        complete(partial, Objects.requireNonNull(rows.row(key)), completed);
       }
     }
-    rows.forgetAll(window.touched.keySet());
+    rows.forgetAll(window.touched);
     rows.forgetAll(completed.keys());
     if (rows.size() > 0) {
       intake.copy(rows.size() == readRows ? asRead : toWrites.apply(rows));
@@ -280,11 +328,19 @@ final class Merge extends Reading {
     }
   }
 
-  /** Until its move is sealed, that seal may still delete the row that had its key before. */
-  private boolean mayComplete(Window window, Partial partial) {
-    return partial.equals(partials.get(partial.key))
-        && partial.firstSeal < window.firstSeal
-        && partial.keySeal < seals;
+  /**
+   * Until its move is sealed, that seal may still delete the row that had its key before. It then
+   * only keeps the values, and its next update or reading stores it.
+   */
+  private void complete(Partial partial, byte[] read, Delta completed) {
+    if (partial.keySeal < seals) {
+      MirroredTable.fill(partial.values, Rows.decode(read), false);
+      completed.put(partial.key, MirroredTable.encode(partial.values));
+      removePartial(partial.key);
+    } else if (partialBytes < maxBytes / 2) {
+      MirroredTable.fill(partial.values, Rows.decode(read), false);
+      weigh(partial);
+    }
   }
 
   /** Some of the keys whose rows still lack values, for a reading of them. */
@@ -303,6 +359,10 @@ final class Merge extends Reading {
     missesPerPass *= 2;
     isRead = false;
     return true;
+  }
+
+  synchronized boolean lacksValues() {
+    return !partials.isEmpty();
   }
 
   /** Whether so many rows lack values that they had better not wait for the last page. */

@@ -349,7 +349,7 @@ final class MirroredTable {
     if (whole != null && isCopied()) {
       writer.put(whole.key(), whole.row(), null);
     } else {
-      writer.apply(images, merge);
+      writer.apply(change, merge);
     }
     if (after != null
         && (!change.isExact()
@@ -487,7 +487,7 @@ final class MirroredTable {
     }
     Postponed later = postponed;
     if (later != null) {
-      later.notCopied().forEach(images -> writer.apply(images, null));
+      later.notCopied().forEach(change -> writer.apply(change, null));
     }
     postponed = null;
     merge = null;

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.postgres.catalog.Snapshot;
-import tidemark.postgres.stream.Change;
 
 /**
  * The changes to a keyless table while it is copied. A {@link Merge} cannot tell which of several
@@ -37,11 +36,8 @@ final class Postponed {
     copied = snapshot;
   }
 
-  List<Change.Images> notCopied() {
+  List<Arrivals.Decoded> notCopied() {
     Snapshot snapshot = Objects.requireNonNull(copied);
-    return entries.stream()
-        .filter(entry -> !snapshot.sees(entry.xid()))
-        .map(Arrivals.Decoded::images)
-        .toList();
+    return entries.stream().filter(entry -> !snapshot.sees(entry.xid())).toList();
   }
 }

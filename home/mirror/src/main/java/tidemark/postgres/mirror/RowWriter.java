@@ -25,21 +25,21 @@ final class RowWriter {
     this.intake = intake;
   }
 
-  void apply(Change.Images images, @Nullable Merge copying) {
+  void apply(Arrivals.Decoded change, @Nullable Merge copying) {
     if (mirrored.isKeyless()) {
-      applyToBag(images.before(), images.after());
+      applyToBag(change.images().before(), change.images().after());
     } else if (copying == null) {
-      applyKeyed(images, null);
+      applyKeyed(change, null);
     } else {
       synchronized (copying) {
-        applyKeyed(images, copying);
+        applyKeyed(change, copying);
       }
     }
   }
 
-  private void applyKeyed(Change.Images images, @Nullable Merge copying) {
-    @Nullable Object[] before = images.before();
-    @Nullable Object[] after = images.after();
+  private void applyKeyed(Arrivals.Decoded change, @Nullable Merge copying) {
+    @Nullable Object[] before = change.images().before();
+    @Nullable Object[] after = change.images().after();
     RowKey oldKey = mirrored.key(Objects.requireNonNull(before == null ? after : before));
     if (after == null) {
       put(oldKey, null, copying);
@@ -66,7 +66,7 @@ final class RowWriter {
     if (isWhole) {
       put(newKey, MirroredTable.encode(after), copying);
     } else {
-      Objects.requireNonNull(copying).putPartial(oldKey, newKey, after);
+      Objects.requireNonNull(copying).putPartial(oldKey, newKey, after, change.xid());
     }
   }
 

@@ -242,6 +242,10 @@ final class TableCopy {
 
   private void complete() {
     if (merge.maybeBeginPass()) {
+      synchronized (this) {
+        // A round mixes the rows of many snapshots, and so cannot tell where one was.
+        maxRoundRanges = 0;
+      }
       // A row that is updated so often is mostly on the newest page.
       copier.schedule(merge, 0, link -> readAgain(link, /* isOpenEnded= */ true));
     } else {
@@ -273,6 +277,8 @@ final class TableCopy {
       PageReader.lock(link, selection.leaf());
       if (table.isKeyless()) {
         table.postponed().onRead(Snapshot.read(link));
+      } else if (merge.lacksValues()) {
+        window.onSnapshot(Snapshot.read(link));
       }
       List<Delta> last = new ArrayList<>();
       long count =

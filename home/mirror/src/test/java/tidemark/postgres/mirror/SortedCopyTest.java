@@ -1,5 +1,6 @@
 package tidemark.postgres.mirror;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -8,16 +9,18 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.BiPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
-import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import tidemark.postgres.catalog.Snapshot;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.stream.Change;
 import tidemark.postgres.stream.StreamLimits;
@@ -161,35 +164,70 @@ class SortedCopyTest extends MirrorTest {
   }
 
   @Test
-  void aRowThatHasMovedIsKnownOnlyByAKeyThatItAloneHasHad() throws Exception {
+  void andThoughLongRowsSwapTheirKeysBeforeEverySeal() throws Exception {
+    Client holder = holdUpACopyBefore(5, 150);
+    Client mover = connect("app");
+    String swap =
+        "UPDATE t%1$d SET id = -id; UPDATE t%1$d SET id = -id %% 5 + 1, a = a + 1"
+            .formatted(LAST_PART);
+    mover.run("SET synchronous_commit = off", swap);
+    home.beforeStreamCall =
+        call -> {
+          if (call.equals("takeMicros")) {
+            mover.run(swap);
+          }
+        };
+    holder.run("COMMIT");
+    home.awaitServed("SELECT id FROM t WHERE a = -1");
+    home.beforeStreamCall = _ -> {};
+
+    assertMirrored("SELECT part, id, a, left(body, 8) FROM t ORDER BY part, id");
+    assertEquals(List.of("public.t:0"), home.verify());
+    assertEquals(0, home.count("postgres_wrong_rows"));
+  }
+
+  @Test
+  void aRowThatHasMovedIsKnownOnlyByItsKeyInTheSnapshot() throws Exception {
     serveSmallTable();
     Table table = home.catalog().requireTable("t");
     LongFunction<RowKey> keyOf =
         id -> new RowKey(table.key(table.primaryKey(), new Object[] {id, null}));
     Merge merge = new Merge(home.intake, 1 << 20);
+    // Each move's transaction has the new key as its id.
     LongConsumer moveTo =
         id ->
             merge.putPartial(
-                keyOf.apply(id - 1), keyOf.apply(id), new Object[] {id, Change.UNCHANGED});
+                keyOf.apply(id - 1),
+                keyOf.apply(id),
+                new Object[] {id, Change.UNCHANGED},
+                (int) id);
     merge.begin();
     moveTo.accept(10);
     merge.onSealed();
     assertTrue(merge.endPass());
-    try (Merge.Window window = merge.open()) {
-      LongPredicate isFoundAt =
-          id -> {
+    moveTo.accept(11);
+    try (Merge.Window window = merge.open();
+        Merge.Window round = merge.open(() -> {})) {
+      BiPredicate<Merge.Window, Long> isFoundAt =
+          (reading, id) -> {
             Delta read = new Delta(table);
-            read.put(keyOf.apply(id), MirroredTable.encode(new Object[] {id, 7L}));
-            merge.store(window, read, CopiedRows::new);
+            read.put(keyOf.apply(id), MirroredTable.encode(new Object[] {id, -id}));
+            merge.store(reading, read, CopiedRows::new);
             return merge.isWhole();
           };
-      moveTo.accept(11);
-      merge.onWhole(keyOf.apply(10));
       moveTo.accept(12);
-      assertFalse(isFoundAt.test(11), "its move is not sealed");
+      window.onSnapshot(new Snapshot(12, Set.of()));
+      moveTo.accept(13);
       merge.onSealed();
-      assertFalse(isFoundAt.test(10), "another row has had that key");
-      assertTrue(isFoundAt.test(11));
+      for (long id : List.of(10L, 12L, 13L)) {
+        assertFalse(isFoundAt.test(window, id), "another row had that key");
+        assertFalse(isFoundAt.test(round, id), "another row may have had that key");
+      }
+      moveTo.accept(14);
+      assertFalse(isFoundAt.test(window, 11L), "its move is not sealed");
+      assertArrayEquals(new Object[] {14L, -11L}, merge.partial(keyOf.apply(14)));
+      merge.onSealed();
+      assertTrue(isFoundAt.test(window, 11L));
     }
   }
 

@@ -79,6 +79,9 @@ final class OwnStatements {
     }
     Commit seen = snapshot == null ? server.visible() : snapshot;
     snapshot = isInTransaction ? seen : null;
+    if (sql.equals("SELECT pg_current_snapshot()::text")) {
+      return one("%1$d:%1$d:".formatted(seen.xid + Commit.XID_STEP));
+    }
     List<List<@Nullable Object>> rows = answerPool(sql, seen.contents);
     rows = rows != null ? rows : answerAboutSlot(sql, arguments);
     rows = rows != null ? rows : answerTables(sql, arguments, seen.contents);
