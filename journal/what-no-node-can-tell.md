@@ -16,6 +16,9 @@ That is why each is an assumption in the manual, which the operator has to keep.
 The first and the fourth could be closed by refusing all writes whenever a listed standby or the second home is down. A standby would then lower availability instead of raising it, and an unlisted one would still get through.
 Those who want that trade have it already: with `synchronous_standby_names`, a primary that has lost its standby confirms nothing.
 
+A trial promotion would do no harm if caches stayed with a live first home until the second is adopted. We did not build that. Up to the adoption a trial is the manual's own steps with a failed fence,
+so each write between those two steps would then be lost. A single site that was cut off during the trial would still move, and take the others along.
+
 `postgres adopt`, an asynchronous failover and `rebuild` are orders to go on without commits that are out of reach. Nothing that is left has them.
 
 Three neighbours of these could be told after all, and were fixed: [a standby without the adoption](bug-standby-without-the-adoption.md), [a copy from before the first seat](bug-copy-from-before-the-first-seat.md) and [a cache with no disk](bug-new-cache-chose-the-abandoned-home.md).

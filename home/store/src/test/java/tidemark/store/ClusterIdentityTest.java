@@ -17,9 +17,12 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -408,6 +411,43 @@ class ClusterIdentityTest {
     assertAllHave(cluster.run("DELETE FROM t WHERE id = 3"), "first;last");
     assertTrue(history("db-1").hasLost(doubtful));
     assertFalse(history("db-1").hasLost(kept));
+  }
+
+  @Test
+  void aRebuildLosesTheTokensOfClocksThatWereAhead() throws IOException {
+    long aheadTs = 1_000 * System.currentTimeMillis() + TimeUnit.DAYS.toMicros(1);
+    DiskDatabase.restore(backUpARow(), cluster.directory("db-1"), aheadTs);
+    cluster.startAll();
+    assertAllHave(cluster.run("UPDATE t SET v = v"), "first");
+    cluster.stop("db-1");
+    assertRebuildLoses(cluster.run("INSERT INTO t VALUES (2, 'lost')"));
+  }
+
+  @Test
+  @KnownBug(failsWith = "a lost commit's token passes")
+  void soItDoesIfTheyWentAheadAfterTheSurvivorsLastEntry() throws IOException {
+    assertRebuildLoses(startWithARow() + TimeUnit.DAYS.toMicros(1));
+  }
+
+  @Test
+  void aRestartKeepsTheTimeOfTheLastEntry() throws IOException {
+    startWithARow();
+    cluster.stopAll();
+    DataDirectory directory = new DataDirectory(cluster.directory("db-1"));
+    Files.setLastModifiedTime(directory.group().resolve("applied"), FileTime.from(Instant.EPOCH));
+    cluster.start("db-1");
+    cluster.stop("db-1");
+    assertEquals(
+        Instant.EPOCH, Files.getLastModifiedTime(directory.group().resolve("applied")).toInstant());
+  }
+
+  private void assertRebuildLoses(long token) throws IOException {
+    cluster.stopAll();
+    DiskDatabase.rebuild(cluster.directory("db-1"), 0);
+    list(1);
+    cluster.startAll();
+    cluster.run("INSERT INTO t VALUES (3, 'new')");
+    assertTrue(history("db-1").hasLost(token), "a lost commit's token passes");
   }
 
   @Test

@@ -6,7 +6,9 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
 import java.util.Arrays;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 import tidemark.core.ByteReader;
@@ -33,16 +35,16 @@ public final class AppliedMark implements AutoCloseable {
 
   private final FileChannel file;
   private final ByteBuffer buffer = ByteBuffer.allocateDirect(BYTES);
-  private long index = Long.MIN_VALUE;
+  private long index;
   private long syncedNanos = System.nanoTime();
   private volatile Milestone milestone;
 
   public AppliedMark(DataDirectory directory) throws IOException {
-    long found = read(directory).orElse(-1);
+    index = read(directory).orElse(Long.MIN_VALUE);
     milestone = readMilestone(directory);
     file = FileChannel.open(path(directory), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     try {
-      raise(found);
+      raise(-1);
       file.force(false);
       DurableFiles.sync(directory.group());
     } catch (IOException e) {
@@ -64,6 +66,13 @@ public final class AppliedMark implements AutoCloseable {
     return bytes.limit() >= BYTES && bytes.getLong(0) == ~bytes.getLong(Long.BYTES)
         ? OptionalLong.of(bytes.getLong(0))
         : OptionalLong.empty();
+  }
+
+  /** When it last rose, by this machine's clock. A restart leaves that as it is. */
+  public static Optional<Instant> raisedAt(DataDirectory directory) throws IOException {
+    return Files.exists(path(directory))
+        ? Optional.of(Files.getLastModifiedTime(path(directory)).toInstant())
+        : Optional.empty();
   }
 
   private static Milestone readMilestone(DataDirectory directory) throws IOException {

@@ -9,9 +9,12 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -44,6 +47,12 @@ import tidemark.store.state.Meta;
  */
 public final class Seeds {
   private static final Logger LOG = LoggerFactory.getLogger(Seeds.class);
+
+  /** The clock has made up for this much before a rebuilt database serves. */
+  private static final long HARMLESS_LEAD_MICROS = TimeUnit.SECONDS.toMicros(1);
+
+  /** The survivor may have lagged, or have had its own clock put right. */
+  private static final long SLACK_MICROS = TimeUnit.HOURS.toMicros(1);
 
   private Seeds() {}
 
@@ -91,18 +100,33 @@ public final class Seeds {
     if (!Files.exists(directory.log())) {
       throw new IOException(directory.root() + " is no replica's data folder");
     }
+    Instant now = Instant.now();
+    Instant heard = AppliedMark.raisedAt(directory).filter(now::isAfter).orElse(now);
     long[] sureTs = {0};
     ObjLongConsumer<Storage> newHistory =
         (storage, committedTs) -> {
-          if (read(storage, Meta::progress).closedTs() == 0) {
+          long closedTs = read(storage, Meta::progress).closedTs();
+          if (closedTs == 0) {
             throw new IllegalStateException("this replica has no data");
           }
           sureTs[0] = committedTs;
           doubtTokensAbove(storage, committedTs);
-          Backups.beginNewHistory(storage, aboveTs);
+          Backups.beginNewHistory(
+              storage, Math.max(aboveTs, reachOfFastClocks(closedTs, heard, now)));
         };
     whileLocked(directory, () -> sow(directory, /* hasOnlyCopy= */ false, newHistory));
     return sureTs[0];
+  }
+
+  /**
+   * How far timestamps may have come, if they were ahead when the survivor last heard one, and
+   * otherwise 0. They never stand still, so the lost replicas will have kept that lead.
+   */
+  private static long reachOfFastClocks(long closedTs, Instant heard, Instant now) {
+    long leadMicros = closedTs - ChronoUnit.MICROS.between(Instant.EPOCH, heard);
+    return leadMicros > HARMLESS_LEAD_MICROS
+        ? closedTs + ChronoUnit.MICROS.between(heard, now) + SLACK_MICROS
+        : 0;
   }
 
   /** Fails if an earlier release has a mirror open, which it shows only by Raft's lock. */
