@@ -99,6 +99,10 @@ final class Membership {
   private int silentTicks;
   private int unprovedTicks;
   private int ticksSinceHomeAnswered = -1;
+  private long appointedTick;
+
+  /** It has answered twice in a row. One that is catching up answers only a lucky few. */
+  private boolean isHomeSteady;
 
   Membership(
       Scheduler scheduler, Outbox outbox, Host host, RandomGenerator random, long incarnation) {
@@ -221,17 +225,23 @@ final class Membership {
       onRelaySilent(relay);
       return;
     }
-    if (ticksSinceHomeAnswered >= 0
-        && ++ticksSinceHomeAnswered > RELAY_HEAD_START_TICKS + turnTicks()) {
-      takeDuty(relay.name() + " brings no proofs, though home answers");
-      return;
+    if (ticksSinceHomeAnswered >= 0) {
+      int overdueTicks = ++ticksSinceHomeAnswered - RELAY_HEAD_START_TICKS - turnTicks();
+      if (overdueTicks > 0 && isHomeSteady) {
+        takeDuty(relay.name() + " brings no proofs, though home answers");
+        return;
+      } else if (overdueTicks > SILENT_TICKS) {
+        ticksSinceHomeAnswered = -1;
+      }
     }
     if (tick % HEARTBEAT_TICKS == 0) {
       outbox.sendLive(relay, heartbeat());
     }
     // Those further back ask less often, so that a failover does not end in a flood.
     long starvedTicks = unprovedTicks - patience.ticks() - DISCOVER_TICKS * (place - 1L);
-    if (starvedTicks >= 0 && starvedTicks % ((long) DISCOVER_TICKS * Math.max(1, place)) == 0) {
+    long periodTicks =
+        (long) DISCOVER_TICKS * (ticksSinceHomeAnswered < 0 ? Math.max(1, place) : 1);
+    if (starvedTicks >= 0 && starvedTicks % periodTicks == 0) {
       discover();
     }
   }
@@ -260,6 +270,8 @@ final class Membership {
   private void onAppointment(Peer relay) {
     if (followed != null) {
       if (unprovedTicks >= SILENT_TICKS) {
+        isHomeSteady = ticksSinceHomeAnswered >= 0 && tick - appointedTick <= DISCOVER_TICKS + 1;
+        appointedTick = tick;
         ticksSinceHomeAnswered = Math.max(0, ticksSinceHomeAnswered);
       }
     } else if (duty == null && outbox.isSelf(relay)) {

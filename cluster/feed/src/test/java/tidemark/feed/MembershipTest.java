@@ -171,6 +171,29 @@ class MembershipTest {
     scene.caches.forEach(cache -> assertEquals("db-1", cache.feed.leader().name()));
   }
 
+  /** A mirror that lags by about as long as a question may wait answers only the lucky ones. */
+  @Test
+  void aNewLeaderThatAnswersOnlyNowAndThenRaisesNoRivals() {
+    Scene scene = Scene.of(1);
+    // Nodes that start together would all ask in the same instant.
+    for (int i = 0; i < 184; i++) {
+      scene.start("a" + i);
+      scene.world.runFor(19 * MILLIS);
+    }
+    scene.world.runFor(2 * SECONDS);
+    RandomGenerator random = scene.world.newRandom();
+    Runnable hasOneRelay = scene::relay;
+    scene.home.failOver(SECONDS);
+    for (int seal = 0; seal < 25; seal++) {
+      scene.home.isCatchingUp = true;
+      scene.runChecking(random.nextLong(200, 900) * MILLIS, hasOneRelay);
+      scene.home.isCatchingUp = false;
+      scene.runChecking(random.nextLong(10, 30) * MILLIS, hasOneRelay);
+    }
+    scene.runChecking(2 * SECONDS, hasOneRelay);
+    scene.assertSettled();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aRelayThatAloneIsCutOffFromHomeLosesTheDuty(boolean outbound) {
@@ -188,6 +211,19 @@ class MembershipTest {
     scene.assertKeepServing(scene.allBut(old), 4 * SECONDS);
     scene.assertSettled();
     assertNotEquals(old, scene.relay());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 6, 10})
+  void theOnlyNodeThatHearsHomeGetsTheDuty(int which) {
+    Scene scene = Scene.of(12);
+    CheckedCache spared = scene.allBut(scene.relay()).get(which);
+    scene
+        .world
+        .links()
+        .cut((from, to) -> from.site().equals(Links.HOME) && !to.equals(spared.node.self()));
+    scene.world.runFor(5 * SECONDS);
+    assertEquals(spared, scene.relay());
   }
 
   @Test
