@@ -33,9 +33,6 @@ final class Pulse {
   private static final long IDLE_PERIOD_NANOS = 50 * Scheduler.MILLIS;
   private static final long BUSY_PERIOD_NANOS = 10 * Scheduler.MILLIS;
 
-  /** Each costs PostgreSQL about half a millisecond. */
-  private static final long LEAST_PERIOD_NANOS = 2 * Scheduler.MILLIS;
-
   /** A stream that lags gets more heartbeats, or a proof would grow twice as old as the lag. */
   private static final long LAGGING_PERIOD_NANOS = 100 * Scheduler.MILLIS;
 
@@ -77,6 +74,7 @@ final class Pulse {
   }
 
   private final ChangeStream stream;
+  private final PulsePace pace = new PulsePace();
 
   /** The lanes wait for these, since no heartbeat is of use until the catalog has been read. */
   private final CompletableFuture<Demands> start = new CompletableFuture<>();
@@ -177,7 +175,7 @@ final class Pulse {
     turn.lockInterruptibly();
     try {
       demands.await(sentNanos + awaitRoom(link) - System.nanoTime());
-      LockSupport.parkNanos(sentNanos + LEAST_PERIOD_NANOS - System.nanoTime());
+      LockSupport.parkNanos(sentNanos + pace.leastPeriodNanos() - System.nanoTime());
       Sent sent = new Sent(++mark, demands.take());
       sentNanos = sent.nanos;
       synchronized (this) {
@@ -250,6 +248,7 @@ final class Pulse {
       statement.getMoreResults();
       Beat beat = new Beat(new Heartbeat(xid, sent.mark), position, sent.taken, sent.nanos);
       onReply(sent, xid, new Reply(isConfirmed ? beat : null, wires.read(statement)));
+      pace.onGlance(wires.tookNanos());
     }
   }
 }

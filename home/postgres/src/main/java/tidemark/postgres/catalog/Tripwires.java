@@ -251,10 +251,18 @@ public final class Tripwires {
     private String analysed = "";
     private String smallCatalogs = "";
     private List<String> boundNames = List.of();
+    private long tookNanos;
 
     public Wires(Link link) throws SQLException {
       link.execute(
-          "PREPARE tidemark_analysed AS SELECT extract(epoch FROM 'now'::timestamptz)::text");
+          """
+          PREPARE tidemark_analysed AS SELECT extract(epoch FROM 'now'::timestamptz)::text,
+            (extract(epoch FROM clock_timestamp()) * 1e6)::int8""");
+    }
+
+    /** How long PostgreSQL took over the last glance, by its own clock. */
+    public long tookNanos() {
+      return tookNanos;
     }
 
     /** Sets the one parameter of {@link #QUERY}. */
@@ -289,7 +297,9 @@ public final class Tripwires {
           isInDoubt || !row.getBoolean(3) || Wire.hasTripped(row, 11) || Wire.hasTripped(row, 14);
       smallCatalogs = row.getString(7);
       statement.getMoreResults();
-      String now = rowOf(statement).getString(1);
+      ResultSet last = rowOf(statement);
+      String now = last.getString(1);
+      tookNanos = 1_000 * (last.getLong(2) - seenMicros);
       if (routines || !now.equals(analysed)) {
         stirred.add(Stir.ROUTINES);
       }
