@@ -3,6 +3,9 @@ package tidemark.postgres.mirror;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import org.junit.jupiter.api.Test;
+import tidemark.postgres.catalog.TableFilter;
+import tidemark.postgres.catalog.TakeOutList;
+import tidemark.postgres.stream.StreamLimits;
 
 /** What an administrator does to the database while home runs. */
 class HousekeepingTest extends MirrorTest {
@@ -45,6 +48,27 @@ class HousekeepingTest extends MirrorTest {
     // Its connection stays, as one of the pool's would.
     awaitPublished("t");
     assertMirrored("SELECT * FROM t ORDER BY id");
+  }
+
+  @Test
+  void soItMayTheOneThatSaysWhatIsTakenOut() throws Exception {
+    TakeOutList list =
+        new TakeOutList() {
+          @Override
+          public String copy() {
+            return "an order";
+          }
+        };
+    startHome(
+        1,
+        new MirrorSettings(url(), TableFilter.ALL, new StreamLimits(1_000, 8 << 20, Long.MAX_VALUE))
+            .with(list));
+    String noted = "SELECT count(*) FROM pg_description WHERE description = 'an order'";
+    Wait.until("the note", () -> app.select(noted).equals("1"));
+    Client restore = connect("app");
+    restore.run("SET application_name = 'pg_restore'", "DROP PUBLICATION tidemark_taken_out");
+    restore.run("SELECT pg_sleep(2.5); CREATE PUBLICATION tidemark_taken_out");
+    Wait.until("the note to be made again", () -> app.select(noted).equals("1"));
   }
 
   @Test

@@ -181,7 +181,7 @@ public final class Keeper implements AutoCloseable {
       }
       isSlotStuck = true;
     }
-    takeOutCopies.keep(link);
+    takeOutCopies.keep(link, restores);
   }
 
   /**

@@ -41,13 +41,16 @@ public final class Restores {
 
   /** Those that need not wait for one to end. */
   List<Step> allowed(Link link, List<Step> steps) throws SQLException {
-    long nowNanos = System.nanoTime();
-    if (!steps.isEmpty()
-        && !idleInPool.get().containsAll(link.list(SESSIONS, row -> row.getInt(1)))) {
-      untilNanos = nowNanos + GAP_NANOS;
-    }
-    return nowNanos - untilNanos < 0
+    return !steps.isEmpty() && isRunning(link)
         ? steps.stream().filter(step -> step.kind() == Publisher.Kind.MENDS).toList()
         : steps;
+  }
+
+  boolean isRunning(Link link) throws SQLException {
+    long nowNanos = System.nanoTime();
+    if (!idleInPool.get().containsAll(link.list(SESSIONS, row -> row.getInt(1)))) {
+      untilNanos = nowNanos + GAP_NANOS;
+    }
+    return nowNanos - untilNanos < 0;
   }
 }

@@ -47,13 +47,14 @@ public final class TakeOutCopies {
   }
 
   /** It reads first, so that a node which has lost the list cannot wipe out the copy. */
-  void keep(Link link) throws SQLException {
+  void keep(Link link, Restores restores) throws SQLException {
     read(link);
     String own = link.cluster().takeOutPublication();
     String text = list.copy();
     if (text.equals(known.getOrDefault(own, ""))
         || link.isOnStandby()
-        || System.nanoTime() - nextWriteNanos < 0) {
+        || System.nanoTime() - nextWriteNanos < 0
+        || restores.isRunning(link)) {
       return;
     }
     String making = known.containsKey(own) ? "" : "CREATE PUBLICATION %s; ".formatted(own);
