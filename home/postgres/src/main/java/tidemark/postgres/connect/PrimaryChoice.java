@@ -134,7 +134,10 @@ public final class PrimaryChoice {
       }
       List<Host> news =
           pasts.entrySet().stream()
-              .filter(each -> isNews(each.getKey(), each.getValue().reign))
+              .filter(
+                  each ->
+                      isNews(each.getKey(), each.getValue().reign)
+                          || isUpgradedSuccessor(each.getKey(), pasts))
               .map(Map.Entry::getKey)
               .toList();
       pasts.forEach(
@@ -164,7 +167,48 @@ public final class PrimaryChoice {
 
   synchronized boolean isOutdatedBy(Map<Host, Past> pasts) {
     List<Reign> own = reigns.keySet().stream().filter(this::isIncumbent).map(this::reign).toList();
-    return pasts.values().stream().anyMatch(past -> own.stream().allMatch(past.reign::follows));
+    return pasts.values().stream().anyMatch(past -> own.stream().allMatch(past.reign::follows))
+        || pasts.keySet().stream().anyMatch(host -> isUpgradedSuccessor(host, pasts));
+  }
+
+  /**
+   * Whether a word says that the very reigns in use here have ended, and that this host rules with
+   * a system which is new to this node. An upgrade leaves no timeline to show that.
+   */
+  private boolean isUpgradedSuccessor(Host host, Map<Host, Past> pasts) {
+    Past claimed = Objects.requireNonNull(pasts.get(host));
+    Predicate<Host> hasEnded =
+        own -> {
+          Past past = pasts.get(own);
+          return past != null && past.successor != null && past.reign.equals(reign(own));
+        };
+    return claimed.successor == null
+        && isNewSystem(claimed.reign)
+        && reigns.keySet().stream().filter(this::isIncumbent).allMatch(hasEnded);
+  }
+
+  private boolean isNewSystem(Reign reign) {
+    return !isFollowed(reign)
+        && reigns.values().stream().noneMatch(known -> known.system() == reign.system());
+  }
+
+  /**
+   * Whether a host runs beside the primary that this node knows, with a new system that other home
+   * nodes have used. It may have taken over and been upgraded while this node was down.
+   */
+  private boolean mayBeUpgradedSuccessor(Host host) {
+    Primary found = seen(host);
+    return host.equals(found.usedAt)
+        && !isIncumbent(host)
+        && isNewSystem(found.reign)
+        && sitting()
+            .filter(known -> !found.reign.follows(reign(known)))
+            .filter(known -> found.isUsedRun || !seen(known).isUsedRun)
+            .isPresent();
+  }
+
+  private Optional<Host> possibleUpgradedSuccessor() {
+    return withRole(Role.PRIMARY).stream().filter(this::mayBeUpgradedSuccessor).findFirst();
   }
 
   private boolean isNews(Host host, Reign reign) {
@@ -238,7 +282,10 @@ public final class PrimaryChoice {
   }
 
   public synchronized boolean allows(Host host) {
-    return isLatest(host) && rival(host) == null && !isTwin(host);
+    return isLatest(host)
+        && rival(host) == null
+        && !isTwin(host)
+        && possibleUpgradedSuccessor().isEmpty();
   }
 
   private boolean isLatest(Host host) {
@@ -291,6 +338,11 @@ public final class PrimaryChoice {
     if (twins.stream().anyMatch(this::isTwin)) {
       return "%s were all primaries as home started, so one is a copy. Make that a standby. To use one of them, %s"
           .formatted(twins, REMEDY);
+    }
+    Optional<Host> upgraded = possibleUpgradedSuccessor();
+    if (upgraded.isPresent()) {
+      return "%s may have taken over and been upgraded while this node was down. Make the former primary a standby. To use either, %s"
+          .formatted(upgraded.get(), REMEDY);
     }
     String why = reigns.isEmpty() && mustSeeFirst ? "no host has answered as a primary" : null;
     for (Host host : refusals.keySet()) {
@@ -564,14 +616,16 @@ public final class PrimaryChoice {
     Host successor = successors.get(host);
     if (!found.reign.equals(reigns.get(host))) {
       // A twin's reign would outlast the doubt, and let any later copy at its address in.
-      if (isPromoted || (!isTwin(host) && mayBegin(host, found))) {
+      if (isPromoted || (!isTwin(host) && !mayBeUpgradedSuccessor(host) && mayBegin(host, found))) {
         begin(host, isPromoted);
       }
     } else if (successor != null && isSameServer(host, successor) && isIncumbent(successor)) {
       begin(host, false);
     }
     // This one has just answered, so those that came after it have run beside it.
-    if (sitting().equals(Optional.of(host)) && !isTwin(host)) {
+    if (sitting().equals(Optional.of(host))
+        && !isTwin(host)
+        && possibleUpgradedSuccessor().isEmpty()) {
       setAsideFor(host, withRole(Role.PRIMARY));
       // Or else a former name of this server would keep its right, for any copy that it leads to.
       withRole(Role.STANDBY).stream()

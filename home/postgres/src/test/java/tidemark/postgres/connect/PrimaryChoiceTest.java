@@ -28,12 +28,14 @@ class PrimaryChoiceTest {
   @TempDir Path folder;
   private PrimaryChoice choice;
   private TimelineFile file;
+  private Failovers failovers;
 
   @BeforeEach
   void restart() throws IOException {
     PostgresUrl url = PostgresUrl.parse("postgresql://app@a.invalid,b.invalid/shop", _ -> null);
     file = new TimelineFile(folder, url);
     file.keep();
+    failovers = new Failovers(url);
     choice = url.primaryChoice();
   }
 
@@ -373,6 +375,61 @@ class PrimaryChoiceTest {
     file.learn(known);
     file.learn(stale);
     see(A, "upgraded", 7, 1);
+    assertUsed(B);
+  }
+
+  /** Gives what a node knows that has seen both. */
+  private String missAFailoverAndAnUpgrade(boolean knewB) throws IOException {
+    if (knewB) {
+      see(B, "b", 1, 1);
+    }
+    see(A, "a", 1, 2);
+    String stale = file.text();
+    see(B, "promoted", 1, 3);
+    see(B, "upgraded", 7, 1);
+    String known = file.text();
+    Files.writeString(folder.resolve("TIMELINES"), stale);
+    restart();
+    return known;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void oneThatMissedTheSuccessorsUpgradeTooLearnsFromACache(boolean knewB) throws IOException {
+    String known = missAFailoverAndAnUpgrade(knewB);
+    String stale = file.text();
+    seeWithSlot(A, "a again", 1, 2);
+    failovers.add(known);
+    failovers.add(stale);
+    file.learn(stale);
+    seeWithSlot(A, "a again", 1, 2);
+    assertUsed(B);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, true"})
+  void untilThenItUsesNeitherIfItSeesThatHomeHasUsedBoth(boolean knewB, boolean isUsedRun)
+      throws IOException {
+    String known = missAFailoverAndAnUpgrade(knewB);
+    Primary upgraded = new Primary("upgraded", new Reign(7, 1), true, true, B, isUsedRun);
+    choice.beginFirstLooks();
+    seeWithSlot(A, "a again", 1, 2);
+    choice.onPrimary(B, upgraded);
+    choice.endFirstLooks();
+    for (int looks = 0; looks < 2; looks++) {
+      assertFalse(choice.allows(A) || choice.allows(B));
+      seeWithSlot(A, "a again", 1, 2);
+      choice.onPrimary(B, upgraded);
+    }
+    assertTrue(choice.objection().contains("postgres adopt"), choice.objection());
+    file.learn(known);
+    assertUsed(B);
+  }
+
+  @Test
+  void anUnknownFormerPrimaryThatRestartsCastsNoDoubtOnTheRunInUse() {
+    choice.onPrimary(B, new Primary("upgraded", new Reign(7, 1), true, true, B, true));
+    choice.onPrimary(A, new Primary("a again", new Reign(1, 1), true, true, A, false));
     assertUsed(B);
   }
 
