@@ -69,3 +69,7 @@ We have no run in which the other tables stayed in the site throughout. Home als
 
 All tables in doubt used to share four lanes, so every large one came back late. Their reads are passed through meanwhile, so PostgreSQL's counts of scans, less updates and deletions, show which are read.
 The lanes now go to the table with most reads for each step that it has left. The gain has not been measured.
+
+## What is left
+
+While a new leader seals a large backlog, its tables are withheld, so their reads fall on PostgreSQL and can be refused. `BacklogsTest.norDoTheirReadsLeaveWhileTheNewLeaderCatchesUp` is expected to fail.

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import tidemark.postgres.catalog.TableFilter;
 import tidemark.postgres.stream.StreamLimits;
+import tidemark.testkit.KnownBug;
 
 /** More small commits lie between two heartbeats than one seal can hold. */
 class BacklogsTest extends MirrorTest {
@@ -44,6 +45,18 @@ class BacklogsTest extends MirrorTest {
     commitMany();
     home.start("db-1");
     assertCaughtUp(site);
+  }
+
+  @Test
+  @KnownBug(failsWith = "its reads leave the sites")
+  void norDoTheirReadsLeaveWhileTheNewLeaderCatchesUp() throws Exception {
+    HeldRows site = new HeldRows(home, "t");
+    home.stop("db-1");
+    commitMany();
+    home.beforeStreamCall = this::noteSealedValue;
+    home.start("db-1");
+    assertCaughtUp(site);
+    assertFalse(sealedValues.contains("passed through"), "its reads leave the sites");
   }
 
   @Test
