@@ -15,4 +15,4 @@ We thought of counting each upgrade as an adoption. But a server that was only i
 
 **Cost.** If no cache or peer can tell it, such a node refuses statements until the former primary is stopped, or one is adopted.
 
-**Tests.** In `PrimaryChoiceTest`, `oneThatMissedTheSuccessorsUpgradeTooLearnsFromACache` and `untilThenItUsesNeitherIfItSeesThatHomeHasUsedBoth` failed before.
+**Tests.** In `PrimaryChoiceTest`, `oneThatMissedTheSuccessorsUpgradeTooLearnsFromACache` and `untilThenItUsesNeitherIfItSeesThatHomeHasUsedBoth` failed before. The tester's script passed in its one run with the fix.
