@@ -22,6 +22,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
@@ -520,6 +521,7 @@ class LostUpdatesTest {
             200,
             40,
             "CREATE EXTENSION hstore;"
+                + "CREATE TABLE tick (n int PRIMARY KEY); INSERT INTO tick VALUES (0);"
                 + schema
                 + "CREATE SEQUENCE ids START 100; CREATE EXTENSION pgcrypto;");
     // What it does to the catalog can leave the log unable to prove a write harmless.
@@ -530,6 +532,14 @@ class LostUpdatesTest {
   @AfterAll
   static void stop() throws IOException {
     fronted.close();
+  }
+
+  /** Otherwise home might doubt the site's catalog for what the last test has defined. */
+  @BeforeEach
+  void catchUp() throws Exception {
+    try (Shop shop = new Shop(0)) {
+      shop.learnCatalog();
+    }
   }
 
   /** It goes first, since what others drop can make a story's temporary function suspect. */
@@ -584,9 +594,9 @@ class LostUpdatesTest {
     String unused = LATE_TRIGGER.replace("ON @_line", "OF owner ON @");
     try (Shop shop = new Shop()) {
       for (Form form : List.of(Form.QUERIES, Form.PREPARED, Form.ONE_PIPELINE)) {
-        shop.readStale(TOTAL, ADD + "; " + unused, form);
-        assertEquals(
-            "", errorsIn(shop.finish(List.of("UPDATE @ SET total = 1 WHERE id = 2"), form)));
+        shop.readStale(TOTAL, ADD, form);
+        List<String> write = List.of("UPDATE @ SET total = 1 WHERE id = 2");
+        assertEquals("", migrateDuring(shop, unused, () -> shop.finish(write, form)).errors);
       }
     }
   }
@@ -1199,7 +1209,7 @@ class LostUpdatesTest {
   void itHoldsForATriggerThatIsMadeWhileOneQueryWritesAndCommits(String query) throws Exception {
     try (Shop shop = new Shop()) {
       shop.readStale(TOTAL, ADD, Form.QUERIES);
-      assertEquals("40001", errorsIn(makeTriggerDuring(shop, RawClient.query(shop.sql(query)))));
+      assertEquals("40001", makeTriggerDuring(shop, RawClient.query(shop.sql(query))).errors);
       assertEquals("10", fronted.direct(shop.sql(TOTAL)));
     }
   }
@@ -1207,15 +1217,19 @@ class LostUpdatesTest {
   @Test
   @KnownBug(failsWith = "expected: <40001> but was: <>")
   void itHoldsForATriggerThatIsMadeWhileALoneWriteWaits() throws Exception {
-    // It is refused if home happens to doubt the site's catalog.
-    for (int tries = 0; tries < 3; tries++) {
-      try (Shop shop = new Shop()) {
-        shop.learnCatalog();
-        shop.readStaleAlone(TOTAL, ADD, Form.QUERIES);
-        FramedMessage write = RawClient.query(shop.sql("UPDATE @_line SET total = 1"));
-        assertEquals("40001", errorsIn(makeTriggerDuring(shop, write)));
-      }
-    }
+    // It is refused before it waits if home happens to doubt the site's catalog.
+    Eventually.expect(
+        "a write that waits",
+        () -> {
+          try (Shop shop = new Shop()) {
+            shop.learnCatalog();
+            shop.readStaleAlone(TOTAL, ADD, Form.QUERIES);
+            Overtaken write =
+                makeTriggerDuring(shop, RawClient.query(shop.sql("UPDATE @_line SET total = 1")));
+            assertEquals("40001", write.errors);
+            return write.hasWaited;
+          }
+        });
   }
 
   @Test
@@ -1223,7 +1237,7 @@ class LostUpdatesTest {
     try (Shop shop = new Shop()) {
       shop.readStale(TOTAL, ADD, List.of(), shop::readUpToFlush);
       FramedMessage write = RawClient.query(shop.sql("UPDATE @_line SET total = 1"));
-      assertEquals("40001", errorsIn(makeTriggerDuring(shop, write)));
+      assertEquals("40001", makeTriggerDuring(shop, write).errors);
     }
   }
 
@@ -1240,24 +1254,30 @@ class LostUpdatesTest {
       shop.learnCatalog();
       shop.readStale(TOTAL, ADD, Form.QUERIES);
       shop.far.run(shop.sql("UPDATE @_lot SET net = 1"));
-      assertEquals("40001", errorsIn(makeTriggerDuring(shop, commit)));
+      assertEquals("40001", makeTriggerDuring(shop, commit).errors);
       assertEquals('I', shop.far.status);
     }
   }
 
-  private static List<String> makeTriggerDuring(Shop shop, FramedMessage... messages)
+  private record Overtaken(boolean hasWaited, String errors) {}
+
+  private static Overtaken makeTriggerDuring(Shop shop, FramedMessage... messages)
       throws Exception {
-    shop.home.run(shop.sql("BEGIN; " + LATE_TRIGGER));
-    shop.far.send(messages);
-    FutureTask<List<String>> replies = new FutureTask<>(() -> shop.far.until("Z"));
+    return migrateDuring(shop, LATE_TRIGGER, () -> shop.far.exchange(messages));
+  }
+
+  private static Overtaken migrateDuring(Shop shop, String migration, Callable<List<String>> write)
+      throws Exception {
+    shop.home.run(shop.sql("BEGIN; " + migration));
+    FutureTask<List<String>> replies = new FutureTask<>(write);
     Thread.startVirtualThread(replies);
+    String waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted AND mode = 'RowExclusiveLock'";
     Eventually.expect(
         "the write to wait, or to be refused",
-        () ->
-            replies.isDone()
-                || !fronted.direct("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("0"));
+        () -> replies.isDone() || !fronted.direct(waiting).equals("0"));
+    boolean hasWaited = !replies.isDone();
     shop.home.run("COMMIT");
-    return replies.get();
+    return new Overtaken(hasWaited, errorsIn(replies.get()));
   }
 
   @Test
@@ -1329,7 +1349,7 @@ class LostUpdatesTest {
   @Test
   void itHoldsForAFunctionThatIsGoneAgainBeforeTheCommit() throws Exception {
     try (Shop shop = new Shop()) {
-      String make = "CREATE FUNCTION @_brief() RETURNS int RETURN @_set(1, 1)";
+      String make = "CREATE OR REPLACE FUNCTION @_brief() RETURNS int RETURN @_set(1, 1)";
       shop.readStale(TOTAL, ADD + "; " + make, Form.QUERIES);
       assertEquals("", errorsIn(shop.far.run(shop.sql("SELECT @_brief()"))));
       shop.home.run(shop.sql("DROP FUNCTION @_brief"));
@@ -1603,7 +1623,7 @@ class LostUpdatesTest {
   /** One story's tables, with a client at home and one in the site. */
   private static final class Shop implements AutoCloseable {
     final RawClient home = new RawClient(fronted.server().port(), "app");
-    final RawClient far = far();
+    RawClient far = far();
 
     private final String table;
     private String reset;
@@ -1659,8 +1679,9 @@ class LostUpdatesTest {
     }
 
     /** Has home look at the catalog, and the site reach what it saw. */
-    void learnCatalog() throws IOException {
-      far.run(sql("UPDATE @ SET version = version + 1"));
+    void learnCatalog() throws Exception {
+      assertEquals("", errorsOf("UPDATE tick SET n = n + 1"));
+      awaitLocal("SELECT n FROM tick", Form.QUERIES);
     }
 
     List<String> readUpToFlush(String read) throws IOException {
@@ -1694,6 +1715,9 @@ class LostUpdatesTest {
               return true;
             }
             far.exchange(FramedMessage.SYNC, RawClient.query("ROLLBACK"));
+            // The session would remember this try's reads.
+            far.close();
+            far = far();
             return false;
           });
     }

@@ -51,9 +51,9 @@ class PassedTokensTest {
             20,
             4,
             """
-            CREATE TABLE item (id int PRIMARY KEY, n int) WITH (autovacuum_enabled = false);
+            CREATE TABLE item (id int PRIMARY KEY, n int);
             INSERT INTO item VALUES (1, 0);
-            CREATE TABLE note (id serial PRIMARY KEY) WITH (autovacuum_enabled = false);
+            CREATE TABLE note (id serial PRIMARY KEY);
             CREATE PROCEDURE bump(fails bool) LANGUAGE plpgsql AS $$ BEGIN
               UPDATE item SET n = n + 1 WHERE id = 1; COMMIT;
               IF fails THEN RAISE 'too late'; END IF;
@@ -61,13 +61,21 @@ class PassedTokensTest {
             GRANT ALL ON item TO public;
             """);
     fronted.direct("CREATE ROLE guest LOGIN");
+    // Its work can pass for a migration, beside which the site vouches for less.
+    fronted.direct("ALTER SYSTEM SET autovacuum = off");
     fronted.trustEveryone();
   }
 
   @BeforeEach
   void connect() throws Exception {
     fronted.cluster().fault("heal");
-    fronted.awaitLocal(READ);
+    // No test may begin with a read that misses what the last one has done.
+    fronted.direct(WRITE);
+    try (Session scout = fronted.far()) {
+      Eventually.expect(
+          "the site to catch up",
+          () -> scout.read(READ).equals(fronted.direct(READ)) && scout.source().equals("node"));
+    }
     client = new RawClient(fronted.port(Fronted.FAR), "app");
     guest = new RawClient(fronted.port(Fronted.FAR), "guest");
     last(guest, READ);
