@@ -194,6 +194,9 @@ public final class LocalReads {
     if (readsClock) {
       shareToken(verdict.tables, fetch);
     }
+    if (snapshot.isTaken() && client.retries(verdict.shape.sql())) {
+      throw Reasons.because("it has to be fresh, and its transaction's snapshot may not be");
+    }
     Fetch.Pin pin = snapshot.isTaken() ? snapshot.pinFor(fetch, sharedTs()) : null;
     long token = Math.max(state.token, verdict.catalogVersion);
     if (fetch == null
@@ -221,7 +224,9 @@ public final class LocalReads {
       if (nowMicros < 0) {
         return null;
       }
-      Fetch<ReadResult> asked = new Fetch<>(verdict, token, stalenessNanosOf(verdict.shape.sql()));
+      long stalenessNanos =
+          pin == null ? stalenessNanosOf(verdict.shape.sql()) : state.stalenessNanos();
+      Fetch<ReadResult> asked = new Fetch<>(verdict, token, stalenessNanos);
       request.keep(index, asked);
       asked.isEarly = isAhead;
 

@@ -485,7 +485,7 @@ public final class LocalRun extends Run<WaitingMessage> {
           verdict.shape.sql(),
           verdict.served.tables(),
           result.history(),
-          fetch.maxStalenessNanos == 0,
+          fetch.maxStalenessNanos == 0 && fetch.pin == null,
           new Given.Run(verdict.catalogVersion, fetch.call, result.rows(), format));
     }
   }

@@ -216,16 +216,13 @@ final class Loads {
         && countAsides() > 0;
   }
 
-  /**
-   * The client is about to hear that these writes are refused.
-   *
-   * @param isUndecided whether it will not hear that a read was stale
-   */
-  void onRefused(List<Overwrite> writes, boolean isUndecided) {
-    var refusal = new StaleCopy.Refusal(writes, count - 1, routing.nowNanos());
-    all()
-        .filter(load -> load.isSettled() || !isUndecided)
-        .forEach(load -> load.onRefused(refusal, isOfTransaction(load)));
+  /** Gives what has to run if the client hears that these writes rested on a stale read. */
+  Runnable prepareRefusal(List<Overwrite> writes) {
+    long start = transactionStart;
+    return () -> {
+      var refusal = new StaleCopy.Refusal(writes, count - 1, routing.nowNanos());
+      all().forEach(load -> load.onRefused(refusal, load.number >= start));
+    };
   }
 
   /** Takes each second look that can be taken now. */

@@ -91,15 +91,18 @@ final class Operands {
         prints.addAll(Prints.of(word.keyword(), SqlType.BOOLEAN, this));
       } else if (word.isString() || word.kind() == Lexer.Kind.NUMBER) {
         String sign = words.at(at - 1).is("-") ? "-" : "";
-        prints.addAll(Prints.of(sign + word.text(), type, this));
+        addPrints(prints, sign + word.text(), type, type);
         literals.append(' ').append(sign).append(word.text());
       } else if (indexOf(word) >= 0 && indexOf(word) < arguments().size()) {
         int index = indexOf(word);
         SqlType declared = oidOf(index) == 0 ? type : SqlType.ofOid(oidOf(index));
-        prints.addAll(
-            arguments().get(index) instanceof String raw
-                ? Prints.of(FramedMessage.toText(raw), type, this)
-                : Prints.of(arguments().get(index), declared, this));
+        if (arguments().get(index) instanceof String raw) {
+          addPrints(prints, FramedMessage.toText(raw), type, type);
+        } else {
+          addPrints(prints, arguments().get(index), declared, type);
+        }
+      } else if (indexOf(word) >= 0) {
+        prints.add(Prints.UNREAD);
       }
     }
     // They may be the elements of an ARRAY[...].
@@ -107,6 +110,27 @@ final class Operands {
       prints.add(Prints.ofWords(literals));
     }
     return prints;
+  }
+
+  private void addPrints(
+      Set<Integer> prints,
+      @Nullable Object given,
+      @Nullable SqlType declared,
+      @Nullable SqlType ofColumn) {
+    prints.addAll(Prints.of(given, declared, this));
+    if (given != null && ofColumn != null && !understands(given, declared, ofColumn)) {
+      prints.add(Prints.UNREAD);
+    }
+  }
+
+  /** A label has one spelling, and a {@code json} is only held as its text. */
+  private boolean understands(Object given, @Nullable SqlType declared, SqlType ofColumn) {
+    return ofColumn == SqlType.ENUM
+        || (ofColumn != SqlType.JSON
+            && !ofColumn.standsForMany()
+            && declared != null
+            && areKin(declared, ofColumn)
+            && read(given, declared) != null);
   }
 
   /** Negative unless it is a parameter. */

@@ -115,6 +115,15 @@ record Overwrite(
         || miss.stale().values().stream().anyMatch(prints -> gives(ANY_COLUMN, prints));
   }
 
+  /** Whether it gives a column something that may be its stale value in another spelling. */
+  boolean mayRespell(Miss miss) {
+    return columns.stream()
+        .filter(
+            column -> values.getOrDefault(column, Set.of(Prints.UNREAD)).contains(Prints.UNREAD))
+        .flatMap(column -> miss.stale().getOrDefault(column, Set.of()).stream())
+        .anyMatch(print -> print != Prints.OF_NULL);
+  }
+
   private boolean gives(String column, @Nullable Set<Integer> prints) {
     return prints != null && !Collections.disjoint(prints, values.getOrDefault(column, Set.of()));
   }

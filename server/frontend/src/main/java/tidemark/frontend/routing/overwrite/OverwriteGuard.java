@@ -138,6 +138,9 @@ public final class OverwriteGuard {
    */
   private boolean isUndecided;
 
+  /** Of the last refusal. The client may get another error in its place, which excuses nothing. */
+  private @Nullable Runnable onceHeard;
+
   /** Whether it has had to read a statement of the transaction without a fresh catalog. */
   private boolean lackedCatalog;
 
@@ -500,7 +503,7 @@ public final class OverwriteGuard {
                     load ->
                         (!lackedCatalog && (load.isSettled() || load.hasPostgresAnswered()))
                             || loads.isOfTransaction(load));
-    loads.onRefused(writes, isUndecided);
+    onceHeard = isUndecided ? null : loads.prepareRefusal(writes);
     mates.onRefused();
     stale.forEach(load -> causes.add(new PoolMates.Objection(load.shape, load.token)));
     Set<String> shapes =
@@ -605,6 +608,10 @@ public final class OverwriteGuard {
 
   /** The client is about to hear of a refusal, whose token is later than any second look's. */
   public void onRefused() {
+    if (onceHeard != null) {
+      onceHeard.run();
+      onceHeard = null;
+    }
     share(client.state.token);
   }
 

@@ -15,7 +15,10 @@ import tidemark.core.SqlType;
  * a needless refusal.
  */
 final class Prints {
-  private static final int OF_NULL = 0x9E3779B9;
+  /** Among a write's, for a value whose meaning the site cannot tell. */
+  static final int UNREAD = 0x7F4A7C15;
+
+  static final int OF_NULL = 0x9E3779B9;
   private static final Pattern BETWEEN_WORDS = Pattern.compile("[^\\p{L}\\p{N}.-]+");
 
   private Prints() {}
@@ -55,6 +58,8 @@ final class Prints {
     return switch (value) {
       case byte[] bytes -> Arrays.hashCode(bytes);
       case BigDecimal number -> number.stripTrailingZeros().hashCode();
+      case List<?> elements ->
+          elements.stream().map(each -> each == null ? OF_NULL : hash(each)).toList().hashCode();
       // A short text's hash is a small number too.
       case Long number -> Long.hashCode(Keys.mix(number + 1));
       default -> value.hashCode();

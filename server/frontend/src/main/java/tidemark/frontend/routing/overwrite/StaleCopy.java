@@ -138,12 +138,18 @@ final class StaleCopy {
               : (ageNanos < OUTLIVING_NANOS && isResent(write));
       case READ_AGAIN ->
           ageNanos < OUTLIVING_NANOS
-              && write.mayPutBack(
+              && mayBeFirstCopy(
+                  write,
                   ofWritten == null || miss.kind() == Miss.Kind.CHANGED || !load.isSettled()
                       ? miss
                       : rereads.withoutCurrentValues(miss, ofWritten));
       case GONE -> false;
     };
+  }
+
+  /** A retry has to pass though the site cannot read its values. */
+  private boolean mayBeFirstCopy(Overwrite write, Miss outdated) {
+    return write.mayPutBack(outdated) || (refusedWrites.isEmpty() && write.mayRespell(outdated));
   }
 
   /** Nobody reads all the columns of many queries again, so those that a write sets will do. */
@@ -161,9 +167,7 @@ final class StaleCopy {
 
   /** No read has come that could have changed its values. */
   private boolean repeatsRefused(Overwrite write, Rereads rereads) {
-    return (refusedWrites.contains(write.hashCode())
-            || write.isUnreadable()
-            || miss.kind() == Miss.Kind.MANY)
+    return (refusedWrites.contains(write.hashCode()) || write.isUnreadable() || standsForMany())
         && !rereads.hasAnyAfter(readBeforeRefusal);
   }
 

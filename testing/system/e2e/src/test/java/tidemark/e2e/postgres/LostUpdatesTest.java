@@ -178,6 +178,7 @@ class LostUpdatesTest {
   private static final String SUMMED =
       "SELECT c.id, c.total, sum(l.total) FROM @ c JOIN @_line l ON l.cart = c.id GROUP BY c.id, c.total";
   private static final String ONE_OF_MANY = "SELECT * FROM @_many WHERE id = %d;";
+  private static final String DOCUMENT = "SELECT * FROM @_doc WHERE id = 1";
   private static final String MISSING = "SELECT id FROM @ WHERE id = 9";
 
   /** Sites cannot run it, so they keep PostgreSQL's answer. */
@@ -725,24 +726,67 @@ class LostUpdatesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"int[]|ARRAY[1, -2]", "jsonb|'{\"b\":[1],\"a\":\"x\"}'::jsonb"})
+  @ValueSource(
+      strings = {
+        "int[]|ARRAY[1, -2]",
+        "jsonb|'{\"b\":[1],\"a\":\"x\"}'::jsonb",
+        "jsonb|'{\"a\":\"\\u00e9\"}'",
+        "real|0.10000000149",
+        "inet|'10.0.0.1/32'",
+        "int4range|'[1,3]'"
+      })
   void norDoesAnotherSpellingOfIt(String typeAndValue) throws Exception {
     List<String> parts = List.of(typeAndValue.split("[|]"));
     String putBack = "UPDATE @_doc SET v = %s WHERE id = 1".formatted(parts.getLast());
-    String read = "SELECT * FROM @_doc WHERE id = 1";
     try (Shop shop = new Shop()) {
-      shop.home.run(
-          shop.sql("CREATE TABLE @_doc (id int PRIMARY KEY, v " + parts.getFirst() + ")"));
-      shop.reset = "INSERT INTO @_doc VALUES (1) ON CONFLICT DO NOTHING;" + putBack;
-      shop.readStaleAlone(read, "UPDATE @_doc SET v = NULL", Form.QUERIES);
-      assertEquals("40001", shop.errorsOf(List.of(read + " FOR SHARE", putBack), Form.QUERIES));
+      readStaleAndAgain(shop, parts.getFirst(), parts.getLast());
+      assertEquals("40001", shop.errorsOf(putBack));
+      assertEquals("", shop.errorsOf(List.of(DOCUMENT, putBack), Form.QUERIES), "the retry");
     }
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
-  void norDoesThatOfAnAddress() throws Exception {
-    norDoesAnotherSpellingOfIt("inet|'10.0.0.1/32'");
+  void norDoesOneAmongLargeParametersOrInAListOfColumns() {
+    sideBySide(
+        List.of(
+            shop -> {
+              readStaleAndAgain(shop, "int", "5");
+              List<String> replies =
+                  shop.far.exchange(
+                      RawClient.parse(
+                          "", shop.sql("UPDATE @_doc SET v = $1, body = $2 WHERE id = 1")),
+                      RawClient.bind("", "", "5", "x".repeat(300_000)),
+                      FramedMessage.EXECUTE,
+                      FramedMessage.SYNC);
+              assertEquals("40001", errorsIn(replies));
+            },
+            shop -> {
+              readStaleAndAgain(shop, "int", "5");
+              assertEquals(
+                  "40001", shop.errorsOf("UPDATE @_doc SET (v, body) = (5, '') WHERE id = 1"));
+            }));
+  }
+
+  @Test
+  void aRetryPassesWithAValueThatTheSiteCannotRead() throws Exception {
+    String save = "UPDATE @_doc SET v = '10.0.0.%d' WHERE id = 1";
+    try (Shop shop = new Shop()) {
+      readStaleDocument(shop, "inet", "'10.0.0.1'");
+      assertEquals("40001", shop.errorsOf(save.formatted(1)));
+      assertEquals("", shop.errorsOf(List.of(DOCUMENT, save.formatted(2)), Form.QUERIES));
+    }
+  }
+
+  private static void readStaleAndAgain(Shop shop, String type, String value) throws Exception {
+    readStaleDocument(shop, type, value);
+    assertEquals("", shop.errorsOf(DOCUMENT + " FOR SHARE"));
+  }
+
+  private static void readStaleDocument(Shop shop, String type, String value) throws Exception {
+    shop.home.run(shop.sql("CREATE TABLE @_doc (id int PRIMARY KEY, v " + type + ", body text)"));
+    shop.learnCatalog();
+    shop.reset = "DELETE FROM @_doc; INSERT INTO @_doc VALUES (1, " + value + ")";
+    shop.readStaleAlone(DOCUMENT, "UPDATE @_doc SET v = NULL", Form.QUERIES);
   }
 
   @Test
@@ -1090,14 +1134,43 @@ class LostUpdatesTest {
   }
 
   @Test
+  void norIfTheClientThenGoesOnWithoutReading() {
+    sideBySide(
+        List.of(
+            shop -> {
+              readManyStale(shop, "SELECT n FROM @_many WHERE code = %d;");
+              saveTwoWithoutRetries(shop, List.of());
+            },
+            shop -> {
+              readMegabytesStale(shop);
+              saveTwoWithoutRetries(shop, List.of());
+            }));
+  }
+
+  @Test
   @KnownBug(failsWith = "the second row ==> expected: <40001> but was: <>")
-  void norIfTheClientThenGoesOnWithoutReading() throws Exception {
+  void norIfItReadsOnlySomethingElse() throws Exception {
     try (Shop shop = new Shop()) {
-      readManyStale(shop, "SELECT n FROM @_many WHERE code = %d;");
-      assertEquals("40001", shop.errorsOf("UPDATE @_many SET n = 1 WHERE id = 1"));
-      assertEquals(
-          "40001", shop.errorsOf("UPDATE @_many SET n = 1 WHERE id = 2"), "the second row");
+      readMegabytesStale(shop);
+      saveTwoWithoutRetries(shop, List.of(LINES));
     }
+  }
+
+  private static void saveTwoWithoutRetries(Shop shop, List<String> between) throws IOException {
+    assertEquals("40001", shop.errorsOf("UPDATE @_many SET n = 1 WHERE id = 1"));
+    assertEquals("", shop.errorsOf(between, Form.QUERIES));
+    assertEquals("40001", shop.errorsOf("UPDATE @_many SET n = 1 WHERE id = 2"), "the second row");
+  }
+
+  /** The answer is too large to be compared. */
+  private static void readMegabytesStale(Shop shop) throws Exception {
+    shop.home.run(
+        shop.sql(
+            "CREATE TABLE @_many (id int PRIMARY KEY, n int, body text); INSERT INTO @_many SELECT g, 0, repeat('x', 1500) FROM generate_series(1, 800) g"));
+    shop.learnCatalog();
+    String all = "SELECT * FROM @_many ORDER BY id";
+    shop.readStaleAlone(all, "UPDATE @_many SET n = n + 10 WHERE id < 3", Form.QUERIES);
+    shop.awaitLocal(shop.sql(all), Form.QUERIES);
   }
 
   private static void saveTwoWithRetries(Shop shop) throws IOException {
@@ -1149,6 +1222,28 @@ class LostUpdatesTest {
       shop.readStale(LINES, "DELETE FROM @_line WHERE id = 2", Form.QUERIES);
       shop.far.run("COMMIT");
       assertEquals("40001", shop.errorsOf("INSERT INTO @_line VALUES (nextval('ids'), 1, 5)"));
+    }
+  }
+
+  @Test
+  void theRetryOfAReadOnlySnapshotSeesTheNextCommit() throws Exception {
+    String whole = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; " + TOTAL + "; COMMIT";
+    try (Shop shop = new Shop()) {
+      shop.readStale(TOTAL, ADD, List.of(), _ -> shop.far.run(shop.sql(whole)));
+      assertEquals("40001", shop.errorsOf(SAVE));
+      shop.home.run(shop.sql(ADD));
+      assertEquals("20", RawClient.valuesIn(shop.far.run(shop.sql(whole))));
+      assertEquals("", shop.errorsOf("UPDATE @ SET total = 21 WHERE id = 1"));
+    }
+  }
+
+  @Test
+  void aRefusalOfWhichTheClientDoesNotHearExcusesNothing() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone(ROW, ADD, Form.QUERIES);
+      List<String> failing = List.of("SELECT 1 / floor(random())::int", SAVE);
+      assertEquals("22012", shop.errorsOf(failing, Form.ONE_PIPELINE));
+      assertEquals("40001", shop.errorsOf("UPDATE @ SET note = 'empty' WHERE id = 1"));
     }
   }
 
@@ -1271,7 +1366,8 @@ class LostUpdatesTest {
     shop.home.run(shop.sql("BEGIN; " + migration));
     FutureTask<List<String>> replies = new FutureTask<>(write);
     Thread.startVirtualThread(replies);
-    String waiting = "SELECT count(*) FROM pg_locks WHERE NOT granted AND mode = 'RowExclusiveLock'";
+    String waiting =
+        "SELECT count(*) FROM pg_locks WHERE NOT granted AND mode = 'RowExclusiveLock'";
     Eventually.expect(
         "the write to wait, or to be refused",
         () -> replies.isDone() || !fronted.direct(waiting).equals("0"));
