@@ -21,6 +21,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tidemark.e2e.postgres.Pipelines.Group;
@@ -41,6 +42,10 @@ import tidemark.passthrough.wire.FramedMessage;
 class GeneratedOutcomesTest {
   private static final int POOL_SIZE = 4;
   private static final int SESSIONS_AT_ONCE = 10;
+
+  /** These come on top, with negative seeds. They read only in PostgreSQL, so get no 40001. */
+  private static final int PASSING_SESSIONS_AT_ONCE = 2;
+
   private static final int PIPELINES_PER_SESSION = 8;
 
   /** A cancel, a full pool, a commit in doubt, and a loss that left no doubt. */
@@ -52,6 +57,7 @@ class GeneratedOutcomesTest {
   private final int firstSeed = Integer.getInteger("seed", 1);
   private final int seeds = Integer.getInteger("seeds", 120);
   private final AtomicInteger nextSeed = new AtomicInteger(firstSeed);
+  private final AtomicInteger nextPassingSeed = new AtomicInteger(-firstSeed);
   private final Map<Integer, ToldOutcomes> sessions = new ConcurrentHashMap<>();
   private volatile boolean isOver;
 
@@ -62,14 +68,15 @@ class GeneratedOutcomesTest {
       fronted.awaitLocal("SELECT count(*) FROM entry");
       try (ExecutorService threads = Executors.newCachedThreadPool()) {
         List<Future<?>> running = new ArrayList<>();
-        for (int i = 0; i < SESSIONS_AT_ONCE; i++) {
-          running.add(threads.submit(() -> playSessions(fronted.port(Fronted.FAR))));
+        for (int i = 0; i < SESSIONS_AT_ONCE + PASSING_SESSIONS_AT_ONCE; i++) {
+          boolean readsInSite = i < SESSIONS_AT_ONCE;
+          running.add(threads.submit(() -> playSessions(fronted.port(Fronted.FAR), readsInSite)));
         }
         running.add(threads.submit(() -> strike(fronted)));
         try {
           Eventually.within(
               Duration.ofSeconds(120 + 2L * seeds),
-              "enough sessions, with each of " + ERRORS_TO_MEET,
+              "enough sessions, with every form of write and each of " + ERRORS_TO_MEET,
               () -> running.stream().anyMatch(Future::isDone) || isEnough());
         } finally {
           isOver = true;
@@ -93,11 +100,20 @@ class GeneratedOutcomesTest {
   }
 
   private boolean isEnough() {
-    return sessions.size() >= seeds && commits() >= seeds && errors().containsAll(ERRORS_TO_MEET);
+    Set<String> forms = new TreeSet<>();
+    siteReaders().forEach(it -> forms.addAll(it.checkedForms));
+    return siteReaders().count() >= seeds
+        && commits() >= seeds
+        && forms.containsAll(Pipelines.WRITES)
+        && errors().containsAll(ERRORS_TO_MEET);
+  }
+
+  private Stream<ToldOutcomes> siteReaders() {
+    return sessions.entrySet().stream().filter(it -> it.getKey() >= 0).map(Map.Entry::getValue);
   }
 
   private int commits() {
-    return sessions.values().stream().mapToInt(ToldOutcomes::commits).sum();
+    return siteReaders().mapToInt(ToldOutcomes::commits).sum();
   }
 
   private Set<String> errors() {
@@ -106,7 +122,7 @@ class GeneratedOutcomesTest {
     return errors;
   }
 
-  private boolean playSessions(int port) throws Exception {
+  private boolean playSessions(int port, boolean readsInSite) throws Exception {
     while (!isOver) {
       RawClient client;
       try {
@@ -116,7 +132,7 @@ class GeneratedOutcomesTest {
         Thread.sleep(100);
         continue;
       }
-      int seed = nextSeed.getAndIncrement();
+      int seed = readsInSite ? nextSeed.getAndIncrement() : nextPassingSeed.decrementAndGet();
       ToldOutcomes told = new ToldOutcomes();
       try (client) {
         play(client, seed, told);
@@ -133,7 +149,7 @@ class GeneratedOutcomesTest {
 
   private static void play(RawClient client, int seed, ToldOutcomes told) throws Exception {
     Random random = new Random(new Random(seed).nextLong());
-    Pipelines pipelines = new Pipelines(random, seed);
+    Pipelines pipelines = new Pipelines(random, seed, seed >= 0);
     for (int i = 0; i < PIPELINES_PER_SESSION; i++) {
       for (Group group : pipelines.next()) {
         told.send(group);

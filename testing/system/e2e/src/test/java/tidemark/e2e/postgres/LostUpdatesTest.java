@@ -525,8 +525,6 @@ class LostUpdatesTest {
                 + "CREATE TABLE tick (n int PRIMARY KEY); INSERT INTO tick VALUES (0);"
                 + schema
                 + "CREATE SEQUENCE ids START 100; CREATE EXTENSION pgcrypto;");
-    // What it does to the catalog can leave the log unable to prove a write harmless.
-    fronted.direct("ALTER SYSTEM SET autovacuum = off");
     fronted.trustEveryone();
   }
 

@@ -51,9 +51,9 @@ class PassedTokensTest {
             20,
             4,
             """
-            CREATE TABLE item (id int PRIMARY KEY, n int);
+            CREATE TABLE item (id int PRIMARY KEY, n int) WITH (autovacuum_enabled = false);
             INSERT INTO item VALUES (1, 0);
-            CREATE TABLE note (id serial PRIMARY KEY);
+            CREATE TABLE note (id serial PRIMARY KEY) WITH (autovacuum_enabled = false);
             CREATE PROCEDURE bump(fails bool) LANGUAGE plpgsql AS $$ BEGIN
               UPDATE item SET n = n + 1 WHERE id = 1; COMMIT;
               IF fails THEN RAISE 'too late'; END IF;
@@ -61,8 +61,6 @@ class PassedTokensTest {
             GRANT ALL ON item TO public;
             """);
     fronted.direct("CREATE ROLE guest LOGIN");
-    // Its work can pass for a migration, beside which the site vouches for less.
-    fronted.direct("ALTER SYSTEM SET autovacuum = off");
     fronted.trustEveryone();
   }
 

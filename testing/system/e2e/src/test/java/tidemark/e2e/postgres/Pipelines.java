@@ -28,7 +28,7 @@ final class Pipelines {
 
   private static final String INSERT =
       "INSERT INTO entry VALUES (DEFAULT, %d, %d, current_setting('app.mark'))";
-  private static final List<String> WRITES =
+  static final List<String> WRITES =
       List.of(
           INSERT,
           INSERT + " RETURNING id",
@@ -36,7 +36,8 @@ final class Pipelines {
           "SELECT enter(%d, %d)",
           "CALL keep(%d, %d)");
   private static final String READ = "SELECT number FROM entry WHERE owner = %d";
-  private static final List<String> READS = List.of(READ, READ, READ + " AND random() < 2");
+  private static final String PASSED_READ = READ + " AND random() < 2";
+  private static final List<String> READS = List.of(READ, READ, PASSED_READ);
   private static final String READ_OF_ALL = "SELECT id FROM entry ORDER BY id DESC LIMIT 1";
   private static final List<String> BEGINS =
       List.of("BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ");
@@ -66,6 +67,11 @@ final class Pipelines {
       return kind == Kind.READ ? !sql.contains("random()") : sql.equals(READ_OF_ALL);
     }
 
+    /** For a write, the one of {@link #WRITES} that it was made from. */
+    String form() {
+      return sql.replaceAll("-?\\d+", "%d");
+    }
+
     @Override
     public String toString() {
       return sql;
@@ -89,9 +95,11 @@ final class Pipelines {
 
   private final Random random;
   private final int owner;
+  private final boolean readsInSite;
   private int lastNumber;
 
-  Pipelines(Random random, int owner) {
+  Pipelines(Random random, int owner, boolean readsInSite) {
+    this.readsInSite = readsInSite;
     this.random = random;
     this.owner = owner;
   }
@@ -119,7 +127,7 @@ final class Pipelines {
   private List<Statement> readOnlyTransaction() {
     return List.of(
         plain(Kind.BEGIN, oneOf(BEGINS) + " READ ONLY"),
-        random.nextBoolean() ? read() : plain(Kind.OTHER, READ_OF_ALL),
+        (random.nextBoolean() || !readsInSite) ? read() : plain(Kind.OTHER, READ_OF_ALL),
         plain(Kind.END, "COMMIT"));
   }
 
@@ -152,7 +160,7 @@ final class Pipelines {
   }
 
   private Statement read() {
-    return plain(Kind.READ, oneOf(READS).formatted(owner));
+    return plain(Kind.READ, (readsInSite ? oneOf(READS) : PASSED_READ).formatted(owner));
   }
 
   private static Statement plain(Kind kind, String sql) {

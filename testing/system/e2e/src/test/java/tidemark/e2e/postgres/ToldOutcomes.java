@@ -52,6 +52,9 @@ final class ToldOutcomes {
   /** The SQLSTATEs that it has met. */
   final Set<String> errors = new HashSet<>();
 
+  /** The forms of the writes that have committed after a read which may have been stale. */
+  final Set<String> checkedForms = new HashSet<>();
+
   void send(Group group) {
     story.add("> " + group);
     unanswered.add(group);
@@ -173,6 +176,9 @@ final class ToldOutcomes {
     if (commits) {
       committed.addAll(writesOf(open));
       committedMarks = marks();
+      if (mayHaveReadStale) {
+        open.forEach(statement -> checkedForms.add(statement.form()));
+      }
     }
     open.clear();
     savepoints.clear();
