@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
+import tidemark.frontend.routing.text.Harm;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.passthrough.wire.FramedMessage;
@@ -59,6 +60,23 @@ final class Acts {
         && UPDATE.matcher(text.sql).find();
   }
 
+  /** It spares the commonest reads a look at their words. */
+  static boolean mayWrite(Text text, @Nullable Targets targets) {
+    Traits traits = text.traits();
+    return !traits.hasNoWrite
+        || traits.mayHideStatements
+        || targets == null
+        || targets.hasReactionsToReads()
+        || (knowsNothing(targets) && !traits.looksHarmless())
+        || traits.routines.stream()
+            .anyMatch(name -> Harm.mayBeWriter(name, Layout.definitionsOf(targets)));
+  }
+
+  /** So it is while the mirror starts again. */
+  private static boolean knowsNothing(Targets targets) {
+    return Layout.definitionsOf(targets).schemas().isEmpty();
+  }
+
   /** Whether it commits, or may, though no Sync ends its transaction. */
   static boolean mayCommit(Text text) {
     return text.traits().commits || text.traits().mayHideStatements;
@@ -104,9 +122,7 @@ final class Acts {
     } else if (LEFT_TO_HOME.contains(verb)
         || (verb.equals("explain") && isPlain(words.at(1).keyword()))) {
       return new Act.Harmless(null);
-    } else if (targets == null
-        || Layout.definitionsOf(targets).schemas().isEmpty()
-        || !malformed.isEmpty()) {
+    } else if (targets == null || knowsNothing(targets) || !malformed.isEmpty()) {
       return asked.text().traits().looksHarmless()
           ? new Act.Harmless(asked)
           : unreadable(words, operands);

@@ -17,9 +17,7 @@ import tidemark.frontend.routing.requests.RoutedStatement;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.RoutedSession;
 import tidemark.frontend.routing.state.State;
-import tidemark.frontend.routing.text.Harm;
 import tidemark.frontend.routing.text.Text;
-import tidemark.frontend.routing.text.Traits;
 import tidemark.frontend.uplink.Committed;
 import tidemark.frontend.wire.RowFormat;
 import tidemark.origin.LogSight;
@@ -295,19 +293,9 @@ public final class OverwriteGuard {
         ? runs.anyMatch(run -> run.text() == null || Acts.mayCommit(run.text()))
         : way.isBusy()
             || !ledger.isEmpty()
-            || runs.anyMatch(run -> run.text() == null || mayWrite(run.text()));
-  }
-
-  /** It spares the commonest reads a look at their words. */
-  private boolean mayWrite(Text text) {
-    Traits traits = text.traits();
-    Targets targets = client.routing.targetsAt(0);
-    return !traits.hasNoWrite
-        || traits.mayHideStatements
-        || targets == null
-        || targets.hasReactionsToReads()
-        || traits.routines.stream()
-            .anyMatch(name -> Harm.mayBeWriter(name, Layout.definitionsOf(targets)));
+            || runs.anyMatch(
+                run ->
+                    run.text() == null || Acts.mayWrite(run.text(), client.routing.targetsAt(0)));
   }
 
   /** False in the transaction that a Flush has left open, and that the next Sync commits. */

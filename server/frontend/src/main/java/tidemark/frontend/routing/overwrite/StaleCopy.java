@@ -188,7 +188,9 @@ final class StaleCopy {
   void follow(Rereads.@Nullable Asking asking, Rereads rereads) {
     if (stage != Stage.HELD && stage != Stage.REFUSED) {
       return;
-    } else if (asking != null && asking.hasReadAfter(lastRead, miss.table())) {
+    } else if (asking != null
+        && !mayHaveLeftPage()
+        && asking.hasReadAfter(lastRead, miss.table())) {
       onReadAgain(asking.nanos);
     } else {
       Rereads.Reread again = rereads.lastOf(miss, miss.rows(), lastRead);
@@ -196,6 +198,15 @@ final class StaleCopy {
         onReadAgain(again.nanos);
       }
     }
+  }
+
+  /** The same query then replaces it only by showing its row. A retry's has to do in any case. */
+  private boolean mayHaveLeftPage() {
+    return stage == Stage.HELD
+        && miss.reading().isAbridged()
+        && miss.kind() != Miss.Kind.APPEARED
+        && miss.table().isKeyedBy(miss.rows())
+        && !miss.table().isKeyedBy(miss.reading().selected());
   }
 
   private void onReadAgain(long nanos) {

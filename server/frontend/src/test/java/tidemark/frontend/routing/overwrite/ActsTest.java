@@ -26,6 +26,13 @@ class ActsTest {
   }
 
   @Test
+  void soItsCallIsNotTakenForAPlainRead() {
+    Targets none = targetsOf(Definitions.NONE);
+    assertTrue(Acts.mayWrite(new Text("SELECT set_balance(1, 1)", null), none));
+    assertFalse(Acts.mayWrite(new Text("SELECT lower(name) FROM account", null), none));
+  }
+
+  @Test
   void aRelationThatMayBeAViewMayStandForAnyTable() {
     Map<String, Definitions.Entry> relations =
         Map.of(
@@ -46,7 +53,10 @@ class ActsTest {
     Profile profile = new Profile(true, Map.of(), Map.of(), Map.of(), Map.of());
     Asked asked =
         new Asked(new PostgresSettings(profile, Map.of()), new Text(sql, null), 0, null, null);
-    Targets targets = new Targets(Catalog.mirroring(new Origin("shop", 0, database), 1, List.of()));
-    return new Acts().of(asked, Operands.none(), targets).getFirst().mayWriteAnything();
+    return new Acts().of(asked, Operands.none(), targetsOf(database)).getFirst().mayWriteAnything();
+  }
+
+  private static Targets targetsOf(Definitions database) {
+    return new Targets(Catalog.mirroring(new Origin("shop", 0, database), 1, List.of()));
   }
 }

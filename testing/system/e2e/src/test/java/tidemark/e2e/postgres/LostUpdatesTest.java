@@ -993,6 +993,37 @@ class LostUpdatesTest {
   }
 
   @Test
+  void aPollThatShowsAnotherRowExcusesNothing() throws Exception {
+    String next = "SELECT * FROM @ WHERE note = '' ORDER BY id LIMIT 1";
+    saveAfterTheSameQuery(next, TAKE, "SELECT");
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void norDoesTheSameQueryUnderAnotherSetting() throws Exception {
+    String own = "SELECT * FROM @ WHERE id = extract(hour from updated_at) + 1";
+    saveAfterTheSameQuery(own, ADD, "SET TimeZone = 'Asia/Kathmandu'");
+  }
+
+  private static void saveAfterTheSameQuery(String query, String change, String between)
+      throws Exception {
+    try (Shop shop = new Shop()) {
+      List<String> sent = new ArrayList<>();
+      shop.readStale(
+          query,
+          change,
+          List.of(),
+          read -> {
+            sent.add(read);
+            return shop.far.run(read);
+          });
+      shop.awaitLocal(sent.getLast(), Form.QUERIES);
+      assertEquals("", shop.errorsOf(List.of(between, sent.getLast()), Form.QUERIES));
+      assertEquals("40001", shop.errorsOf(SAVE));
+    }
+  }
+
+  @Test
   void aReadOfAnotherSchemasTableExcusesNothing() throws Exception {
     try (Shop shop = new Shop()) {
       String namesake = "SELECT * FROM @_other.@ WHERE id = 1";
@@ -1105,6 +1136,31 @@ class LostUpdatesTest {
             return true;
           });
     }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard() throws Exception {
+    String sender = fronted.direct("SELECT active_pid FROM pg_replication_slots WHERE active");
+    Eventually.expect(
+        "a call while the site still has a catalog",
+        () -> {
+          try (Shop shop = new Shop()) {
+            shop.readStaleAlone(TOTAL, ADD, Form.QUERIES);
+            signal("STOP", sender);
+            try {
+              shop.home.run(shop.sql("CREATE FUNCTION @_new() RETURNS int RETURN @_set(1, 1)"));
+              String errors = shop.errorsOf("SELECT @_new()");
+              if (errors.equals("53000")) {
+                return false;
+              }
+              assertEquals("40001", errors);
+              return true;
+            } finally {
+              signal("CONT", sender);
+            }
+          }
+        });
   }
 
   @Test
