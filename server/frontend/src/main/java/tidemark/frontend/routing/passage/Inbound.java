@@ -121,8 +121,8 @@ final class Inbound {
       return true;
     }
     if (sent.isOurs() && request.type() == 'D' && "tTn".indexOf(reply.type()) >= 0) {
+      Objects.requireNonNull(sent.described()).remember(reply);
       if (reply.type() != 't') {
-        Objects.requireNonNull(sent.described()).remember(reply);
         passage.descriptions.onReply(reply);
       }
       return true;

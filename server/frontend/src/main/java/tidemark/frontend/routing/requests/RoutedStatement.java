@@ -24,7 +24,7 @@ public class RoutedStatement {
   public final String name;
   public final Text text;
 
-  /** The types of its parameters, once the client has been told them. */
+  /** The types of its parameters, once they are fixed or the client has been told them. */
   public @Nullable List<Integer> toldTypes;
 
   /** The {@link FramedMessage#resultType} of what the client has been told, or 0. */

@@ -551,21 +551,41 @@ class OutcomesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <\\[22P02]> but was: <\\[0]>")
   void aPreparedStatementsParameterKeepsItsTypeThroughAMigration() throws Exception {
-    String read = "SELECT n FROM retyped WHERE id = 1";
-    String sql = "SELECT count(*) FROM retyped WHERE id = 1 AND n = $1";
-    last(client, "CREATE TABLE retyped (id int PRIMARY KEY, n int)");
+    assertParameterStaysAnInteger("planned", "true", /* isParsedAtHome= */ false);
+  }
+
+  @Test
+  void soDoesThatOfOneWhichPostgresqlHasParsed() throws Exception {
+    assertParameterStaysAnInteger("passed", "id::text @@ 'a'", /* isParsedAtHome= */ true);
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <\\[22P02]> but was: <\\[0]>")
+  void soDoesThatOfOneWhoseAnswerWasKept() throws Exception {
+    assertParameterStaysAnInteger("recalled", "id::text @@ 'a'", /* isParsedAtHome= */ false);
+  }
+
+  private void assertParameterStaysAnInteger(String table, String condition, boolean isParsedAtHome)
+      throws Exception {
+    String read = "SELECT n FROM %s WHERE id = 1".formatted(table);
+    String sql =
+        "SELECT count(*) FROM %s WHERE id = 1 AND n = $1 AND %s".formatted(table, condition);
+    last(client, "CREATE TABLE %s (id int PRIMARY KEY, n int)".formatted(table));
     fronted.awaitLocal(read);
     Eventually.expect(
-        "a statement that PostgreSQL has not parsed",
+        "a statement that is parsed in the right place",
         () -> {
           client.exchange(FramedMessage.about('C', 'S', "by_n"), FramedMessage.SYNC);
           client.exchange(
-              parse("by_n", sql), bind("", "by_n", "1"), execute("", 0), FramedMessage.SYNC);
-          return !"postgres".equals(client.parameters.get("tidemark.source"));
+              parse("by_n", sql),
+              bind("", "by_n", "1"),
+              FramedMessage.about('D', 'P', ""),
+              execute("", 0),
+              FramedMessage.SYNC);
+          return "postgres".equals(client.parameters.get("tidemark.source")) == isParsedAtHome;
         });
-    last(client, "ALTER TABLE retyped ALTER n TYPE numeric");
+    last(client, "ALTER TABLE %s ALTER n TYPE numeric".formatted(table));
     fronted.awaitLocal(read);
     client.send(bind("", "by_n", "1.5"), execute("", 0), FramedMessage.SYNC);
     assertEquals(List.of("22P02"), answers(client));
