@@ -3,8 +3,8 @@ package tidemark.standby;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
-import tidemark.postgres.admin.TrustedFunction;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.TrustedFunction;
 
 /**
  * Reads checksums of the stop words and the rules of {@code unaccent}, whose files the WAL does not

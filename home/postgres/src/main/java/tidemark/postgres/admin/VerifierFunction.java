@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.function.Consumer;
 import tidemark.postgres.connect.Link;
+import tidemark.postgres.connect.TrustedFunction;
 
 /**
  * Lets home's role read the SCRAM verifiers of ordinary roles, so that sites can check a password

@@ -1,4 +1,4 @@
-package tidemark.postgres.admin;
+package tidemark.postgres.connect;
 
 /** A function without arguments, through which a superuser shows something to an ordinary role. */
 public record TrustedFunction(String schema, String name) {
