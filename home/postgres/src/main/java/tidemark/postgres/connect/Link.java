@@ -14,9 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 import tidemark.core.Reign;
@@ -157,7 +159,7 @@ public final class Link implements AutoCloseable {
 
   /** To one host, be it a standby or a primary that has been replaced. */
   public static Link openUnguarded(PostgresUrl url, Host host) throws SQLException {
-    return connect(url, host, "tidemark", List.of(), new Properties());
+    return connect(url, host, "tidemark", List.of(), new Properties(), /* givenUp= */ null);
   }
 
   /** To the first host that is the primary. The link is closed as soon as that is replaced. */
@@ -172,7 +174,7 @@ public final class Link implements AutoCloseable {
     for (Host host : url.hosts()) {
       try {
         if (url.primaryChoice().allows(host)) {
-          Link link = connect(url, host, name, settings, properties);
+          Link link = connectUnlessReplaced(url, host, name, settings, properties);
           url.primaryChoice().enter(link, host, link::close);
           link.identify(host);
           return link;
@@ -187,6 +189,22 @@ public final class Link implements AutoCloseable {
       throw new SQLException(objection, "08001", failure);
     }
     throw failure;
+  }
+
+  /** A dial to a machine that is off takes many seconds, in which its successor may take over. */
+  private static Link connectUnlessReplaced(
+      PostgresUrl url, Host host, String name, List<String> settings, Properties properties)
+      throws SQLException {
+    if (url.hosts().size() == 1) {
+      return connect(url, host, name, settings, properties, /* givenUp= */ null);
+    }
+    CompletableFuture<SQLException> givenUp = new CompletableFuture<>();
+    url.primaryChoice().enter(givenUp, host, () -> givenUp.complete(displaced()));
+    try {
+      return connect(url, host, name, settings, properties, givenUp);
+    } finally {
+      url.primaryChoice().leave(givenUp);
+    }
   }
 
   /** Aurora refuses the WAL's functions until it is set up, and {@code check} must say how. */
@@ -227,7 +245,12 @@ public final class Link implements AutoCloseable {
   }
 
   private static Link connect(
-      PostgresUrl url, Host host, String name, List<String> settings, Properties properties)
+      PostgresUrl url,
+      Host host,
+      String name,
+      List<String> settings,
+      Properties properties,
+      @Nullable CompletableFuture<SQLException> givenUp)
       throws SQLException {
     properties.setProperty("user", url.user());
     properties.setProperty("ApplicationName", name);
@@ -249,7 +272,9 @@ public final class Link implements AutoCloseable {
     Password.Login<Connection> login =
         password -> {
           properties.compute("password", (_, _) -> password);
-          return url.machine().connect(address, properties);
+          return givenUp == null
+              ? url.machine().connect(address, properties)
+              : url.machine().connect(address, properties, givenUp);
         };
     Link link = new Link(url.password().logIn(login), url);
     link.liftTransactionTimeout();

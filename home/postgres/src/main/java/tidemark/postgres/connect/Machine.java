@@ -25,6 +25,13 @@ public interface Machine {
 
   Connection connect(String jdbcUrl, Properties properties) throws SQLException;
 
+  /** The same, but it may fail early with the error that {@code givenUp} brings. */
+  default Connection connect(
+      String jdbcUrl, Properties properties, CompletableFuture<SQLException> givenUp)
+      throws SQLException {
+    return connect(jdbcUrl, properties);
+  }
+
   /** Runs a short task on a thread of its own. */
   void start(String name, Runnable task);
 

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -47,6 +48,37 @@ final class RealMachine implements Machine {
       return Objects.requireNonNull(new Driver().connect(jdbcUrl, PemSockets.in(properties)));
     } catch (SQLException e) {
       throw PemSockets.explained(e);
+    }
+  }
+
+  /** The driver cannot be stopped, so it goes on until its own time is up. */
+  @Override
+  public Connection connect(
+      String jdbcUrl, Properties properties, CompletableFuture<SQLException> givenUp)
+      throws SQLException {
+    Properties own = (Properties) properties.clone();
+    CompletableFuture<Connection> outcome = new CompletableFuture<>();
+    var _ = givenUp.thenAccept(outcome::completeExceptionally);
+    start(
+        "postgres-dial",
+        () -> {
+          try {
+            Connection connection = connect(jdbcUrl, own);
+            if (!outcome.complete(connection)) {
+              connection.close();
+            }
+          } catch (SQLException | RuntimeException | Error e) {
+            outcome.completeExceptionally(e);
+          }
+        });
+    try {
+      return outcome.join();
+    } catch (CompletionException e) {
+      switch (e.getCause()) {
+        case SQLException failure -> throw failure;
+        case Error error -> throw error;
+        case null, default -> throw e;
+      }
     }
   }
 
