@@ -16,8 +16,8 @@ That is why each is an assumption in the manual, which the operator has to keep.
 The first and the fourth could be closed by refusing all writes whenever a listed standby or the second home is down. A standby would then lower availability instead of raising it, and an unlisted one would still get through.
 Those who want that trade have it already: with `synchronous_standby_names`, a primary that has lost its standby confirms nothing.
 
-A trial promotion would do no harm if caches stayed with a live first home until the second is adopted. We did not build that. Up to the adoption a trial is the manual's own steps with a failed fence,
-so each write between those two steps would then be lost. A single site that was cut off during the trial would still move, and take the others along.
+For the trial promotion, we let caches stay with a first home that had shown a primary within 2 s, unless the second was adopted or in use. The trial's test then passed, but three others on simulated nodes failed, so we took that back.
+After a failed fence, caches stayed with the former primary. After a real move, a cache with no disk went back to it. And a trial still moved the caches if the first home paused for 4 s.
 
 `postgres adopt`, an asynchronous failover and `rebuild` are orders to go on without commits that are out of reach. Nothing that is left has them.
 
