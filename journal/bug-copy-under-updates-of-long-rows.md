@@ -27,3 +27,7 @@ so that no window still counts it as touching its row. A row that has been store
 A row whose key moves between every snapshot and its seal is never completed. And during a copy an update of a stored row is written whole, so a seal with more of those than its memory holds starts the copy again. Both remain.
 
 **Tests.** `SortedCopyTest.aCopyGoesOnThoughMoreRowsLackTheirLongValuesThanMemoryHolds`, and `aReadingThatOutlastsItsCopyStoresNothing` for the trap.
+
+**The first of those failed once in CI,** with "the copy began again". Its hold took a lock at the sealer's next call, but a sorted round waits for no seal between its ranges, and could be past it by then.
+The update then met rows that were already stored, which is the second cause above. We suspected [the fix for swapped keys](bug-copy-of-swapped-keys.md), but with a late lock the code from before it failed 7 runs of 8.
+The lock is now taken on the copy's own threads, before any reads a second range. The workload and the assertions are the same, and the log now says why a copy is given up.

@@ -664,8 +664,11 @@ final class Tables {
   private void drop(MirroredTable table, String why) {
     if (table.isCopied()) {
       LOG.info("No longer serving this copy of {}: {}", table.name(), why);
-    } else if (table.stored().source().table().isPartitioned()) {
-      brokenCopies.merge(table.oid(), 1, Integer::sum);
+    } else {
+      LOG.info("Giving up the copy of {}: {}", table.name(), why);
+      if (table.stored().source().table().isPartitioned()) {
+        brokenCopies.merge(table.oid(), 1, Integer::sum);
+      }
     }
     table.abandon();
     all.remove(table);

@@ -1,5 +1,7 @@
 package tidemark.postgres.mirror;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -61,6 +63,9 @@ final class Home implements AutoCloseable {
    */
   volatile Hook beforeStreamCall = _ -> {};
 
+  /** Hears the name of each counter that is about to rise, on that thread, and may delay it. */
+  volatile Hook beforeCount = _ -> {};
+
   /** That of the latest tenure. */
   volatile Intake intake;
 
@@ -86,7 +91,7 @@ final class Home implements AutoCloseable {
         new Metrics() {
           @Override
           public LongAdder counter(String metric, String help, String... labels) {
-            return counters.computeIfAbsent(metric, _ -> new LongAdder());
+            return counters.computeIfAbsent(metric, Home.this::hookedCounter);
           }
 
           @Override
@@ -152,6 +157,16 @@ final class Home implements AutoCloseable {
     public String server() {
       return "test";
     }
+  }
+
+  private LongAdder hookedCounter(String metric) {
+    return new LongAdder() {
+      @Override
+      public void add(long amount) {
+        assertDoesNotThrow(() -> beforeCount.before(metric));
+        super.add(amount);
+      }
+    };
   }
 
   private <T> T hooked(Class<T> type, T real) {

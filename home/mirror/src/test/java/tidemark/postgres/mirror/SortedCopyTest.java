@@ -248,15 +248,19 @@ class SortedCopyTest extends MirrorTest {
     earlierWriter.run("BEGIN", "UPDATE t0 SET a = 1");
     startWithLittleMemory();
     AtomicBoolean isHeld = new AtomicBoolean();
-    // Each lane's first partition waits for a seal, and its second then for this lock.
-    home.beforeStreamCall =
-        _ -> {
-          if (!isHeld.get() && home.count("postgres_copied_rows") > 0) {
-            holder.run("BEGIN");
-            for (int part = Copier.LANES; part < LAST_PART; part++) {
-              holder.run("LOCK t" + part);
+    // Each lane counts the rows of its first partition, and its second then waits for this lock.
+    home.beforeCount =
+        metric -> {
+          if (metric.contains("copied_rows")) {
+            synchronized (holder) {
+              if (!isHeld.get()) {
+                holder.run("BEGIN");
+                for (int part = Copier.LANES; part < LAST_PART; part++) {
+                  holder.run("LOCK t" + part);
+                }
+                isHeld.set(true);
+              }
             }
-            isHeld.set(true);
           }
         };
     earlierWriter.run("COMMIT");
