@@ -10,11 +10,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -27,6 +25,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import tidemark.core.DurableFiles;
 import tidemark.origin.History;
+import tidemark.store.commit.FastClocks;
 import tidemark.store.files.AppliedMark;
 import tidemark.store.files.Backups;
 import tidemark.store.files.DataDirectory;
@@ -47,12 +46,6 @@ import tidemark.store.state.Meta;
  */
 public final class Seeds {
   private static final Logger LOG = LoggerFactory.getLogger(Seeds.class);
-
-  /** The clock has made up for this much before a rebuilt database serves. */
-  private static final long HARMLESS_LEAD_MICROS = TimeUnit.SECONDS.toMicros(1);
-
-  /** The survivor may have lagged, or have had its own clock put right. */
-  private static final long SLACK_MICROS = TimeUnit.HOURS.toMicros(1);
 
   private Seeds() {}
 
@@ -112,21 +105,10 @@ public final class Seeds {
           sureTs[0] = committedTs;
           doubtTokensAbove(storage, committedTs);
           Backups.beginNewHistory(
-              storage, Math.max(aboveTs, reachOfFastClocks(closedTs, heard, now)));
+              storage, Math.max(aboveTs, FastClocks.reachedTs(closedTs, heard, now)));
         };
     whileLocked(directory, () -> sow(directory, /* hasOnlyCopy= */ false, newHistory));
     return sureTs[0];
-  }
-
-  /**
-   * How far timestamps may have come, if they were ahead when the survivor last heard one, and
-   * otherwise 0. They never stand still, so the lost replicas will have kept that lead.
-   */
-  private static long reachOfFastClocks(long closedTs, Instant heard, Instant now) {
-    long leadMicros = closedTs - ChronoUnit.MICROS.between(Instant.EPOCH, heard);
-    return leadMicros > HARMLESS_LEAD_MICROS
-        ? closedTs + ChronoUnit.MICROS.between(heard, now) + SLACK_MICROS
-        : 0;
   }
 
   /** Fails if an earlier release has a mirror open, which it shows only by Raft's lock. */
