@@ -10,6 +10,6 @@
 
 **Cost.** In that time, any other call counts as a write that the site cannot read.
 
-**Open.** A function that is too new for the site's catalog passes in the same way, as `LostUpdatesTest.itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard` shows. `OverwriteGuard.restsOnCatalog` should ask for home's proof for a query that calls an unknown name. We had no time to try that.
+A function that was too new for the site's catalog [passed in the same way](bug-call-of-a-new-function.md).
 
 **Test.** `ActsTest.soItsCallIsNotTakenForAPlainRead`.

@@ -10,6 +10,6 @@
 
 **Cost.** A write to a row that a page last showed stale fails once, though the page has been read again.
 
-**Open.** The same query under another tenant's setting still counts, as `norDoesTheSameQueryUnderAnotherSetting` shows. So does a poll whose answers were never compared before the session summed it up. We had no time for either.
+**Open.** A poll still counts if its answers were never compared before the session summed it up. The same query [under another tenant's setting](bug-reread-under-other-settings.md) no longer does.
 
 **Test.** `LostUpdatesTest.aPollThatShowsAnotherRowExcusesNothing`.

@@ -23,6 +23,7 @@ final class Rereads {
     final long number;
     final long nanos;
     private final Asked asked;
+    private final long settingsSince;
     private final @Nullable List<Integer> tables;
 
     /** Null if PostgreSQL has answered, or if the answer is large. */
@@ -36,12 +37,14 @@ final class Rereads {
         long number,
         long nanos,
         Asked asked,
+        long settingsSince,
         @Nullable List<Integer> tables,
         @Nullable Given given) {
       this.tables = tables;
       this.number = number;
       this.nanos = nanos;
       this.asked = asked;
+      this.settingsSince = settingsSince;
       this.given = given;
     }
 
@@ -54,12 +57,17 @@ final class Rereads {
   static final class Asking {
     long nanos;
     private long number;
+    private long settingsSince;
     private @Nullable List<Integer> tables;
     private final Asked.Question question;
     private int loads;
 
     private Asking(Asked.Question question) {
       this.question = question;
+    }
+
+    boolean hadOtherSettingsThan(long earlier) {
+      return settingsSince > earlier;
     }
 
     boolean hasReadAfter(long earlier, Layout table) {
@@ -71,6 +79,12 @@ final class Rereads {
   private final Map<Asked.Question, Asking> askings = new HashMap<>(0);
   private final ArrayDeque<Reread> newestFirst = new ArrayDeque<>(0);
   private long bytes;
+
+  /** Those of the last read. Under others, the same words may select other rows. */
+  private String settings = "";
+
+  /** The number of the read with which they came. */
+  private long settingsSince;
 
   Rereads(Routing routing) {
     this.routing = routing;
@@ -84,6 +98,7 @@ final class Rereads {
   Asking watch(Asked asked) {
     Asking asking = askings.computeIfAbsent(asked.question(), Asking::new);
     asking.loads++;
+    settings = asked.settings().bearingOnAnswers();
     return asking;
   }
 
@@ -95,15 +110,21 @@ final class Rereads {
 
   void add(long number, Asked asked, @Nullable Given given) {
     List<Integer> tables = given == null ? null : given.tables();
+    if (!settings.equals(asked.settings().bearingOnAnswers())) {
+      settings = asked.settings().bearingOnAnswers();
+      settingsSince = number;
+    }
     Asking asking = askings.get(asked.question());
     if (asking != null) {
+      asking.settingsSince = settingsSince;
       asking.number = number;
       asking.tables = tables;
       asking.nanos = routing.nowNanos();
     }
     boolean isSmall = given != null && given.rowBytes() <= MAX_BYTES / 4;
     newestFirst.addFirst(
-        new Reread(number, routing.nowNanos(), asked, tables, isSmall ? given : null));
+        new Reread(
+            number, routing.nowNanos(), asked, settingsSince, tables, isSmall ? given : null));
     bytes += newestFirst.getFirst().heldBytes();
     while (newestFirst.size() > MAX_READS || bytes > MAX_BYTES) {
       bytes -= newestFirst.removeLast().heldBytes();
@@ -133,7 +154,7 @@ final class Rereads {
   @Nullable Reread lastOf(Miss miss, Map<String, Set<Object>> rows, long after) {
     return newestFirst.stream()
         .takeWhile(read -> read.number > after && !rows.isEmpty())
-        .filter(read -> mayHave(read.tables, miss.table()) && covers(read, miss, rows))
+        .filter(read -> mayHave(read.tables, miss.table()) && covers(read, miss, rows, after))
         .findFirst()
         .orElse(null);
   }
@@ -158,7 +179,7 @@ final class Rereads {
     return miss.with(miss.columns(), stale);
   }
 
-  private boolean covers(Reread read, Miss miss, Map<String, Set<Object>> rows) {
+  private boolean covers(Reread read, Miss miss, Map<String, Set<Object>> rows, long after) {
     Layout table = miss.table();
     Operands operands = read.asked.operands(routing);
     Reading reading =
@@ -179,8 +200,9 @@ final class Rereads {
     }
     Map<String, Set<Object>> selected = reading.selected();
     if (!selected.isEmpty() && Conditions.isWithin(rows, selected)) {
-      // A page of a list may lack the row.
-      if (!reading.isAbridged() || table.key().stream().allMatch(key -> isOne(selected.get(key)))) {
+      // A page of a list may lack the row, and so may another tenant's list.
+      boolean isWhole = !reading.isAbridged() && read.settingsSince <= after;
+      if (isWhole || table.key().stream().allMatch(key -> isOne(selected.get(key)))) {
         return true;
       }
     }

@@ -189,7 +189,7 @@ final class StaleCopy {
     if (stage != Stage.HELD && stage != Stage.REFUSED) {
       return;
     } else if (asking != null
-        && !mayHaveLeftPage()
+        && !mayHaveLeftAnswer(asking)
         && asking.hasReadAfter(lastRead, miss.table())) {
       onReadAgain(asking.nanos);
     } else {
@@ -201,9 +201,9 @@ final class StaleCopy {
   }
 
   /** The same query then replaces it only by showing its row. A retry's has to do in any case. */
-  private boolean mayHaveLeftPage() {
+  private boolean mayHaveLeftAnswer(Rereads.Asking asking) {
     return stage == Stage.HELD
-        && miss.reading().isAbridged()
+        && (miss.reading().isAbridged() || asking.hadOtherSettingsThan(lastRead))
         && miss.kind() != Miss.Kind.APPEARED
         && miss.table().isKeyedBy(miss.rows())
         && !miss.table().isKeyedBy(miss.reading().selected());

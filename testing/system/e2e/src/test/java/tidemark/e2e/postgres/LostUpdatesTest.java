@@ -999,7 +999,6 @@ class LostUpdatesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
   void norDoesTheSameQueryUnderAnotherSetting() throws Exception {
     String own = "SELECT * FROM @ WHERE id = extract(hour from updated_at) + 1";
     saveAfterTheSameQuery(own, ADD, "SET TimeZone = 'Asia/Kathmandu'");
@@ -1139,18 +1138,31 @@ class LostUpdatesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
   void itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard() throws Exception {
+    callBeforeTheSiteHearsOf("@_new()");
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void andForOneThatHasJustBeenChangedToWrite() throws Exception {
+    callBeforeTheSiteHearsOf("@_old()");
+  }
+
+  private static void callBeforeTheSiteHearsOf(String call) throws Exception {
     String sender = fronted.direct("SELECT active_pid FROM pg_replication_slots WHERE active");
     Eventually.expect(
         "a call while the site still has a catalog",
         () -> {
           try (Shop shop = new Shop()) {
+            shop.home.run(shop.sql("CREATE FUNCTION @_old() RETURNS int RETURN 1"));
+            shop.learnCatalog();
             shop.readStaleAlone(TOTAL, ADD, Form.QUERIES);
             signal("STOP", sender);
             try {
-              shop.home.run(shop.sql("CREATE FUNCTION @_new() RETURNS int RETURN @_set(1, 1)"));
-              String errors = shop.errorsOf("SELECT @_new()");
+              shop.home.run(
+                  shop.sql(
+                      "CREATE OR REPLACE FUNCTION " + call + " RETURNS int RETURN @_set(1, 1)"));
+              String errors = shop.errorsOf("SELECT " + call + " WHERE random() < 2");
               if (errors.equals("53000")) {
                 return false;
               }
