@@ -219,8 +219,10 @@ final class Loads {
   /** Gives what has to run if the client hears that these writes rested on a stale read. */
   Runnable prepareRefusal(List<Overwrite> writes) {
     long start = transactionStart;
+    // A read in the refused group itself is one that a retry can rest on.
+    long lastRead = count - 1;
     return () -> {
-      var refusal = new StaleCopy.Refusal(writes, count - 1, routing.nowNanos());
+      var refusal = new StaleCopy.Refusal(writes, lastRead, routing.nowNanos());
       all().forEach(load -> load.onRefused(refusal, load.number >= start));
     };
   }

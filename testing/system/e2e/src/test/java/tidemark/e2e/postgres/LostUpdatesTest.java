@@ -476,7 +476,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN, HARMLESS_BY_LOG).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 132;
+  private static final int TABLES = STORIES.size() + 144;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -999,6 +999,43 @@ class LostUpdatesTest {
   }
 
   @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void norDoesAListThatHasLostTheRow() throws Exception {
+    saveAfterTheSameQuery("SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
+  }
+
+  @Test
+  void aRetryThatReadsAndWritesInOnePipelinePasses() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone(ROW, ADD, Form.QUERIES);
+      assertEquals("40001", shop.errorsOf(List.of(ROW, SAVE), Form.ONE_PIPELINE));
+      assertEquals("", shop.errorsOf(List.of(ROW, SAVE), Form.ONE_PIPELINE));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the retry ==> expected: <> but was: <40001>")
+  void soDoesOneThatLocksAndWritesInOneQuery() throws Exception {
+    try (Shop shop = new Shop()) {
+      List<String> whole = List.of("BEGIN", ROW + " FOR UPDATE", SAVE, "COMMIT");
+      shop.readStaleAlone(ROW, ADD, Form.QUERIES);
+      shop.errorsOf(whole, Form.ONE_QUERY);
+      shop.far.run("ROLLBACK");
+      assertEquals("", shop.errorsOf(whole, Form.ONE_QUERY), "the retry");
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <> but was: <40001>")
+  void aPageThatPostgresShowsAgainExcusesAWrite() throws Exception {
+    try (Shop shop = new Shop()) {
+      String page = "SELECT * FROM @ ORDER BY id LIMIT 2";
+      shop.readStaleAlone(page, ADD, Form.QUERIES);
+      assertEquals("", shop.errorsOf(List.of(page + " FOR SHARE", SAVE), Form.QUERIES));
+    }
+  }
+
+  @Test
   void norDoesTheSameQueryUnderAnotherSetting() throws Exception {
     String own = "SELECT * FROM @ WHERE id = extract(hour from updated_at) + 1";
     saveAfterTheSameQuery(own, ADD, "SET TimeZone = 'Asia/Kathmandu'");
@@ -1145,7 +1182,10 @@ class LostUpdatesTest {
   @Test
   @KnownBug(failsWith = "expected: <40001> but was: <>")
   void andForOneThatHasJustBeenChangedToWrite() throws Exception {
-    callBeforeTheSiteHearsOf("@_old()");
+    // One call may be refused by luck.
+    for (int call = 0; call < 3; call++) {
+      callBeforeTheSiteHearsOf("@_old()");
+    }
   }
 
   private static void callBeforeTheSiteHearsOf(String call) throws Exception {
