@@ -37,7 +37,7 @@ public final class PacedSockets extends ProbedSockets {
 
   @Override
   Socket newSocket() {
-    return new Socket() {
+    return new BrieflyClosing() {
       @Override
       public void connect(SocketAddress address, int timeoutMillis) throws IOException {
         long startNanos = System.nanoTime();

@@ -14,6 +14,20 @@ import jdk.net.ExtendedSocketOptions;
 public class ProbedSockets extends SocketFactory {
   private static final int PROBES = 3;
 
+  /**
+   * To close, Java's TLS shuts the output and then waits for the server's last word, for as long as
+   * any read may take. A dead server would so cost each connection its timeout once more.
+   */
+  static class BrieflyClosing extends Socket {
+    private static final int LAST_WORD_MILLIS = 100;
+
+    @Override
+    public void shutdownOutput() throws IOException {
+      setSoTimeout(Math.min(getSoTimeout(), LAST_WORD_MILLIS));
+      super.shutdownOutput();
+    }
+  }
+
   @Override
   public final Socket createSocket() throws IOException {
     Socket socket = newSocket();
@@ -26,7 +40,7 @@ public class ProbedSockets extends SocketFactory {
   }
 
   Socket newSocket() {
-    return new Socket();
+    return new BrieflyClosing();
   }
 
   @Override
