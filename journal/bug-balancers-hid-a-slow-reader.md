@@ -10,4 +10,4 @@
 
 **Cost.** A stalled download keeps its place for five minutes behind a balancer, and for an hour if a direct client sends that header. The bound on memory is unchanged. One download moves at most about 500 KB for each round trip to its browser, which was not measured.
 
-**Test.** `HttpTest.aClientMayStallForAMinuteAndAProxyForAnHour`.
+**Test.** `HttpTest.aClientMayStallForAMinuteAndAProxyForAnHour`. On real processes, downloads of 50 MB that were read at 2, 4, 10 and 100 KB a second for their first 130 s arrived whole through both balancers.

@@ -11,3 +11,5 @@
 **Cost.** In a full node a paused reader is still ended before its minute. More of the crowd now stays and keeps its room, so two fast clients got 40 whole responses in 45 s, where they had 155 among their failures. That is one run on a busy machine.
 
 **Test.** `CrowdsTest.aFullCacheEndsTheDownloadThatHasBeenPausedForLongest`.
+
+**What is left.** In two later runs on a very busy machine, 3 of 16 such responses took over 30 s, though none got an error. By reading, all forwarded bodies share one paced queue, and a body with the least window passes through it once for each 32 KB. No fix has been tried, and it has no test.
