@@ -85,6 +85,9 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
   /** Start-up parameters that stand for an older session's defaults. */
   public Map<String, String> startedWith = Map.of();
 
+  /** Whether the catalog may have been edited by hand since it was made. It is not told of that. */
+  public boolean hasOldDefinitions;
+
   public boolean isRetired;
   public long lentNanos;
   public long releasedNanos;

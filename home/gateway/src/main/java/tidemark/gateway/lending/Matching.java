@@ -99,7 +99,8 @@ public final class Matching {
       if ((!each.isPrivate() || each.isLastOf(session))
           && (each.residue == null || !borrower.state().needsNewConnection)
           && pool.external.areAlike(each.login, opening.login())
-          && (each.isLastOf(session) || each.suits(borrower.state()))) {
+          && (each.isLastOf(session) || each.suits(borrower.state()))
+          && (!each.hasOldDefinitions || !mayDial || cannotDoWithout(each, borrower))) {
         if (each.isLastOf(session) && !each.residue().isBetterLeftBy(borrower.state())) {
           return each;
         }
@@ -116,6 +117,17 @@ public final class Matching {
       }
     }
     return best;
+  }
+
+  private boolean cannotDoWithout(ServerConnection outdated, Borrower borrower) {
+    PostgresLogin login = borrower.opening().login();
+    return outdated.isIrreplaceable
+        || (outdated.isLastOf(borrower.state().session)
+            && (outdated.isPrivate() || isMissed(outdated)))
+        || (pool.external.newestFor(login) == null
+            && stock.connections().stream()
+                .filter(it -> !it.hasOldDefinitions && !it.isPrivate() && !stock.pinned.contains(it))
+                .noneMatch(it -> pool.external.areAlike(it.login, login)));
   }
 
   /** Whether its session would lose currval() with it, which nothing can restore. */

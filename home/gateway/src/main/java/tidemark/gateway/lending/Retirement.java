@@ -90,8 +90,15 @@ public final class Retirement {
     return true;
   }
 
-  private long countAlike(PostgresLogin login) {
-    return stock.connectedLogins().filter(each -> pool.external.areAlike(each, login)).count();
+  /** One with old definitions is no stand-in for another. */
+  private boolean isLastOfItsLogin(ServerConnection connection) {
+    Predicate<PostgresLogin> isAlike = each -> pool.external.areAlike(each, connection.login);
+    long outdatedOthers =
+        stock.connections().stream()
+            .filter(it -> it.hasOldDefinitions && !connection.hasOldDefinitions)
+            .filter(it -> isAlike.test(it.login))
+            .count();
+    return stock.connectedLogins().filter(isAlike).count() - outdatedOthers <= 1;
   }
 
   /** Has a login's connections closed as soon as they are free. */
@@ -129,12 +136,43 @@ public final class Retirement {
     for (ServerConnection each : stock.connections()) {
       Residue residue = each.residue;
       if (residue != null && (roles.contains(each.login.user()) || residue.mayBeOfSuperuser())) {
-        residue.outdate();
-        each.statements.doubtShared();
-        // Its session may yet ask for currval().
-        residue.isPrivate |= residue.hasSequences();
-        if (!residue.isPrivate) {
-          retire(each);
+        outdate(each, residue);
+      }
+    }
+  }
+
+  private void outdate(ServerConnection connection, Residue residue) {
+    residue.outdate();
+    connection.statements.doubtShared();
+    // Its session may yet ask for currval().
+    residue.isPrivate |= residue.hasSequences();
+    if (!residue.isPrivate) {
+      retire(connection);
+    }
+  }
+
+  /** A few ordinary commands look the same, so open sessions keep what they could not get again. */
+  public void onHandEdit() {
+    for (ServerConnection each : stock.connections()) {
+      if (each.residue != null) {
+        each.hasOldDefinitions = true;
+        if (!each.isIrreplaceable && !pool.external.has(each.login)) {
+          outdate(each, each.residue);
+        }
+      }
+    }
+  }
+
+  /** Gives up those that {@link #onHandEdit} has spared, if a new session could come to use them. */
+  public void onAdmitted(PostgresLogin login, FixedAtLogin newest, boolean hasKnownToken) {
+    for (ServerConnection each : stock.connections()) {
+      if (each.hasOldDefinitions
+          && !each.isPrivate()
+          && pool.external.areAlike(each.login, login)
+          && (each.fixedAtLogin == null || newest.canReplace(each.fixedAtLogin))) {
+        each.isIrreplaceable = false;
+        if (!hasKnownToken) {
+          outdate(each, each.residue());
         }
       }
     }
@@ -202,7 +240,7 @@ public final class Retirement {
     if (!pool.isMirrored(connection.login)) {
       return CatalogWatches.OTHERS_IDLE_NANOS;
     }
-    if (pool.external.has(connection.login) && countAlike(connection.login) == 1) {
+    if (pool.external.has(connection.login) && isLastOfItsLogin(connection)) {
       // Its sessions' tokens may have expired, and then no other can be made.
       return Long.MAX_VALUE;
     }

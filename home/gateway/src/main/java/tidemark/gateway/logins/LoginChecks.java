@@ -335,6 +335,7 @@ public final class LoginChecks {
       Passed before =
           passed.remove(Objects.requireNonNullElse(pool.external.newestFor(login), login));
       passed.put(login, now);
+      pool.retirement.onAdmitted(login, start.fixedAtLogin, pool.external.knowsToken(login));
       pool.external.onAccepted(login, watch.mayExpire());
       if (before != null && !before.start.server.equals(start.server)) {
         pool.retirement.retire(login);

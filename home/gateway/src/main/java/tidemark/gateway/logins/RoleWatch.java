@@ -32,6 +32,7 @@ public final class RoleWatch implements AutoCloseable {
   private final PostgresUrl url;
   private final BooleanSupplier isInUse;
   private final Consumer<Set<String>> onAltered;
+  private final Runnable onHandEdit;
   private final Map<String, Long> changed = new HashMap<>();
   private final List<Runnable> awaitingLook = new ArrayList<>();
   private Set<String> watched = Set.of();
@@ -55,14 +56,16 @@ public final class RoleWatch implements AutoCloseable {
   private volatile @Nullable RoleReader reader;
 
   /**
-   * @param onAltered takes the roles whose rights may have changed, or all after one of the {@link
-   *     HandEdits}
+   * @param onAltered takes the roles whose rights may have changed
+   * @param onHandEdit run after one of the {@link HandEdits}
    */
   public RoleWatch(
       Scheduler scheduler,
       PostgresUrl url,
       BooleanSupplier isInUse,
-      Consumer<Set<String>> onAltered) {
+      Consumer<Set<String>> onAltered,
+      Runnable onHandEdit) {
+    this.onHandEdit = onHandEdit;
     this.isInUse = isInUse;
     this.onAltered = onAltered;
     this.scheduler = scheduler;
@@ -175,8 +178,7 @@ public final class RoleWatch implements AutoCloseable {
         reader = current;
       }
       if (handEdits.areNew(current.link)) {
-        Set<String> all = stamps.keySet();
-        scheduler.execute(() -> onAltered.accept(all));
+        scheduler.execute(onHandEdit);
       }
       return current.look();
     } catch (SQLException failure) {

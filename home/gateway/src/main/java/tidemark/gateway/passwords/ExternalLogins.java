@@ -65,6 +65,12 @@ public final class ExternalLogins {
     return tokensOf(login) != null;
   }
 
+  /** Whether this very token has been accepted, and not refused since. */
+  public boolean knowsToken(PostgresLogin login) {
+    SequencedSet<PostgresLogin> good = tokensOf(login);
+    return good != null && good.contains(login);
+  }
+
   /** Whether sessions with these logins may use each other's connections. */
   public boolean areAlike(PostgresLogin one, PostgresLogin other) {
     return one.equals(other)

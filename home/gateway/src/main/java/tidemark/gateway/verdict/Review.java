@@ -164,6 +164,7 @@ public final class Review {
             isProved
                 && !mayShowHiddenSetting
                 && !ranOldPlans
+                && !connection.hasOldDefinitions
                 && !(routinesMayDiffer && consequences.has(Effect.RUNS_ROUTINES)));
   }
 

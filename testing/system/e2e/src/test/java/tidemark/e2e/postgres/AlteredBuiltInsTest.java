@@ -160,6 +160,60 @@ class AlteredBuiltInsTest {
   }
 
   @Test
+  void whatAnOlderSessionReadsUnderTheOldPolicyIsNotKept() throws Exception {
+    String sql = "SELECT count(*), regr_count(id, %s) FROM fenced GROUP BY CUBE (id)";
+    fronted.direct(
+        """
+        CREATE TABLE fenced (id int PRIMARY KEY); INSERT INTO fenced VALUES (1);
+        ALTER TABLE fenced OWNER TO app, ENABLE ROW LEVEL SECURITY;
+        CREATE SEQUENCE ticket; CREATE ROLE guest LOGIN; GRANT ALL ON fenced, ticket TO guest;
+        CREATE POLICY gate ON fenced USING (true)""");
+    fronted.awaitLocal("SELECT id FROM fenced");
+    try (RawClient older = new RawClient(fronted.port(Fronted.FAR), "guest")) {
+      Eventually.expect("an answer to be kept", () -> isKept(older, sql.formatted(0)));
+      older.run("SELECT nextval('ticket') FROM fenced");
+      fronted.direct("UPDATE pg_policy SET polpermissive = false WHERE polname = 'gate'");
+      try (RawClient newer = new RawClient(fronted.port(Fronted.FAR), "guest")) {
+        Eventually.expect(
+            "the site to have the new policy",
+            () ->
+                RawClient.valuesIn(newer.run("SELECT count(*) FROM fenced")).equals("0")
+                    && !"postgres".equals(newer.parameters.get("tidemark.source"))
+                    && isKept(newer, sql.formatted(1)));
+      }
+      for (int i = 0; i < 30; i++) {
+        older.run(sql.formatted(2));
+      }
+      assertSameInNewSessions("guest", sql.formatted(2), "the old policy's rows were kept");
+    }
+  }
+
+  private static boolean isKept(RawClient client, String sql) throws IOException {
+    client.run(sql);
+    return "node".equals(client.parameters.get("tidemark.source"));
+  }
+
+  @Test
+  void disablingATriggerEndsNoSessionThatIsOlderThanItsRolesSettings() throws Exception {
+    String sql = "SELECT 7 FROM word FOR SHARE";
+    fronted.direct(
+        """
+        CREATE ROLE elder LOGIN; GRANT ALL ON word TO elder; CREATE TABLE aside (n int);
+        CREATE TRIGGER calm BEFORE UPDATE ON aside FOR EACH ROW
+          EXECUTE FUNCTION suppress_redundant_updates_trigger()""");
+    try (RawClient older = new RawClient(fronted.port(Fronted.FAR), "elder")) {
+      List<String> before = older.run(sql);
+      for (String change :
+          List.of("ALTER ROLE elder SET app.flag = on", "ALTER TABLE aside DISABLE TRIGGER calm")) {
+        fronted.direct(change);
+        // A login waits until home has seen the change.
+        assertSameInNewSessions("elder", sql, change);
+        assertEquals(before, older.run(sql));
+      }
+    }
+  }
+
+  @Test
   void soItIsByANewSessionsReadThatIsPassedThrough() throws Exception {
     String sql = "SELECT count(*), random() < 2 FROM locked";
     fronted.direct(

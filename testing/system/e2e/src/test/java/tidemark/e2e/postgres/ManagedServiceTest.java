@@ -2,6 +2,7 @@ package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** One server with the limits of RDS, Aurora, Cloud SQL, Azure, Neon and Supabase all at once. */
@@ -131,6 +133,48 @@ class ManagedServiceTest {
       assertFalse(stranded.jdbc().isValid(10));
       logIn("job", "new").close();
       assertEquals("job", rescued.read("SELECT current_user FROM item FOR SHARE"));
+    }
+  }
+
+  @Test
+  void disablingATriggerEndsNoSessionWhoseTokenHasExpired() throws Exception {
+    direct(
+        "shop",
+        """
+        CREATE ROLE loader LOGIN; CREATE ROLE witness LOGIN; CREATE TABLE aside (n int);
+        CREATE TRIGGER calm BEFORE UPDATE ON aside FOR EACH ROW
+          EXECUTE FUNCTION suppress_redundant_updates_trigger()""");
+    try (Session older = logIn("loader", "brief")) {
+      String backend = older.read(BACKEND);
+      directory.validTokens.remove("brief");
+      direct("shop", "ALTER TABLE aside DISABLE TRIGGER calm");
+      // A login waits until home has seen that.
+      logIn("witness", "lasting").close();
+      assertEquals(backend, older.read(BACKEND));
+      try (Session newer = logIn("loader", "fresh")) {
+        assertNotEquals(backend, newer.read(BACKEND));
+        assertNotEquals(backend, older.read(BACKEND));
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the pool has the old policy")
+  void aSessionThatIsNewerThanAHandEditObeysItThoughItsOlderTokenExpires() throws Exception {
+    String count = "SELECT count(*) FROM fenced";
+    direct(
+        "shop",
+        """
+        CREATE ROLE guest LOGIN; CREATE UNLOGGED TABLE fenced AS SELECT 1;
+        ALTER TABLE fenced ENABLE ROW LEVEL SECURITY; GRANT SELECT ON fenced TO guest;
+        CREATE POLICY gate ON fenced USING (true)""");
+    try (Session older = logIn("guest", "shared")) {
+      assertEquals("1", older.read(count));
+      direct("shop", "UPDATE pg_policy SET polpermissive = false");
+      try (Session newer = logIn("guest", "shared")) {
+        directory.validTokens.remove("shared");
+        assertEquals("0", newer.read(count), "the pool has the old policy");
+      }
     }
   }
 
