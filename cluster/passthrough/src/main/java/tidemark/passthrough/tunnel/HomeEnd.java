@@ -101,7 +101,7 @@ public final class HomeEnd implements Network.Receiver {
       case TunnelMessage.Ping ping ->
           byCaller.computeIfAbsent(ping.caller(), caller -> new Link(from, caller)).onPing(ping);
       case TunnelMessage.Segment segment -> with(segment.epoch(), link -> link.onSegment(segment));
-      case TunnelMessage.Close close -> with(close.epoch(), link -> link.end(close.stream()));
+      case TunnelMessage.Close close -> with(close.epoch(), link -> link.onClosed(close));
       case TunnelMessage.Pong _ -> throw ByteReader.malformed();
     }
   }
@@ -208,6 +208,14 @@ public final class HomeEnd implements Network.Receiver {
                 id, _ -> new Stream(epoch, id, this, transfers, it -> accept.apply(peer, it)))
             .receive(segment);
       }
+    }
+
+    void onClosed(TunnelMessage.Close close) {
+      Stream stream = streams.get(close.stream());
+      if (stream != null && close.isHangUp()) {
+        stream.noteHangUp();
+      }
+      end(close.stream());
     }
 
     void end(long id) {

@@ -526,7 +526,7 @@ public final class SiteEnd implements Network.Receiver {
     @Override
     public void onClose(Stream stream) {
       streams.remove(stream.id);
-      send(new TunnelMessage.Close(epoch, stream.id), Lane.REQUEST);
+      send(new TunnelMessage.Close(epoch, stream.id, stream.isHungUp()), Lane.REQUEST);
     }
   }
 }

@@ -148,6 +148,7 @@ public final class Stream {
 
   private Permit permit = Permit.NONE;
   private boolean awaitsPermit;
+  private boolean isHungUp;
   private boolean over;
 
   Stream(
@@ -232,6 +233,16 @@ public final class Stream {
     if (!over && consumed - consumedAsReported >= REPORT_BYTES) {
       send(TunnelMessage.Segment.NONE, NOTHING, false);
     }
+  }
+
+  /** Its client has left of its own accord. Home learns that with the {@link #close}. */
+  public void noteHangUp() {
+    isHungUp = true;
+  }
+
+  /** At home it errs towards no, since a close can be lost. */
+  public boolean isHungUp() {
+    return isHungUp;
   }
 
   /** Drops whatever is on its way. Only the end that opened a stream closes it. */

@@ -87,7 +87,7 @@ sealed interface TunnelMessage {
   }
 
   /** Saves home the wait for the next {@link Ping}. */
-  record Close(long epoch, long stream) implements TunnelMessage {}
+  record Close(long epoch, long stream, boolean isHangUp) implements TunnelMessage {}
 
   default byte[] encode() {
     ByteWriter out = new ByteWriter(48 + (this instanceof Segment data ? data.bytes.length : 0));
@@ -127,7 +127,7 @@ sealed interface TunnelMessage {
                   .varLong(segment.consumed)
                   .varLong(segment.number)
                   .bytes(segment.bytes));
-      case Close close -> out.int8('c').int64(close.epoch).varLong(close.stream);
+      case Close close -> out.int8('c').int64(close.epoch).varLong(close.stream).bool(close.isHangUp);
     }
     return out.toBytes();
   }
@@ -170,7 +170,7 @@ sealed interface TunnelMessage {
               in.varLong(),
               in.bytes(),
               Permit.readFrom(in));
-      case 'c' -> new Close(in.int64(), in.varLong());
+      case 'c' -> new Close(in.int64(), in.varLong(), in.bool());
       default -> throw ByteReader.malformed();
     };
   }

@@ -73,6 +73,8 @@ public final class Pool {
   public enum Running {
     NOTHING,
     READ,
+    /** Its client has hung up. No later write waits for it, as none does in PostgreSQL. */
+    UNAWAITED,
     WRITE
   }
 

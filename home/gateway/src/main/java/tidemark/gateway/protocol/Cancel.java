@@ -1,6 +1,9 @@
 package tidemark.gateway.protocol;
 
 import tidemark.core.Scheduler;
+import org.jspecify.annotations.Nullable;
+import tidemark.core.SqlException;
+import tidemark.gateway.lending.Pool;
 import tidemark.passthrough.wire.FramedMessage;
 
 /**
@@ -23,6 +26,7 @@ final class Cancel {
   private final Runnable request;
   private long sentNanos;
   private boolean isDue;
+  private @Nullable SqlException refusal;
   private boolean willRepeat;
 
   /**
@@ -48,7 +52,19 @@ final class Cancel {
 
   /** Whether a message must not run, and so is to follow the {@link #STUMBLE}. */
   boolean stops(FramedMessage message) {
-    return isDue && "EQF".indexOf(message.type()) >= 0;
+    return (isDue || refusal != null) && "EQF".indexOf(message.type()) >= 0;
+  }
+
+  /** Home's own reason to stop a statement, which lasts until one has got it. Null for none. */
+  void setRefusal(@Nullable SqlException reason) {
+    refusal = reason;
+  }
+
+  /** What the client gets in the place of the stumble's error. */
+  SqlException takeReason() {
+    SqlException reason = refusal == null ? Pool.cancelled("user request") : refusal;
+    refusal = null;
+    return reason;
   }
 
   /** PostgreSQL is being sent a message, or a piece of one. */

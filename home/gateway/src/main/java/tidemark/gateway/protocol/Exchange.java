@@ -8,6 +8,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteReader;
 import tidemark.core.Reply;
+import tidemark.core.SqlException;
 import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.effects.Code;
 import tidemark.gateway.effects.Effect;
@@ -452,6 +453,11 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
   }
 
+  /** Fails the first statement of the transaction that is to start, and spares the session. */
+  void refuseNextStatement(SqlException reason) {
+    cancel.setRefusal(reason);
+  }
+
   /** It has taken all that has come. A cancel must not outlast that, to hit what comes later. */
   void onCaughtUp() {
     if (awaited.isEmpty()) {
@@ -579,7 +585,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         failedUnasked = sent.onAnswer != null;
         cancel.end();
         if (Cancel.isStumble(message)) {
-          owner.tell(FramedMessage.error("ERROR", Pool.cancelled("user request")));
+          owner.tell(FramedMessage.error("ERROR", cancel.takeReason()));
           return;
         }
         owner.tell(
@@ -674,6 +680,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     finishGroup(FramedMessage.of('Z', out -> out.int8('I')));
     transaction = new Transaction(pool, connection, state);
     proving.presumed.forgetRuns();
+    cancel.setRefusal(null);
     owner.onSettled(usedSequences);
     owner.proceed();
   }

@@ -733,6 +733,9 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     if (!exchange.isBusy()) {
       return Pool.Running.NOTHING;
     }
+    if (stream.isHungUp()) {
+      return Pool.Running.UNAWAITED;
+    }
     return mayWrite() ? Pool.Running.WRITE : Pool.Running.READ;
   }
 
@@ -755,7 +758,10 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
 
     @Override
     public void fail(SqlException error) {
-      if (held.equals(connection)) {
+      if (held.equals(connection) && exchange != null) {
+        exchange.refuseNextStatement(error);
+        succeed(true);
+      } else if (held.equals(connection)) {
         refuse(error);
       }
     }

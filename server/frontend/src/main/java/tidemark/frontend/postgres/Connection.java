@@ -175,7 +175,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Client {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) throws Exception {
-    if (Objects.requireNonNull(greeted).outlastsClient()) {
+    Objects.requireNonNull(greeted).noteHangUp();
+    if (greeted.outlastsClient()) {
       run();
     } else {
       end();

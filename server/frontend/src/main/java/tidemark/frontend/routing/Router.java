@@ -202,6 +202,9 @@ public final class Router extends RoutedSession {
 
   @Override
   protected void onEnd() {
+    if (isHungUp()) {
+      passage.noteHangUp();
+    }
     passage.close();
     passage.overwrites.close();
     standby.close();

@@ -126,6 +126,16 @@ public final class Pipe {
     onUplink(() -> Objects.requireNonNull(stream).consumed(totalBytes));
   }
 
+  /** See {@link Stream#noteHangUp}. */
+  public void noteHangUp() {
+    onUplink(
+        () -> {
+          if (stream != null) {
+            stream.noteHangUp();
+          }
+        });
+  }
+
   public void close() {
     isClosed = true;
     onUplink(

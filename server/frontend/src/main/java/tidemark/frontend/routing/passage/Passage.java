@@ -361,6 +361,12 @@ public final class Passage implements OverwriteGuard.Way {
     return true;
   }
 
+  public void noteHangUp() {
+    if (conduit != null) {
+      conduit.pipe.noteHangUp();
+    }
+  }
+
   /** Rolls back whatever is open, and frees whatever is held. */
   public void close() {
     if (conduit != null) {

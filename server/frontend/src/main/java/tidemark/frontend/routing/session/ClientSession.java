@@ -32,6 +32,7 @@ public abstract class ClientSession<M extends WaitingMessage> {
 
   private List<Step> steps = List.of();
   private int nextStep;
+  private boolean isHungUp;
   private boolean isOver;
   private @Nullable FramedMessage lastWord;
 
@@ -58,6 +59,15 @@ public abstract class ClientSession<M extends WaitingMessage> {
 
   /** Whether what the client sent before it left is still run. */
   public abstract boolean outlastsClient();
+
+  /** Its client has left of its own accord. */
+  public final void noteHangUp() {
+    isHungUp = true;
+  }
+
+  protected final boolean isHungUp() {
+    return isHungUp;
+  }
 
   /** Rolls back whatever is open, and frees whatever is held. */
   protected abstract void onEnd();

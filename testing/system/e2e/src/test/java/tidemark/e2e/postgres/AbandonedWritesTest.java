@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -212,13 +213,45 @@ class AbandonedWritesTest {
 
   /** Home's own role cannot tell that process from one that waits for the standby. */
   @Test
-  void norDoesItBesideASynchronousStandby() throws Exception {
+  void norDoesItBesideASynchronousStandby() throws Throwable {
+    besideASynchronousStandby(
+        () -> {
+          var _ = isAnsweredDespiteAStoppedProcess("");
+          assertEquals("0", fronted.direct("SELECT count(*) FROM t WHERE v <> ''"), "it ran");
+        });
+  }
+
+  /** It has two tries, since a ping may happen to overtake the news of the hang-up. */
+  @Test
+  void aClientThatHangsUpUnderABusyStatementHoldsUpNoOther() throws Throwable {
+    besideASynchronousStandby(
+        () -> assertTrue(writesAfterAHangUp() || writesAfterAHangUp(), "the write was refused"));
+  }
+
+  private static boolean writesAfterAHangUp() throws Exception {
+    RawClient client = connect();
+    String pid = valuesIn(client.run("SELECT pg_backend_pid() FROM pg_advisory_lock(1)"));
+    try {
+      client.run(UNCHECKED);
+      client.send(query("DO 'BEGIN LOOP END LOOP; END'"));
+      String isBusy = "SELECT query ~ 'END LOOP' FROM pg_stat_activity WHERE pid = " + pid;
+      Eventually.expect("a busy process", () -> fronted.direct(isBusy).equals("t"));
+      client.close();
+      Eventually.expect(
+          "the session to end",
+          () -> fronted.cluster().metric("db-1", "tidemark_pool_pinned") == 0);
+      return isConfirmed("UPDATE t SET v = '' WHERE id = 1");
+    } finally {
+      fronted.direct("SELECT pg_terminate_backend(" + pid + ", 10000)");
+    }
+  }
+
+  private static void besideASynchronousStandby(Executable check) throws Throwable {
     // Nothing waits for the standby, so none is needed.
     configure("synchronous_commit", "local");
     configure("synchronous_standby_names", "absent");
     try {
-      var _ = isAnsweredDespiteAStoppedProcess("");
-      assertEquals("0", fronted.direct("SELECT count(*) FROM t WHERE v <> ''"), "it ran");
+      check.execute();
     } finally {
       configure("synchronous_standby_names", "");
     }

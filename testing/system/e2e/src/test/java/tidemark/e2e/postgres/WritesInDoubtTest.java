@@ -1,6 +1,9 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static tidemark.e2e.postgres.RawClient.bind;
+import static tidemark.e2e.postgres.RawClient.execute;
+import static tidemark.e2e.postgres.RawClient.parse;
 import static tidemark.e2e.postgres.RawClient.query;
 import static tidemark.e2e.postgres.RawClient.valuesIn;
 
@@ -15,6 +18,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
@@ -97,10 +101,14 @@ class WritesInDoubtTest {
       assertEquals("1", valuesIn(pinned.run("SELECT 1 FROM pg_advisory_lock(1)")));
       besideAnUnstoppableWrite(
           () -> {
-            pinned.send(query("UPDATE t SET v = 'next'"));
-            pinned.until("EZ");
+            String sql = "UPDATE t SET v = 'next'";
+            assertEquals("53000", valuesIn(pinned.run(sql)));
+            pinned.send(parse("", sql), bind("", ""), execute("", 0), FramedMessage.SYNC);
+            assertEquals("53000", valuesIn(pinned.until("Z")));
             assertEquals("0", fronted.direct("SELECT count(*) FROM t WHERE v = 'next'"));
           });
+      Eventually.expect(
+          "its lock", () -> valuesIn(pinned.run("SELECT pg_advisory_unlock(1)")).equals("t"));
     }
   }
 
