@@ -206,6 +206,15 @@ public final class Retirement {
     }
   }
 
+  /** An idle connection that no session needs, if there is one. */
+  @Nullable ServerConnection leastMissed() {
+    return stock.idle.stream()
+        .filter(it -> isDispensable(it) && !it.isIrreplaceable)
+        .filter(it -> it.reservedNanos <= pool.scheduler.nowNanos())
+        .min(Comparator.comparing(Matching::isMissed))
+        .orElse(null);
+  }
+
   private boolean isDispensable(ServerConnection connection) {
     return !connection.isPrivate() && !pool.external.has(connection.login);
   }

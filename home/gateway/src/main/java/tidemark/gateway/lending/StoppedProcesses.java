@@ -30,23 +30,40 @@ public final class StoppedProcesses {
   /** In a transaction any slow statement is suspect, so its login must fit into the pool. */
   public void examine(
       ServerConnection connection, boolean isInTransaction, Consumer<Finding> then) {
+    if (isInTransaction && !pool.stock.hasRoom() && pool.retirement.leastMissed() == null) {
+      then.accept(Finding.ASK_AGAIN);
+      return;
+    }
     probe.findIfIdle(
         connection.pid(),
         isInTransaction,
         mayBeIdle -> {
-          if (!mayBeIdle || (isInTransaction && !pool.stock.hasRoom())) {
+          if (!mayBeIdle) {
             then.accept(Finding.MAY_BE_RUNNING);
           } else if (isLoggedIn) {
             then.accept(Finding.ASK_AGAIN);
+          } else if (isInTransaction && !pool.stock.hasRoom()) {
+            askInPlaceOfAnIdleOne(connection, then);
           } else {
+            isLoggedIn = true;
+            pool.stock.count++;
             askAsItsRole(connection, then);
           }
         });
   }
 
+  private void askInPlaceOfAnIdleOne(ServerConnection connection, Consumer<Finding> then) {
+    ServerConnection spare = pool.retirement.leastMissed();
+    if (spare == null) {
+      then.accept(Finding.ASK_AGAIN);
+    } else {
+      isLoggedIn = true;
+      pool.stock.idle.remove(spare);
+      pool.lastValues.saveAndLeave(spare, () -> askAsItsRole(connection, then));
+    }
+  }
+
   private void askAsItsRole(ServerConnection connection, Consumer<Finding> then) {
-    isLoggedIn = true;
-    pool.stock.count++;
     String sql =
         "SELECT pid FROM pg_stat_get_activity(%s) WHERE wait_event = 'ClientRead'"
             .formatted(connection.pid());

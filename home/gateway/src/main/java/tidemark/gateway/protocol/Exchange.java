@@ -90,6 +90,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   /** Whether nothing more is sent until all has been answered. */
   private boolean drains;
 
+  /** Whether a Flush of the client's has followed all the requests. */
+  private boolean isFlushed;
+
   private final Errands errands = new Errands();
   private final Hurry hurry;
   final Proving proving;
@@ -153,7 +156,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   /** Whether PostgreSQL has all that it needs to answer. */
   private boolean isOwedAnswer() {
-    return ((drains && isRunning()) || connection.isAsking())
+    return (((drains || isFlushed) && isRunning()) || connection.isAsking())
         && copy != Copy.TAKING_DATA
         && !connection.holdsBytesBack();
   }
@@ -213,7 +216,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       case 'Q', 'F' -> {
         return offerQuery(message);
       }
-      case 'H' -> connection.send(message);
+      case 'H' -> {
+        connection.send(message);
+        isFlushed = true;
+      }
       case 'd', 'c', 'f' -> {}
       default -> {
         return offerExtended(message);
@@ -382,6 +388,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
       group.onExecute(FramedMessage.string(message.body()));
     }
     awaited.add(message.type(), sent);
+    isFlushed = false;
     connection.send(message);
   }
 

@@ -15,6 +15,8 @@ import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -174,6 +176,59 @@ class AbandonedWritesTest {
   }
 
   @Test
+  void soDoesOneThatEndsWithAFlush() throws Exception {
+    assertAnsweredInATransaction(
+        parse("", "UPDATE t SET v = 'old'"), bind("", ""), execute("", 0), FramedMessage.FLUSH);
+  }
+
+  @Test
+  void soDoesOneWhileIdleConnectionsFillThePool() throws Exception {
+    for (RawClient other : openTransactions(POOL_SIZE)) {
+      other.run("COMMIT");
+      other.close();
+    }
+    assertAnsweredInATransaction(query("UPDATE t SET v = 'old'"));
+  }
+
+  @Test
+  @KnownBug(failsWith = "no answer in time")
+  void soDoesOneWhileOpenTransactionsFillThePool() throws Exception {
+    // A stall of home's own may happen to give an error too.
+    for (int tries = 0; tries < 3; tries++) {
+      List<RawClient> others = openTransactions(POOL_SIZE - 1);
+      try {
+        assertAnsweredInATransaction(query("UPDATE t SET v = 'old'"));
+      } finally {
+        for (RawClient other : others) {
+          other.close();
+        }
+      }
+    }
+  }
+
+  private static List<RawClient> openTransactions(int count) throws IOException {
+    List<RawClient> clients = new ArrayList<>();
+    while (clients.size() < count) {
+      clients.add(connect());
+      assertEquals("7", valuesIn(clients.getLast().run("BEGIN; SELECT 7 FROM txid_current()")));
+    }
+    return clients;
+  }
+
+  private static void assertAnsweredInATransaction(FramedMessage... request) throws Exception {
+    try (RawClient client = connect()) {
+      String pid = valuesIn(client.run("BEGIN; SELECT pg_backend_pid() FROM txid_current()"));
+      stopOnceIdle(pid);
+      try {
+        assertTrue(isAnswered(client, request), "no answer in time");
+      } finally {
+        fronted.direct("SELECT pg_terminate_backend(" + pid + ")");
+        wakeAndAwaitEnd(pid);
+      }
+    }
+  }
+
+  @Test
   @KnownBug(failsWith = "no answer in time")
   void soDoesOneWhoseRoleCannotLogIn() throws Exception {
     for (int tries = 0; tries < 3; tries++) {
@@ -285,15 +340,23 @@ class AbandonedWritesTest {
   private static String stopProcessOf(RawClient client, String earlier) throws Exception {
     String pid = valuesIn(client.run("SELECT pg_backend_pid() FROM pg_advisory_lock(1)"));
     client.run(earlier);
+    stopOnceIdle(pid);
+    return pid;
+  }
+
+  private static void stopOnceIdle(String pid) throws Exception {
     // It sends its last answer a moment before it waits for more.
     String event = "SELECT wait_event FROM pg_stat_activity WHERE pid = " + pid;
     Eventually.expect("an idle process", () -> fronted.direct(event).equals("ClientRead"));
     signal(pid, "-STOP");
-    return pid;
   }
 
   private static boolean isWriteAnswered(RawClient client) throws Exception {
-    client.send(query("UPDATE t SET v = 'old' WHERE id = 1"));
+    return isAnswered(client, query("UPDATE t SET v = 'old' WHERE id = 1"));
+  }
+
+  private static boolean isAnswered(RawClient client, FramedMessage... request) throws Exception {
+    client.send(request);
     Thread reader = Thread.ofVirtual().start(new FutureTask<>(() -> client.until("E")));
     return reader.join(Duration.ofMillis(5_500));
   }
