@@ -80,6 +80,7 @@ public final class LoginChecks {
   private final Map<PostgresLogin, Check> running = new HashMap<>();
   private final Map<PostgresLogin, ArrayDeque<Loner>> loners = new HashMap<>();
   private long passwordChars;
+  private boolean mayResetName;
 
   public LoginChecks(Pool pool, Profiles profiles, RoleWatch roles) {
     this.pool = pool;
@@ -91,11 +92,21 @@ public final class LoginChecks {
 
   /** Answers a stream that starts with a question about logins. */
   public void answer(Note question, Consumer<Note> answer) {
+    noticeResetsOfName();
     switch (question) {
       case Note.Check check -> roles.afterNextLook(() -> check(check.login(), answer));
       case Note.CheckAlone check -> checkAlone(check.login(), answer);
       case Note.AskRoles ask -> roles.tellNews(ask, news -> answer.accept(new Note.Roles(news)));
       default -> throw ByteReader.malformed();
+    }
+  }
+
+  /** Sites remember profiles, which must tell of a routine that resets the application's name. */
+  private void noticeResetsOfName() {
+    boolean before = mayResetName;
+    mayResetName = pool.watches.mirrored.graph().mayResetName();
+    if (mayResetName && !before) {
+      roles.doubtAll();
     }
   }
 

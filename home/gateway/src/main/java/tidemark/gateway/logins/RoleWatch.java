@@ -47,6 +47,7 @@ public final class RoleWatch implements AutoCloseable {
   /** The least that a look has lately taken. On a busy server the rest of its time is waiting. */
   private long costNanos = LOOK_NANOS;
 
+  private boolean doubtsAll;
   private boolean isWanted;
   private boolean isLooking;
 
@@ -96,6 +97,11 @@ public final class RoleWatch implements AutoCloseable {
   /** Empty if it is not known. */
   String verifierOf(String role) {
     return verifiers.getOrDefault(role, "");
+  }
+
+  /** Has every login tried again, as if the next look found all roles changed. */
+  void doubtAll() {
+    doubtsAll = true;
   }
 
   /** Whether no look has found a change to a role since an earlier one. */
@@ -205,7 +211,8 @@ public final class RoleWatch implements AutoCloseable {
       watched = look.watched();
       verifiers = look.verifiers();
       look.changed().forEach(role -> changed.put(role, mark));
-      if (look.allChanged() || changed.size() > MAX_CHANGED) {
+      if (look.allChanged() || doubtsAll || changed.size() > MAX_CHANGED) {
+        doubtsAll = false;
         allChanged = mark;
         changed.clear();
       }

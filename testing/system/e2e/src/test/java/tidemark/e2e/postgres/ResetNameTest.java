@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
 import tidemark.testkit.Postgres;
 
 /** A database whose routines reset {@code application_name}, behind a pool of one connection. */
@@ -24,13 +25,30 @@ class ResetNameTest {
       fronted.trustEveryone();
       fronted.awaitLocal("SELECT id FROM sale");
       for (String name : List.of("till", "kiosk", "till")) {
-        assertEquals(sell(fronted.server().port(), name), sell(fronted.port(Fronted.FAR), name));
+        assertEquals(sell(fronted.server().port(), "app", name), sell(fronted.port(Fronted.FAR), "app", name));
       }
     }
   }
 
-  private static List<String> sell(int port, String name) throws IOException {
-    try (RawClient client = new RawClient(port, "app", "application_name", name)) {
+  @Test
+  void soDoesOneWhoseRoleHadLoggedInBeforeTheRoutineWasMade(@TempDir Path dir) throws Exception {
+    try (Fronted fronted = Fronted.start(dir, 4, 1, "CREATE TABLE sale (id int PRIMARY KEY)")) {
+      fronted.direct("CREATE ROLE clerk LOGIN");
+      fronted.trustEveryone();
+      fronted.awaitLocal("SELECT id FROM sale");
+      int far = fronted.port(Fronted.FAR);
+      assertEquals("42883", RawClient.valuesIn(sell(far, "clerk", "till")));
+      fronted.direct(
+          """
+          CREATE FUNCTION sell() RETURNS text LANGUAGE plpgsql AS $$BEGIN
+            RESET application_name; RETURN current_setting('application_name'); END$$""");
+      Eventually.expect(
+          "the name", () -> RawClient.valuesIn(sell(far, "clerk", "till")).equals("till"));
+    }
+  }
+
+  private static List<String> sell(int port, String role, String name) throws IOException {
+    try (RawClient client = new RawClient(port, role, "application_name", name)) {
       return client.run("SELECT sell()");
     }
   }
