@@ -173,7 +173,9 @@ final class HttpQuery {
     return (long) shown.rows.array().length + current.rows.array().length + session.heldBytes();
   }
 
+  /** Its client has hung up. */
   void abandon() {
+    session.noteHangUp();
     session.close();
   }
 
