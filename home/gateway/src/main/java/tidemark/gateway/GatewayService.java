@@ -70,7 +70,13 @@ public final class GatewayService {
             url,
             settings,
             metrics);
-    roles = new RoleWatch(thread, url, pool.stock::hasConnections, pool.retirement::onRolesAltered, pool.retirement::onHandEdit);
+    roles =
+        new RoleWatch(
+            thread,
+            url,
+            pool.stock::hasConnections,
+            pool.retirement::onRolesAltered,
+            pool.retirement::onHandEdit);
     Profiles profiles = new Profiles(pool);
     LoginChecks checks = new LoginChecks(pool, profiles, roles);
     Convoys convoys = new Convoys(pool, readLimit, metrics);

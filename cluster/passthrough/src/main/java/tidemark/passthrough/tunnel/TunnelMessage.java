@@ -127,7 +127,8 @@ sealed interface TunnelMessage {
                   .varLong(segment.consumed)
                   .varLong(segment.number)
                   .bytes(segment.bytes));
-      case Close close -> out.int8('c').int64(close.epoch).varLong(close.stream).bool(close.isHangUp);
+      case Close close ->
+          out.int8('c').int64(close.epoch).varLong(close.stream).bool(close.isHangUp);
     }
     return out.toBytes();
   }

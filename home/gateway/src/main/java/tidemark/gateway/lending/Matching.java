@@ -126,7 +126,8 @@ public final class Matching {
             && (outdated.isPrivate() || isMissed(outdated)))
         || (pool.external.newestFor(login) == null
             && stock.connections().stream()
-                .filter(it -> !it.hasOldDefinitions && !it.isPrivate() && !stock.pinned.contains(it))
+                .filter(
+                    it -> !it.hasOldDefinitions && !it.isPrivate() && !stock.pinned.contains(it))
                 .noneMatch(it -> pool.external.areAlike(it.login, login)));
   }
 

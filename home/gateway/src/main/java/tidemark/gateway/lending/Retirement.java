@@ -163,7 +163,9 @@ public final class Retirement {
     }
   }
 
-  /** Gives up those that {@link #onHandEdit} has spared, if a new session could come to use them. */
+  /**
+   * Gives up those that {@link #onHandEdit} has spared, if a new session could come to use them.
+   */
   public void onAdmitted(PostgresLogin login, FixedAtLogin newest, boolean hasKnownToken) {
     for (ServerConnection each : stock.connections()) {
       if (each.hasOldDefinitions

@@ -1,7 +1,7 @@
 package tidemark.gateway.protocol;
 
-import tidemark.core.Scheduler;
 import org.jspecify.annotations.Nullable;
+import tidemark.core.Scheduler;
 import tidemark.core.SqlException;
 import tidemark.gateway.lending.Pool;
 import tidemark.passthrough.wire.FramedMessage;

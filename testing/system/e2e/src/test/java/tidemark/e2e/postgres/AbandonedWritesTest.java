@@ -280,7 +280,11 @@ class AbandonedWritesTest {
   @Test
   void aClientThatHangsUpUnderABusyStatementHoldsUpNoOther() throws Throwable {
     besideASynchronousStandby(
-        () -> assertTrue(writesAfterAHangUp() || writesAfterAHangUp(), "the write was refused"));
+        () -> {
+          if (!writesAfterAHangUp()) {
+            assertTrue(writesAfterAHangUp(), "the write was refused");
+          }
+        });
   }
 
   private static boolean writesAfterAHangUp() throws Exception {

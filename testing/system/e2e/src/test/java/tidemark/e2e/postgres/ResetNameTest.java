@@ -25,7 +25,9 @@ class ResetNameTest {
       fronted.trustEveryone();
       fronted.awaitLocal("SELECT id FROM sale");
       for (String name : List.of("till", "kiosk", "till")) {
-        assertEquals(sell(fronted.server().port(), "app", name), sell(fronted.port(Fronted.FAR), "app", name));
+        assertEquals(
+            sell(fronted.server().port(), "app", name),
+            sell(fronted.port(Fronted.FAR), "app", name));
       }
     }
   }
