@@ -245,7 +245,12 @@ final class Consultation {
   }
 
   private void sendRows(Finding finding, Asked asked) {
-    StandbyLoads.note(finding, asked, run, run.reads.mayFeedWrite() && !findings.isReadOnlyHere());
+    StandbyLoads.note(
+        finding,
+        asked,
+        run,
+        run.reads.mayFeedWrite() && !findings.isReadOnlyHere(),
+        client.hasWrittenTable);
     keepLater(finding, asked);
     state.snapshot = State.NO_SNAPSHOT;
     state.raiseToken(finding.tokenTs());

@@ -24,8 +24,10 @@ final class StandbyLoads {
    * whether a later one overwrites it.
    *
    * @param mayWrite whether it is of a transaction that may write
+   * @param hasWritten whether its session has ever written to a table
    */
-  static void note(Finding finding, Asked asked, LocalRun run, boolean mayWrite) {
+  static void note(
+      Finding finding, Asked asked, LocalRun run, boolean mayWrite, boolean hasWritten) {
     String shape = asked.text().shown();
     boolean isLarge = finding.replies().bytes() > Aside.MAX_BYTES / 2;
     if (mayWrite
@@ -39,6 +41,11 @@ final class StandbyLoads {
       if (!tables.addAll(idsOf(name, run.reads.requireCatalog(), mayWrite))) {
         unmirrored.add(name);
       }
+    }
+    // Only the primary can judge such a read, and it would have to before the session's next write.
+    if (!unmirrored.isEmpty() && hasWritten && !(run.state.status == 'T' && run.state.isReadOnly)) {
+      throw because(
+          "its session has written, and the table " + unmirrored.getFirst() + " is not mirrored");
     }
     if (mayWrite
         && run.commands.isInPostgres()

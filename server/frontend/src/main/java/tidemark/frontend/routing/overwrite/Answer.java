@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import tidemark.passthrough.wire.FramedMessage;
@@ -69,6 +70,22 @@ record Answer(List<Field> fields, List<List<@Nullable ByteBuffer>> rows) {
     List<@Nullable ByteBuffer> part = new ArrayList<>(positions.size());
     positions.forEach(position -> part.add(row.get(position)));
     return part;
+  }
+
+  /** Leaves out the columns that a {@code *} has gained, if that is all that its fields have. */
+  Answer withoutColumnsAddedSince(Answer earlier) {
+    Set<Field> known = Set.copyOf(earlier.fields);
+    List<Integer> kept =
+        IntStream.range(0, fields.size())
+            .filter(i -> known.contains(fields.get(i)))
+            .boxed()
+            .toList();
+    return kept.size() < fields.size()
+            && !kept.isEmpty()
+            && hasWidth(fields.size())
+            && kept.stream().map(fields::get).toList().equals(earlier.fields)
+        ? new Answer(earlier.fields, rows.stream().map(row -> part(row, kept)).toList())
+        : this;
   }
 
   /** In any order. */

@@ -28,6 +28,13 @@ record Gap(UUID history, long afterTs, long throughTs) {
         throughTs == 0 || other.throughTs == 0 ? 0 : Math.max(throughTs, other.throughTs));
   }
 
+  /** Whether a log that has all of these commits shows that none has changed a relation. */
+  boolean lacksMigrations(LogSight sight) {
+    return sight.history().equals(history)
+        && sight.redefinedTs() <= afterTs
+        && sight.isUntouchedSince(List.of(Footprint.NEW_RELATIONS), afterTs);
+  }
+
   /** Whether the log shows that none of these commits has touched any of some rows. */
   boolean spares(Layout table, Map<String, Set<Object>> rows, @Nullable LogSight sight) {
     if (throughTs == 0

@@ -86,6 +86,15 @@ final class Load {
 
   private boolean hasPostgresAnswered;
 
+  /** Set once its session is about to migrate, after which its query may give other columns. */
+  private boolean precedesMigration;
+
+  /** Set once a commit has waited for that answer in vain. */
+  private boolean isOvertaken;
+
+  /** Set if the log has shown that no migration is among what it may have missed. */
+  private boolean sawAllColumns;
+
   /** Without room it keeps only its tables, and misses whatever is written to them. */
   Load(RoutedSession client, Rereads rereads, Given given, long number, boolean hasRoom) {
     this(client, rereads, given.shape(), given.tables(), given.gap(), number);
@@ -290,7 +299,36 @@ final class Load {
   boolean wouldMistake(Overwrite write) {
     return !isSettled
         && isNamedBy(write)
-        && copies().stream().anyMatch(copy -> write.mayChange(copy.miss));
+        && copies().stream()
+            .anyMatch(
+                copy ->
+                    write.mayChange(copy.miss)
+                        || (hasNoLookInSite() && write.mayShowIn(copy.miss.reading())));
+  }
+
+  /** Its only second look may then come after any number of its session's own commits. */
+  private boolean hasNoLookInSite() {
+    return given != null && given.rows() instanceof Given.Kept;
+  }
+
+  /** Whether a commit should wait for its second look, as the log cannot make up for a late one. */
+  boolean holdsCommits() {
+    return isWanted
+        && !isSettled
+        && !isOvertaken
+        && !hasPostgresAnswered
+        && (precedesMigration || !unmirrored.isEmpty())
+        && given != null
+        && canAskPostgres(given);
+  }
+
+  void onMigrationForeseen() {
+    precedesMigration = true;
+    isWanted |= !isSettled;
+  }
+
+  void onOvertaken() {
+    isOvertaken = true;
   }
 
   /** Its transaction is over. */
@@ -387,7 +425,10 @@ final class Load {
         && (sight.isUntouchedSince(tables, gap.afterTs())
             || (given != null && given.holdsIn(sight)))) {
       settleAsFresh();
-    } else if (given != null && given.rows() instanceof Given.Run run) {
+      return true;
+    }
+    sawAllColumns = gap.lacksMigrations(sight);
+    if (given != null && given.rows() instanceof Given.Run run) {
       isAskingSite = true;
       routing.backend.read(
           Read.again(run.call(), stalenessNanos, run.catalogVersion()),
@@ -465,8 +506,9 @@ final class Load {
     client.wake.run();
   }
 
-  private List<Miss> compare(Given old, Answer newer) {
+  private List<Miss> compare(Given old, Answer second) {
     Answer before = old.answer();
+    Answer newer = sawAllColumns ? second.withoutColumnsAddedSince(before) : second;
     if (before.rows().equals(newer.rows())
         || (before.hasRowsOf(newer) && readings(old).stream().noneMatch(Reading::isSorted))) {
       return List.of();

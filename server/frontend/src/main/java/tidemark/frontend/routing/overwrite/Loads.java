@@ -29,7 +29,7 @@ final class Loads {
   private static final long MAX_STALE_BYTES = 2 << 20;
 
   /** Of old reads that only PostgreSQL can judge. A write has no time to ask about more. */
-  private static final int MAX_UNASKED = 16;
+  private static final int MAX_UNASKED = 64;
 
   /** A write that comes more reads after one that has waited is no reason for others to wait. */
   private static final int MAX_READS_BETWEEN = 16;
@@ -206,6 +206,9 @@ final class Loads {
               load.isWanted = true;
               headStartNanos = routing.nowNanos() | 1;
             });
+    if (write.kind() == Overwrite.Kind.DEFINE) {
+      all().forEach(Load::onMigrationForeseen);
+    }
     return !wanted.isEmpty();
   }
 

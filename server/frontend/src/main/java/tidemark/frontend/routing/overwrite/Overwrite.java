@@ -87,6 +87,11 @@ record Overwrite(
         && Conditions.mayMeet(rows, read.rows());
   }
 
+  /** Whether it may change the answer to a query, if only a count or the extent of a list. */
+  boolean mayShowIn(Reading read) {
+    return mayBeOf(read.table()) && Conditions.mayMeet(rows, read.table().keysIn(read.selected()));
+  }
+
   /** Whether it writes the very value, or the very row, that was read stale. */
   boolean putsBack(Miss miss) {
     return kind == Kind.INSERT

@@ -238,14 +238,14 @@ public final class OverwriteGuard {
   /** Whether a group has to wait before it commits. The session is woken to ask again. */
   public boolean holdsBack(List<WaitingMessage> group) {
     follow(client.state);
-    if (!mayCommit(group) || ignores(group)) {
+    if (!(mayCommit(group) || mayLockOutLooks(group)) || ignores(group)) {
       return false;
     }
     foresee(group);
     loads.look();
     Suspicion suspicion = suspect();
     if (suspicion.refusal == null) {
-      boolean waits = loads.needsHeadStart();
+      boolean waits = awaitsEarlyLooks() || loads.needsHeadStart();
       if (waits) {
         client.wakeSoon();
       }
@@ -255,9 +255,7 @@ public final class OverwriteGuard {
     if (way.owesReady() && group.stream().noneMatch(WaitingMessage::isOfCopy)) {
       return true;
     }
-    if (waitingSinceNanos == 0 || (client.routing.pause.isOn() && !isInBlock())) {
-      waitingSinceNanos = client.routing.nowNanos() | 1;
-    }
+    noteWaiting();
     if (suspicion.loads.stream().anyMatch(Load::isSettled)
         || !mates.objectionsTo(suspicion.writes).isEmpty()
         || waitedNanos() > MAX_WAIT_NANOS) {
@@ -265,6 +263,26 @@ public final class OverwriteGuard {
     }
     client.wakeSoon();
     return true;
+  }
+
+  /** The commit is harmless, but a later look would take it for one that a read has missed. */
+  private boolean awaitsEarlyLooks() {
+    List<Load> awaited = loads.all().filter(Load::holdsCommits).toList();
+    if (awaited.isEmpty()) {
+      return false;
+    }
+    noteWaiting();
+    if (waitedNanos() <= MAX_WAIT_NANOS) {
+      return true;
+    }
+    awaited.forEach(Load::onOvertaken);
+    return false;
+  }
+
+  private void noteWaiting() {
+    if (waitingSinceNanos == 0 || (client.routing.pause.isOn() && !isInBlock())) {
+      waitingSinceNanos = client.routing.nowNanos() | 1;
+    }
   }
 
   /** For how long the group at the front has been held back for a second look; 0 if it has not. */
@@ -296,6 +314,18 @@ public final class OverwriteGuard {
             || runs.anyMatch(
                 run ->
                     run.text() == null || Acts.mayWrite(run.text(), client.routing.targetsAt(0)));
+  }
+
+  /** Second looks would wait for a migration's locks, while its commit waited for them. */
+  private boolean mayLockOutLooks(List<WaitingMessage> group) {
+    return isInBlock()
+        && !loads.isEmpty()
+        && Runs.in(group, client.namespace, way::statementOf).stream()
+            .anyMatch(
+                run ->
+                    run.text() != null
+                        && run.text().traits().writes
+                        && !run.text().traits().isData);
   }
 
   /** False in the transaction that a Flush has left open, and that the next Sync commits. */

@@ -29,6 +29,9 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
   /** Whether the shared token has all that the site's other nodes had confirmed by then. */
   public boolean hasHeardNeighbours;
 
+  /** Whether home has ever named a table as written. A query that it cannot read does not count. */
+  public boolean hasWrittenTable;
+
   private Set<String> refusedShapes = Set.of();
   private long refusedNanos;
   private long readsOfRetry;

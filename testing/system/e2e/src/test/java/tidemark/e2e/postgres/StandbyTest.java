@@ -62,6 +62,9 @@ class StandbyTest {
   private static final String MOVE = "UPDATE account SET moves = moves + 1 WHERE id = 1";
   private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY";
 
+  static final String POSITION =
+      "SELECT pg_current_wal_insert_lsn() || '@' || extract(epoch FROM pg_postmaster_start_time())";
+
   private static final Duration PAUSE = Duration.ofSeconds(15);
 
   private static Fronted fronted;
@@ -1039,10 +1042,7 @@ class StandbyTest {
 
   /** Hands in a token for all that the primary has, and gives the error if there is one. */
   private String catchUp() throws IOException, SQLException {
-    String token =
-        fronted.direct(
-            "SELECT pg_current_wal_insert_lsn() || '@' || extract(epoch FROM pg_postmaster_start_time())");
-    return value("SET tidemark.token = '" + token + "'");
+    return value("SET tidemark.token = '" + fronted.direct(POSITION) + "'");
   }
 
   private void awaitStandby() throws Exception {
@@ -1094,7 +1094,7 @@ class StandbyTest {
     return fronted.cluster().get(Fronted.FAR, "/v1/cluster").body();
   }
 
-  private static void configure(Postgres server, String... changes) {
+  static void configure(Postgres server, String... changes) {
     for (String change : changes) {
       assertEquals("", run(server, "LOAD 'pg_trgm'", "ALTER SYSTEM " + change));
     }
@@ -1102,7 +1102,7 @@ class StandbyTest {
   }
 
   /** As the superuser. Gives the values of the last. */
-  private static String run(Postgres server, String... statements) {
+  static String run(Postgres server, String... statements) {
     try (RawClient admin = new RawClient(server.port(), "tidemark")) {
       String values = "";
       for (String sql : statements) {
