@@ -116,6 +116,11 @@ record Miss(
     return kind != Kind.APPEARED || inserts == Inserts.ALL;
   }
 
+  /** A list that is read again then leaves the client with its first copy of that row. */
+  boolean mayHaveLostKnownRow() {
+    return kind == Kind.VANISHED && table().isKeyedBy(rows);
+  }
+
   Layout table() {
     return reading.table();
   }

@@ -201,7 +201,8 @@ final class Rereads {
     Map<String, Set<Object>> selected = reading.selected();
     if (!selected.isEmpty() && Conditions.isWithin(rows, selected)) {
       // A page of a list may lack the row, and so may another tenant's list.
-      boolean isWhole = !reading.isAbridged() && read.settingsSince <= after;
+      boolean isWhole =
+          !miss.mayHaveLostKnownRow() && !reading.isAbridged() && read.settingsSince <= after;
       if (isWhole || table.key().stream().allMatch(key -> isOne(selected.get(key)))) {
         return true;
       }

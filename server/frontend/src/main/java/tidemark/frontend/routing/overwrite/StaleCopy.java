@@ -203,7 +203,9 @@ final class StaleCopy {
   /** The same query then replaces it only by showing its row. A retry's has to do in any case. */
   private boolean mayHaveLeftAnswer(Rereads.Asking asking) {
     return stage == Stage.HELD
-        && (miss.reading().isAbridged() || asking.hadOtherSettingsThan(lastRead))
+        && (miss.mayHaveLostKnownRow()
+            || miss.reading().isAbridged()
+            || asking.hadOtherSettingsThan(lastRead))
         && miss.kind() != Miss.Kind.APPEARED
         && miss.table().isKeyedBy(miss.rows())
         && !miss.table().isKeyedBy(miss.reading().selected());

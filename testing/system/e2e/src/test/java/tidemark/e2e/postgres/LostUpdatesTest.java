@@ -999,9 +999,14 @@ class LostUpdatesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
   void norDoesAListThatHasLostTheRow() throws Exception {
     saveAfterTheSameQuery("SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void norDoesSuchAListWithoutKeys() throws Exception {
+    saveAfterTheSameQuery("SELECT owner, total FROM @ WHERE note = ''", TAKE, "SELECT");
   }
 
   @Test
