@@ -173,7 +173,7 @@ public final class Logins {
         new PostgresLogin(asked.user(), asked.database(), asked.password(), Map.copyOf(shared)),
         isRepeat,
         isForQuery
-            ? Recency.exact(asOfNanos)
+            ? Recency.ofQuery(asOfNanos, demand.cameNanos)
             : new Recency(asOfNanos, profile -> graceNanos(own, profile)),
         routing.loop,
         wake,

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -42,6 +43,7 @@ final class Admissions {
   private static final long RECHECK_NANOS = 4 * Scheduler.SECONDS;
   private static final long LATE_NEWS_NANOS = 6 * Scheduler.SECONDS;
   private static final long LOOK_NANOS = 4_500 * Scheduler.MILLIS;
+  private static final long QUERY_NANOS = 4_500 * Scheduler.MILLIS;
   private static final long TICK_NANOS = 400 * Scheduler.MILLIS;
 
   private static final long UNUSED_NANOS = 600 * Scheduler.SECONDS;
@@ -179,6 +181,17 @@ final class Admissions {
 
   private static SqlException homeIsSilent() {
     return new SqlException("57P03", "the login cannot be checked: home does not answer");
+  }
+
+  /** A try goes on without it, so the next query may find the login known. */
+  private void keepQuerysDeadline(Waiter waiter) {
+    OptionalLong cameNanos = waiter.recency.queryCameNanos();
+    if (cameNanos.isPresent()) {
+      String why = "the login was not checked in time: home or PostgreSQL is slow or silent";
+      scheduler.schedule(
+          Math.max(0, cameNanos.getAsLong() + QUERY_NANOS - scheduler.nowNanos()),
+          () -> waiter.tell(reply -> reply.fail(new SqlException("57P03", why))));
+    }
   }
 
   /** Takes a login as accepted for the next ten minutes, without asking. */
@@ -493,6 +506,7 @@ final class Admissions {
     }
 
     private void tryFor(Waiter waiter) {
+      keepQuerysDeadline(waiter);
       waiters.add(waiter);
       check();
     }
@@ -540,6 +554,7 @@ final class Admissions {
     /** A look costs PostgreSQL far less than a try, and all logins share it. */
     private void askForLook(Waiter waiter) {
       long since = mark;
+      keepQuerysDeadline(waiter);
       scheduler.schedule(LOOK_NANOS, () -> waiter.tell(reply -> reply.fail(homeIsSilent())));
       looks.await(
           since,

@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,7 @@ class UplinkTest {
   private final List<LoginShare> sessions = new ArrayList<>();
   private final List<String> refusals = new ArrayList<>();
   private long grant = Ration.UNLIMITED;
+  private Executor answering = Runnable::run;
   private Note answer = admitted(Note.Watch.BY_TRYING);
 
   private static Note admitted(Note.Watch watch) {
@@ -57,10 +59,11 @@ class UplinkTest {
         profile, TriggerRun.NONE, 0, false, 0, watch, "", 0, new byte[0], true);
   }
 
-  private record Admitting(Stream stream, Note answer) implements Stream.Listener {
+  private record Admitting(Stream stream, Note answer, Executor answering)
+      implements Stream.Listener {
     @Override
     public void onBytes(byte[] bytes) {
-      stream.write(answer.message().bytes());
+      answering.execute(() -> stream.write(answer.message().bytes()));
     }
 
     @Override
@@ -79,7 +82,7 @@ class UplinkTest {
             home,
             world.newRandom(),
             (_, wishes) -> Collections.nCopies(wishes.size(), grant),
-            (_, stream) -> new Admitting(stream, answer));
+            (_, stream) -> new Admitting(stream, answer, answering));
     PostgresLogin login = new PostgresLogin("app", "shop", "", Map.of());
     for (int i = 0; i < 100; i++) {
       logIn(login, false);
@@ -245,6 +248,23 @@ class UplinkTest {
   }
 
   @Test
+  void aQueryGivesUpOnASlowLoginInTimeWhileASessionWaitsForIt() {
+    answering = task -> home.schedule(6 * SECONDS, task);
+    PostgresLogin login = new PostgresLogin("clerk", "shop", "", Map.of());
+    sessions.clear();
+    Reply<LoginShare> reply = Reply.of(sessions::add, refusal -> refusals.add(refusal.state()));
+    long nowNanos = node.nowNanos();
+    uplink.logIn(login, false, Recency.ofQuery(nowNanos, nowNanos), node, () -> {}, reply);
+    uplink.logIn(login, false, Recency.exact(nowNanos), node, () -> {}, reply);
+    world.runFor(4 * SECONDS);
+    assertEquals(List.of(), refusals);
+    world.runFor(SECONDS);
+    assertEquals(List.of("57P03"), refusals);
+    world.runFor(2 * SECONDS);
+    assertEquals(1, sessions.size());
+  }
+
+  @Test
   void aLoginGoesToAnotherHomeNodeIfTheOneThatWasAskedFallsSilent() {
     SimNode second = world.start("db-2", "home");
     var _ =
@@ -253,7 +273,7 @@ class UplinkTest {
             second,
             world.newRandom(),
             (_, wishes) -> wishes,
-            (_, stream) -> new Admitting(stream, answer));
+            (_, stream) -> new Admitting(stream, answer, answering));
     SimNode cache = world.start("eu-2", "eu");
     Uplink ofTwo =
         new Uplink(
