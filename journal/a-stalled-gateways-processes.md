@@ -4,7 +4,7 @@ A paused gateway's kernel keeps its connections alive, so [their locks stayed](b
 
 ## Options
 
-These were reasoned through. Only the last was built.
+These were reasoned through. The last was chosen, and the first was tried later.
 
 | Option | Verdict |
 |---|---|
@@ -33,9 +33,17 @@ A process that started after the silence began has only been given the same id, 
 - A lone home node that is paused keeps its locks, as do all home nodes if they are paused together.
 - If home's role may not signal a role's processes, and that role cannot log in just then, they stay until it can, or until another node has [a free connection of it](bug-locks-of-a-role-at-its-limit.md).
 
-Only the first option could serve those two, so we weighed it a second time, and again did not build it. It is not impossible, but each of its forms harms a healthy system:
+## PostgreSQL's own timeouts, tried
 
-- Set for the whole connection, the timeout shows in every `SHOW` and `pg_settings` that is passed through, which is a new wrong answer. A transaction whose large result a slow client is still reading is idle to PostgreSQL, and would need a case of its own.
-- Set after each group and taken back before the next, it adds two statements to every statement of every transaction, and `pg_stat_activity` shows ours in place of the client's last.
+Only the first option could serve those two, so we built it. Every pooled connection started with `idle_in_transaction_session_timeout` and `idle_session_timeout` at 8001 ms. The gateway restarted both clocks each second with a Sync.
 
-Neither frees a session's advisory locks, or stops a statement that is running.
+Both expected failures then passed, the one with a session's advisory lock too, and a living node's transaction outlasted 10 s of idleness. But four other trials failed, in one run each, so it was not kept:
+
+| Trial | Result |
+|---|---|
+| `SHOW` of the timeout | It gave `8001ms` for `0`, which is a new wrong answer. |
+| A role's own default of 3 s | Ours replaced it. |
+| A timeout of 3 s that a transaction sets for itself | Its lock was still held after 6 s, with no fault. Home does not know that value, and went on restarting the clock. |
+| A pause after an Execute and a Flush | The lock stayed, since no clock runs before a `ReadyForQuery`. |
+
+The second could be mended. The first and third need the timeout to be set after each group and taken back before the next. That adds two statements to every statement of a transaction, still misses half a batch, and was not built.

@@ -29,6 +29,10 @@ The site forgot its portals at an error of its own, and PostgreSQL had never had
 A portal whose rows all came at once is still not handed over, so SQL's `FETCH`, `MOVE` and `CLOSE` do not find it. Nor does an Execute in a pipeline that is passed through, or one after a failed pipeline that would have closed or rebound it.
 Of 1,000 random transactions that misuse portals freely, four got `34000` for these reasons. Before, 62 of 600 differed from PostgreSQL.
 
+We tried handing such a portal over as a query of no rows, when a lone `FETCH`, `MOVE` or `CLOSE` names it. All three then answered as PostgreSQL does. But in two of three trials a later Execute met a closed connection. The cause was not found, so the change was not kept.
+
+Those trials also showed a wrong row. PostgreSQL is given only the rest of a half-fetched portal, so after one row `FETCH ABSOLUTE 3` gave the fourth. `aHalfFetchedPortalKeepsTheNumbersOfItsRows` is expected to fail. Handing over all rows and a `MOVE`, as for a held cursor, is untried.
+
 ## Checks
 
 `FetchedInPartsTest` failed on each of the three. Its generated transactions now go on after the site's own errors.

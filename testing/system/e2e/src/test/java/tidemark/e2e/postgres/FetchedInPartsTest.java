@@ -233,6 +233,21 @@ class FetchedInPartsTest {
     }
   }
 
+  @Test
+  @KnownBug(failsWith = "expected: <3> but was: <4>")
+  void aHalfFetchedPortalKeepsTheNumbersOfItsRows() throws Exception {
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      Eventually.expect(
+          "a portal in the site",
+          () -> {
+            far.run("ROLLBACK");
+            open(far, "SELECT id FROM item ORDER BY id");
+            return "node".equals(far.parameters.get("tidemark.source"));
+          });
+      assertEquals("3", RawClient.valuesIn(far.run("FETCH ABSOLUTE 3 FROM a")));
+    }
+  }
+
   /** The site's own errors name no line of PostgreSQL's source. */
   private static List<String> withCodesOnly(List<String> replies) {
     return replies.stream()
