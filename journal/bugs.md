@@ -144,6 +144,7 @@ among [the known issues](../docs/known-issues.md).
 - [A promoted standby was ignored if it had not replayed an adoption](bug-standby-without-the-adoption.md)
 - [A provisional session was ended after its write had run](bug-two-judges-of-a-login.md)
 - [A query of no table ran on an old catalog](bug-tableless-query-on-old-catalog.md)
+- [A query over HTTP took 8 s to fail while PostgreSQL was silent](bug-http-login-outlasted-its-query.md)
 - [A query that had begun to write got `72000`](bug-query-that-began-to-write.md)
 - [A read at a neighbouring cache missed a write that was just confirmed](bug-neighbour-had-not-heard.md)
 - [A read beside a cleared token missed its role's write](bug-cleared-token-beside-a-read.md)

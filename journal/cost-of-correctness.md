@@ -64,3 +64,17 @@ We then ran the same command against 0.3.0 again, alternately. No answer was wro
 | Median write, ms | 84, 84, 84 | 176, 117, 115 |
 
 This is the third series whose first run of the new code fell over a second behind. We had blamed the host's processors, but one run of the old code waited longer for them here and did not suffer. The slow run seems to have begun with a backlog from its warm-up, since it answered 44,760 reads a second. We have not found why.
+
+## With writes in doubt held back, and the stricter lease
+
+The same command, three times each and alternately. No answer was wrong, and in the last run the benchmark could not judge 237.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Median read, ms | 0.24, 0.25, 0.23 | 18.3, 7.6, 5.7 |
+| p99, ms | 2.9, 2.8, 2.6 | 1,286, 403, 24 |
+| Reads that left the site | None | 0.11%, 0.15%, 0.20% |
+| Writes that got `40001` | None | 22, 26, 33 |
+| Median write, ms | 85, 85, 84 | 170, 128, 119 |
+
+Both slow runs answered more reads a second than fell due, 44,577 and 41,683, so both were working off a backlog from the warm-up. The runs differ too much to show any cost of these fixes. With one cache and no fault, this load hardly meets them.
