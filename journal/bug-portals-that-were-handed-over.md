@@ -31,7 +31,7 @@ Of 1,000 random transactions that misuse portals freely, four got `34000` for th
 
 We tried handing such a portal over as a query of no rows, when a lone `FETCH`, `MOVE` or `CLOSE` names it. All three then answered as PostgreSQL does. But in two of three trials a later Execute met a closed connection. The cause was not found, so the change was not kept.
 
-Those trials also showed a wrong row. PostgreSQL is given only the rest of a half-fetched portal, so after one row `FETCH ABSOLUTE 3` gave the fourth. `aHalfFetchedPortalKeepsTheNumbersOfItsRows` is expected to fail. Handing over all rows and a `MOVE`, as for a held cursor, is untried.
+Those trials also showed [a wrong row](bug-portal-lost-its-row-numbers.md).
 
 ## Checks
 

@@ -116,6 +116,9 @@ final class Inbound {
   /** Takes a reply to what the client knows nothing of, and says whether it was one. */
   private boolean absorbs(Awaited.Request<Outbound.Sent> request, FramedMessage reply, Output out) {
     Outbound.Sent sent = request.remark();
+    if (sent.skipsRows() && "Ds".indexOf(reply.type()) >= 0) {
+      return true;
+    }
     if (sent.isOurs() && sent.described() != null && reply.type() == 'D') {
       sent.described().literals = LiteralSettings.shownIn(reply);
       return true;

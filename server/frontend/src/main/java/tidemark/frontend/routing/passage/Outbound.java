@@ -61,6 +61,12 @@ final class Outbound {
       List<RoutedNamespace.Change> changes,
       @Nullable Consumer<FramedMessage> onReply,
       boolean isOurs) {
+    private static final String SKIPPED = "rows that the client has had";
+
+    boolean skipsRows() {
+      return isOurs && subject.equals(SKIPPED);
+    }
+
     boolean mayCommit() {
       return commits() || !(leavesOpen || onlyRollsBack());
     }
@@ -239,7 +245,7 @@ final class Outbound {
   /** Gives PostgreSQL a portal of the transaction that it has just been handed. */
   void handOver(String name, SuspendedPortal portal) {
     String statement = OwnSettings.UPDATE;
-    String sql = FramedMessage.fromText(portal.queryOfRest(routing.formats));
+    String sql = FramedMessage.fromText(portal.query(routing.formats));
     FramedMessage close = FramedMessage.about('C', 'S', statement);
     sendUnseen(
         List.of(
@@ -248,6 +254,11 @@ final class Outbound {
             portal.bind(name, statement),
             close),
         null);
+    if (portal.cursor().position() > 0) {
+      bytes.raw(portal.skipSent(name).bytes());
+      awaited.add(
+          'E', new Sent(null, null, Sent.SKIPPED, expectsTransaction, List.of(), null, true));
+    }
     // A portal of no known statement would count as writing anything, and as committing.
     portals.put(name, namespace.create("", portal.text()));
     earlierPortals.remove(name);

@@ -15,7 +15,7 @@ import tidemark.sql.ResultRows;
 
 /**
  * A portal of a transaction in the site, whose rows are fetched in parts. It goes to PostgreSQL
- * with its transaction, as a query of the rows that are left.
+ * with its transaction, as a query of its rows that is run as far as the client has fetched.
  *
  * @param text what the client has bound
  */
@@ -42,8 +42,15 @@ public record SuspendedPortal(Text text, LocalCursor cursor, Formats formats, Ro
     return new SuspendedPortal(text, cursor.after(maxRows), formats, format);
   }
 
-  public String queryOfRest(RowFormat.Recent recent) {
-    return new LocalCursor(cursor.verdict(), cursor.next(Long.MAX_VALUE), 0).query(recent);
+  /** It has the rows that were sent too, since {@code FETCH ABSOLUTE} counts them. */
+  public String query(RowFormat.Recent recent) {
+    return cursor.query(recent);
+  }
+
+  /** Takes a portal of that query past the rows that were sent. */
+  public FramedMessage skipSent(String portal) {
+    return FramedMessage.of(
+        'E', out -> FramedMessage.put(out, portal).bigEndian(cursor.position(), Integer.BYTES));
   }
 
   /** Makes a portal of that query, with the same formats. */

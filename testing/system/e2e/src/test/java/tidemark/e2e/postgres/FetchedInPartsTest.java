@@ -234,7 +234,6 @@ class FetchedInPartsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <3> but was: <4>")
   void aHalfFetchedPortalKeepsTheNumbersOfItsRows() throws Exception {
     try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
       Eventually.expect(
