@@ -10,8 +10,10 @@
 
 **A wrong turn.** We first changed only the rule for the same text. The test still failed, since a second rule let any list with that condition stand for the row.
 
+**Another.** A tester then found that a worker's next claim with `SKIP LOCKED`, or its insert of a job, failed once though it had polled again. So the lost row now holds back only a write that names a key. `butAWorkerThatHasPolledAgainCanClaimAndAddJobs` shows that.
+
 **Cost.** A blind write to such a row fails once, though the list has been read again.
 
-**Open.** A list that shows no key, or that selects several keys, still counts. We have not tried to close those.
+**Open.** A list that shows no key, or that selects by keys, still counts. So does any list without `LIMIT` for a write that names no key, such as a call. We have not tried to close those.
 
 **Test.** `LostUpdatesTest.norDoesAListThatHasLostTheRow`. `norDoesSuchAListWithoutKeys` shows what is open.

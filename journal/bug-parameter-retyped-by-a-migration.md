@@ -6,10 +6,12 @@
 
 **Cause.** A site and the pool parse a statement again, and declared its types only if the client had asked for them. PostgreSQL always keeps those that it first inferred.
 
-**Fix.** A named statement keeps them from its first plan in the site, or from the description that the site already asks of PostgreSQL. Once they differ from the catalog's, it is passed through with them declared.
+**Fix.** A named statement that PostgreSQL has parsed keeps them from the description that the site already asks for. Once they differ from the catalog's, it is passed through with them declared.
 
-**Cost.** Such a statement goes home until it is prepared again. One that a site prepares within 2 s of the migration, with no token, can keep the old types, as it would have 2 s earlier.
+**Cost.** Such a statement goes home until it is prepared again.
 
-**Still open** for a statement whose `Parse` is answered by a standby or from what the site has kept, and that is never described. A kept answer would have to carry its parameters' types. That has not been tried.
+**A fix that was undone.** A statement also kept the types of its first plan in the site. A tester prepared one just after a direct `ALTER TYPE`, before the site had heard of it. It then kept the old types for good, even with a fresh token, and gave wrong rows, `22003` or `42883` in 6 of 6 tries. That is worse than the bug.
 
-**Tests.** In `OutcomesTest`, `aPreparedStatementsParameterKeepsItsTypeThroughAMigration` and `soDoesThatOfOneWhichPostgresqlHasParsed`. `soDoesThatOfOneWhoseAnswerWasKept` is expected to fail.
+**Still open** for a statement that is first answered in the site, and that is never described. Its types would have to come from a catalog that is later proved to have been current.
+
+**Tests.** In `OutcomesTest`, `soDoesThatOfOneWhichPostgresqlHasParsed`. `aPreparedStatementsParameterKeepsItsTypeThroughAMigration` and `soDoesThatOfOneWhoseAnswerWasKept` are expected to fail.

@@ -80,10 +80,6 @@ final class LocalPlanner {
       }
       statement.keep(verdict);
     }
-    if (verdict != null && statement.toldTypes == null && !statement.name.isEmpty()) {
-      // PostgreSQL keeps these through a migration, whether or not its client asks for them.
-      run.onCommit.add(() -> statement.toldTypes = verdict.parameterOids);
-    }
     return planned;
   }
 

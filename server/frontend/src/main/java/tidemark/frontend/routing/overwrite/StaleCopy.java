@@ -84,8 +84,7 @@ final class StaleCopy {
           miss.kind() != Miss.Kind.CHANGED
               && miss.kind() != Miss.Kind.APPEARED
               && table.hasKey()
-              && !rows.containsValue(Set.of())
-              && Conditions.mayMeet(rows, miss.keys())
+              && mayHaveItsKey(rows)
               && miss.mayCover(rows);
       return (decidesInserts(isOfItsTransaction)
               && Conditions.mayMeet(rows, miss.reading().selected()))
@@ -107,6 +106,10 @@ final class StaleCopy {
         && !isSpared.test(miss.keys());
   }
 
+  private boolean mayHaveItsKey(Map<String, Set<Object>> rows) {
+    return !rows.containsValue(Set.of()) && Conditions.mayMeet(rows, miss.keys());
+  }
+
   private boolean decidesInserts(boolean isOfItsTransaction) {
     return isOfItsTransaction
         ? miss.inserts() != Miss.Inserts.NONE
@@ -115,7 +118,8 @@ final class StaleCopy {
 
   /** For a write of a later transaction that it {@link #mayDecide}. */
   boolean stillForbids(Overwrite write, Load load, Rereads rereads, long nowNanos) {
-    follow(load.asking(), rereads);
+    Rereads.Asking asking = load.asking();
+    follow(asking, rereads);
     // A client that writes without reading would otherwise be refused for each row of the table.
     if (told != null && !repeatsRefused(write, rereads)) {
       stage = rereads.lastOf(seenBy(write), told, readBeforeRefusal) == null ? Stage.GONE : stage;
@@ -128,6 +132,9 @@ final class StaleCopy {
     if (ofWritten != null && stage != Stage.GONE && stage != Stage.READ_AGAIN) {
       now = rowRefusedNanos == null ? afterRead : Stage.GONE;
       sinceNanos = ofWritten.nanos;
+    } else if (asking != null && now == Stage.HELD && restsOnNewerList(write, asking)) {
+      now = afterRead;
+      sinceNanos = asking.nanos;
     }
     long ageNanos = nowNanos - sinceNanos;
     return switch (now) {
@@ -145,6 +152,13 @@ final class StaleCopy {
                       : rereads.withoutCurrentValues(miss, ofWritten));
       case GONE -> false;
     };
+  }
+
+  /** Once a whole list is read again, a row that it has lost matters only to a write by key. */
+  private boolean restsOnNewerList(Overwrite write, Rereads.Asking asking) {
+    return !miss.reading().isAbridged()
+        && asking.hasReadAfter(lastRead, miss.table())
+        && !(miss.table().isKeyedBy(write.rows()) && mayHaveItsKey(write.rows()));
   }
 
   /** A retry has to pass though the site cannot read its values. */

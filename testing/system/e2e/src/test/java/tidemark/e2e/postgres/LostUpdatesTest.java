@@ -1010,6 +1010,17 @@ class LostUpdatesTest {
   }
 
   @Test
+  void butAWorkerThatHasPolledAgainCanClaimAndAddJobs() throws Exception {
+    try (Shop shop = new Shop()) {
+      readStaleAndAgain(shop, "SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
+      String claim =
+          "UPDATE @ SET note = 'mine' WHERE id = (SELECT id FROM @ WHERE note = '' LIMIT 1 FOR UPDATE SKIP LOCKED)";
+      assertEquals("", shop.errorsOf(claim));
+      assertEquals("", shop.errorsOf("INSERT INTO @ (id, total) VALUES (nextval('ids'), 1)"));
+    }
+  }
+
+  @Test
   void aRetryThatReadsAndWritesInOnePipelinePasses() throws Exception {
     try (Shop shop = new Shop()) {
       shop.readStaleAlone(ROW, ADD, Form.QUERIES);
@@ -1049,19 +1060,24 @@ class LostUpdatesTest {
   private static void saveAfterTheSameQuery(String query, String change, String between)
       throws Exception {
     try (Shop shop = new Shop()) {
-      List<String> sent = new ArrayList<>();
-      shop.readStale(
-          query,
-          change,
-          List.of(),
-          read -> {
-            sent.add(read);
-            return shop.far.run(read);
-          });
-      shop.awaitLocal(sent.getLast(), Form.QUERIES);
-      assertEquals("", shop.errorsOf(List.of(between, sent.getLast()), Form.QUERIES));
+      readStaleAndAgain(shop, query, change, between);
       assertEquals("40001", shop.errorsOf(SAVE));
     }
+  }
+
+  private static void readStaleAndAgain(Shop shop, String query, String change, String between)
+      throws Exception {
+    List<String> sent = new ArrayList<>();
+    shop.readStale(
+        query,
+        change,
+        List.of(),
+        read -> {
+          sent.add(read);
+          return shop.far.run(read);
+        });
+    shop.awaitLocal(sent.getLast(), Form.QUERIES);
+    assertEquals("", shop.errorsOf(List.of(between, sent.getLast()), Form.QUERIES));
   }
 
   @Test

@@ -551,6 +551,7 @@ class OutcomesTest {
   }
 
   @Test
+  @KnownBug(failsWith = "expected: <\\[22P02]> but was: <\\[0]>")
   void aPreparedStatementsParameterKeepsItsTypeThroughAMigration() throws Exception {
     assertParameterStaysAnInteger("planned", "true", /* isParsedAtHome= */ false);
   }
