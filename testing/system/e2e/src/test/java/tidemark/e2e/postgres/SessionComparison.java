@@ -80,6 +80,7 @@ final class SessionComparison implements AutoCloseable {
   private final Session admin;
   private final long lastOid;
   private int runs;
+  private int replays;
   private boolean needsSequences;
   private boolean isSchemaChanged;
   private boolean hasPervasive;
@@ -103,11 +104,14 @@ final class SessionComparison implements AutoCloseable {
 
   /**
    * A site can take a commit just after a read for one that the read has missed. A program that is
-   * refused for that must not differ at all once no other session follows a read so closely.
+   * refused for that must not differ at all once no other session follows a read so closely. Only a
+   * few are played again, so that such refusals cannot grow unseen.
    */
   Optional<Difference> compare(List<SessionStep> program) throws Exception {
     Optional<Difference> found = compare(program, Duration.ZERO);
-    return found.filter(Difference::blamesRead).isPresent() ? compare(program, SECOND_LOOK) : found;
+    boolean mayBeChance =
+        found.filter(Difference::blamesRead).isPresent() && ++replays <= 3 + runs / 40;
+    return mayBeChance ? compare(program, SECOND_LOOK) : found;
   }
 
   private Optional<Difference> compare(List<SessionStep> program, Duration betweenSessions)
