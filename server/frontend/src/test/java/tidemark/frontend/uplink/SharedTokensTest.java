@@ -178,6 +178,18 @@ class SharedTokensTest {
     assertIsSeen(7);
   }
 
+  @Test
+  @KnownBug(failsWith = "it waits for a cache that has left")
+  void aWriteWaitsForNoNeighbourThatLeftWhileHomeGaveNoProofs() {
+    acquaint();
+    loseHome();
+    assertTrue(world.runUntil(there.leave()::isDone, SECONDS));
+    var _ = world.links().cut((_, _) -> true);
+    knownHere.clear();
+    world.runFor(10 * SECONDS);
+    assertTrue(write(7) <= 10 * MILLIS, "it waits for a cache that has left");
+  }
+
   /** After 2 s the bound on staleness covers it. */
   private void assertIsSeen(long token) {
     assertTrue(write(token) >= 2 * SECONDS || awaitRead() == token, "a read may miss the write");
