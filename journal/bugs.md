@@ -10,6 +10,7 @@ among [the known issues](../docs/known-issues.md).
 - [`/v1/query` gave a plain error for a query that had committed a write](bug-http-view-that-writes.md)
 - [`/v1/query` said "try again" to a request that had committed](bug-http-error-after-a-commit.md)
 - [`backup` and `restore` succeeded on damaged and incomplete copies](bug-unchecked-backups.md)
+- [`FETCH ABSOLUTE` gave a later row of a half-fetched portal](bug-portal-lost-its-row-numbers.md)
 - [`idle_session_timeout` ended a session that was never idle](bug-idle-timeout-of-a-resting-connection.md)
 - [`lastval()` failed once a full pool had handed its connection on](bug-lastval-in-a-full-pool.md)
 - [`lastval()` gave the id of an earlier insert](bug-lastval-of-an-earlier-insert.md)

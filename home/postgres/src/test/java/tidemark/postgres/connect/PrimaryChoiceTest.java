@@ -427,6 +427,18 @@ class PrimaryChoiceTest {
   }
 
   @Test
+  @KnownBug(failsWith = "the old primary is still used")
+  void itLearnsThatEvenIfItHasUsedTheFormerPrimaryMeanwhile() throws IOException {
+    String known = missAFailoverAndAnUpgrade(false);
+    Primary former = new Primary("a again", new Reign(1, 2), true, true, A, true);
+    choice.onPrimary(A, former);
+    choice.onPrimary(B, new Primary("upgraded", new Reign(7, 1), true, true, B, false));
+    choice.onPrimary(A, former);
+    failovers.add(known);
+    assertFalse(choice.allows(A), "the old primary is still used");
+  }
+
+  @Test
   void anUnknownFormerPrimaryThatRestartsCastsNoDoubtOnTheRunInUse() {
     choice.onPrimary(B, new Primary("upgraded", new Reign(7, 1), true, true, B, true));
     choice.onPrimary(A, new Primary("a again", new Reign(1, 1), true, true, A, false));
