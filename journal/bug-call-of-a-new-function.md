@@ -1,4 +1,4 @@
-# A function that had just been made wrote a stale value back
+# A function that has just been made writes a stale value back (open)
 
 **Found by** the tester who checked a record of requests against the promises.
 
@@ -6,10 +6,8 @@
 
 **Cause.** The site's catalog lists only users' routines, so it took a name that it lacked for one of PostgreSQL's own, which write to no table. A query that seemed harmless asked home for no proof that this catalog was still the current one.
 
-**Fix.** After a read that may be stale, a query asks for that proof if it calls a name that the site knows neither as a user's nor as PostgreSQL's.
+**A fix that was undone.** After a read that may be stale, a query asked for that proof if it called a name that the site knew neither as a user's nor as PostgreSQL's. The call was then refused, as it should be. But the site does not know all of PostgreSQL's functions, so a plain read could get `40001` too. `ProofTest` showed that in four runs of four, on `random()` spelled with an escape. Our guess is that an ORM's own look at the catalog, just after its migration, could fail likewise.
 
-**Cost.** The site does not know all of PostgreSQL's functions. A read that calls one of the others can now get `40001`, if its connection holds a stale read and a migration has yet to reach the site.
+**What to try next.** Give the site the names of all of PostgreSQL's functions, or have home refuse such a query only if it proves to write.
 
-**Open.** A function that only read, and has just been replaced by one that writes, still passes. Asking for the proof at every call of a user's function should close that. We did not build it, since every such read could then fail beside a migration.
-
-**Test.** `LostUpdatesTest.itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard`, which was expected to fail before. `andForOneThatHasJustBeenChangedToWrite` shows what is open.
+**Tests.** In `LostUpdatesTest`, `itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard` and `andForOneThatHasJustBeenChangedToWrite` are expected to fail.

@@ -76,7 +76,7 @@ among [the known issues](../docs/known-issues.md).
 - [A first copy never ended while long rows kept swapping their keys](bug-copy-of-swapped-keys.md)
 - [A fix for long texts stopped home at any statement of 256 KB to 1 MB](bug-lexemes-that-could-not-change.md)
 - [A function named as its table let rows past a policy](bug-names-in-functions.md)
-- [A function that had just been made wrote a stale value back](bug-call-of-a-new-function.md)
+- [A function that has just been made writes a stale value back (open)](bug-call-of-a-new-function.md)
 - [A function that runs any text ended its sessions](bug-function-that-runs-any-text.md)
 - [A function that was called as a field was not followed](bug-function-as-field.md)
 - [A function wrote a stale value back while the mirror started again](bug-call-while-the-mirror-is-empty.md)

@@ -5,8 +5,6 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import tidemark.frontend.routing.text.Harm;
-import tidemark.sql.imprint.Targets;
 
 /** What one statement does, as far as lost updates go. */
 sealed interface Act {
@@ -50,13 +48,7 @@ sealed interface Act {
   }
 
   /** It writes only by what home may find behind its words. */
-  record Harmless(@Nullable Asked query) implements Act {
-    boolean mayCallNewRoutine(Targets targets) {
-      return query != null
-          && query.text().traits().routines.stream()
-              .anyMatch(name -> Harm.mayBeNew(name, Layout.definitionsOf(targets)));
-    }
-  }
+  record Harmless(@Nullable Asked query) implements Act {}
 
   record Savepoint(String name) implements Act {}
 

@@ -355,8 +355,7 @@ public final class OverwriteGuard {
           asked == null
               ? List.of(Act.Plain.ANYTHING)
               : reader.of(asked, asked.operands(client.routing), targets);
-      if (sight != null
-          && acts.stream().anyMatch(act -> restsOnCatalog(act, hasOwnLoads, targets))) {
+      if (sight != null && acts.stream().anyMatch(act -> restsOnCatalog(act, hasOwnLoads))) {
         catalogTs = catalogTs == 0 ? sight.closedTs() : Math.min(catalogTs, sight.closedTs());
         loadsBeforeWrite = loads.count();
       }
@@ -367,10 +366,10 @@ public final class OverwriteGuard {
     written = foreseesUnreadable() ? null : written;
   }
 
-  private static boolean restsOnCatalog(Act act, boolean hasOwnLoads, @Nullable Targets targets) {
-    return act instanceof Act.Harmless query
-        ? hasOwnLoads || (targets != null && query.mayCallNewRoutine(targets))
-        : act instanceof Act.Write && (hasOwnLoads || !act.mayWriteAnything());
+  private static boolean restsOnCatalog(Act act, boolean hasOwnLoads) {
+    return hasOwnLoads
+        ? act instanceof Act.Write || act instanceof Act.Harmless
+        : act instanceof Act.Write && !act.mayWriteAnything();
   }
 
   /** Writes and loads are matched by names, which a migration between them may have changed. */

@@ -38,13 +38,6 @@ public final class Harm {
     return new Harm(definitions).mayWrite(routine);
   }
 
-  /** Whether a routine of this name may have been made since the site's catalog. */
-  public static boolean mayBeNew(String routine, Definitions definitions) {
-    return !definitions.routines().containsKey(routine)
-        && !Traits.isKnownToRead(routine)
-        && !ACTING.matcher(routine).matches();
-  }
-
   private boolean mayWrite(String name) {
     Definitions.Routine routine = definitions.routines().get(name);
     if (routine == null || !seen.add(name)) {

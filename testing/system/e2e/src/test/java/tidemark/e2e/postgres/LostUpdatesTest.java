@@ -1196,16 +1196,21 @@ class LostUpdatesTest {
   }
 
   @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
   void itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard() throws Exception {
-    callBeforeTheSiteHearsOf("@_new()");
+    callThriceBeforeTheSiteHearsOf("@_new()");
   }
 
   @Test
   @KnownBug(failsWith = "expected: <40001> but was: <>")
   void andForOneThatHasJustBeenChangedToWrite() throws Exception {
-    // One call may be refused by luck.
-    for (int call = 0; call < 3; call++) {
-      callBeforeTheSiteHearsOf("@_old()");
+    callThriceBeforeTheSiteHearsOf("@_old()");
+  }
+
+  /** One call may be refused by luck. */
+  private static void callThriceBeforeTheSiteHearsOf(String call) throws Exception {
+    for (int i = 0; i < 3; i++) {
+      callBeforeTheSiteHearsOf(call);
     }
   }
 
