@@ -137,6 +137,7 @@ public sealed interface Note {
    * @param applicationName the one that it logged in with, which its connections lack; or empty
    * @param token one that it was handed, and without which it must not read; or 0
    * @param timeoutNanos its {@code statement_timeout}, or 0
+   * @param ageNanos at least this long has passed since it logged in
    */
   record Open(
       PostgresLogin login,
@@ -149,7 +150,8 @@ public sealed interface Note {
       Need need,
       Readers readers,
       long token,
-      long timeoutNanos)
+      long timeoutNanos,
+      long ageNanos)
       implements Note {}
 
   /**
@@ -390,7 +392,7 @@ public sealed interface Note {
         writeMap(open.settings, out);
         out.string(open.applicationName);
         out.int8(open.need.ordinal()).int8(open.readers.ordinal()).varLong(open.token);
-        out.varLong(open.timeoutNanos);
+        out.varLong(open.timeoutNanos).varLong(open.ageNanos);
       }
       case Arrive _ -> out.int8('A');
       case Provisional _ -> out.int8('L');
@@ -479,6 +481,7 @@ public sealed interface Note {
               in.string(),
               in.oneOf(Need.values()),
               in.oneOf(Readers.values()),
+              in.varLong(),
               in.varLong(),
               in.varLong());
       case 'A' -> new Arrive();

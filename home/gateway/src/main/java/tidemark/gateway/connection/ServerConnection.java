@@ -88,6 +88,9 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
   /** Whether the catalog may have been edited by hand since it was made. It is not told of that. */
   public boolean hasOldDefinitions;
 
+  /** If so, until when its definitions were still the current ones. */
+  public long currentUntilNanos;
+
   public boolean isRetired;
   public long lentNanos;
   public long releasedNanos;
@@ -131,6 +134,11 @@ public final class ServerConnection extends ChannelInboundHandlerAdapter
 
   public boolean isPrivate() {
     return residue != null && residue.isPrivate;
+  }
+
+  /** Whether it may have a definition that had been replaced when a session logged in. */
+  public boolean isTooOldFor(SessionState state) {
+    return hasOldDefinitions && state.loginNanos > currentUntilNanos && !isLastOf(state.session);
   }
 
   public boolean suits(SessionState state) {

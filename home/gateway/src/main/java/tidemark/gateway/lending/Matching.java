@@ -26,7 +26,7 @@ public final class Matching {
     return pool.lockWaits.holdsBack(borrower.topic())
         || isBeyondOthersShare(login)
         || (pool.external.newestFor(login) == null
-            && mayYetGetOne(login)
+            && mayYetGetOne(borrower)
             && freeFor(borrower) == null)
         || (pool.rebuffs.limitOn(login) != null
             && spareFor(login) == null
@@ -34,12 +34,14 @@ public final class Matching {
   }
 
   /** For a login whose tokens have all expired. Others may keep theirs for good. */
-  private boolean mayYetGetOne(PostgresLogin login) {
+  private boolean mayYetGetOne(Borrower borrower) {
+    PostgresLogin login = borrower.opening().login();
     long nowNanos = pool.scheduler.nowNanos();
     Stream<PostgresLogin> soonFree =
         Stream.concat(
             stock.dialling.keySet().stream().map(each -> each.opening().login()),
             stock.connections().stream()
+                .filter(each -> !each.isTooOldFor(borrower.state()))
                 .filter(
                     each ->
                         stock.idle.contains(each)
@@ -100,6 +102,7 @@ public final class Matching {
           && (each.residue == null || !borrower.state().needsNewConnection)
           && pool.external.areAlike(each.login, opening.login())
           && (each.isLastOf(session) || each.suits(borrower.state()))
+          && !each.isTooOldFor(borrower.state())
           && (!each.hasOldDefinitions || !mayDial || cannotDoWithout(each, borrower))) {
         if (each.isLastOf(session) && !each.residue().isBetterLeftBy(borrower.state())) {
           return each;

@@ -151,11 +151,18 @@ public final class Retirement {
     }
   }
 
-  /** A few ordinary commands look the same, so open sessions keep what they could not get again. */
-  public void onHandEdit() {
+  /**
+   * A few ordinary commands look the same, so open sessions keep what they could not get again.
+   *
+   * @param afterNanos the edit was made after this
+   */
+  public void onHandEdit(long afterNanos) {
     for (ServerConnection each : stock.connections()) {
       if (each.residue != null) {
-        each.hasOldDefinitions = true;
+        if (!each.hasOldDefinitions) {
+          each.hasOldDefinitions = true;
+          each.currentUntilNanos = Math.max(each.madeNanos, afterNanos);
+        }
         if (!each.isIrreplaceable && !pool.external.has(each.login)) {
           outdate(each, each.residue);
         }

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,7 @@ public final class RoleWatch implements AutoCloseable {
   private final PostgresUrl url;
   private final BooleanSupplier isInUse;
   private final Consumer<Set<String>> onAltered;
-  private final Runnable onHandEdit;
+  private final LongConsumer onHandEdit;
   private final Map<String, Long> changed = new HashMap<>();
   private final List<Runnable> awaitingLook = new ArrayList<>();
   private Set<String> watched = Set.of();
@@ -58,14 +59,14 @@ public final class RoleWatch implements AutoCloseable {
 
   /**
    * @param onAltered takes the roles whose rights may have changed
-   * @param onHandEdit run after one of the {@link HandEdits}
+   * @param onHandEdit run after one of the {@link HandEdits}, with a time that was before it
    */
   public RoleWatch(
       Scheduler scheduler,
       PostgresUrl url,
       BooleanSupplier isInUse,
       Consumer<Set<String>> onAltered,
-      Runnable onHandEdit) {
+      LongConsumer onHandEdit) {
     this.onHandEdit = onHandEdit;
     this.isInUse = isInUse;
     this.onAltered = onAltered;
@@ -184,7 +185,7 @@ public final class RoleWatch implements AutoCloseable {
         reader = current;
       }
       if (handEdits.areNew(current.link)) {
-        scheduler.execute(onHandEdit);
+        scheduler.execute(() -> onHandEdit.accept(lookedNanos));
       }
       return current.look();
     } catch (SQLException failure) {

@@ -263,6 +263,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
       case Note.Open opened -> {
         open = opened;
         state = new SessionState(opened);
+        state.loginNanos = pool.scheduler.nowNanos() - opened.ageNanos();
       }
       default -> {
         isOver = true;

@@ -71,6 +71,9 @@ public final class SessionState {
 
   public final long openingToken;
 
+  /** By when it had logged in. */
+  public long loginNanos = Long.MAX_VALUE;
+
   public SessionState(Note.Open opening) {
     openingToken = opening.token();
     defaults = opening.defaults();

@@ -81,6 +81,28 @@ class PoolTest {
   }
 
   @Test
+  void withoutATokenOnlyASessionThatIsOlderThanAHandEditGetsAnOlderConnection() {
+    pool.external.onAccepted(LOGIN, true);
+    pool.external.onRefused(LOGIN);
+    ServerConnection shared = privateTo(1);
+    shared.residue().isPrivate = false;
+    pool.giveBack(shared, false);
+    long editNanos = thread.nowNanos();
+    pool.retirement.onHandEdit(editNanos);
+    Writer newer = new Writer(2);
+    newer.state().loginNanos = editNanos + 1;
+    Writer older = new Writer(3);
+    older.state().loginNanos = editNanos;
+
+    pool.borrow(newer);
+    pool.borrow(older);
+    thread.finishTurn();
+
+    assertEquals(List.of("28000"), refusals);
+    assertEquals(List.of(3L), served);
+  }
+
+  @Test
   void aTransactionKeepsOnlyTheEffectsOfAClosedStatement() {
     Transcript transcript = new Transcript(pool, privateTo(1));
     FramedMessage plain = FramedMessage.parse("plain", "SELECT 1", List.of());
@@ -269,6 +291,7 @@ class PoolTest {
               "",
               need,
               Note.Readers.NONE,
+              0,
               0,
               0);
       state = new SessionState(open);

@@ -33,6 +33,7 @@ class ResidueTest {
                 Note.Need.WRITE,
                 Note.Readers.NONE,
                 0,
+                0,
                 0));
 
     assertEquals("", insertOn(leaders, session));

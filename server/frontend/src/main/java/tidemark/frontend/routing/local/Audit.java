@@ -83,6 +83,7 @@ final class Audit {
     aside.ask(
         routing,
         question.admission,
+        /* ageNanos= */ 0,
         question.settings,
         Note.Need.FALLBACK,
         token,

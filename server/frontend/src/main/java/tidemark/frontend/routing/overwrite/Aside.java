@@ -65,11 +65,13 @@ public final class Aside implements Pipe.Listener {
   /**
    * Sends the query, once.
    *
+   * @param ageNanos as in {@link Note.Open}
    * @param leastToken one without which it must not read, or 0
    */
   public void ask(
       Routing routing,
       LoginShare login,
+      long ageNanos,
       PostgresSettings settings,
       Note.Need need,
       long leastToken,
@@ -86,7 +88,8 @@ public final class Aside implements Pipe.Listener {
             need,
             Note.Readers.NONE,
             leastToken,
-            0);
+            0,
+            ageNanos);
     ByteWriter out = new ByteWriter().raw(open.message().bytes());
     query.forEach(message -> out.raw(message.bytes()));
     pipe = routing.uplink.open(routing.loop, Pipe.NO_WAIT_NANOS, this);

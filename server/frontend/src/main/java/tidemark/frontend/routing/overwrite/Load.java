@@ -476,7 +476,14 @@ final class Load {
         && (nextAsideNanos == 0 || routing.nowNanos() - nextAsideNanos >= 0)) {
       aside = new Aside(outcome -> onPostgresAnswer(old, outcome));
       Asked asked = old.asked();
-      aside.ask(routing, client.admission, asked.settings(), Note.Need.READ, 0, asked.messages());
+      aside.ask(
+          routing,
+          client.admission,
+          client.ageNanos(),
+          asked.settings(),
+          Note.Need.READ,
+          0,
+          asked.messages());
     }
   }
 

@@ -344,7 +344,8 @@ public final class Passage implements OverwriteGuard.Way {
         need,
         client.admission.readers(),
         token,
-        state.settings.nanosOf("statement_timeout"));
+        state.settings.nanosOf("statement_timeout"),
+        client.ageNanos());
   }
 
   boolean hasFallenBack() {

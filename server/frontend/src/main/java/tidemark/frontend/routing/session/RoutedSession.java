@@ -32,6 +32,7 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
   /** Whether home has ever named a table as written. A query that it cannot read does not count. */
   public boolean hasWrittenTable;
 
+  private final long loginNanos;
   private Set<String> refusedShapes = Set.of();
   private long refusedNanos;
   private long readsOfRetry;
@@ -44,6 +45,13 @@ public abstract class RoutedSession extends ClientSession<WaitingMessage> {
     super(initial, LIMITS, wake);
     this.routing = routing;
     this.admission = admission;
+    loginNanos = routing.nowNanos();
+  }
+
+  /** A little short, since home's clock may run at another pace. */
+  public final long ageNanos() {
+    long nanos = routing.nowNanos() - loginNanos;
+    return nanos - nanos / 1_000;
   }
 
   @Override

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 import tidemark.harness.Eventually;
 import tidemark.harness.Programs;
 import tidemark.harness.Session;
-import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** One server with the limits of RDS, Aurora, Cloud SQL, Azure, Neon and Supabase all at once. */
@@ -159,8 +158,7 @@ class ManagedServiceTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the pool has the old policy")
-  void aSessionThatIsNewerThanAHandEditObeysItThoughItsOlderTokenExpires() throws Exception {
+  void aSessionThatIsNewerThanAHandEditNeverMeetsTheOldPolicy() throws Exception {
     String count = "SELECT count(*) FROM fenced";
     direct(
         "shop",
@@ -173,8 +171,12 @@ class ManagedServiceTest {
       direct("shop", "UPDATE pg_policy SET polpermissive = false");
       try (Session newer = logIn("guest", "shared")) {
         directory.validTokens.remove("shared");
-        assertEquals("0", newer.read(count), "the pool has the old policy");
+        assertEquals(
+            "28000", assertThrows(SQLException.class, () -> newer.read(count)).getSQLState());
       }
+    }
+    try (Session renewed = logIn("guest", "fresh")) {
+      assertEquals("0", renewed.read(count));
     }
   }
 
