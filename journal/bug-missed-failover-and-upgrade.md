@@ -15,6 +15,6 @@ We thought of counting each upgrade as an adoption. But a server that was only i
 
 **Cost.** If no cache or peer can tell it, such a node refuses statements until the former primary is stopped, or one is adopted.
 
-**Open.** A tester of this fix started the node while only a was within reach. When b and the cache came back, it stayed on a, and 44 writes of 44 were confirmed there. It had set b aside and so noted its system, which was then no longer new, and the first rule turned every word away. A system that a node has only set aside should probably still count as new. We have not tried that. `itLearnsThatEvenIfItHasUsedTheFormerPrimaryMeanwhile` is expected to fail.
+A tester of this fix found [a way round both rules](bug-successor-set-aside.md).
 
 **Tests.** In `PrimaryChoiceTest`, `oneThatMissedTheSuccessorsUpgradeTooLearnsFromACache` and `untilThenItUsesNeitherIfItSeesThatHomeHasUsedBoth` failed before. The tester's script passed in its one run with the fix.

@@ -12,7 +12,8 @@ import tidemark.postgres.connect.PrimaryChoice.Past;
 
 /**
  * What a URL's {@link PrimaryChoice} knows of the past, as text. Each line has a host, its system's
- * id, its timeline with any adoption, and the host that has replaced it if one has.
+ * id, its timeline with any adoption, and the host that has replaced it if one has. One that was
+ * only set aside names itself there.
  */
 public record Failovers(PostgresUrl url) {
 

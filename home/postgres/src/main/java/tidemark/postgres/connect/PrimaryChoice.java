@@ -81,7 +81,10 @@ public final class PrimaryChoice {
   /** In the order in which they came within reach. */
   private final Map<Host, Role> roles = new LinkedHashMap<>();
 
-  /** Who has replaced a host in its last reign. The successor's own reign may stop showing that. */
+  /**
+   * Who has replaced a host in its last reign. The successor's own reign may stop showing that. A
+   * {@linkplain #isBystander bystander} has itself here, as nobody is known to have replaced it.
+   */
   private final Map<Host, Host> successors = new HashMap<>();
 
   /** The run of a primary to which each host last led. */
@@ -146,7 +149,7 @@ public final class PrimaryChoice {
               reigns.put(host, past.reign);
               successors.compute(host, (_, _) -> past.successor);
             } else if (past.successor != null
-                && news.contains(past.successor)
+                && (news.contains(past.successor) || isBystander(host))
                 && past.reign.equals(reigns.get(host))) {
               successors.put(host, past.successor);
             }
@@ -180,7 +183,10 @@ public final class PrimaryChoice {
     Predicate<Host> hasEnded =
         own -> {
           Past past = pasts.get(own);
-          return past != null && past.successor != null && past.reign.equals(reign(own));
+          return past != null
+              && past.successor != null
+              && !past.successor.equals(own)
+              && past.reign.equals(reign(own));
         };
     return claimed.successor == null
         && isNewSystem(claimed.reign)
@@ -189,7 +195,16 @@ public final class PrimaryChoice {
 
   private boolean isNewSystem(Reign reign) {
     return !isFollowed(reign)
-        && reigns.values().stream().noneMatch(known -> known.system() == reign.system());
+        && reigns.keySet().stream()
+            .noneMatch(host -> !isBystander(host) && reign(host).system() == reign.system());
+  }
+
+  /**
+   * Whether a host was set aside only for running beside the primary, with a system that is not
+   * known to have ruled. That is a guess, which another node may know to be wrong.
+   */
+  private boolean isBystander(Host host) {
+    return host.equals(successors.get(host));
   }
 
   /**
@@ -203,8 +218,19 @@ public final class PrimaryChoice {
         && isNewSystem(found.reign)
         && sitting()
             .filter(known -> !found.reign.follows(reign(known)))
-            .filter(known -> found.isUsedRun || !seen(known).isUsedRun)
+            .filter(known -> mayHaveBeenUsedAfter(host, known))
             .isPresent();
+  }
+
+  /**
+   * The seat of the known one may be this node's own work. A system's id begins with the time of
+   * its making, so an upgrade gives a higher one.
+   */
+  private boolean mayHaveBeenUsedAfter(Host host, Host known) {
+    Primary found = seen(host);
+    return found.isUsedRun
+        || (found.hasSeat && Long.compareUnsigned(found.reign.system(), reign(known).system()) > 0)
+        || (!seen(known).isUsedRun && !isBystander(host));
   }
 
   private Optional<Host> possibleUpgradedSuccessor() {
@@ -371,7 +397,7 @@ public final class PrimaryChoice {
 
   /** The host for whose sake this one is not used. */
   private @Nullable Host ruler(Host host) {
-    return successors.containsKey(host)
+    return successors.containsKey(host) && !isBystander(host)
         ? successors.get(host)
         : reigns.keySet().stream().filter(this::isIncumbent).findFirst().orElse(null);
   }
@@ -613,7 +639,7 @@ public final class PrimaryChoice {
       twins.clear();
     }
     noteOriginal(host, found);
-    Host successor = successors.get(host);
+    Host successor = successors.containsKey(host) ? ruler(host) : null;
     if (!found.reign.equals(reigns.get(host))) {
       // A twin's reign would outlast the doubt, and let any later copy at its address in.
       if (isPromoted || (!isTwin(host) && !mayBeUpgradedSuccessor(host) && mayBegin(host, found))) {
@@ -659,7 +685,7 @@ public final class PrimaryChoice {
       step.run();
       isChanged = !before.equals(pasts());
       if (isChanged) {
-        successors.forEach((old, next) -> LOG.warn("Not using {}, but {}", old, next));
+        successors.keySet().forEach(old -> LOG.warn("Not using {}, but {}", old, ruler(old)));
       }
     }
     endForbiddenUses();
@@ -703,10 +729,10 @@ public final class PrimaryChoice {
   private void setAsideFor(Host host, List<Host> others) {
     for (Host other : others) {
       if (!isSameServer(other, host)) {
-        if (roles.get(other) == Role.PRIMARY) {
-          reigns.put(other, seen(other).reign);
-        }
-        successors.put(other, host);
+        Reign reign = roles.get(other) == Role.PRIMARY ? seen(other).reign : reign(other);
+        Host successor = isNewSystem(reign) ? other : host;
+        reigns.put(other, reign);
+        successors.put(other, successor);
       }
     }
   }

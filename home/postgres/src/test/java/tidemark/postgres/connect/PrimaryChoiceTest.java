@@ -427,15 +427,70 @@ class PrimaryChoiceTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the old primary is still used")
   void itLearnsThatEvenIfItHasUsedTheFormerPrimaryMeanwhile() throws IOException {
     String known = missAFailoverAndAnUpgrade(false);
     Primary former = new Primary("a again", new Reign(1, 2), true, true, A, true);
     choice.onPrimary(A, former);
     choice.onPrimary(B, new Primary("upgraded", new Reign(7, 1), true, true, B, false));
     choice.onPrimary(A, former);
+    assertFalse(choice.allows(A) || choice.allows(B), "it has chosen with no word");
     failovers.add(known);
     assertFalse(choice.allows(A), "the old primary is still used");
+    assertUsed(B);
+  }
+
+  /** Gives what a node knows that has seen the successor before it had a seat. */
+  private String setTheSuccessorAside(Reign successor) throws IOException {
+    Primary former = new Primary("a again", new Reign(1, 2), true, true, A, true);
+    choice.onPrimary(A, former);
+    choice.onPrimary(B, new Primary("b", successor, false, false, null, false));
+    choice.onPrimary(A, former);
+    restart();
+    choice.onPrimary(A, former);
+    assertUsed(A);
+    return file.text();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void orHasSetTheSuccessorAside(boolean knewB) throws IOException {
+    String known = missAFailoverAndAnUpgrade(knewB);
+    String mistaken = setTheSuccessorAside(new Reign(7, 1));
+    failovers.add(known);
+    assertUsed(B);
+    failovers.add(mistaken);
+    file.learn(mistaken);
+    restart();
+    assertUsed(B);
+  }
+
+  @Test
+  void itUsesNeitherOnceHomeHasUsedTheOneThatItSetAside() throws IOException {
+    missAFailoverAndAnUpgrade(false);
+    setTheSuccessorAside(new Reign(7, 1));
+    choice.onPrimary(B, new Primary("b", new Reign(7, 1), true, true, B, true));
+    assertFalse(choice.allows(A) || choice.allows(B));
+  }
+
+  @Test
+  void itsMistakeMovesNoNodeThatHasKnownOnlyTheSuccessor() throws IOException {
+    String known = missAFailoverAndAnUpgrade(false);
+    String mistaken = setTheSuccessorAside(new Reign(7, 1));
+    Files.delete(folder.resolve("TIMELINES"));
+    restart();
+    Primary upgraded = new Primary("b", new Reign(7, 1), true, true, B, true);
+    choice.onPrimary(B, upgraded);
+    choice.onPrimary(A, new Primary("a again", new Reign(1, 2), true, true, A, false));
+    choice.onPrimary(B, upgraded);
+    choice.trustOwnLooks();
+    failovers.add(mistaken);
+    file.learn(mistaken);
+    choice.onPrimary(B, new Primary("b again", new Reign(7, 1), true, true, B, false));
+    assertUsed(B);
+
+    choice.onPrimary(A, new Primary("a again", new Reign(1, 2), true, true, A, true));
+    file.learn(known);
+    assertUsed(B);
   }
 
   @Test
