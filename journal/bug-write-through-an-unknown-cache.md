@@ -23,6 +23,6 @@ None of these was built.
 
 **Cost,** worked out and not measured. After a cache dies, its site's reads wait for a round trip to home for 2 s, where they did so once. A write can wait up to 2 s at a cache that has just started or woken, or that has lost both its proofs and a neighbour.
 
-**What is left.** A cache that reaches a gateway, but has had no proof for 3 s since it started or woke, tells only the caches that it knows. `SharedTokensTest.soDoesOneThatHomeNeverIntroduces` is expected to fail.
+**What is left.** A cache that reaches a gateway, but has had no proof for 3 s since it started or woke, told only the caches that it knew. [Home's roll](bug-writes-waited-for-a-dead-neighbour.md) has since closed most of that.
 
 **Tests.** `SharedTokensTest.aWriteThroughANodeThatItsSiteHasDroppedIsSeen` was an expected failure. It now drops a writer that was known, at seven times before the write. Others there have a newcomer, a pause, a forwarded write and a split site.

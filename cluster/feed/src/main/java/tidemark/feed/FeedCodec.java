@@ -10,6 +10,8 @@ import tidemark.feed.FeedMessage.Appointment;
 import tidemark.feed.FeedMessage.Behind;
 import tidemark.feed.FeedMessage.Contest;
 import tidemark.feed.FeedMessage.Discover;
+import tidemark.feed.FeedMessage.Enrol;
+import tidemark.feed.FeedMessage.Enrolled;
 import tidemark.feed.FeedMessage.Fetch;
 import tidemark.feed.FeedMessage.Heartbeat;
 import tidemark.feed.FeedMessage.JoinRequest;
@@ -52,6 +54,8 @@ final class FeedCodec {
   private static final int CONTEST = 14;
   private static final int COMPRESSED = 15;
   private static final int SEEN = 16;
+  private static final int ENROL = 17;
+  private static final int ENROLLED = 18;
 
   private static final int ZSTD_LEVEL = 1;
   private static final int MIN_COMPRESSED_BYTES = 200;
@@ -83,6 +87,11 @@ final class FeedCodec {
         out.int8(ANSWER).int64(m.term()).varLong(m.sequence());
         m.epochs().writeTo(out);
         out.varLong(m.closedTs()).varLong(m.keptAfterTs()).int64(m.homeWallMicros());
+        out.list(m.rivals(), Peer::writeTo);
+      }
+      case Enrol m -> writeEnrol(m, out.int8(ENROL));
+      case Enrolled m -> {
+        writeEnrol(m.request(), out.int8(ENROLLED));
         out.list(m.rivals(), Peer::writeTo);
       }
       case Seen m -> m.testimony().writeTo(out.int8(SEEN));
@@ -164,6 +173,8 @@ final class FeedCodec {
               in.varLong(),
               in.int64(),
               in.list(Peer::readFrom));
+      case ENROL -> readEnrol(in);
+      case ENROLLED -> new Enrolled(readEnrol(in), in.list(Peer::readFrom));
       case SEEN -> new Seen(Testimony.readFrom(in));
       case JOIN_REQUEST -> new JoinRequest(Testimony.readFrom(in));
       case JOINED -> new Joined(in.varLong(), in.bytes(), History.readFrom(in));
@@ -193,6 +204,15 @@ final class FeedCodec {
     } catch (ZstdException _) {
       throw ByteReader.malformed();
     }
+  }
+
+  private static void writeEnrol(Enrol request, ByteWriter out) {
+    request.cache().writeTo(out);
+    out.int64(request.incarnation()).varLong(request.sentNanos());
+  }
+
+  private static Enrol readEnrol(ByteReader in) {
+    return new Enrol(Peer.readFrom(in), in.int64(), in.varLong());
   }
 
   private static Fetch readFetch(ByteReader in) {

@@ -42,7 +42,7 @@ sealed interface FeedMessage {
 
   /**
    * The leader committed {@code closedTs} after the probe arrived, which was at {@code
-   * homeWallMicros} by its wall clock. Rivals relay the same site.
+   * homeWallMicros} by its wall clock. Rivals relay the same site, or are on the {@link Roll}.
    */
   record Answer(
       long term,
@@ -53,6 +53,12 @@ sealed interface FeedMessage {
       long homeWallMicros,
       List<Peer> rivals)
       implements FeedMessage {}
+
+  /** A cache that gets no proofs, and follows no relay, asks to be on the {@link Roll}. */
+  record Enrol(Peer cache, long incarnation, long sentNanos) implements FeedMessage {}
+
+  /** The leader has put it there, or its relay. Rivals are the relays that do get proofs. */
+  record Enrolled(Enrol request, List<Peer> rivals) implements FeedMessage {}
 
   /** A cache that has no proof, and may be no relay, tells home what it has seen. */
   record Seen(Testimony testimony) implements FeedMessage {}

@@ -13,6 +13,8 @@ import tidemark.feed.FeedMessage.Answer;
 import tidemark.feed.FeedMessage.Appointment;
 import tidemark.feed.FeedMessage.Contest;
 import tidemark.feed.FeedMessage.Discover;
+import tidemark.feed.FeedMessage.Enrol;
+import tidemark.feed.FeedMessage.Enrolled;
 import tidemark.feed.FeedMessage.Heartbeat;
 import tidemark.feed.FeedMessage.Leave;
 import tidemark.feed.FeedMessage.Progress;
@@ -94,6 +96,7 @@ final class Membership {
   private List<Peer> members;
   private List<Peer> children = List.of();
   private volatile List<Peer> rivals = List.of();
+  private volatile long enrolledNanos = Long.MIN_VALUE;
   private boolean hasRetired;
   private long tick;
   private int silentTicks;
@@ -133,6 +136,11 @@ final class Membership {
     return rivals;
   }
 
+  /** When, by the probe clock, it last asked for a place on the {@link Roll} and got one. */
+  long enrolledNanos() {
+    return enrolledNanos;
+  }
+
   /** Those to which this node passes the log. */
   List<Peer> children() {
     return children;
@@ -167,6 +175,7 @@ final class Membership {
     } else if (tick % DISCOVER_TICKS == 0) {
       discover();
     }
+    maybeEnrol();
     tick++;
   }
 
@@ -174,11 +183,14 @@ final class Membership {
     if (hasRetired) {
       return;
     }
-    if (!(message instanceof Answer || message instanceof Appointment)) {
+    if (!(message instanceof Answer
+        || message instanceof Appointment
+        || message instanceof Enrolled)) {
       patience.onHeard(from.name());
     }
     switch (message) {
       case Appointment appointment -> onAppointment(appointment.relay());
+      case Enrolled answer -> onEnrolled(answer);
       case View announced -> onView(from, announced);
       case Status status -> onStatus(from, status);
       case Redirect redirect -> {
@@ -265,6 +277,32 @@ final class Membership {
   private void discover() {
     Discover discover = new Discover(followed == null ? suspect : "");
     host.route().replicas().forEach(replica -> outbox.sendLive(replica, discover));
+  }
+
+  private boolean lacksProofs() {
+    return host.route().silenceNanos() > SILENT_TICKS * TICK_NANOS;
+  }
+
+  private void maybeEnrol() {
+    if (followed == null && tick >= SILENT_TICKS && tick % DISCOVER_TICKS == 0 && lacksProofs()) {
+      Enrol request = new Enrol(outbox.self(), incarnation, host.probeClockNanos());
+      host.route().replicas().forEach(replica -> outbox.sendLive(replica, request));
+    }
+  }
+
+  private void onEnrolled(Enrolled answer) {
+    Enrol request = answer.request();
+    if (request.incarnation() != incarnation || request.sentNanos() <= enrolledNanos) {
+      return;
+    }
+    // One that comes late knows less of the site than the proof that has overtaken it.
+    if (lacksProofs()) {
+      rivals = answer.rivals();
+    }
+    enrolledNanos = request.sentNanos();
+    if (duty != null) {
+      duty.onEnrolled(answer);
+    }
   }
 
   private void onAppointment(Peer relay) {

@@ -12,6 +12,8 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
 import tidemark.feed.FeedMessage.Answer;
 import tidemark.feed.FeedMessage.Contest;
+import tidemark.feed.FeedMessage.Enrol;
+import tidemark.feed.FeedMessage.Enrolled;
 import tidemark.feed.FeedMessage.Heartbeat;
 import tidemark.feed.FeedMessage.Probe;
 import tidemark.feed.FeedMessage.Progress;
@@ -182,7 +184,8 @@ final class Relay {
     }
     answeredTick = tick;
     leaderKnown = true;
-    host.onRivals(answer.rivals());
+    List<Peer> rivals = answer.rivals().stream().filter(rival -> !isFollower(rival)).toList();
+    host.onRivals(rivals);
     Progress progress = host.progress();
     served.forEach(
         (name, heartbeat) -> {
@@ -198,12 +201,36 @@ final class Relay {
                   roundTripNanos);
           Member member = members.get(name);
           if (member != null) {
-            tell(member, new Status(progress, answer.rivals(), proof));
+            tell(member, new Status(progress, rivals, proof));
           } else if (name.equals(outbox.self().name())) {
             host.onProof(proof);
           }
         });
-    answer.rivals().forEach(this::challenge);
+    rivals.forEach(this::challenge);
+  }
+
+  /** Home's word holds for the members too, as of their last heartbeats before the request. */
+  void onEnrolled(Enrolled answer) {
+    Map<String, Heartbeat> earlier = new LinkedHashMap<>();
+    for (SentProbe probe : unanswered) {
+      Heartbeat own = probe.heartbeats.get(outbox.self().name());
+      if (own != null && own.sentNanos() <= answer.request().sentNanos()) {
+        earlier.putAll(probe.heartbeats);
+      }
+    }
+    earlier.forEach(
+        (name, heartbeat) -> {
+          Member member = members.get(name);
+          if (member != null) {
+            Enrol request = new Enrol(member.peer, heartbeat.incarnation(), heartbeat.sentNanos());
+            outbox.sendLive(member.peer, new Enrolled(request, answer.rivals()));
+          }
+        });
+  }
+
+  private boolean isFollower(Peer peer) {
+    Member member = members.get(peer.name());
+    return member != null && member.following;
   }
 
   void challenge(Peer rival) {

@@ -217,6 +217,14 @@ public final class SiteFeed implements Feed {
     return membership.rivals();
   }
 
+  /**
+   * Whether home has promised, since a time, to name this cache or its relay to the rest of the
+   * site. Only a cache that gets no proofs asks for that. Any thread may call it.
+   */
+  public boolean isEnrolledSince(long nanos) {
+    return membership.enrolledNanos() >= probeClock.at(nanos);
+  }
+
   @Override
   public List<Peer> replicas() {
     return replicas;

@@ -67,6 +67,7 @@ final class FakeHome {
     for (int i = 0; i < 3; i++) {
       replicas.add(new Replica(i, limits));
     }
+    replicas.forEach(replica -> replica.server.shareRollWith(peers()));
     commit();
   }
 

@@ -189,6 +189,12 @@ public final class NeighbourLease {
     members.get().forEach(peer -> send(peer, new ByteWriter().int8(FAREWELL).toBytes()));
   }
 
+  /** Whether a neighbour has lately said farewell. Only the scheduler's thread may ask. */
+  public boolean hasJustStopped(Peer peer) {
+    Neighbour neighbour = neighbours.get(peer.name());
+    return neighbour != null && scheduler.nowNanos() < neighbour.stoppedUntilNanos;
+  }
+
   private void follow(List<Peer> present, long nowNanos) {
     for (Neighbour neighbour : neighbours.values()) {
       long leftNanos = nowNanos + (nowNanos < neighbour.stoppedUntilNanos ? 0 : PROOF_NANOS);

@@ -233,6 +233,11 @@ final class CacheRole implements Role {
   }
 
   @Override
+  public boolean isEnrolledSince(long nanos) {
+    return feed.isEnrolledSince(nanos);
+  }
+
+  @Override
   public List<Invalidations> takeInvalidations() {
     return cache.takeActivity().stream()
         .map(query -> new Invalidations(query.sql(), query.invalidations(), query.invalidatedBy()))

@@ -133,7 +133,7 @@ public final class Node {
     sharedTokens =
         uplink.call(() -> new SharedTokens(uplink, beside, wholeSite, new SecureRandom()));
     if (!role.isReplica()) {
-      sharedTokens.proveBy(role.backend());
+      sharedTokens.proveBy(role.backend(), role::isEnrolledSince);
     }
     uplink.call(
         () -> {

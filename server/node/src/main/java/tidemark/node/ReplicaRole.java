@@ -260,6 +260,7 @@ public final class ReplicaRole {
       scheduler = wiring.scheduler();
       feed =
           new FeedServer(wiring.scheduler(), wiring.network(), store.database(), wiring.metrics());
+      feed.shareRollWith(settings.replicas());
       if (store instanceof DiskDatabase database) {
         feed.watchForSetBack(database::standAsideAsSetBack);
       }

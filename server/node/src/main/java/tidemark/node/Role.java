@@ -62,6 +62,11 @@ interface Role extends Observed {
   /** Other nodes can now reach it. */
   default void onReachable() {}
 
+  /** See {@link tidemark.feed.SiteFeed#isEnrolledSince}. */
+  default boolean isEnrolledSince(long nanos) {
+    return false;
+  }
+
   default void fallBackOn(Uplink uplink) {}
 
   default void reportOn(SiteStandby standby) {}

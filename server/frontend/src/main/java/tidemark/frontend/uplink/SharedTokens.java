@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -67,7 +68,7 @@ public final class SharedTokens {
       Supplier<List<Peer>> neighbours,
       RandomGenerator random) {
     lease = new NeighbourLease(scheduler, network, neighbours, random.nextLong());
-    standing = new Standing(scheduler, neighbours);
+    standing = new Standing(scheduler, neighbours, lease::hasJustStopped);
     insistence = new Insistence(scheduler, standing);
     this.scheduler = scheduler;
     this.network = network;
@@ -80,22 +81,28 @@ public final class SharedTokens {
     scheduler.repeat(GREETING_PERIOD_NANOS, lease::renew);
   }
 
-  /** Has a cache's proofs of freshness stand in for neighbours that are silent. */
-  public void proveBy(Backend cache) {
+  /**
+   * Has a cache's proofs of freshness stand in for neighbours that are silent.
+   *
+   * @param isEnrolledSince whether home has promised, since a time, to name it to its site
+   */
+  public void proveBy(Backend cache, LongPredicate isEnrolledSince) {
     proveBy(
         sinceNanos -> {
           LogSight sight = cache.sight(0, Math.max(0, scheduler.nowNanos() - sinceNanos));
           return sight != null && sight.isFloorProved() ? sight.floorTs() : 0;
-        });
+        },
+        isEnrolledSince);
   }
 
   /**
    * @param tokenSince gives a token for all that was confirmed before a time, or 0 if it has none
    */
-  void proveBy(LongUnaryOperator tokenSince) {
+  void proveBy(LongUnaryOperator tokenSince, LongPredicate isEnrolledSince) {
     isCache = true;
     lease.proveBy(tokenSince);
-    scheduler.execute(() -> standing.keepReviewing(nanos -> tokenSince.applyAsLong(nanos) != 0));
+    scheduler.execute(
+        () -> standing.keepReviewing(nanos -> tokenSince.applyAsLong(nanos) != 0, isEnrolledSince));
   }
 
   /** Spares the neighbours' reads a wait for this node, which is about to stop. */

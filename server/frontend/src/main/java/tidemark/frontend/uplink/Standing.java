@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import tidemark.core.Scheduler;
 import tidemark.net.NeighbourLease;
@@ -18,8 +19,9 @@ import tidemark.net.Peer;
  *
  * <p>A proof from home shows that the site's relay had this cache as a member, or home as a relay.
  * The others learn that with their own proofs. So once this one has had proofs without a break for
- * as long as one lasts, all who may still answer reads know of it. Only the scheduler's thread may
- * call it, unless a method says otherwise.
+ * as long as one lasts, all who may still answer reads know of it. While it gets none, home's
+ * promise to name it in the others' proofs does as well. Only the scheduler's thread may call it,
+ * unless a method says otherwise.
  */
 final class Standing {
   private static final long REVIEW_NANOS = 50 * MILLIS;
@@ -37,6 +39,7 @@ final class Standing {
 
   private final Scheduler scheduler;
   private final Supplier<List<Peer>> neighbours;
+  private final Predicate<Peer> hasJustStopped;
   private final Map<String, Sighting> acquaintances = new LinkedHashMap<>();
   private volatile Span known = new Span(NEVER, NEVER);
   private volatile boolean hasEnded;
@@ -44,17 +47,20 @@ final class Standing {
   private long reviewedNanos;
   private long searchEndNanos = NEVER;
 
-  Standing(Scheduler scheduler, Supplier<List<Peer>> neighbours) {
+  Standing(Scheduler scheduler, Supplier<List<Peer>> neighbours, Predicate<Peer> hasJustStopped) {
     this.scheduler = scheduler;
     this.neighbours = neighbours;
+    this.hasJustStopped = hasJustStopped;
   }
 
   /**
    * @param isProvedSince whether the cache has a proof that it asked for after a time
+   * @param isEnrolledSince the same for home's promise
    */
-  void keepReviewing(LongPredicate isProvedSince) {
-    review(isProvedSince);
-    scheduler.repeat(REVIEW_NANOS, () -> review(isProvedSince));
+  void keepReviewing(LongPredicate isProvedSince, LongPredicate isEnrolledSince) {
+    Runnable review = () -> review(isProvedSince, isEnrolledSince);
+    review.run();
+    scheduler.repeat(REVIEW_NANOS, review);
   }
 
   /** Any thread may ask. */
@@ -82,10 +88,11 @@ final class Standing {
 
   private void noteNeighbours() {
     long nowNanos = scheduler.nowNanos();
+    acquaintances.values().removeIf(sighting -> hasJustStopped.test(sighting.peer));
     neighbours.get().forEach(peer -> acquaintances.put(peer.name(), new Sighting(peer, nowNanos)));
   }
 
-  private void review(LongPredicate isProvedSince) {
+  private void review(LongPredicate isProvedSince, LongPredicate isEnrolledSince) {
     long nowNanos = scheduler.nowNanos();
     if (!isReviewed || nowNanos - reviewedNanos > PAUSE_NANOS) {
       searchEndNanos = nowNanos + SEARCH_NANOS;
@@ -94,21 +101,24 @@ final class Standing {
     reviewedNanos = nowNanos;
     noteNeighbours();
     for (long age = AGE_STEP_NANOS; age < PROOF_NANOS; age += AGE_STEP_NANOS) {
-      if (isProvedSince.test(nowNanos - age)) {
-        onProof(nowNanos - age, nowNanos);
+      boolean isProved = isProvedSince.test(nowNanos - age);
+      if (isProved) {
+        // The list of neighbours comes a moment after the proof.
+        searchEndNanos = Math.min(searchEndNanos, nowNanos + REVIEW_NANOS);
+      }
+      if (isProved || isEnrolledSince.test(nowNanos - age)) {
+        onListed(nowNanos - age, nowNanos);
         return;
       }
     }
   }
 
-  private void onProof(long provedNanos, long nowNanos) {
+  private void onListed(long listedNanos, long nowNanos) {
     Span last = known;
     long fromNanos = nowNanos < last.untilNanos ? last.fromNanos : nowNanos + PROOF_NANOS;
-    known = new Span(fromNanos, Math.max(last.untilNanos, provedNanos + PROOF_NANOS));
-    // The list of neighbours comes a moment after the proof.
-    searchEndNanos = Math.min(searchEndNanos, nowNanos + REVIEW_NANOS);
+    known = new Span(fromNanos, Math.max(last.untilNanos, listedNanos + PROOF_NANOS));
     if (isKnown()) {
-      acquaintances.values().removeIf(sighting -> sighting.nanos < provedNanos);
+      acquaintances.values().removeIf(sighting -> sighting.nanos < listedNanos);
     }
   }
 }

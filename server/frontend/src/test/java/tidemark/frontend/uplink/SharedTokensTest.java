@@ -31,13 +31,14 @@ class SharedTokensTest {
   private final List<Peer> knownThere = new ArrayList<>(List.of(writer.self()));
   private final List<Long> reads = new ArrayList<>();
   private boolean isProved = true;
+  private boolean isEnrolled;
   private SharedTokens here = new SharedTokens(writer, writer, () -> knownHere, world.newRandom());
   private final SharedTokens there =
       new SharedTokens(neighbour, neighbour, () -> knownThere, world.newRandom());
 
   @BeforeEach
   void becomeKnown() {
-    here.proveBy(_ -> isProved ? 1 : 0);
+    here.proveBy(_ -> isProved ? 1 : 0, _ -> isEnrolled);
     world.runFor(3 * SECONDS);
   }
 
@@ -52,7 +53,7 @@ class SharedTokensTest {
     knownHere.clear();
     isProved = false;
     here = new SharedTokens(newcomer, newcomer, () -> knownHere, world.newRandom());
-    here.proveBy(_ -> isProved ? 1 : 0);
+    here.proveBy(_ -> isProved ? 1 : 0, _ -> isEnrolled);
   }
 
   /** Gives how long the reply was held. */
@@ -118,7 +119,7 @@ class SharedTokensTest {
     world.runFor(SECONDS);
     assertEquals(List.of(), reads);
 
-    there.proveBy(_ -> 8);
+    there.proveBy(_ -> 8, _ -> false);
     world.runFor(10 * MILLIS);
     assertEquals(List.of(8L, 8L), reads);
   }
@@ -153,7 +154,7 @@ class SharedTokensTest {
     world.runFor(100 * MILLIS);
     assertEquals(List.of(), reads);
 
-    there.proveBy(_ -> 8);
+    there.proveBy(_ -> 8, _ -> false);
     world.runFor(100 * MILLIS);
     assertEquals(List.of(8L), reads);
     assertTrue(there.of(APP).isCompleteAt(neighbour.nowNanos()));
@@ -165,7 +166,7 @@ class SharedTokensTest {
     acquaint();
     there.keepGreeting();
     AtomicLong committedNanos = new AtomicLong(Long.MAX_VALUE);
-    there.proveBy(nanos -> nanos >= committedNanos.get() ? 7 : 1);
+    there.proveBy(nanos -> nanos >= committedNanos.get() ? 7 : 1, _ -> false);
     var _ = world.links().cut((_, _) -> true);
     isProved = false;
     knownHere.clear();
@@ -179,8 +180,8 @@ class SharedTokensTest {
   }
 
   @Test
-  @KnownBug(failsWith = "it waits for a cache that has left")
   void aWriteWaitsForNoNeighbourThatLeftWhileHomeGaveNoProofs() {
+    here.keepGreeting();
     acquaint();
     loseHome();
     assertTrue(world.runUntil(there.leave()::isDone, SECONDS));
@@ -188,6 +189,27 @@ class SharedTokensTest {
     knownHere.clear();
     world.runFor(10 * SECONDS);
     assertTrue(write(7) <= 10 * MILLIS, "it waits for a cache that has left");
+  }
+
+  @Test
+  void norForOneThatDiedIfHomeHasThisOneOnItsRoll() {
+    isEnrolled = true;
+    loseHome();
+    neighbour.powerOff();
+    assertTrue(write(7) < 11 * MILLIS);
+    knownHere.clear();
+    world.runFor(10 * SECONDS);
+    assertEquals(0, write(8));
+  }
+
+  @Test
+  @KnownBug(failsWith = "it waits for a cache that is dead")
+  void norForOneThatDiedWhileHomeHasNoLeader() {
+    loseHome();
+    neighbour.powerOff();
+    knownHere.clear();
+    world.runFor(10 * SECONDS);
+    assertTrue(write(7) <= 10 * MILLIS, "it waits for a cache that is dead");
   }
 
   /** After 2 s the bound on staleness covers it. */
@@ -210,7 +232,7 @@ class SharedTokensTest {
 
   @Test
   @KnownBug(failsWith = "a read may miss the write")
-  void soDoesOneThatHomeNeverIntroduces() {
+  void soDoesOneThatNoLeaderHearsOf() {
     startNewcomer();
     world.runFor(10 * SECONDS);
     assertIsSeen(7);
@@ -260,7 +282,8 @@ class SharedTokensTest {
   void inASplitSiteWritesStayPromptAndEachReadTakesALaterProof() {
     acquaint();
     AtomicLong committed = new AtomicLong(1);
-    there.proveBy(nanos -> neighbour.nowNanos() - nanos >= 250 * MILLIS ? committed.get() : 0);
+    there.proveBy(
+        nanos -> neighbour.nowNanos() - nanos >= 250 * MILLIS ? committed.get() : 0, _ -> false);
     var _ = world.links().cut((_, _) -> true);
     for (int i = 0; i < 40; i++) {
       knownThere.clear();

@@ -288,7 +288,7 @@ final class Deployment {
                 .filter(peer -> !peer.name().equals(node.self().name()))
                 .toList();
     SharedTokens sharedTokens = new SharedTokens(node, node, neighbours, random);
-    sharedTokens.proveBy(cache);
+    sharedTokens.proveBy(cache, feed::isEnrolledSince);
     Uplink uplink =
         new Uplink(
             node,
