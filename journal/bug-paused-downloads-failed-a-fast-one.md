@@ -12,4 +12,4 @@
 
 **Test.** `CrowdsTest.aFullCacheEndsTheDownloadThatHasBeenPausedForLongest`.
 
-**What is left.** In two later runs on a very busy machine, 3 of 16 such responses took over 30 s, though none got an error. By reading, all forwarded bodies share one paced queue, and a body with the least window passes through it once for each 32 KB. No fix has been tried, and it has no test.
+**What is left.** In two later runs on a very busy machine, 3 of 16 such responses took over 30 s, though none got an error. By reading, all forwarded bodies share one paced queue, and a body with the least window passes through it once for each 32 KB. `CrowdsTest.aShortResponseIsNotHeldUpByDownloadsThatStartAndPause` shows it on a simulated link of 1 MB a second, and is expected to fail. No fix has been tried.

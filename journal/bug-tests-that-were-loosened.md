@@ -33,4 +33,4 @@ A reviewer who had written none of the changes found these, and they are still t
 
 Two more are restored. `FailoverTokensTest` connects again only after `08007`, and with its token. `StandbyTest` has its 20 pauses again, and [failed at the second](bug-second-pause-of-a-standby.md).
 
-Three tests went with the shortcut that [let a read pass a write](no-read-passes-a-write.md), so nothing demands any more that such a read is answered without waiting. They were `CollisionsTest.otherReadsDoNotWait`, and `aReadOfOtherRowsDoesNotWaitForTheLog` and `norDoesItWaitForAMigrationThatTheSiteLacks` in `SharedWritesTest`.
+Three tests went with the shortcut that [let a read pass a write](no-read-passes-a-write.md). They were `CollisionsTest.otherReadsDoNotWait`, and `aReadOfOtherRowsDoesNotWaitForTheLog` and `norDoesItWaitForAMigrationThatTheSiteLacks` in `SharedWritesTest`. What they demanded is now wrong for the writer's role, and still right for any other. `CollisionsTest.anotherRolesReadsDoNotWait` demands that, after each of their writes.

@@ -1,12 +1,14 @@
 package tidemark.forward;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 import static tidemark.core.Scheduler.MILLIS;
 import static tidemark.core.Scheduler.SECONDS;
 
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import tidemark.testkit.KnownBug;
 
 /** One client that reads at once, beside many that are paused or idle. */
 class CrowdsTest {
@@ -35,6 +37,29 @@ class CrowdsTest {
     assertThat(quick.text().endsWith("x!")).isTrue();
     assertThat(paused.getFirst().channel.isOpen()).isFalse();
     assertThat(paused.getLast().channel.isOpen()).isTrue();
+  }
+
+  /** It gets 32 KB at each pass through the link's queue, which the crowd keeps full. */
+  @Test
+  @KnownBug(failsWith = "the short response is still on its way")
+  void aShortResponseIsNotHeldUpByDownloadsThatStartAndPause() {
+    site.world.links().setCapacity("eu", 1_000_000);
+    for (int i = 0; i < 1_500; i++) {
+      site.caches.getFirst().connect().send(POST).setStalled(true);
+      site.run(MILLIS);
+    }
+    site.run(SECONDS);
+    site.calls.forEach(call -> call.send(SIZED.formatted(1_000_000) + "x".repeat(40_000)));
+    site.run(SECONDS);
+
+    Wire quick = site.request(POST);
+    site.run(SECONDS);
+    assertThat(site.calls).hasSize(1_501);
+    site.respond(SIZED.formatted(200_000) + "x".repeat(199_999) + "!");
+    site.run(30 * SECONDS);
+
+    assertThat(quick.channel.isOpen()).isTrue();
+    assertTrue(quick.text().endsWith("x!"), "the short response is still on its way");
   }
 
   @Test

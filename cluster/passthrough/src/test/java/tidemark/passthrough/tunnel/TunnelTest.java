@@ -218,8 +218,7 @@ class TunnelTest {
   void aSiteDoesNotTakeAStallOfItsOwnForHomesSilence() {
     for (long startNanos = 2 * SECONDS; startNanos < 5 * SECONDS; startNanos += 70 * MILLIS) {
       Rig rig = new Rig(startNanos, Weather.CALM);
-      End far = rig.open(new byte[1]);
-      far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
+      End far = ask(rig);
       rig.world.runFor(startNanos);
       rig.node.pause();
       rig.world.runFor(1_500 * MILLIS);
@@ -229,10 +228,16 @@ class TunnelTest {
     }
   }
 
+  /** Opens a stream whose answer is due in 4 s. */
+  private static End ask(Rig rig) {
+    End far = rig.open(new byte[] {1});
+    far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
+    return far;
+  }
+
   /** Its first segment is sent now, and home is paused so much later. */
   private static End queueAndPause(Rig rig, long pauseNanos) {
-    End far = rig.open(new byte[1]);
-    far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
+    End far = ask(rig);
     rig.world.runFor(SECONDS);
     rig.accepted.getFirst().awaitsTurn = true;
     rig.world.runFor(pauseNanos - SECONDS);
@@ -330,8 +335,7 @@ class TunnelTest {
   void homeHearsInTimeOfAnOverdueStreamOrTheStreamEnds() {
     for (long lostNanos = 0; lostNanos < 5 * SECONDS; lostNanos += 70 * MILLIS) {
       Rig rig = new Rig(lostNanos, Weather.CALM);
-      End far = rig.open(new byte[] {1});
-      far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
+      End far = ask(rig);
       rig.world.runFor(lostNanos);
       rig.world.links().cutSite("eu");
       boolean hasHeard = rig.accepted.stream().anyMatch(home -> home.isOverdue);
@@ -382,9 +386,8 @@ class TunnelTest {
   @Test
   void anAnswerThatKeepsComingIsWaitedForThoughHomeHoldsEachPart() {
     Rig rig = new Rig(1, Weather.CALM);
-    End far = rig.open(new byte[] {1});
+    End far = ask(rig);
     far.isWaiting = true;
-    far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
     rig.await(() -> !rig.accepted.isEmpty());
     End home = rig.accepted.getFirst();
     home.isStalled = true;
@@ -399,8 +402,7 @@ class TunnelTest {
   @KnownBug(failsWith = "no error within 5 s")
   void aStreamWhoseHomeIsLostAfterVouchingForItEndsWithinFiveSeconds() {
     Rig rig = new Rig(1, Weather.CALM);
-    End far = rig.open(new byte[] {1});
-    far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
+    End far = ask(rig);
     rig.world.runFor(4_900 * MILLIS);
     rig.world.links().cutSite("eu");
     rig.world.runFor(100 * MILLIS);
@@ -410,9 +412,8 @@ class TunnelTest {
   @Test
   void anAnswerThatStallsAgainAfterOneLatePartEndsWithinFiveSeconds() {
     Rig rig = new Rig(1, Weather.CALM);
-    End far = rig.open(new byte[] {1});
+    End far = ask(rig);
     far.isWaiting = true;
-    far.stream().expectAnswerAt(rig.node.nowNanos() + 4 * SECONDS);
     rig.world.runFor(SECONDS);
     End home = rig.accepted.getFirst();
     home.isStalled = true;

@@ -87,6 +87,7 @@ class CollisionsTest {
               EXCEPTION WHEN foreign_key_violation THEN RETURN false;
             END $$;
             """);
+    fronted.direct("CREATE ROLE reports LOGIN IN ROLE app");
     fronted.trustEveryone();
   }
 
@@ -290,6 +291,42 @@ class CollisionsTest {
     stallAnd("INSERT INTO person VALUES (#, 'p#', #, #); INSERT INTO calm VALUES (#)");
     write(groups, key % 2 == 0);
     assertEquals("1", readAsTheLogResumes(read));
+  }
+
+  /** It tries again, since on a slow machine the bound on staleness can end the stall's use. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          BEGIN | INSERT INTO person VALUES (#000) RETURNING id; person WHERE id = #
+          BEGIN | UPDATE person SET team = 1 WHERE id = 0 | SELECT random(); person WHERE id = #
+          BEGIN | INSERT INTO person VALUES (#000) ON CONFLICT DO NOTHING; person WHERE id = #
+          BEGIN | INSERT INTO person VALUES (0) ON CONFLICT (id) DO NOTHING; person WHERE team = #
+          BEGIN | SELECT attempt(#); calm WHERE id = #
+          INSERT INTO person VALUES (#); calm WHERE id = #
+          BEGIN | INSERT INTO pet VALUES (#, -1) | ROLLBACK; calm WHERE id = #
+          INSERT INTO calm VALUES (1 / 0); person WHERE id = #
+          UPDATE person SET team = 0 WHERE id = 0; person WHERE id = #
+          ALTER TABLE visit DROP IF EXISTS note, ADD note text; person WHERE id = #
+          """)
+  void anotherRolesReadsDoNotWait(String groups, String rows) throws Exception {
+    String read = "SELECT count(*) FROM " + rows;
+    try (RawClient other = new RawClient(fronted.port(Fronted.FAR), "reports")) {
+      Eventually.expect(
+          "an answer from before the write",
+          () -> {
+            last(writer, "ROLLBACK");
+            key++;
+            catchUp();
+            last(other, filled(read));
+            stallAndInsert();
+            write(groups, true);
+            return last(other, filled(read)).equals("0")
+                && "node".equals(other.parameters.get("tidemark.source"));
+          });
+    }
   }
 
   @ParameterizedTest
