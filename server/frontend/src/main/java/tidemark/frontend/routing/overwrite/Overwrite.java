@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,13 +121,16 @@ record Overwrite(
         || miss.stale().values().stream().anyMatch(prints -> gives(ANY_COLUMN, prints));
   }
 
-  /** Whether it gives a column something that may be its stale value in another spelling. */
-  boolean mayRespell(Miss miss) {
+  /** A hash of each column and value, where that may be the stale one in another spelling. */
+  IntStream respellingsOf(Miss miss) {
     return columns.stream()
         .filter(
-            column -> values.getOrDefault(column, Set.of(Prints.UNREAD)).contains(Prints.UNREAD))
-        .flatMap(column -> miss.stale().getOrDefault(column, Set.of()).stream())
-        .anyMatch(print -> print != Prints.OF_NULL);
+            column ->
+                miss.stale().getOrDefault(column, Set.of()).stream()
+                    .anyMatch(print -> print != Prints.OF_NULL))
+        .map(column -> Map.entry(column, values.getOrDefault(column, Set.of(Prints.UNREAD))))
+        .filter(given -> given.getValue().contains(Prints.UNREAD))
+        .mapToInt(Map.Entry::hashCode);
   }
 
   private boolean gives(String column, @Nullable Set<Integer> prints) {

@@ -48,6 +48,9 @@ final class StaleCopy {
   /** The hashes of the last writes that were refused for it. */
   private Set<Integer> refusedWrites = Set.of();
 
+  /** What those gave that may have been its own values, as far as the site can tell. */
+  private Set<Integer> refusedSpellings = Set.of();
+
   private long readBeforeRefusal;
 
   /** The rows of the last refusal for an unknown miss, until the next write. */
@@ -161,9 +164,12 @@ final class StaleCopy {
         && !(miss.table().isKeyedBy(write.rows()) && mayHaveItsKey(write.rows()));
   }
 
-  /** A retry has to pass though the site cannot read its values. */
+  /** A retry has to pass though the site cannot read its values, if they are new ones. */
   private boolean mayBeFirstCopy(Overwrite write, Miss outdated) {
-    return write.mayPutBack(outdated) || (refusedWrites.isEmpty() && write.mayRespell(outdated));
+    return write.mayPutBack(outdated)
+        || write
+            .respellingsOf(outdated)
+            .anyMatch(spelling -> refusedWrites.isEmpty() || refusedSpellings.contains(spelling));
   }
 
   /** Nobody reads all the columns of many queries again, so those that a write sets will do. */
@@ -195,7 +201,7 @@ final class StaleCopy {
   }
 
   private boolean isResent(Overwrite write) {
-    return miss.kind() == Miss.Kind.CHANGED && write.mayPutBack(miss);
+    return miss.kind() == Miss.Kind.CHANGED && mayBeFirstCopy(write, miss);
   }
 
   /** Moves on if all of it has been read again. */
@@ -246,6 +252,12 @@ final class StaleCopy {
             .limit(MAX_REFUSED_WRITES)
             .map(Overwrite::hashCode)
             .collect(Collectors.toSet());
+    refusedSpellings =
+        writes.stream()
+            .limit(MAX_REFUSED_WRITES)
+            .flatMapToInt(write -> write.respellingsOf(miss))
+            .boxed()
+            .collect(Collectors.toSet());
     readBeforeRefusal = refusal.lastRead;
     if (stage == Stage.HELD
         && standsForMany()
@@ -260,7 +272,7 @@ final class StaleCopy {
       }
       return;
     }
-    boolean sentCopy = writes.stream().anyMatch(write -> write.mayPutBack(miss));
+    boolean sentCopy = writes.stream().anyMatch(write -> mayBeFirstCopy(write, miss));
     afterRead =
         sentCopy && !wasReadAgain && miss.kind() == Miss.Kind.CHANGED ? afterRead : Stage.GONE;
     stageNanos = stage == Stage.REFUSED ? stageNanos : refusal.nanos;

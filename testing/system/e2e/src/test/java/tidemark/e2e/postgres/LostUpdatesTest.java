@@ -775,6 +775,17 @@ class LostUpdatesTest {
     }
   }
 
+  @Test
+  void butNotWithTheOneThatWasRefused() throws Exception {
+    List<String> again = List.of(DOCUMENT, "UPDATE @_doc SET v = '10.0.0.1/32' WHERE id = 1");
+    try (Shop shop = new Shop()) {
+      readStaleDocument(shop, "inet", "'10.0.0.1'");
+      assertEquals("40001", shop.errorsOf(again.getLast()));
+      assertEquals("40001", shop.errorsOf(again, Form.QUERIES), "sent again");
+      assertEquals("", shop.errorsOf(again, Form.QUERIES), "it is meant");
+    }
+  }
+
   private static void readStaleAndAgain(Shop shop, String type, String value) throws Exception {
     readStaleDocument(shop, type, value);
     assertEquals("", shop.errorsOf(DOCUMENT + " FOR SHARE"));
