@@ -54,6 +54,14 @@ public record Given(
     };
   }
 
+  boolean isEmpty() {
+    return switch (rows) {
+      case Run run -> run.rows.count() == 0;
+      case Kept kept -> kept.answer.split().stream().noneMatch(each -> each.type() == 'D');
+      case Large _ -> false;
+    };
+  }
+
   Answer answer() {
     return Answer.of(
         switch (rows) {

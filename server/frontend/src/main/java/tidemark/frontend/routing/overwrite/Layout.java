@@ -85,6 +85,10 @@ record Layout(int id, String name, Map<String, Field> columns, List<String> key)
     return values.keySet().containsAll(key);
   }
 
+  boolean isOneRow(Map<String, Set<Object>> values) {
+    return key.stream().allMatch(column -> values.getOrDefault(column, Set.of()).size() == 1);
+  }
+
   /** The combinations that some values allow in the first columns of its key; null if too many. */
   @Nullable List<List<Object>> prefixesIn(Map<String, Set<Object>> values, int length) {
     List<List<Object>> prefixes = List.of(List.of());

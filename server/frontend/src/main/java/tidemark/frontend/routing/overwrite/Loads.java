@@ -143,7 +143,7 @@ final class Loads {
 
   private void maybeNoteReread(Given given, long number) {
     if (!waiting.isEmpty() || !doubted.isEmpty()) {
-      rereads.add(number, given.asked(), given);
+      rereads.add(number, given.asked(), given, given.isEmpty());
     }
   }
 
@@ -164,8 +164,8 @@ final class Loads {
   }
 
   /** PostgreSQL has answered a query. */
-  void onPassedThrough(Asked asked) {
-    rereads.add(count++, asked, null);
+  void onPassedThrough(Asked asked, boolean foundNothing) {
+    rereads.add(count++, asked, null, foundNothing);
   }
 
   void onTransactionEnd() {

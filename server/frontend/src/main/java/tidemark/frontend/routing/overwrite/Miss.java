@@ -117,8 +117,16 @@ record Miss(
   }
 
   /** A list that is read again then leaves the client with its first copy of that row. */
-  boolean mayHaveLostKnownRow() {
-    return kind == Kind.VANISHED && table().isKeyedBy(rows);
+  boolean mayHaveLostRow() {
+    return kind == Kind.VANISHED
+        && (table().isKeyedBy(rows) || (inserts == Inserts.ALL && !stale.isEmpty()));
+  }
+
+  /** Whether some values single out a row that the client knows by them. */
+  boolean isSingledOutBy(Map<String, Set<Object>> values) {
+    return table().isKeyedBy(values)
+        || values.keySet().stream()
+            .anyMatch(column -> rows.containsKey(column) && !reading.tested().contains(column));
   }
 
   Layout table() {

@@ -94,7 +94,7 @@ public final class OverwriteGuard {
       if (act == Act.Plain.COMMIT || act == Act.Plain.ROLLBACK) {
         forgetTransaction();
       } else if (act instanceof Act.Harmless(Asked query) && query != null) {
-        loads.onPassedThrough(query);
+        loads.onPassedThrough(query, tag.equals("SELECT 0"));
       } else {
         ledger.take(act instanceof Act.Write write ? write.after(tag) : act, loadsBefore);
       }

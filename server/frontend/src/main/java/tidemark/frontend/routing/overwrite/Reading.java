@@ -105,6 +105,11 @@ record Reading(
     return new Reading(table, tellsRows, isSorted, isAbridged, onlyCounts, selected, named, tested);
   }
 
+  /** Whether it shows each row with one of some keys, for as long as that row exists. */
+  boolean selectsOnlyByKey() {
+    return table.isKeyedBy(selected) && table.key().containsAll(tested);
+  }
+
   /** A view or a function may read any column of any row. */
   private static boolean hidesReads(Lexemes query, List<Layout> tables, Targets targets) {
     Map<String, Definitions.Routine> routines = Layout.definitionsOf(targets).routines();

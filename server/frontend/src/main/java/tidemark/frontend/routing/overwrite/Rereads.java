@@ -24,6 +24,7 @@ final class Rereads {
     final long nanos;
     private final Asked asked;
     private final long settingsSince;
+    private final boolean foundNothing;
     private final @Nullable List<Integer> tables;
 
     /** Null if PostgreSQL has answered, or if the answer is large. */
@@ -38,6 +39,7 @@ final class Rereads {
         long nanos,
         Asked asked,
         long settingsSince,
+        boolean foundNothing,
         @Nullable List<Integer> tables,
         @Nullable Given given) {
       this.tables = tables;
@@ -45,6 +47,7 @@ final class Rereads {
       this.nanos = nanos;
       this.asked = asked;
       this.settingsSince = settingsSince;
+      this.foundNothing = foundNothing;
       this.given = given;
     }
 
@@ -108,7 +111,7 @@ final class Rereads {
     }
   }
 
-  void add(long number, Asked asked, @Nullable Given given) {
+  void add(long number, Asked asked, @Nullable Given given, boolean foundNothing) {
     List<Integer> tables = given == null ? null : given.tables();
     if (!settings.equals(asked.settings().bearingOnAnswers())) {
       settings = asked.settings().bearingOnAnswers();
@@ -124,7 +127,13 @@ final class Rereads {
     boolean isSmall = given != null && given.rowBytes() <= MAX_BYTES / 4;
     newestFirst.addFirst(
         new Reread(
-            number, routing.nowNanos(), asked, settingsSince, tables, isSmall ? given : null));
+            number,
+            routing.nowNanos(),
+            asked,
+            settingsSince,
+            foundNothing,
+            tables,
+            isSmall ? given : null));
     bytes += newestFirst.getFirst().heldBytes();
     while (newestFirst.size() > MAX_READS || bytes > MAX_BYTES) {
       bytes -= newestFirst.removeLast().heldBytes();
@@ -202,8 +211,11 @@ final class Rereads {
     if (!selected.isEmpty() && Conditions.isWithin(rows, selected)) {
       // A page of a list may lack the row, and so may another tenant's list.
       boolean isWhole =
-          !miss.mayHaveLostKnownRow() && !reading.isAbridged() && read.settingsSince <= after;
-      if (isWhole || table.key().stream().allMatch(key -> isOne(selected.get(key)))) {
+          !miss.mayHaveLostRow() && !reading.isAbridged() && read.settingsSince <= after;
+      boolean isOfThatRow =
+          table.isOneRow(selected)
+              && !(miss.mayHaveLostRow() && !reading.selectsOnlyByKey() && read.foundNothing);
+      if (isWhole || isOfThatRow) {
         return true;
       }
     }
@@ -212,10 +224,6 @@ final class Rereads {
         && read.keys
             .computeIfAbsent(table, _ -> keysIn(given.answer(), reading, operands))
             .contains(table.keysIn(rows));
-  }
-
-  private static boolean isOne(@Nullable Set<Object> values) {
-    return values != null && values.size() == 1;
   }
 
   private static Set<Map<String, Set<Object>>> keysIn(

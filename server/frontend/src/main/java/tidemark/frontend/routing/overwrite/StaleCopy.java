@@ -51,6 +51,9 @@ final class StaleCopy {
   /** What those gave that may have been its own values, as far as the site can tell. */
   private Set<Integer> refusedSpellings = Set.of();
 
+  /** Whether it has caused just one refusal, of an update of a row that had left its list. */
+  private boolean wasRefusedForLostRow;
+
   private long readBeforeRefusal;
 
   /** The rows of the last refusal for an unknown miss, until the next write. */
@@ -135,7 +138,7 @@ final class StaleCopy {
     if (ofWritten != null && stage != Stage.GONE && stage != Stage.READ_AGAIN) {
       now = rowRefusedNanos == null ? afterRead : Stage.GONE;
       sinceNanos = ofWritten.nanos;
-    } else if (asking != null && now == Stage.HELD && restsOnNewerList(write, asking)) {
+    } else if (asking != null && restsOnNewerList(write, asking, now)) {
       now = afterRead;
       sinceNanos = asking.nanos;
     }
@@ -157,11 +160,23 @@ final class StaleCopy {
     };
   }
 
-  /** Once a whole list is read again, a row that it has lost matters only to a write by key. */
-  private boolean restsOnNewerList(Overwrite write, Rereads.Asking asking) {
-    return !miss.reading().isAbridged()
+  /** Once a whole list is read again, a row that it has lost matters only to a write to that. */
+  private boolean restsOnNewerList(Overwrite write, Rereads.Asking asking, Stage now) {
+    return (now == Stage.HELD ? !(isOfListedRow() && miss.reading().isAbridged()) : awaitsLostRow())
         && asking.hasReadAfter(lastRead, miss.table())
-        && !(miss.table().isKeyedBy(write.rows()) && mayHaveItsKey(write.rows()));
+        && !singlesOutRow(write);
+  }
+
+  private boolean singlesOutRow(Overwrite write) {
+    return write.kind() == Overwrite.Kind.INSERT
+        ? miss.table().isKeyedBy(write.rows())
+            && miss.table().isKeyedBy(miss.rows())
+            && mayHaveItsKey(write.rows())
+        : miss.isSingledOutBy(write.rows());
+  }
+
+  private boolean awaitsLostRow() {
+    return stage == Stage.REFUSED && wasRefusedForLostRow;
   }
 
   /** A retry has to pass though the site cannot read its values, if they are new ones. */
@@ -220,13 +235,24 @@ final class StaleCopy {
     }
   }
 
-  /** The same query then replaces it only by showing its row. A retry's has to do in any case. */
+  /** The same query then replaces it only by showing its row. A retry's has to do in the end. */
   private boolean mayHaveLeftAnswer(Rereads.Asking asking) {
-    return stage == Stage.HELD
-        && (miss.mayHaveLostKnownRow()
-            || miss.reading().isAbridged()
-            || asking.hadOtherSettingsThan(lastRead))
-        && miss.kind() != Miss.Kind.APPEARED
+    if (stage != Stage.HELD) {
+      return awaitsLostRow();
+    }
+    return mayHaveLeftList()
+        || (isOfListedRow()
+            && (miss.reading().isAbridged() || asking.hadOtherSettingsThan(lastRead)));
+  }
+
+  /** Whether its row may still exist, though the query no longer gives it. */
+  private boolean mayHaveLeftList() {
+    return miss.mayHaveLostRow() && !miss.reading().selectsOnlyByKey();
+  }
+
+  /** Whether only the answer, and not the query, told the client of its keys. */
+  private boolean isOfListedRow() {
+    return miss.kind() != Miss.Kind.APPEARED
         && miss.table().isKeyedBy(miss.rows())
         && !miss.table().isKeyedBy(miss.reading().selected());
   }
@@ -275,6 +301,12 @@ final class StaleCopy {
     boolean sentCopy = writes.stream().anyMatch(write -> mayBeFirstCopy(write, miss));
     afterRead =
         sentCopy && !wasReadAgain && miss.kind() == Miss.Kind.CHANGED ? afterRead : Stage.GONE;
+    wasRefusedForLostRow =
+        stage == Stage.HELD
+            && mayHaveLeftList()
+            && miss.table().isOneRow(miss.rows())
+            && writes.stream()
+                .anyMatch(write -> write.kind() == Overwrite.Kind.UPDATE && singlesOutRow(write));
     stageNanos = stage == Stage.REFUSED ? stageNanos : refusal.nanos;
     stage = Stage.REFUSED;
     lastRead = refusal.lastRead;

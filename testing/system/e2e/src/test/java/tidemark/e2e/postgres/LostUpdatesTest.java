@@ -476,7 +476,7 @@ class LostUpdatesTest {
 
   private static final List<Story> STORIES =
       Stream.of(LOSING, HARMLESS, HARMLESS_IN_TURN, HARMLESS_BY_LOG).flatMap(List::stream).toList();
-  private static final int TABLES = STORIES.size() + 144;
+  private static final int TABLES = STORIES.size() + 168;
   private static final Pattern NUMBER = Pattern.compile("(?<== )\\d+");
   private static final AtomicInteger tablesTaken = new AtomicInteger(STORIES.size());
 
@@ -1015,9 +1015,33 @@ class LostUpdatesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
   void norDoesSuchAListWithoutKeys() throws Exception {
     saveAfterTheSameQuery("SELECT owner, total FROM @ WHERE note = ''", TAKE, "SELECT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id = 1", "id IN (1, 2)", "id IN (1, 2) ORDER BY id LIMIT 1"})
+  void norDoesOneThatSelectsByKeys(String keys) throws Exception {
+    saveAfterTheSameQuery("SELECT * FROM @ WHERE note = '' AND " + keys, TAKE, "SELECT");
+  }
+
+  @Test
+  void norDoesItExcuseAWriteThatNamesTheRowByAnotherColumn() throws Exception {
+    try (Shop shop = new Shop()) {
+      readStaleAndAgain(shop, "SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
+      assertEquals("", shop.errorsOf("UPDATE @ SET total = 1 WHERE owner = 'o2'"));
+      assertEquals("40001", shop.errorsOf("UPDATE @ SET total = 1 WHERE owner = 'o1'"));
+    }
+  }
+
+  @Test
+  void norDoesItAfterOneRefusal() throws Exception {
+    try (Shop shop = new Shop()) {
+      String poll = readStaleAndAgain(shop, "SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
+      assertEquals("40001", shop.errorsOf(SAVE));
+      assertEquals("40001", shop.errorsOf(List.of(poll, SAVE), Form.QUERIES), "sent again");
+      assertEquals("", shop.errorsOf(List.of(poll, SAVE), Form.QUERIES), "it is meant");
+    }
   }
 
   @Test
@@ -1076,7 +1100,8 @@ class LostUpdatesTest {
     }
   }
 
-  private static void readStaleAndAgain(Shop shop, String query, String change, String between)
+  /** Gives the query as it was sent. */
+  private static String readStaleAndAgain(Shop shop, String query, String change, String between)
       throws Exception {
     List<String> sent = new ArrayList<>();
     shop.readStale(
@@ -1089,6 +1114,7 @@ class LostUpdatesTest {
         });
     shop.awaitLocal(sent.getLast(), Form.QUERIES);
     assertEquals("", shop.errorsOf(List.of(between, sent.getLast()), Form.QUERIES));
+    return sent.getLast();
   }
 
   @Test
