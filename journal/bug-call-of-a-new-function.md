@@ -1,4 +1,4 @@
-# A function that has just been made writes a stale value back (open)
+# A function that had just been made or changed wrote a stale value back
 
 **Found by** the tester who checked a record of requests against the promises.
 
@@ -6,8 +6,12 @@
 
 **Cause.** The site's catalog lists only users' routines, so it took a name that it lacked for one of PostgreSQL's own, which write to no table. A query that seemed harmless asked home for no proof that this catalog was still the current one.
 
-**A fix that was undone.** After a read that may be stale, a query asked for that proof if it called a name that the site knew neither as a user's nor as PostgreSQL's. The call was then refused, as it should be. But the site does not know all of PostgreSQL's functions, so a plain read could get `40001` too. `ProofTest` showed that in four runs of four, on `random()` spelled with an escape. Our guess is that an ORM's own look at the catalog, just after its migration, could fail likewise.
+**A fix that was undone.** After a read that may be stale, a query asked for that proof if it called a name that the site knew neither as a user's nor as PostgreSQL's. Any doubt of home's then refused it. But home also doubts what it merely cannot read, so a plain read could get `40001` too. `ProofTest` showed that in four runs of four, on `random()` spelled with an escape.
 
-**What to try next.** Give the site the names of all of PostgreSQL's functions, or have home refuse such a query only if it proves to write.
+**Fix.** Such a query asks for the proof again, and so does any call of a user's function. If nothing else in its transaction seems to write, only a doubt that names written tables can refuse it.
 
-**Tests.** In `LostUpdatesTest`, `itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard` and `andForOneThatHasJustBeenChangedToWrite` are expected to fail.
+**Cost.** Home takes one more look at its catalog for such a query, while the session has a read in doubt. Where home doubts all code, as beside a compiled operator that may write, the query takes another round trip.
+
+**Open.** A new function whose SQL is computed still passes. Home's doubt of it is the same as that of the escaped name, and refusing those is the fix that was undone.
+
+**Tests.** In `LostUpdatesTest`, `itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard` and `andForOneThatHasJustBeenChangedToWrite`. `andForANewOneThatComputesItsWrite` shows what is open.

@@ -10,6 +10,6 @@
 
 **Cost.** In that time, any other call counts as a write that the site cannot read.
 
-A function that is too new for the site's catalog [still passes in the same way](bug-call-of-a-new-function.md).
+A function that was too new for the site's catalog [passed in the same way](bug-call-of-a-new-function.md).
 
 **Test.** `ActsTest.soItsCallIsNotTakenForAPlainRead`.

@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import tidemark.frontend.routing.text.Harm;
+import tidemark.sql.imprint.Targets;
 
 /** What one statement does, as far as lost updates go. */
 sealed interface Act {
@@ -48,7 +50,14 @@ sealed interface Act {
   }
 
   /** It writes only by what home may find behind its words. */
-  record Harmless(@Nullable Asked query) implements Act {}
+  record Harmless(@Nullable Asked query) implements Act {
+    /** Only then can a migration of which the site has not heard make it write. */
+    boolean mayCallUsersRoutine(Targets targets) {
+      return query != null
+          && query.text().traits().routines.stream()
+              .anyMatch(name -> Harm.mayBeUsers(name, Layout.definitionsOf(targets)));
+    }
+  }
 
   record Savepoint(String name) implements Act {}
 

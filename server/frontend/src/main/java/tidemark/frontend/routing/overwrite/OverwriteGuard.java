@@ -124,6 +124,12 @@ public final class OverwriteGuard {
   /** That of the oldest catalog by which it has read the transaction's statements; or 0. */
   private long catalogTs;
 
+  /**
+   * Whether all that rests on that catalog is calls which only read by it. Those are refused only
+   * if home names tables that they write, since it also doubts what it merely cannot read.
+   */
+  private boolean onlySeemsToRead;
+
   /** How many loads had been made before the last of those that may have written. */
   private long loadsBeforeWrite;
 
@@ -144,6 +150,9 @@ public final class OverwriteGuard {
 
   /** When home doubted that catalog; 0 unless it awaits a {@link Ruling}. */
   private long doubtedNanos;
+
+  /** Whether that doubt shows no write where the site has seen none. */
+  private boolean isDoubtIdle;
 
   /** The {@link State#transactionsEnded} before the transaction that it follows. */
   private long transaction;
@@ -355,7 +364,9 @@ public final class OverwriteGuard {
           asked == null
               ? List.of(Act.Plain.ANYTHING)
               : reader.of(asked, asked.operands(client.routing), targets);
-      if (sight != null && acts.stream().anyMatch(act -> restsOnCatalog(act, hasOwnLoads))) {
+      boolean mayWrite = acts.stream().anyMatch(act -> restsOnCatalog(act, hasOwnLoads));
+      if (sight != null && (mayWrite || mayCallUsersRoutine(acts, targets))) {
+        onlySeemsToRead = !mayWrite && (onlySeemsToRead || catalogTs == 0);
         catalogTs = catalogTs == 0 ? sight.closedTs() : Math.min(catalogTs, sight.closedTs());
         loadsBeforeWrite = loads.count();
       }
@@ -370,6 +381,13 @@ public final class OverwriteGuard {
     return hasOwnLoads
         ? act instanceof Act.Write || act instanceof Act.Harmless
         : act instanceof Act.Write && !act.mayWriteAnything();
+  }
+
+  private static boolean mayCallUsersRoutine(List<Act> acts, @Nullable Targets targets) {
+    return targets != null
+        && acts.stream()
+            .anyMatch(
+                act -> act instanceof Act.Harmless query && query.mayCallUsersRoutine(targets));
   }
 
   /** Writes and loads are matched by names, which a migration between them may have changed. */
@@ -489,6 +507,7 @@ public final class OverwriteGuard {
     Suspicion suspicion = mayCommit(group) ? suspect() : Suspicion.NONE;
     if (suspicion.refusal != null && mayHomeClear(suspicion, group)) {
       catalogTs = Note.Prove.NO_CATALOG;
+      onlySeemsToRead = false;
       loadsBeforeWrite = loads.count();
       unplaced = suspicion.writes.getFirst();
     } else if (suspicion.refusal != null) {
@@ -561,6 +580,7 @@ public final class OverwriteGuard {
         named != null && now != null && loads.all().allMatch(load -> load.knewAll(named, now))
             ? named
             : null;
+    isDoubtIdle = named == null && onlySeemsToRead;
     doubtedNanos = client.routing.nowNanos() | 1;
   }
 
@@ -568,6 +588,9 @@ public final class OverwriteGuard {
   public Ruling ruleOnDoubt() {
     if (doubtedNanos == 0) {
       return Ruling.NONE;
+    } else if (isDoubtIdle) {
+      doubtedNanos = 0;
+      return Ruling.COMMIT;
     }
     loads.want(unplaced);
     loads.look();

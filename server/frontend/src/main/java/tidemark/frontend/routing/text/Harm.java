@@ -38,6 +38,12 @@ public final class Harm {
     return new Harm(definitions).mayWrite(routine);
   }
 
+  /** False only for the names that the site knows to be PostgreSQL's alone. */
+  public static boolean mayBeUsers(String routine, Definitions definitions) {
+    return definitions.routines().containsKey(routine)
+        || !(Traits.isKnownToRead(routine) || ACTING.matcher(routine).matches());
+  }
+
   private boolean mayWrite(String name) {
     Definitions.Routine routine = definitions.routines().get(name);
     if (routine == null || !seen.add(name)) {

@@ -1233,13 +1233,11 @@ class LostUpdatesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
   void itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard() throws Exception {
     callThriceBeforeTheSiteHearsOf("@_new()");
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
   void andForOneThatHasJustBeenChangedToWrite() throws Exception {
     callThriceBeforeTheSiteHearsOf("@_old()");
   }
