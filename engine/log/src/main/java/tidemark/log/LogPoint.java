@@ -130,6 +130,27 @@ public final class LogPoint {
             .walk(range, afterTs, change -> change.commitTs() > throughTs);
   }
 
+  /**
+   * The keys of an index that the commits after one timestamp, and up to another, have touched.
+   * Null if the log cannot name them all, or not in a few steps.
+   */
+  public @Nullable List<byte[]> keysTouchedBetween(int indexId, long afterTs, long throughTs) {
+    RecentChanges.IndexLog index = log.index(indexId);
+    PassingStamps passing = index == null ? null : index.passing;
+    if ((index != null && index.touchedTs > afterTs)
+        || (passing != null && passing.lastTs() > afterTs)
+        || !List.of().equals(bulksBetween(indexId, afterTs, throughTs))) {
+      return null;
+    }
+    List<KeyChange> changes = changesAfter(KeyRange.all(indexId), afterTs, MAX_STEPS_FOR_A_PART);
+    return changes == null
+        ? null
+        : changes.stream()
+            .filter(change -> change.commitTs() <= throughTs)
+            .map(KeyChange::key)
+            .toList();
+  }
+
   private long touchedTs(int indexId) {
     RecentChanges.IndexLog index = log.index(indexId);
     if (index == null) {

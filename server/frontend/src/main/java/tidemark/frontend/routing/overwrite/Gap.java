@@ -37,16 +37,10 @@ record Gap(UUID history, long afterTs, long throughTs) {
 
   /** Whether the log shows that none of these commits has touched any of some rows. */
   boolean spares(Layout table, Map<String, Set<Object>> rows, @Nullable LogSight sight) {
-    if (throughTs == 0
-        || sight == null
-        || !sight.history().equals(history)
-        || sight.closedTs() < throughTs
-        || !sight.isUntouchedSince(List.of(table.id() | Footprint.DEFINITION), afterTs)) {
+    if (sight == null || !isShownBy(sight, table)) {
       return false;
     }
-    int exact =
-        (int) table.key().stream().map(table.columns()::get).takeWhile(Gap::isExact).count();
-    for (int length = exact; length > 0; length--) {
+    for (int length = exactColumnsOf(table); length > 0; length--) {
       List<List<Object>> prefixes = table.prefixesIn(rows, length);
       if (prefixes != null) {
         return prefixes.stream()
@@ -55,6 +49,26 @@ record Gap(UUID history, long afterTs, long throughTs) {
       }
     }
     return false;
+  }
+
+  /** The keys of all the rows that these commits have touched; null if the log cannot tell. */
+  @Nullable KeyPrints touchedIn(Layout table, @Nullable LogSight sight) {
+    if (sight == null || !isShownBy(sight, table) || exactColumnsOf(table) < table.key().size()) {
+      return null;
+    }
+    List<byte[]> keys = sight.point().keysTouchedBetween(table.id(), afterTs, throughTs);
+    return keys == null ? null : KeyPrints.ofEncoded(table, keys);
+  }
+
+  private boolean isShownBy(LogSight sight, Layout table) {
+    return throughTs != 0
+        && sight.history().equals(history)
+        && sight.closedTs() >= throughTs
+        && sight.isUntouchedSince(List.of(table.id() | Footprint.DEFINITION), afterTs);
+  }
+
+  private static int exactColumnsOf(Layout table) {
+    return (int) table.key().stream().map(table.columns()::get).takeWhile(Gap::isExact).count();
   }
 
   /** A column may round the time that it is given. */

@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,20 @@ final class KeyPrints {
   static @Nullable KeyPrints of(Layout table, Map<String, Set<Object>> rows) {
     List<List<Object>> keys = table.prefixesIn(rows, table.key().size());
     return keys == null ? null : new KeyPrints(keys.stream().mapToLong(KeyPrints::printOf));
+  }
+
+  /** Null unless each is a whole key of the table, as its primary index has them. */
+  static @Nullable KeyPrints ofEncoded(Layout table, List<byte[]> keys) {
+    LongStream.Builder prints = LongStream.builder();
+    for (byte[] encoded : keys) {
+      List<@Nullable Object> columns = Keys.decode(encoded);
+      List<Object> key = columns.stream().filter(Objects::nonNull).toList();
+      if (key.size() != table.key().size() || key.size() != columns.size()) {
+        return null;
+      }
+      prints.add(printOf(key));
+    }
+    return new KeyPrints(prints.build());
   }
 
   /** Null if there are too many, or if the keys of any are not known. */

@@ -128,7 +128,7 @@ final class Load {
    * One that stands for several settled ones, in order. It keeps apart those whose keys it knows.
    */
   static Load summaryOf(List<Load> all) {
-    record Group(Layout table, boolean isKeyed) {}
+    record Group(Layout table, boolean isKeyed, boolean hasKeysOfLog) {}
     Load last = all.getLast();
     Gap gap = all.stream().map(load -> load.gap).reduce(Gap::and).orElseThrow();
     Map<Group, List<Miss>> groups = new LinkedHashMap<>();
@@ -136,7 +136,8 @@ final class Load {
       for (Miss miss : load.missesForSummary()) {
         groups
             .computeIfAbsent(
-                new Group(miss.table(), miss.knownKeys() != null), _ -> new ArrayList<>())
+                new Group(miss.table(), miss.knownKeys() != null, miss.hasKeysOfLog()),
+                _ -> new ArrayList<>())
             .add(miss);
       }
     }
@@ -159,7 +160,29 @@ final class Load {
     }
     copies().forEach(copy -> copy.follow(asking, rereads));
     forgetWhatIsGone();
-    return copies().stream().filter(StaleCopy::belongsInSummary).map(StaleCopy::unrefused).toList();
+    return copies().stream()
+        .filter(StaleCopy::belongsInSummary)
+        .map(copy -> copy.unrefused(withKeys(copy.miss)))
+        .toList();
+  }
+
+  /** For an answer that was too large to compare, or that there was no room to keep. */
+  private void maybeLearnKeys() {
+    if (isSettled && !hasConsultedLog && (given == null || given.rowBytes() > Aside.MAX_BYTES)) {
+      copies().stream()
+          .filter(copy -> copy.miss.kind() == Miss.Kind.UNKNOWN)
+          .forEach(copy -> copy.miss = withKeys(copy.miss));
+    }
+  }
+
+  /** The log will not know for long which rows a read without keys may have missed. */
+  private Miss withKeys(Miss miss) {
+    if (miss.knownKeys() != null || isSummary()) {
+      return miss;
+    }
+    KeyPrints touched =
+        gap.touchedIn(miss.table(), routing.backend.sight(0, Read.MAX_STALENESS_NANOS));
+    return touched == null ? miss : miss.within(touched);
   }
 
   private boolean wasAskedAgainOf(Layout table) {
@@ -252,6 +275,7 @@ final class Load {
     if (refusal.writes().stream().noneMatch(this::isNamedBy)) {
       return;
     }
+    maybeLearnKeys();
     for (StaleCopy copy : copies()) {
       StaleCopy.Refusal its = decidedBy(copy, refusal, isOfItsTransaction);
       boolean wasReadAgain = copy.wasReadAgainFor(its.writes(), rereads);
@@ -333,6 +357,7 @@ final class Load {
 
   /** Its transaction is over. */
   void forgetWhatIsGone() {
+    maybeLearnKeys();
     if (isSettled && copies != null) {
       long nowNanos = routing.nowNanos();
       // The log will not show for ever that a row has only made way for another.

@@ -88,13 +88,23 @@ record Miss(
 
   /** The same for a session's older ones. It does not know which row had which value. */
   static Miss summaryOf(List<Miss> all) {
-    Kind kind = KeyPrints.ofAll(all) == null ? Kind.UNKNOWN : Kind.MANY;
+    Kind kind =
+        KeyPrints.ofAll(all) == null || all.getFirst().hasKeysOfLog() ? Kind.UNKNOWN : Kind.MANY;
     Miss covering = covering(all, kind, Reading.anyOf(all.getFirst().table()), Inserts.NONE);
     return covering.with(covering.columns, Map.of());
   }
 
   Miss with(Set<String> otherColumns, Map<String, Set<Integer>> otherStale) {
     return new Miss(kind, reading, rows, otherColumns, otherStale, Map.of(), inserts, covered);
+  }
+
+  /** The same, where only the log can tell which rows it may be of. */
+  Miss within(KeyPrints touched) {
+    return new Miss(Kind.UNKNOWN, reading, rows, columns, stale, replaced, inserts, touched);
+  }
+
+  boolean hasKeysOfLog() {
+    return kind == Kind.UNKNOWN && covered != null;
   }
 
   Miss without(Set<Map<String, Set<Object>>> keys) {

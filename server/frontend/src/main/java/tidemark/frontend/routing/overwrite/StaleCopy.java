@@ -34,7 +34,9 @@ final class StaleCopy {
     GONE
   }
 
-  final Miss miss;
+  /** It is replaced only by one that knows more of its keys. */
+  Miss miss;
+
   private Stage stage = Stage.HELD;
   private Stage afterRead = Stage.READ_AGAIN;
   private long stageNanos;
@@ -127,7 +129,7 @@ final class StaleCopy {
     Rereads.Asking asking = load.asking();
     follow(asking, rereads);
     // A client that writes without reading would otherwise be refused for each row of the table.
-    if (told != null && !repeatsRefused(write, rereads)) {
+    if (told != null && !miss.hasKeysOfLog() && !repeatsRefused(write, rereads)) {
       stage = rereads.lastOf(seenBy(write), told, readBeforeRefusal) == null ? Stage.GONE : stage;
       told = null;
     }
@@ -318,8 +320,8 @@ final class StaleCopy {
   }
 
   /** Its miss without the rows of which the client has been told. */
-  Miss unrefused() {
-    return refusedRows.isEmpty() ? miss : miss.without(refusedRows.keySet());
+  Miss unrefused(Miss keyed) {
+    return refusedRows.isEmpty() ? keyed : keyed.without(refusedRows.keySet());
   }
 
   /** It is of a summary that takes another's place. */

@@ -1315,10 +1315,18 @@ class LostUpdatesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the second row ==> expected: <40001> but was: <>")
   void norIfItReadsOnlySomethingElse() throws Exception {
     try (Shop shop = new Shop()) {
       readMegabytesStale(shop);
+      saveTwoWithoutRetries(shop, List.of(LINES));
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "the second row ==> expected: <40001> but was: <>")
+  void norIfThousandsOfRowsHadChanged() throws Exception {
+    try (Shop shop = new Shop()) {
+      readMegabytesStale(shop, 3_000, 3_000);
       saveTwoWithoutRetries(shop, List.of(LINES));
     }
   }
@@ -1331,12 +1339,17 @@ class LostUpdatesTest {
 
   /** The answer is too large to be compared. */
   private static void readMegabytesStale(Shop shop) throws Exception {
+    readMegabytesStale(shop, 800, 2);
+  }
+
+  private static void readMegabytesStale(Shop shop, int rows, int changed) throws Exception {
     shop.home.run(
         shop.sql(
-            "CREATE TABLE @_many (id int PRIMARY KEY, n int, body text); INSERT INTO @_many SELECT g, 0, repeat('x', 1500) FROM generate_series(1, 800) g"));
+            "CREATE TABLE @_many (id int PRIMARY KEY, n int, body text); INSERT INTO @_many SELECT g, 0, repeat('x', 1500) FROM generate_series(1, %d) g"
+                .formatted(rows)));
     shop.learnCatalog();
     String all = "SELECT * FROM @_many ORDER BY id";
-    shop.readStaleAlone(all, "UPDATE @_many SET n = n + 10 WHERE id < 3", Form.QUERIES);
+    shop.readStaleAlone(all, "UPDATE @_many SET n = n + 10 WHERE id <= " + changed, Form.QUERIES);
     shop.awaitLocal(shop.sql(all), Form.QUERIES);
   }
 
