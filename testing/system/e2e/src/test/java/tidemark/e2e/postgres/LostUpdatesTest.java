@@ -613,6 +613,17 @@ class LostUpdatesTest {
     }
   }
 
+  @Test
+  @KnownBug(failsWith = "the save ==> expected: <> but was: <40001>")
+  void soDoesASaveAfterAReadThatHasMissedOnlyTheDropOfAColumn() throws Exception {
+    try (Shop shop = new Shop()) {
+      shop.reset = "ALTER TABLE @ ADD IF NOT EXISTS spare int DEFAULT 7;" + RESET;
+      shop.readStaleAlone(ROW, "ALTER TABLE @ DROP spare", Form.QUERIES);
+      shop.awaitLocal(shop.sql(ROW), Form.QUERIES);
+      assertEquals("", shop.errorsOf(SAVE), "the save");
+    }
+  }
+
   /** Gives what has gone wrong, if anything. */
   private static String play(Story story, List<Form> forms, String error) throws Exception {
     Map<Form, String> errors = new TreeMap<>();
@@ -1045,6 +1056,21 @@ class LostUpdatesTest {
   }
 
   @Test
+  @KnownBug(failsWith = "once it is summed up ==> expected: <40001> but was: <>")
+  void norDoesItOnceManyStaleReadsHaveFollowed() throws Exception {
+    // Nothing shows when they are summed up, so each try leaves more time for that.
+    for (int seconds : List.of(0, 10, 60)) {
+      try (Shop shop = new Shop()) {
+        readStaleAndAgain(shop, "SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
+        shop.reset = "SELECT";
+        readManyStale(shop, ONE_OF_MANY);
+        Thread.sleep(1_000L * seconds);
+        assertEquals("40001", shop.errorsOf(SAVE), "once it is summed up");
+      }
+    }
+  }
+
+  @Test
   void butAWorkerThatHasPolledAgainCanClaimAndAddJobs() throws Exception {
     try (Shop shop = new Shop()) {
       readStaleAndAgain(shop, "SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
@@ -1234,22 +1260,30 @@ class LostUpdatesTest {
 
   @Test
   void itHoldsOutsideATransactionForAFunctionOfWhichTheSiteHasNotHeard() throws Exception {
-    callThriceBeforeTheSiteHearsOf("@_new()");
+    callThriceBeforeTheSiteHearsOf("@_new()", "RETURN @_set(1, 1)");
   }
 
   @Test
   void andForOneThatHasJustBeenChangedToWrite() throws Exception {
-    callThriceBeforeTheSiteHearsOf("@_old()");
+    callThriceBeforeTheSiteHearsOf("@_old()", "RETURN @_set(1, 1)");
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void andForANewOneThatComputesItsWrite() throws Exception {
+    callThriceBeforeTheSiteHearsOf(
+        "@_new()",
+        "LANGUAGE plpgsql AS $$ BEGIN EXECUTE lower('UP' || 'DATE @ SET total = 1'); RETURN 1; END $$");
   }
 
   /** One call may be refused by luck. */
-  private static void callThriceBeforeTheSiteHearsOf(String call) throws Exception {
+  private static void callThriceBeforeTheSiteHearsOf(String call, String body) throws Exception {
     for (int i = 0; i < 3; i++) {
-      callBeforeTheSiteHearsOf(call);
+      callBeforeTheSiteHearsOf(call, body);
     }
   }
 
-  private static void callBeforeTheSiteHearsOf(String call) throws Exception {
+  private static void callBeforeTheSiteHearsOf(String call, String body) throws Exception {
     String sender = fronted.direct("SELECT active_pid FROM pg_replication_slots WHERE active");
     Eventually.expect(
         "a call while the site still has a catalog",
@@ -1261,8 +1295,7 @@ class LostUpdatesTest {
             signal("STOP", sender);
             try {
               shop.home.run(
-                  shop.sql(
-                      "CREATE OR REPLACE FUNCTION " + call + " RETURNS int RETURN @_set(1, 1)"));
+                  shop.sql("CREATE OR REPLACE FUNCTION " + call + " RETURNS int " + body));
               String errors = shop.errorsOf("SELECT " + call + " WHERE random() < 2");
               if (errors.equals("53000")) {
                 return false;
