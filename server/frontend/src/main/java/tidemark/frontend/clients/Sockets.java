@@ -30,8 +30,13 @@ public final class Sockets {
    * that the client still writes to resets it and may destroy what it has not read.
    */
   public static void closeAfter(Channel channel, @Nullable Object lastWord) {
+    closeAfter(channel, lastWord, 0);
+  }
+
+  /** The same, with more than the usual minute to send in. */
+  public static void closeAfter(Channel channel, @Nullable Object lastWord, long extraMillis) {
     channel.config().setAutoRead(true);
-    Future<?> deadline = closeIn(channel, SEND_MILLIS);
+    Future<?> deadline = closeIn(channel, SEND_MILLIS + extraMillis);
     channel.closeFuture().addListener(closed -> deadline.cancel(false));
     channel
         .writeAndFlush(lastWord == null ? Unpooled.EMPTY_BUFFER : lastWord)

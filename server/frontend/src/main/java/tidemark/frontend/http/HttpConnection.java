@@ -50,6 +50,10 @@ import tidemark.passthrough.wire.PostgresLogin;
 final class HttpConnection extends ChannelInboundHandlerAdapter implements Client {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
   private static final long IDLE_SECONDS = 60;
+
+  /** A body earns the time that it takes at this rate. */
+  private static final long SLOWEST_BYTES_PER_SECOND = 3 << 10;
+
   private static final int REQUEST_OVERHEAD_BYTES = 1024;
   private static final long MODE_LOOK_MILLIS = 50;
   private static final int MODE_LOOKS = 60;
@@ -76,7 +80,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
 
   private boolean advancing;
   private boolean closing;
-  private boolean answeredLately = true;
+
+  /** Checks for idleness since a request last began or was answered. */
+  private int quietChecks;
+
+  private long checkedRequests;
+  private int responseBytes;
 
   HttpConnection(HttpPort port, Channel channel, RequestReader reader) {
     this.port = port;
@@ -107,10 +116,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   }
 
   private void closeIfIdle() {
-    if (!answeredLately && current == null) {
+    if (current != null || checkedRequests != reader.begunRequests()) {
+      quietChecks = 0;
+      checkedRequests = reader.begunRequests();
+    }
+    int movingBytes = reader.bodyBytes() + (Clients.unsentBytes(channel) > 0 ? responseBytes : 0);
+    if (IDLE_SECONDS * quietChecks++ > movingBytes / SLOWEST_BYTES_PER_SECOND) {
       Sockets.close(channel);
     }
-    answeredLately = false;
   }
 
   @Override
@@ -417,7 +430,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
   private void respond(Response response) {
     Received request = Objects.requireNonNull(current);
     current = null;
-    answeredLately = true;
+    quietChecks = 0;
+    responseBytes = response.body().length;
     closing =
         request.refusal() != null
             || isBeyondLimit
@@ -439,7 +453,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Clien
       message.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, BasicLogin.CHALLENGE);
     }
     if (closing) {
-      Sockets.closeAfter(channel, message);
+      Sockets.closeAfter(channel, message, 1000L * responseBytes / SLOWEST_BYTES_PER_SECOND);
     } else {
       Sockets.send(channel, message);
     }

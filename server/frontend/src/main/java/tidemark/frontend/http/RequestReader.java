@@ -35,6 +35,17 @@ final class RequestReader extends ChannelInboundHandlerAdapter {
   private @Nullable HttpRequest head;
   private ByteWriter body = new ByteWriter();
   private boolean refused;
+  private long begunRequests;
+
+  /** How many requests have begun to arrive. */
+  long begunRequests() {
+    return begunRequests;
+  }
+
+  /** How much has come of a body that is not yet whole. */
+  int bodyBytes() {
+    return body.size();
+  }
 
   int heldBytes() {
     return body.array().length;
@@ -54,6 +65,7 @@ final class RequestReader extends ChannelInboundHandlerAdapter {
   private void read(ChannelHandlerContext context, HttpObject part) {
     if (part instanceof HttpRequest request) {
       head = request;
+      begunRequests++;
     }
     HttpRequest request = Objects.requireNonNull(head);
     int arriving = part instanceof HttpContent content ? content.content().readableBytes() : 0;

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -15,6 +17,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.Metrics;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
@@ -73,6 +77,67 @@ class HttpPortTest {
     String response = receive(extra);
     assertFalse(extra.isOpen());
     return response;
+  }
+
+  private void passMinute() {
+    channel.advanceTimeBy(1, TimeUnit.MINUTES);
+    channel.runPendingTasks();
+  }
+
+  /** The connection has been idle for a minute by then. */
+  private void beginUpload() {
+    channel.freezeTime();
+    channel.runPendingTasks();
+    assertEquals("200 ok\n", send("GET /healthz HTTP/1.1\r\n\r\n"));
+    passMinute();
+    assertEquals("", send("GET /healthz HTTP/1.1\r\nContent-Length: 2000000\r\n\r\n"));
+  }
+
+  @Test
+  void aSteadyUploadMayTakeManyMinutes() {
+    beginUpload();
+    for (int minute = 1; minute <= 10; minute++) {
+      passMinute();
+      assertTrue(channel.isOpen(), "closed in minute " + minute);
+      assertEquals(minute < 10 ? "" : "200 ok\n", send("x".repeat(200_000)));
+    }
+  }
+
+  @Test
+  void butATrickleMayNot() {
+    beginUpload();
+    passMinute();
+    assertEquals("", send("x".repeat(1_000)));
+    passMinute();
+    assertFalse(channel.isOpen());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"keep-alive", "close"})
+  void aDownloadHasTimeInProportionToItsSize(String connection) {
+    port.routes.add(
+        new HttpRoute(
+            "GET",
+            "/long",
+            true,
+            (_, respond) -> respond.accept(HttpRoute.Response.text(200, "x".repeat(2_000_000)))));
+    channel.freezeTime();
+    channel
+        .pipeline()
+        .addFirst(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {}
+            });
+    assertEquals("", send("GET /long HTTP/1.1\r\nConnection: " + connection + "\r\n\r\n"));
+    for (int minute = 1; minute <= 10; minute++) {
+      passMinute();
+      assertTrue(channel.isOpen(), "closed in minute " + minute);
+    }
+    for (int minute = 0; minute < 3; minute++) {
+      passMinute();
+    }
+    assertFalse(channel.isOpen());
   }
 
   @Test
