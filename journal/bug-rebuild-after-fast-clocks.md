@@ -13,6 +13,6 @@ A restart used to write that mark again, and now leaves it alone.
 
 **What has no fix.** If a clock went ahead only after the survivor's last entry, its folder is the same as if none had. A token is a bare timestamp, and wherever the new history begins, a clock may have gone further.
 Only tokens that name their history would tell, and clients compare tokens as numbers. If the survivor's own clock was ahead too and has been put right, the time that has passed is unknown, and the hour has to cover it.
-A copy of the folder that does not keep its files' times is in the same case. `restore` still goes by `--above` alone.
+A copy of the folder that does not keep its files' times is in the same case. [`restore` now does the same](bug-restore-after-fast-clocks.md).
 
 **Tests.** In `ClusterIdentityTest`, `aRebuildLosesTheTokensOfClocksThatWereAhead` and `aRestartKeepsTheTimeOfTheLastEntry` failed before. `soItDoesIfTheyWentAheadAfterTheSurvivorsLastEntry` is expected to fail.

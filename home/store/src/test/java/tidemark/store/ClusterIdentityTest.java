@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -427,6 +428,32 @@ class ClusterIdentityTest {
   @KnownBug(failsWith = "a lost commit's token passes")
   void soItDoesIfTheyWentAheadAfterTheSurvivorsLastEntry() throws IOException {
     assertRebuildLoses(startWithARow() + TimeUnit.DAYS.toMicros(1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoesARestore(boolean isStillAhead) throws IOException {
+    Duration age = Duration.ofDays(isStillAhead ? 0 : 3);
+    long leadMicros = TimeUnit.DAYS.toMicros(isStillAhead ? 1 : 0);
+    DiskDatabase.restore(
+        backUpARow(), cluster.directory("db-1"), 1_000 * System.currentTimeMillis() + leadMicros);
+    list(1);
+    cluster.startAll();
+    Path backup = root.resolve("ahead");
+    cluster.backUp("db-1", cluster.run("UPDATE t SET v = v"), backup);
+    long lost = cluster.run("INSERT INTO t VALUES (2, 'lost')");
+    cluster.stopAll();
+    if (!isStillAhead) {
+      // As if the clock had been that far behind the timestamps, which have gone on since.
+      Files.writeString(backup.resolve("TIME"), Instant.now().minus(age) + "\n");
+    }
+    FileUtils.deleteFully(cluster.directory("db-1"));
+    DiskDatabase.restore(backup, cluster.directory("db-1"), 0);
+    cluster.startAll();
+    cluster.run("INSERT INTO t VALUES (3, 'new')");
+    assertTrue(
+        history("db-1").hasLost(lost + TimeUnit.MICROSECONDS.convert(age.plusMinutes(1))),
+        "a lost commit's token passes");
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import org.apache.ratis.thirdparty.com.google.common.io.ByteStreams;
@@ -83,7 +84,9 @@ public final class Backup implements Closeable {
     try {
       Path state = OwnerOnly.folder(OwnerOnly.folder(folder).resolve("state"));
       DataInputStream in = new DataInputStream(stream);
-      for (int left = in.readInt(); left > 0; left--) {
+      int files = in.readInt();
+      Backups.writeTime(folder, Instant.now());
+      for (int left = files; left > 0; left--) {
         saveFile(in, state);
       }
       DurableFiles.sync(state);
