@@ -17,7 +17,8 @@ import tidemark.core.Scheduler;
  *
  * <pre>
  * starting -> the first  both have answered, or one has for a while; see {@link #mayHaveMissedMove}
- * either   -> the other  the other's primary follows this one's
+ * either   -> the other  the other's primary follows this one's, which has stopped; see {@link #settle}
+ * either   -> neither    both go on running, until one is adopted
  * either   -> neither    it says that other caches have left it, and the other cannot be used
  * </pre>
  *
@@ -32,6 +33,15 @@ public final class HomeChoice extends ChangingPeers {
   private static final int PATIENCE_ROUNDS = 6;
 
   private static final int SILENT_ROUNDS = 20;
+
+  /** A primary that its home has not reached for so long may have been fenced. */
+  private static final int FENCED_ROUNDS = 4;
+
+  /** One that still runs so long after the other's promotion has not been. */
+  private static final int UNFENCED_ROUNDS = 10;
+
+  /** A home's word that its primary has taken over, and when that first came. */
+  private record Claim(Reign reign, long round) {}
 
   /** What is to outlast a restart about the home that is not used, whose nodes have those names. */
   public record Memory(List<String> names, Precedence rival) {}
@@ -49,6 +59,12 @@ public final class HomeChoice extends ChangingPeers {
     /** By any cache, as it last said. */
     boolean isInUse;
 
+    boolean wasUsed;
+
+    /** Null unless one is yet to be settled. */
+    @Nullable Claim claim;
+
+    long reachedRound;
     long answeredRound;
     long primaryRound;
 
@@ -69,10 +85,10 @@ public final class HomeChoice extends ChangingPeers {
   private final Home first;
   private final Home second;
   private Consumer<Memory> remember = _ -> {};
-  private boolean hasMemory;
   private long round;
   private int roundsWaited;
   private volatile @Nullable Home used;
+  private volatile boolean isContested;
 
   public HomeChoice(HomeNodes first, HomeNodes second) {
     this.first = new Home(first);
@@ -85,13 +101,21 @@ public final class HomeChoice extends ChangingPeers {
     for (Home home : List.of(first, second)) {
       if (earlier != null && !Collections.disjoint(earlier.names, home.givenNames)) {
         home.rival = earlier.rival;
-        hasMemory = true;
       }
     }
   }
 
   public void start(Scheduler scheduler, Network network) {
-    network.listen(Network.Service.HOMES, this::onAnswer);
+    network.listen(
+        Network.Service.HOMES,
+        (from, message) -> {
+          Home before = used;
+          onAnswer(from, message);
+          if (!Objects.equals(before, used)) {
+            // A home should know that it is in use by the time that it confirms a write.
+            question(network);
+          }
+        });
     scheduler.repeat(PERIOD_NANOS, () -> ask(network));
     ask(network);
   }
@@ -100,7 +124,7 @@ public final class HomeChoice extends ChangingPeers {
   public boolean bars(Peer peer, Network.Service service) {
     Home home = homeOf(peer);
     return home != null
-        && !home.equals(used)
+        && (isContested || !home.equals(used))
         && service != Network.Service.HOMES
         && service != Network.Service.MEMBERS;
   }
@@ -132,11 +156,15 @@ public final class HomeChoice extends ChangingPeers {
     if (roundsWaited < PATIENCE_ROUNDS && (first.hasAnswered || second.hasAnswered)) {
       roundsWaited++;
     }
-    if (round % SILENT_ROUNDS == 0 && first.hasAnswered && mayHaveMissedMove()) {
+    if (round % SILENT_ROUNDS == 0 && first.hasAnswered && !first.isLeft() && mayHaveMissedMove()) {
       LOG.warn(
           "Waiting for the home of {}, which may have taken over. If it has not, start this cache without second-home",
           second.givenNames);
     }
+    question(network);
+  }
+
+  private void question(Network network) {
     for (Home home : List.of(first, second)) {
       byte[] question = HomeStanding.question(home.rival, home.equals(used));
       home.nodes.forEach(
@@ -152,7 +180,9 @@ public final class HomeChoice extends ChangingPeers {
     HomeStanding.Answer answer = HomeStanding.Answer.decode(message);
     home.hasAnswered = true;
     home.isInUse = answer.isInUse();
+    home.wasUsed = answer.wasUsed();
     home.answeredRound = round;
+    home.reachedRound = answer.isReached() ? round : home.reachedRound;
     Reign shown = answer.reign();
     if (shown != null) {
       home.primaryRound = round;
@@ -164,7 +194,7 @@ public final class HomeChoice extends ChangingPeers {
     }
     if (shown != null && answer.hasTakenOver() && !home.isLeft()) {
       // Other caches may have written there, whatever the other home has come to since.
-      leave(other(home), shown);
+      claim(home, shown);
     }
     if ((first.hasAnswered && second.hasAnswered)
         || (roundsWaited == PATIENCE_ROUNDS && !mayHaveMissedMove())) {
@@ -172,12 +202,17 @@ public final class HomeChoice extends ChangingPeers {
     }
   }
 
-  /** A first home that has been left cannot know it, so its own word is not enough. */
+  /**
+   * A first home that has been left cannot know it, and nor can a cache that was down meanwhile.
+   */
   private boolean mayHaveMissedMove() {
-    return used == null && !second.hasAnswered && !hasMemory && !first.isInUse;
+    return used == null && !second.hasAnswered && !first.isInUse;
   }
 
   private void choose() {
+    if (!settleClaims()) {
+      return;
+    }
     Home home = used;
     if (home == null) {
       home = first.isOutranked() && !second.isOutranked() ? second : first;
@@ -193,12 +228,57 @@ public final class HomeChoice extends ChangingPeers {
     if (other.reign == null || !hasPrimary(other) || other.isOutranked()) {
       use(home);
     } else if (other.rival != null) {
-      leave(home, other.reign);
-      use(other);
+      claim(other, other.reign);
+      if (settleClaims()) {
+        use(other);
+      }
     } else {
       // Nobody knows of another primary, so this one will do if it has ever been promoted.
       use(other.reign.follows(new Reign(other.reign.system(), 1)) ? other : home);
     }
+  }
+
+  private void claim(Home heir, Reign reign) {
+    heir.claim = new Claim(reign, heir.claim == null ? round : heir.claim.round);
+  }
+
+  /** Whether none is left. Until then neither home is used. */
+  private boolean settleClaims() {
+    for (Home heir : List.of(first, second)) {
+      if (heir.claim != null && settle(heir, heir.claim)) {
+        heir.claim = null;
+      }
+    }
+    boolean isSettled = first.claim == null && second.claim == null;
+    // It is cleared only once the home in use has changed.
+    isContested |= !isSettled;
+    return isSettled;
+  }
+
+  /**
+   * A promotion beside a primary that goes on running is a trial, or the fence has failed. Either
+   * home may then be the one whose writes are lost, so both are left until an operator adopts one.
+   */
+  private boolean settle(Home heir, Claim claim) {
+    Home old = other(heir);
+    Reign running = old.reign;
+    if (old.isLeft()
+        || heir.wasUsed
+        || round - old.reachedRound > FENCED_ROUNDS
+        || (running != null && running.adoption() != claim.reign.adoption())) {
+      leave(old, claim.reign);
+      return true;
+    }
+    if (running == null || old.reachedRound - claim.round < UNFENCED_ROUNDS) {
+      return false;
+    }
+    LOG.warn(
+        "The homes of {} and {} both have a primary. Run `tidemark postgres adopt` on the one to keep",
+        old.givenNames,
+        heir.givenNames);
+    leave(old, claim.reign);
+    leave(heir, running);
+    return true;
   }
 
   private static void leave(Home home, Reign successor) {
@@ -217,6 +297,7 @@ public final class HomeChoice extends ChangingPeers {
       }
     }
     used = home;
+    isContested = false;
   }
 
   private boolean hasPrimary(Home home) {

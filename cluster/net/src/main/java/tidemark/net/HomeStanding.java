@@ -23,22 +23,35 @@ public final class HomeStanding {
    * What it answers.
    *
    * @param reign null if it has no primary
+   * @param isReached whether that is running now, and not only remembered
    * @param rival null unless caches use a primary that this one does not follow
    * @param hasTakenOver whether this one follows the last that caches said they use
    * @param isInUse whether a cache has just said that it uses this home
+   * @param wasUsed whether one has said so since caches last used another
    */
   record Answer(
-      @Nullable Reign reign, @Nullable Precedence rival, boolean hasTakenOver, boolean isInUse) {
+      @Nullable Reign reign,
+      boolean isReached,
+      @Nullable Precedence rival,
+      boolean hasTakenOver,
+      boolean isInUse,
+      boolean wasUsed) {
     byte[] encode() {
       ByteWriter out = new ByteWriter().list(Stream.ofNullable(reign).toList(), Reign::writeTo);
-      return writeRival(out, rival).bool(hasTakenOver).bool(isInUse).toBytes();
+      return writeRival(out.bool(isReached), rival)
+          .bool(hasTakenOver)
+          .bool(isInUse)
+          .bool(wasUsed)
+          .toBytes();
     }
 
     static Answer decode(byte[] bytes) {
       ByteReader in = new ByteReader(bytes);
       return new Answer(
           in.list(Reign::readFrom).stream().findAny().orElse(null),
+          in.bool(),
           readRival(in),
+          in.bool(),
           in.bool(),
           in.bool());
     }
@@ -52,6 +65,7 @@ public final class HomeStanding {
   private long usedUntilNanos;
   private @Nullable Precedence rival;
   private boolean wasRivalled;
+  private boolean wasUsed;
 
   /**
    * @param reached gives null while no primary is in reach
@@ -75,7 +89,8 @@ public final class HomeStanding {
   private void onQuestion(Peer from, byte[] question) {
     ByteReader in = new ByteReader(question);
     Precedence told = readRival(in);
-    usedUntilNanos = in.bool() ? scheduler.nowNanos() + USED_NANOS : usedUntilNanos;
+    boolean usesIt = in.bool();
+    usedUntilNanos = usesIt ? scheduler.nowNanos() + USED_NANOS : usedUntilNanos;
     Reign now = reached.get();
     if (now != null || scheduler.nowNanos() - reachedNanos > REMEMBERED_NANOS) {
       reign = now;
@@ -88,9 +103,15 @@ public final class HomeStanding {
     if (rival != null && rival.yieldsTo(reign)) {
       rival = null;
     }
+    wasUsed = rival == null && (wasUsed || usesIt);
     byte[] answer =
         new Answer(
-                reign, rival, wasRivalled && rival == null, scheduler.nowNanos() < usedUntilNanos)
+                reign,
+                now != null,
+                rival,
+                wasRivalled && rival == null,
+                scheduler.nowNanos() < usedUntilNanos,
+                wasUsed)
             .encode();
     network.send(from, Network.Service.HOMES, Network.Lane.REQUEST, answer);
   }

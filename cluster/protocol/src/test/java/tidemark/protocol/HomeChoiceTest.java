@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.core.Reign;
 import tidemark.net.HomeChoice;
 import tidemark.net.HomeNodes;
@@ -18,32 +20,51 @@ import tidemark.testkit.KnownBug;
 import tidemark.testkit.SimNode;
 import tidemark.testkit.World;
 
-/** Which home a cache uses that starts while the second is out of reach. */
+/** Which home a cache uses when one is out of reach, or both have a primary. */
 class HomeChoiceTest {
   private final World world = new World(1);
   private final Map<String, HomeChoice.Memory> disks = new HashMap<>();
+  private @Nullable Reign original = new Reign(1, 1);
   private @Nullable Reign promoted;
   private SimNode first = startFirst();
-  private final SimNode second = world.start("db-4", "home");
+  private final SimNode second = startSecond();
   private final SimNode cache = world.start("eu-1", "eu");
+  private final HomeChoice running = start(cache);
 
   HomeChoiceTest() {
-    var _ = new HomeStanding(second, second, () -> promoted);
-    assertTrue(usesFirst(cache));
+    assertTrue(comesToUse(running, first));
   }
 
   private SimNode startFirst() {
     SimNode node = world.start("db-1", "home");
-    var _ = new HomeStanding(node, node, () -> new Reign(1, 1));
+    var _ = new HomeStanding(node, node, () -> original);
     return node;
   }
 
-  private boolean usesFirst(SimNode node) {
+  private SimNode startSecond() {
+    SimNode node = world.start("db-4", "home");
+    var _ = new HomeStanding(node, node, () -> promoted);
+    return node;
+  }
+
+  private HomeChoice start(SimNode node) {
     HomeChoice choice = new HomeChoice(nodesOf(first, node), nodesOf(second, node));
     String name = node.self().name();
     choice.recall(disks.get(name), memory -> disks.put(name, memory));
     choice.start(node, node);
-    return world.runUntil(() -> !choice.bars(first.self(), Network.Service.POSTGRES), 20 * SECONDS);
+    return choice;
+  }
+
+  private static boolean uses(HomeChoice choice, SimNode home) {
+    return !choice.bars(home.self(), Network.Service.POSTGRES);
+  }
+
+  private boolean comesToUse(HomeChoice choice, SimNode home) {
+    return world.runUntil(() -> uses(choice, home), 20 * SECONDS);
+  }
+
+  private boolean usesFirst(SimNode node) {
+    return comesToUse(start(node), first);
   }
 
   private static HomeNodes nodesOf(SimNode home, SimNode node) {
@@ -72,7 +93,6 @@ class HomeChoiceTest {
   }
 
   @Test
-  @KnownBug(failsWith = "it uses the abandoned home")
   void norDoesOneGoBackThatWasDownThroughTheMove() {
     cache.kill();
     moveAndThenLoseAllButTheFirst();
@@ -80,10 +100,80 @@ class HomeChoiceTest {
   }
 
   @Test
-  @KnownBug(failsWith = "it has left the home that is in use")
-  void aTrialPromotionOfTheSecondHomeMovesNoCache() {
+  @KnownBug(failsWith = "it uses the abandoned home")
+  void norDoesOneStayThatCannotReachTheSecond() {
+    second.kill();
     promoted = new Reign(1, 2);
+    world.runFor(20 * SECONDS);
+    assertFalse(uses(running, first), "it uses the abandoned home");
+  }
+
+  @Test
+  @KnownBug(failsWith = "it uses the abandoned home")
+  void norDoesOneThatMissedTheMoveBackUseTheSecond() {
+    first.kill();
+    promoted = new Reign(1, 2);
+    assertTrue(comesToUse(running, second));
+    cache.kill();
+    original = new Reign(1, 3, 100);
+    assertFalse(comesToUse(start(world.start("eu-1", "eu")), second), "it uses the abandoned home");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTrialPromotionOfTheSecondHomeMovesNoCache(boolean isAnyRunning) {
+    if (!isAnyRunning) {
+      cache.kill();
+    }
+    promoted = new Reign(1, 2);
+    HomeChoice started = start(world.start("eu-2", "eu"));
+    assertFalse(
+        world.runUntil(() -> uses(running, second) || uses(started, second), 20 * SECONDS),
+        "it has left the home that is in use");
+    assertFalse(uses(started, first), "the fence may have failed");
+
+    first.kill();
+    assertFalse(comesToUse(started, second), "a later fault has moved it");
+    first = startFirst();
+    original = new Reign(1, 1, 100);
+    assertTrue(comesToUse(started, first));
+    assertTrue(usesFirst(world.start("eu-3", "eu")));
+  }
+
+  @Test
+  @KnownBug(failsWith = "it has left the home that is in use")
+  void norDoesOneWhileTheFirstIsOutOfReach() {
+    first.kill();
+    promoted = new Reign(1, 2);
+    assertFalse(comesToUse(running, second), "it has left the home that is in use");
+  }
+
+  @Test
+  void afterAFailedFenceItUsesNeitherUntilTheSecondIsAdopted() {
+    promoted = new Reign(1, 2);
+    world.runFor(SECONDS);
+    assertFalse(world.runUntil(() -> uses(running, first) || uses(running, second), 20 * SECONDS));
+    promoted = new Reign(1, 2, 100);
+    assertTrue(comesToUse(running, second));
+    assertFalse(usesFirst(world.start("eu-2", "eu")));
+  }
+
+  @Test
+  void itMovesIfOnlyThePrimaryIsFencedAndNotItsHomeNodes() {
+    original = null;
+    promoted = new Reign(1, 2);
+    assertTrue(comesToUse(running, second));
+  }
+
+  @Test
+  void aFirstHomeThatReturnsAfterTheMoveStopsNoNewCache() {
+    first.kill();
+    promoted = new Reign(1, 2);
+    assertTrue(comesToUse(running, second));
+    world.runFor(SECONDS / 4);
+    cache.kill();
     world.runFor(5 * SECONDS);
-    assertTrue(usesFirst(world.start("eu-2", "eu")), "it has left the home that is in use");
+    first = startFirst();
+    assertTrue(comesToUse(start(world.start("eu-2", "eu")), second));
   }
 }
