@@ -170,7 +170,7 @@ public final class Lookout implements AutoCloseable {
       sign = seen.sign;
     } else {
       wasRecountSuspect = false;
-      maybeRecount(open);
+      maybeRecount(open, seen.xmin);
     }
     xmin = seen.xmin;
     maybeSettle(url.machine().nowNanos());
@@ -181,14 +181,13 @@ public final class Lookout implements AutoCloseable {
    * Old traces are erased as the horizon moves, which could hide new ones. Counting them while
    * nothing stirs keeps the next change from being suspect for that.
    */
-  private void maybeRecount(Link open) throws SQLException {
+  private void maybeRecount(Link open, long xminNow) throws SQLException {
     long nowNanos = url.machine().nowNanos();
     if (nowNanos - recountNanos < RECOUNT_NANOS) {
       return;
     }
     recountNanos = nowNanos;
-    if (isRecountDue
-        || ((traces.hasStrays() || routineTraces.hasStrays()) && traces.hasHorizonMoved(open))) {
+    if (isRecountDue || mayTracesBeErased(open, xminNow)) {
       Batch batch = new Batch();
       batch.execute("BEGIN ISOLATION LEVEL REPEATABLE READ");
       Supplier<Boolean> hasTraces = traces.ask(batch, xmin, true);
@@ -199,6 +198,14 @@ public final class Lookout implements AutoCloseable {
       wasRecountSuspect |= hasRoutineTraces.get();
       isRecountDue = false;
     }
+  }
+
+  private boolean mayTracesBeErased(Link open, long xminNow) throws SQLException {
+    if (!traces.hasStrays() && !routineTraces.hasStrays()) {
+      return false;
+    }
+    String horizon = Traces.horizonOf(open);
+    return traces.callsForCount(horizon, xminNow) || routineTraces.callsForCount(horizon, xminNow);
   }
 
   private void maybeSettle(long nowNanos) {

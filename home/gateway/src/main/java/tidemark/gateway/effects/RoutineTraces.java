@@ -1,6 +1,7 @@
 package tidemark.gateway.effects;
 
 import java.util.function.Supplier;
+import tidemark.postgres.catalog.Erasures;
 import tidemark.postgres.connect.Batch;
 
 /**
@@ -36,6 +37,7 @@ final class RoutineTraces {
       SELECT max(oid)::int8, sum(version)::int8, (sum(version) FILTER (WHERE oid::int8 <= known))::int8,
         bool_or(oid::int8 > known AND (SELECT bool_and(d.xmin = writer) FROM pg_depend d
           WHERE classid = 'pg_proc'::regclass AND objid = lasting.oid) IS NOT TRUE),
+        pg_snapshot_xmin(pg_current_snapshot())::text::int8,
         pg_snapshot_xmax(pg_current_snapshot())::text::int8
       FROM (SELECT oid, xmin, hash_array_extended(ARRAY[xmin], oid::int8) >> 24, ?::int8 FROM pg_proc
         WHERE pronamespace NOT IN (%s)) AS lasting (oid, writer, version, known)
@@ -49,15 +51,17 @@ final class RoutineTraces {
    * @param wereNewAltered whether any of the others has been altered since it was made
    */
   private record Versions(
-      long newest, long ofAll, long ofKnown, boolean wereNewAltered, long xmax) {}
+      long newest, long ofAll, long ofKnown, boolean wereNewAltered, long xmin, long xmax) {}
 
   private record Strays(long ofSchemas, long ofCatalog, String horizon) {}
 
-  private Versions last = new Versions(Long.MAX_VALUE, 0, 0, false, 0);
+  private Versions last = new Versions(Long.MAX_VALUE, 0, 0, false, 0, 0);
   private Strays lastStrays = new Strays(0, 0, "");
 
   /** A stray may belong to a transaction before this one that has yet to commit. */
   private long unsettledXid;
+
+  private final Erasures erasures = new Erasures();
 
   /**
    * Adds its question to a batch that is in a transaction. Get the answer once. It holds only if
@@ -76,7 +80,8 @@ final class RoutineTraces {
                     row.getLong(2),
                     row.getLong(3),
                     row.getBoolean(4),
-                    row.getLong(5)),
+                    row.getLong(5),
+                    row.getLong(6)),
             last.newest);
     Supplier<Strays> strays =
         Traces.byIndexes(
@@ -96,11 +101,18 @@ final class RoutineTraces {
     return lastStrays.ofSchemas != 0 || lastStrays.ofCatalog != 0;
   }
 
+  boolean callsForCount(String horizon, long xmin) {
+    return erasures.callForCount(horizon, xmin);
+  }
+
   private boolean isSuspect(Versions now, Strays strays, long xminBefore) {
     boolean wereAltered = now.ofKnown != last.ofAll || now.wereNewAltered;
-    unsettledXid = strays.equals(lastStrays) ? unsettledXid : now.xmax;
+    boolean areAsMany = strays.equals(lastStrays);
     last = now;
     lastStrays = strays;
+    if (erasures.noteCount(strays.horizon, now.xmin, hasStrays()) || !areAsMany) {
+      unsettledXid = now.xmax;
+    }
     return wereAltered || (hasStrays() && xminBefore <= unsettledXid);
   }
 }

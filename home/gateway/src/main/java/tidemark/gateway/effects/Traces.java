@@ -4,6 +4,7 @@ import java.sql.SQLException;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import tidemark.postgres.catalog.Erasures;
 import tidemark.postgres.connect.Batch;
 import tidemark.postgres.connect.Link;
 
@@ -38,6 +39,10 @@ final class Traces {
         UNION ALL SELECT backend_xmin FROM pg_stat_get_activity(NULL)) AS held (id)
       WHERE id IS NOT NULL ORDER BY age(id) DESC LIMIT 1
       """;
+
+  /** A scan marks the entries that have long been dead, and the next skips them. */
+  private static final String SWEEP =
+      "WITH newest AS (SELECT max(oid) FROM pg_class WHERE relpersistence <> 't') SELECT " + STRAYS;
 
   /** A row that is replaced within its page gets no new entry, so any replacement counts. */
   private static final String QUERY =
@@ -90,6 +95,8 @@ final class Traces {
   /** A stray may belong to a transaction before this one that has yet to commit. */
   private long unsettledXid;
 
+  private final Erasures erasures = new Erasures();
+
   /** Has PostgreSQL run what is added to a batch by plain scans of indexes. */
   static <T> T byIndexes(Batch batch, Supplier<T> adding) {
     batch.execute("SET LOCAL enable_seqscan = off");
@@ -120,12 +127,17 @@ final class Traces {
     return last.strays != 0;
   }
 
-  boolean hasHorizonMoved(Link link) throws SQLException {
-    return !last.horizon.equals(
-        link.one("SELECT (%s)::text".formatted(HORIZON), row -> String.valueOf(row.getString(1))));
+  boolean callsForCount(String horizon, long xmin) {
+    return erasures.callForCount(horizon, xmin);
+  }
+
+  static String horizonOf(Link link) throws SQLException {
+    return link.one(
+        "SELECT (%s)::text".formatted(HORIZON), row -> String.valueOf(row.getString(1)));
   }
 
   private Supplier<Finding> find(Batch batch, long xminBefore) {
+    batch.execute(SWEEP);
     return batch.one(
         QUERY,
         row ->
@@ -155,7 +167,7 @@ final class Traces {
         now.standing.keepsDropped && now.standing.newestTable >= before.standing.newestTable
             ? Math.max(0, dropped + before.standing.count - now.standing.older)
             : 0;
-    if (now.strays != before.strays || !now.horizon.equals(before.horizon)) {
+    if (erasures.noteCount(now.horizon, now.xmin, hasStrays()) || now.strays != before.strays) {
       unsettledXid = now.xmax;
     }
     return now.mayBeErased

@@ -669,14 +669,41 @@ record CatalogGraphTest(Path programs) {
       link.execute(migration);
       own.look();
       admin.execute("SELECT pg_replication_slot_advance('held', '%s')".formatted(position));
-      Thread.sleep(1_100);
-      own.look();
-      link.execute("SELECT pg_current_xact_id()");
+      // It counts them when the horizon has moved, and again when its process can know that.
+      for (int count = 0; count < 2; count++) {
+        Thread.sleep(1_100);
+        own.look();
+        link.execute("SELECT pg_current_xact_id()");
+      }
       Lookout.Look before = own.look();
       link.execute("CREATE FUNCTION pg_temp.f() RETURNS int RETURN 1; DROP FUNCTION pg_temp.f");
       assertEquals(before.blindSpots(), own.look().blindSpots());
       link.execute("CREATE FUNCTION public.f() RETURNS int RETURN 1; DROP FUNCTION public.f");
       assertTrue(own.look().blindSpots() > before.blindSpots());
+    }
+  }
+
+  /** A process only learns that the horizon has moved once another transaction has ended. */
+  @Test
+  void aTraceThatIsErasedLateHidesNoOther() throws Exception {
+    PostgresUrl url = newDatabase();
+    String comeAndGo = "CREATE FUNCTION public.f() RETURNS int RETURN 1; DROP FUNCTION public.f";
+    String advance = "SELECT pg_replication_slot_advance('held', pg_current_wal_lsn())";
+    try (Link link = Link.open(url);
+        Lookout own = new Lookout(url, NamePatterns.NONE)) {
+      own.look();
+      link.execute(comeAndGo);
+      own.look();
+      for (int i = 0; i < 3; i++) {
+        admin.execute("CHECKPOINT");
+        admin.execute(advance);
+      }
+      Thread.sleep(1_100);
+      own.look();
+      link.execute("SELECT pg_current_xact_id()");
+      long before = own.look().blindSpots();
+      link.execute(comeAndGo);
+      assertTrue(own.look().blindSpots() > before);
     }
   }
 

@@ -81,6 +81,25 @@ class ServerSettingsTest extends MirrorTest {
     assertEquals(before.tables().keySet(), TableTraces.tablesBetween(before, reader.read()));
   }
 
+  /** The reader's process learns of the slot's move only once another transaction has ended. */
+  @Test
+  void soIsOneWhoseTraceTakesThePlaceOfAnOlderOne() throws Exception {
+    makeSmallTable();
+    app.run(
+        "ALTER TABLE t ENABLE ROW LEVEL SECURITY",
+        "SELECT pg_create_logical_replication_slot('keeps_entries', 'pgoutput')");
+    CatalogReader reader = CatalogReader.withoutZones(closing(Link.open(url())), TableFilter.ALL);
+    app.run("CREATE POLICY brief ON t USING (false)", "DROP POLICY brief ON t");
+    var _ = reader.read();
+    for (int i = 0; i < 3; i++) {
+      administer("CHECKPOINT");
+      app.run("SELECT pg_replication_slot_advance('keeps_entries', pg_current_wal_lsn())");
+    }
+    ServerCatalog before = reader.read();
+    app.run("CREATE POLICY brief ON t USING (false)", "DROP POLICY brief ON t");
+    assertEquals(before.tables().keySet(), TableTraces.tablesBetween(before, reader.read()));
+  }
+
   /** That of wraparound comes likewise, with each transaction that takes an id. */
   @Test
   void aWarningBeforeAHeartbeatsCommitDoesNotCountAgainstIt() throws Exception {

@@ -129,6 +129,7 @@ public final class CatalogReader {
 
   final Link link;
   final RoleTraces roleTraces = new RoleTraces();
+  final TableTraces tableTraces = new TableTraces();
 
   /** As of the last reading, which the {@link Tripwires} watch for changes. */
   volatile List<String> ownTypeNames = List.of();
@@ -210,7 +211,7 @@ public final class CatalogReader {
 
   private ServerCatalog readInSnapshot() throws SQLException {
     Batch batch = new Batch();
-    List<String> tracesBefore = TableTraces.ask(batch);
+    List<String> tracesBefore = tableTraces.ask(batch);
     batch.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     Map<Long, Listed> listed =
         batch.byId(
@@ -311,7 +312,7 @@ public final class CatalogReader {
             row -> row.getString(1));
     batch.execute("COMMIT");
     Supplier<String> roleChanges = roleTraces.ask(batch);
-    List<String> tracesAfter = TableTraces.ask(batch);
+    List<String> tracesAfter = tableTraces.ask(batch);
     batch.run(link);
 
     libraryChecks.join();

@@ -47,15 +47,19 @@ public final class TableTraces {
           , locks AS MATERIALIZED (SELECT relation, virtualtransaction FROM pg_locks
             WHERE granted AND mode IN ('AccessExclusiveLock', 'ShareUpdateExclusiveLock'))
           SELECT concat_ws(' ', oid, strays,
-            ARRAY(SELECT catalog_xmin FROM pg_replication_slots),
+            ARRAY(SELECT virtualtransaction FROM locks WHERE relation = counted.oid ORDER BY 1)),
+            concat_ws(' ', ARRAY(SELECT catalog_xmin FROM pg_replication_slots),
             (SELECT id FROM (SELECT catalog_xmin FROM pg_replication_slots
                 UNION ALL SELECT backend_xmin FROM pg_stat_activity WHERE datname = current_database()) held (id)
-              WHERE id IS NOT NULL ORDER BY age(id) DESC LIMIT 1),
-            ARRAY(SELECT virtualtransaction FROM locks WHERE relation = counted.oid ORDER BY 1))
+              WHERE id IS NOT NULL ORDER BY age(id) DESC LIMIT 1)),
+            pg_snapshot_xmin(pg_current_snapshot())::text::int8
           FROM counted WHERE strays > 0 ORDER BY oid
           """;
 
-  private TableTraces() {}
+  private final Erasures erasures = new Erasures();
+
+  /** It serves one connection. */
+  TableTraces() {}
 
   /** The start of a fingerprint's hash, which holds these and the {@link RoleTraces}. */
   static String in(Fingerprint fingerprint) {
@@ -89,15 +93,21 @@ public final class TableTraces {
    * Asks once, in a transaction of its own. Before a hash's snapshot it could miss an entry that
    * dies in between, and after it one that is committed, so each hash takes both.
    */
-  static List<String> ask(Batch batch) {
+  List<String> ask(Batch batch) {
     batch.execute("BEGIN READ ONLY");
     batch.execute("SET LOCAL enable_seqscan = off");
     batch.execute("SET LOCAL enable_bitmapscan = off");
     // A scan marks the entries that can be removed, and the next no longer counts them.
     batch.execute(STRAYS + "SELECT sum(strays) FROM counted");
-    List<String> traces = batch.list(QUERY, row -> row.getString(1));
+    List<String> traces =
+        batch.list(QUERY, row -> traceOf(row.getString(1), row.getString(2), row.getLong(3)));
     batch.execute("COMMIT");
     return traces;
+  }
+
+  private String traceOf(String count, String horizon, long xmin) {
+    erasures.noteCount(horizon, xmin, /* hasStrays= */ true);
+    return count + " " + horizon + (erasures.areDue() ? " early" : "");
   }
 
   /** A part of a hash. A trace that changed around its snapshot is unlike any other. */

@@ -181,10 +181,10 @@ public final class Tripwires {
     onFullLook.run();
     currentNanos = System.nanoTime();
     Batch batch = new Batch();
-    List<String> tracesBefore = TableTraces.ask(batch);
+    List<String> tracesBefore = reader.tableTraces.ask(batch);
     Supplier<Fingerprint.Sighting> sighting = Fingerprint.ask(batch);
     Supplier<String> roles = areRolesDue ? roleTraces.ask(batch) : roleTraces::text;
-    List<String> tracesAfter = TableTraces.ask(batch);
+    List<String> tracesAfter = reader.tableTraces.ask(batch);
     batch.run(link);
     rolesNanos = areRolesDue ? currentNanos : rolesNanos;
     areRolesDue = false;

@@ -491,16 +491,18 @@ class CarriedStateTest {
 
   @Test
   void anotherSessionsTemporaryFunctionEndsNoSession() throws Exception {
-    assertOutlastsAFunctionThatItNeverRan("pg_temp.other");
+    Eventually.expect(
+        "a moment at which the slot lets no older trace be erased",
+        () -> outcomeBesideAFunctionThatItNeverRan("pg_temp.other").equals("t"));
   }
 
   @Test
   @KnownBug(failsWith = "57P01")
   void norDoesAnyOtherThatItNeverRan() throws Exception {
-    assertOutlastsAFunctionThatItNeverRan("other");
+    assertEquals("t", outcomeBesideAFunctionThatItNeverRan("other"));
   }
 
-  private static void assertOutlastsAFunctionThatItNeverRan(String name) throws Exception {
+  private static String outcomeBesideAFunctionThatItNeverRan(String name) throws Exception {
     try (RawClient client = connect()) {
       runEach(client, "BEGIN; SELECT 1" + ELSEWHERE);
       fronted.direct(
@@ -508,7 +510,7 @@ class CarriedStateTest {
       runEach(client, "COMMIT");
       takeConnection();
       client.send(RawClient.query("SELECT current_setting('app.unset', true) IS NULL"));
-      assertEquals("t", RawClient.valuesIn(client.until("EZ")));
+      return RawClient.valuesIn(client.until("EZ"));
     }
   }
 

@@ -1794,13 +1794,17 @@ class LostUpdatesTest {
 
   @Test
   void aHarmlessCallIsLeftAloneThoughAnotherSessionMakesAFunction() throws Exception {
-    try (Shop shop = new Shop()) {
-      shop.readStale(TOTAL, ADD, Form.QUERIES);
-      shop.far.run(shop.sql("UPDATE @_line SET total = 1"));
-      shop.home.run(
-          "CREATE FUNCTION pg_temp.beside() RETURNS int RETURN 1; DROP FUNCTION pg_temp.beside");
-      assertEquals("", errorsIn(shop.finish(List.of("SELECT @_log(8)"), Form.QUERIES)));
-    }
+    Eventually.expect(
+        "a moment at which the slot lets no older trace be erased",
+        () -> {
+          try (Shop shop = new Shop()) {
+            shop.readStale(TOTAL, ADD, Form.QUERIES);
+            shop.far.run(shop.sql("UPDATE @_line SET total = 1"));
+            shop.home.run(
+                "CREATE FUNCTION pg_temp.beside() RETURNS int RETURN 1; DROP FUNCTION pg_temp.beside");
+            return errorsIn(shop.finish(List.of("SELECT @_log(8)"), Form.QUERIES)).isEmpty();
+          }
+        });
   }
 
   @Test
