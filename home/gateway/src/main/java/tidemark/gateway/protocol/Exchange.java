@@ -83,6 +83,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private final Owner owner;
   private final Preparations preparations;
   private final Clearances clearances;
+  private final CommitHold commitHold = new CommitHold();
   private final Cancel cancel;
   private final Vigil vigil;
   private final Awaited<Sent> awaited = new Awaited<>(_ -> {});
@@ -315,6 +316,15 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   }
 
   private boolean offerExtended(FramedMessage message) {
+    if (commitHold.commits(message)
+        && awaited.anyMatch(request -> request.type() == 'E')
+        && transaction.mayHaveWritten()) {
+      if (message.type() == 'S') {
+        group.awaitProof();
+      }
+      drain();
+      return false;
+    }
     if (message.type() == 'S') {
       endGroup(message);
       return true;
@@ -394,8 +404,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   private boolean heed(Note note) {
     switch (note) {
-      case Note.Prepare prepare ->
-          preparations.prepare(clearances.in(prepare), transaction.transcript());
+      case Note.Prepare prepare -> {
+        commitHold.onPrepare(prepare);
+        preparations.prepare(clearances.in(prepare), transaction.transcript());
+      }
       case Note.Forget forget -> {
         preparations.forget(forget.name());
         if (!transaction.isEmpty()) {
@@ -443,6 +455,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         restore == null ? sql : restore + ";" + sql,
         outcome -> {
           status = outcome.status();
+          commitHold.onStatus(status);
           if (replay.status() != Note.Replay.ANY && outcome.status() != replay.status()) {
             owner.lose();
           }
@@ -474,7 +487,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   private void requestCancel() {
     if (awaited.isEmpty()
-        || group.isClosing()
+        || (group.isClosing() && !group.holdsWrite)
         || errands.has(Errands.Kind.CANCEL_REQUEST)
         || !connection.isOpen()) {
       return;
@@ -559,7 +572,10 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
         return;
       }
     }
-    releaseCompletion();
+    // PostgreSQL too gives the notices of a Query's commit before its completion.
+    if (message.type() != 'N' || !group.holdsWrite || !group.isClosing()) {
+      releaseCompletion();
+    }
     switch (message.type()) {
       case 'C' -> {
         String tag = FramedMessage.string(message.body());
@@ -705,6 +721,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     cancel.end();
     proving.onGroupEnd();
+    commitHold.onGroupEnd(ready.status());
     group = new Group();
     drains = false;
   }

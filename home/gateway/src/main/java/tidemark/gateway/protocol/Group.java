@@ -6,7 +6,7 @@ package tidemark.gateway.protocol;
  *
  * <pre>
  * TAKING, PROVING  to  TAKING, PROVING   a message of the extended protocol, or a Prove note
- * TAKING, PROVING  to  GUARDED           our BEGIN has gone ahead of a Query that is presumed to read
+ * TAKING, PROVING  to  GUARDED           our BEGIN has gone ahead of a Query that would commit itself
  * TAKING, PROVING  to  ENDED             a Sync or a Query has been sent
  * GUARDED          to  ENDED_IN_BLOCK    the same, inside that block
  * ENDED_IN_BLOCK   to  ENDED             it has been answered, and the block is to be ended
@@ -18,7 +18,7 @@ package tidemark.gateway.protocol;
 final class Group {
   private enum Phase {
     TAKING,
-    /** Only a proof is ahead of the Sync. */
+    /** Only a proof, or the answer to a write, is ahead of the Sync. */
     PROVING,
     GUARDED,
     ENDED_IN_BLOCK,
@@ -52,6 +52,9 @@ final class Group {
 
   /** Whether the site has asked what the transaction has done by the end of it. */
   boolean isAskedSoFar;
+
+  /** Whether a block of ours has been asked for to keep its Query's write from its commit. */
+  boolean holdsWrite;
 
   void onExtended() {
     phase = phase == Phase.PROVING ? Phase.TAKING : phase;
@@ -108,7 +111,7 @@ final class Group {
     return phase == Phase.ENDED_IN_BLOCK || phase == Phase.ENDED || phase == Phase.CLOSING;
   }
 
-  /** Whether a BEGIN of ours keeps its Query from committing before that has been proved. */
+  /** Whether a BEGIN of ours keeps its Query from committing by itself. */
   boolean isInOurBlock() {
     return phase == Phase.GUARDED || phase == Phase.ENDED_IN_BLOCK;
   }

@@ -98,7 +98,7 @@ final class Proving {
 
   /** Whether a Query has to wait, and be offered again. */
   boolean holdsBack(FramedMessage message) {
-    return doubtsUncut(message) || preparesForPresumed();
+    return doubtsUncut(message) || preparesForPresumed() || opensBlockForWrite(message);
   }
 
   void onGroupEnd() {
@@ -162,7 +162,7 @@ final class Proving {
       object(new Note.Objection(sql, false));
       return true;
     }
-    if (transcript().wouldTimeItself(sql)) {
+    if (transcript().consequencesOf(sql).has(Effect.TIMES_STATEMENT)) {
       // In a block of ours, now() would be earlier than its statement_timestamp().
       object(new Note.Objection(sql, true));
       return true;
@@ -179,11 +179,48 @@ final class Proving {
     return true;
   }
 
+  /** See {@link CommitHold}. If its {@code BEGIN} times out, the Query goes as it is. */
+  private boolean opensBlockForWrite(FramedMessage query) {
+    if (query.type() != 'Q'
+        || !query.isLast()
+        || exchange.status != 'I'
+        || group().portals() != Group.Portals.NONE
+        || group().isInOurBlock()
+        || group().holdsWrite) {
+      return false;
+    }
+    String sql = FramedMessage.string(query.body());
+    boolean isReadAlike =
+        sql.indexOf('\\') < 0
+            || ("on".equals(connection.reported.get("standard_conforming_strings"))
+                && "UTF8".equals(connection.reported.get("client_encoding")));
+    if (!isReadAlike
+        || !CommitHold.needsBlock(sql, transcript())
+        || IdleClock.mayBeShort(connection, sql)) {
+      return false;
+    }
+    group().holdsWrite = true;
+    exchange.query(
+        "BEGIN",
+        outcome -> {
+          if (outcome.status() != 'I') {
+            group().onGuarded();
+          }
+        });
+    IdleClock.stopIfSet(connection);
+    return true;
+  }
+
   /** Whether a reply is kept from the client, as it only ends a step towards the commit. */
   boolean intercepts(FramedMessage message) {
     char type = message.type();
     if (type == 'Z' && group().isInOurBlock()) {
       endOurBlock(message.status() == 'T');
+      return true;
+    }
+    if (type == 'Z' && group().holdsWrite && group().isClosing() && message.status() == 'E') {
+      // A cancel or a timeout has met our COMMIT before it began.
+      exchange.sendUnseen(FramedMessage.query("ROLLBACK"), _ -> {});
       return true;
     }
     if (type == 'Z' && beforeCommit != null && message.status() == 'T') {
@@ -204,7 +241,7 @@ final class Proving {
 
   private void endOurBlock(boolean hasSucceeded) {
     group().leaveBlock();
-    if (hasSucceeded) {
+    if (hasSucceeded && !(group().holdsWrite && presumed.isEmpty())) {
       prove(Note.Prove.ONLY_READS);
     }
     errands.afterAll(

@@ -282,9 +282,9 @@ public final class Transcript {
     return written != null && !written.isEmpty();
   }
 
-  /** Whether a text, which has not been added, could tell when its transaction began. */
-  public boolean wouldTimeItself(String sql) {
-    return graphBefore.consequencesOf(read(sql).code()).has(Effect.TIMES_STATEMENT);
+  /** Those of a text which has not been added, by the catalog as it was last seen. */
+  public Consequences consequencesOf(String sql) {
+    return graphBefore.consequencesOf(read(sql).code());
   }
 
   /** Whether a text, which has not been added, is proved to leave the database as it is. */

@@ -9,12 +9,16 @@ import static tidemark.e2e.postgres.RawClient.valuesIn;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.harness.DevCluster;
 import tidemark.harness.Eventually;
 import tidemark.harness.Session;
@@ -76,7 +80,7 @@ class WritesInDoubtTest {
   @Test
   void itDoesNotReplaceItsClientsNextWrite() throws Exception {
     try (RawClient client = connect("clerk")) {
-      loseWriteOf(client);
+      loseWriteOf(client, List.of(query(LATE_WRITE)));
     }
     Eventually.expect("the next write", () -> write("clerk", "next").isEmpty());
     line.deliver();
@@ -112,13 +116,32 @@ class WritesInDoubtTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a query", "an extended query", "a whole transaction"})
+  void norDoesItReplaceAnotherRolesWrite(String form) throws Throwable {
+    List<FramedMessage> request = new ArrayList<>();
+    for (String sql :
+        form.endsWith("transaction")
+            ? List.of("BEGIN", LATE_WRITE, "COMMIT")
+            : List.of(LATE_WRITE)) {
+      request.addAll(List.of(parse("", sql), bind("", ""), execute("", 0)));
+    }
+    request.add(FramedMessage.SYNC);
+    assertOtherRolesWriteStays(3, form.equals("a query") ? List.of(query(LATE_WRITE)) : request);
+  }
+
   @Test
   @KnownBug(failsWith = "expected: <next> but was: <belated>")
-  void norDoesItReplaceAnotherRolesWrite() throws Throwable {
+  void norDoesOneThatNoBlockCanHold() throws Throwable {
+    assertOtherRolesWriteStays(20, List.of(query("BEGIN; " + LATE_WRITE + "; COMMIT")));
+  }
+
+  private void assertOtherRolesWriteStays(int tries, List<FramedMessage> request) throws Throwable {
     // One of home's cancels may happen to come just as the late write runs.
-    for (int tries = 0; tries < 20; tries++) {
+    for (int i = 0; i < tries; i++) {
       awaitHome();
       besideAnUnstoppableWrite(
+          request,
           () -> {
             // By its refusal, the cancels are half a second apart.
             var _ = write("clerk", "");
@@ -129,10 +152,15 @@ class WritesInDoubtTest {
   }
 
   private static void besideAnUnstoppableWrite(Executable check) throws Throwable {
+    besideAnUnstoppableWrite(List.of(query(LATE_WRITE)), check);
+  }
+
+  private static void besideAnUnstoppableWrite(List<FramedMessage> request, Executable check)
+      throws Throwable {
     String right = "EXECUTE ON FUNCTION pg_terminate_backend";
     fronted.direct("REVOKE " + right + " FROM PUBLIC");
     try (RawClient client = connect("clerk")) {
-      loseWriteOf(client);
+      loseWriteOf(client, request);
       try {
         check.execute();
       } finally {
@@ -143,8 +171,9 @@ class WritesInDoubtTest {
     }
   }
 
-  private static void loseWriteOf(RawClient client) throws IOException {
-    client.send(query(LATE_WRITE));
+  private static void loseWriteOf(RawClient client, List<FramedMessage> request)
+      throws IOException {
+    client.send(request.toArray(FramedMessage[]::new));
     assertEquals("08007", valuesIn(client.until("E")));
   }
 

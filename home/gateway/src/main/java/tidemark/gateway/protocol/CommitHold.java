@@ -1,0 +1,104 @@
+package tidemark.gateway.protocol;
+
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import tidemark.core.SqlException;
+import tidemark.gateway.effects.Code;
+import tidemark.gateway.effects.Consequences;
+import tidemark.gateway.effects.Effect;
+import tidemark.gateway.verdict.Transcript;
+import tidemark.passthrough.wire.FramedMessage;
+import tidemark.passthrough.wire.Note;
+import tidemark.sql.syntax.Lexer;
+
+/**
+ * Says where a group's commit has to wait until PostgreSQL has answered its writes. A write that
+ * arrives after it was given up then has no commit behind it. A commit that arrives late holds its
+ * rows' locks, so no other write to them can have come first. That needs no clock.
+ */
+final class CommitHold {
+  private static final Set<String> ROW_VERBS =
+      Set.of("delete", "insert", "merge", "select", "update", "with");
+
+  /** A statement that begins or ends a block is short. */
+  private static final int MAX_BOUNDARY_CHARS = 1_000;
+
+  private enum Boundary {
+    BEGIN,
+    COMMIT,
+    ROLLBACK
+  }
+
+  private final Map<String, Boundary> boundaries = new HashMap<>(0);
+  private boolean isInBlock;
+
+  /** Whether a Query does the same inside a block of ours, and may need one. */
+  static boolean needsBlock(String sql, Transcript transcript) {
+    Consequences consequences = transcript.consequencesOf(sql);
+    return !Set.of().equals(consequences.written())
+        && !consequences.has(Effect.TIMES_STATEMENT)
+        && !consequences.has(Effect.DEFERS_TRIGGER)
+        && onlyUsesRows(sql);
+  }
+
+  private static boolean onlyUsesRows(String sql) {
+    try {
+      Lexer lexer = new Lexer(sql);
+      boolean isFirst = true;
+      while (lexer.next() != Lexer.Kind.END) {
+        if (isFirst && !lexer.isSymbol(';') && !ROW_VERBS.contains(Code.fold(lexer.source()))) {
+          return false;
+        }
+        isFirst = lexer.isSymbol(';');
+      }
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  void onPrepare(Note.Prepare prepare) {
+    ByteBuffer body = ByteBuffer.wrap(prepare.parse()).position(FramedMessage.HEADER_BYTES);
+    String name = FramedMessage.string(body);
+    String verb = body.remaining() > MAX_BOUNDARY_CHARS ? "" : verbOf(FramedMessage.string(body));
+    switch (verb) {
+      case "begin", "start" -> boundaries.put(name, Boundary.BEGIN);
+      case "commit", "end", "prepare" -> boundaries.put(name, Boundary.COMMIT);
+      case "rollback", "abort" -> boundaries.put(name, Boundary.ROLLBACK);
+      default -> boundaries.remove(name);
+    }
+  }
+
+  private static String verbOf(String sql) {
+    try {
+      Lexer lexer = new Lexer(sql);
+      return lexer.next() == Lexer.Kind.END ? "" : Code.fold(lexer.source());
+    } catch (SqlException _) {
+      return "";
+    }
+  }
+
+  /** Takes each message of an extended query. It errs towards yes. */
+  boolean commits(FramedMessage message) {
+    if (message.type() != 'B' || boundaries.isEmpty()) {
+      return message.type() == 'S' && !isInBlock;
+    }
+    ByteBuffer body = message.body();
+    FramedMessage.string(body);
+    Boundary boundary = boundaries.get(FramedMessage.string(body));
+    isInBlock = boundary == null ? isInBlock : boundary == Boundary.BEGIN;
+    return boundary == Boundary.COMMIT;
+  }
+
+  void onStatus(char status) {
+    isInBlock = status != 'I';
+  }
+
+  /** The site says what a name stands for in each group that uses it. */
+  void onGroupEnd(char status) {
+    boundaries.clear();
+    onStatus(status);
+  }
+}
