@@ -139,11 +139,11 @@ public final class DelayProbe implements Abandoned.Census, AutoCloseable {
   }
 
   /** Says whether a process may be waiting for its client. */
-  void findIfIdle(int pid, boolean wasInTransaction, Consumer<Boolean> then) {
-    ask(
+  void findIfIdle(int pid, boolean wasInTransaction, Consumer<Boolean> then, Runnable onFailure) {
+    tryToAsk(
         open -> !open.list(MAY_BE_IDLE, row -> row.getInt(1), pid, wasInTransaction).isEmpty(),
-        false,
-        then);
+        then,
+        _ -> onFailure.run());
   }
 
   /** Runs a query that gives process ids. It gives none if that fails. */

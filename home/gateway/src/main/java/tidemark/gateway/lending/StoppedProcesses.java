@@ -15,7 +15,10 @@ public final class StoppedProcesses {
   public enum Finding {
     UNREAD,
     MAY_BE_RUNNING,
-    ASK_AGAIN
+    /** Another is being examined. */
+    ASK_AGAIN,
+    /** PostgreSQL would not say, and may later. */
+    UNKNOWN
   }
 
   private final Pool pool;
@@ -27,13 +30,9 @@ public final class StoppedProcesses {
     this.probe = probe;
   }
 
-  /** In a transaction any slow statement is suspect, so its login must fit into the pool. */
+  /** Its login takes an idle connection's place in a full pool, or else goes beyond the pool. */
   public void examine(
       ServerConnection connection, boolean isInTransaction, Consumer<Finding> then) {
-    if (isInTransaction && !pool.stock.hasRoom() && pool.retirement.leastMissed() == null) {
-      then.accept(Finding.ASK_AGAIN);
-      return;
-    }
     probe.findIfIdle(
         connection.pid(),
         isInTransaction,
@@ -42,35 +41,36 @@ public final class StoppedProcesses {
             then.accept(Finding.MAY_BE_RUNNING);
           } else if (isLoggedIn) {
             then.accept(Finding.ASK_AGAIN);
-          } else if (isInTransaction && !pool.stock.hasRoom()) {
-            askInPlaceOfAnIdleOne(connection, then);
           } else {
-            isLoggedIn = true;
-            pool.stock.count++;
-            askAsItsRole(connection, then);
+            // Outside a transaction, only the end of a commit can look the same by its locks.
+            Finding ifRefused = isInTransaction ? Finding.UNKNOWN : Finding.UNREAD;
+            makeRoom(() -> askAsItsRole(connection, ifRefused, then));
           }
-        });
+        },
+        () -> then.accept(Finding.UNKNOWN));
   }
 
-  private void askInPlaceOfAnIdleOne(ServerConnection connection, Consumer<Finding> then) {
-    ServerConnection spare = pool.retirement.leastMissed();
+  private void makeRoom(Runnable then) {
+    isLoggedIn = true;
+    ServerConnection spare = pool.stock.hasRoom() ? null : pool.retirement.leastMissed();
     if (spare == null) {
-      then.accept(Finding.ASK_AGAIN);
+      pool.stock.count++;
+      then.run();
     } else {
-      isLoggedIn = true;
       pool.stock.idle.remove(spare);
-      pool.lastValues.saveAndLeave(spare, () -> askAsItsRole(connection, then));
+      pool.lastValues.saveAndLeave(spare, then);
     }
   }
 
-  private void askAsItsRole(ServerConnection connection, Consumer<Finding> then) {
+  private void askAsItsRole(
+      ServerConnection connection, Finding ifRefused, Consumer<Finding> then) {
     String sql =
         "SELECT pid FROM pg_stat_get_activity(%s) WHERE wait_event = 'ClientRead'"
             .formatted(connection.pid());
     Reply<Boolean> reply =
         Reply.of(
             isIdle -> then.accept(isIdle ? Finding.UNREAD : Finding.MAY_BE_RUNNING),
-            _ -> then.accept(Finding.MAY_BE_RUNNING));
+            _ -> then.accept(ifRefused));
     pool.dialler.dial(
         connection.login,
         Reply.of(

@@ -1,53 +1,66 @@
 package tidemark.gateway.protocol;
 
+import tidemark.core.Scheduler;
 import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.lending.StoppedProcesses;
 import tidemark.gateway.lending.StoppedProcesses.Finding;
 
-/**
- * Has a process examined once it has long owed an answer, and says when to give it up. It counts
- * ticks of a tenth of a second, so that a stall of home's own is no silence.
- */
+/** Has a process examined once it has long owed an answer, and says when to give it up. */
 final class Vigil {
-  private static final int TICKS_BEFORE_ASKING = 25;
-  private static final int TICKS_BEFORE_GIVING_UP = 38;
+  private static final long ASKING_NANOS = 2_500 * Scheduler.MILLIS;
+  private static final long GIVING_UP_NANOS = 3_700 * Scheduler.MILLIS;
 
   /** A process is idle too if its answer is on the way. */
-  private static final int TICKS_FOR_AN_ANSWER = 5;
+  private static final long ANSWER_NANOS = 500 * Scheduler.MILLIS;
 
+  /** The rest of a longer gap between ticks is a stall of home's own, and no silence. */
+  private static final long LONGEST_TICK_NANOS = 400 * Scheduler.MILLIS;
+
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Scheduler scheduler;
   private final StoppedProcesses processes;
   private final ServerConnection connection;
-  private long transfers;
-  private long silentTicks;
-  private long lastTick = Long.MAX_VALUE;
-  private boolean hasAsked;
+  private long transfers = -1;
+  private long tickNanos;
+  private long silentNanos;
 
-  Vigil(StoppedProcesses processes, ServerConnection connection) {
+  // Lengths of the silence.
+  private long askAtNanos;
+  private long giveUpAtNanos;
+
+  Vigil(Scheduler scheduler, StoppedProcesses processes, ServerConnection connection) {
+    this.scheduler = scheduler;
     this.processes = processes;
     this.connection = connection;
   }
 
   /** Call it at each tick at which an answer is owed. */
   boolean findsItStopped(boolean isInTransaction) {
+    long nowNanos = scheduler.nowNanos();
+    silentNanos += Math.min(nowNanos - tickNanos, LONGEST_TICK_NANOS);
+    tickNanos = nowNanos;
     if (transfers != connection.transfers()) {
       transfers = connection.transfers();
-      silentTicks = 0;
-      lastTick = Long.MAX_VALUE;
-      hasAsked = false;
+      silentNanos = 0;
+      askAtNanos = ASKING_NANOS;
+      giveUpAtNanos = NEVER;
     }
-    if (++silentTicks >= TICKS_BEFORE_ASKING && !hasAsked) {
-      hasAsked = true;
+    if (silentNanos >= askAtNanos) {
+      askAtNanos = NEVER;
       long askedAt = transfers;
       processes.examine(connection, isInTransaction, finding -> onFinding(askedAt, finding));
     }
-    return silentTicks >= lastTick;
+    return silentNanos >= giveUpAtNanos;
   }
 
   private void onFinding(long askedAt, Finding finding) {
     if (askedAt == transfers) {
-      hasAsked = finding != Finding.ASK_AGAIN;
-      if (finding == Finding.UNREAD) {
-        lastTick = Math.max(TICKS_BEFORE_GIVING_UP, silentTicks + TICKS_FOR_AN_ANSWER);
+      switch (finding) {
+        case UNREAD -> giveUpAtNanos = Math.max(GIVING_UP_NANOS, silentNanos + ANSWER_NANOS);
+        case ASK_AGAIN -> askAtNanos = silentNanos;
+        case UNKNOWN -> askAtNanos = silentNanos + silentNanos / 2;
+        case MAY_BE_RUNNING -> {}
       }
     }
   }

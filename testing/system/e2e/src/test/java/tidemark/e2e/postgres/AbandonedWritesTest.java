@@ -38,6 +38,12 @@ class AbandonedWritesTest {
   private static final String WAITERS = "SELECT count(*) FROM pg_locks WHERE NOT granted";
   private static final String UNCHECKED = "SET client_connection_check_interval = 0";
 
+  /** A process sends its last answer a moment before it waits for more. */
+  private static final String IDLE = "ClientRead";
+
+  /** A stall of home's own can end a session, which hides a bug. The first failure ends them. */
+  private static final int TRIES_PAST_STALLS = 10;
+
   private static final String SCHEMA =
       """
       CREATE TABLE t (id int PRIMARY KEY, v text);
@@ -155,13 +161,16 @@ class AbandonedWritesTest {
   @Test
   @KnownBug(failsWith = "lock timeout")
   void aLoneHomeNodeThatIsPausedLosesItsLocks() throws Exception {
-    try (RawClient client = connect()) {
-      client.run("BEGIN; UPDATE t SET v = 'old' WHERE id = 1");
-      signalHome("-STOP");
-      try {
-        assertDoesNotThrow(() -> fronted.direct("SET lock_timeout = '10s'; UPDATE t SET v = ''"));
-      } finally {
-        signalHome("-CONT");
+    for (int tries = 0; tries < TRIES_PAST_STALLS; tries++) {
+      awaitHome();
+      try (RawClient client = connect()) {
+        client.run("BEGIN; UPDATE t SET v = 'old' WHERE id = 1");
+        signalHome("-STOP");
+        try {
+          assertDoesNotThrow(() -> fronted.direct("SET lock_timeout = '10s'; UPDATE t SET v = ''"));
+        } finally {
+          signalHome("-CONT");
+        }
       }
     }
   }
@@ -191,17 +200,13 @@ class AbandonedWritesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "no answer in time")
   void soDoesOneWhileOpenTransactionsFillThePool() throws Exception {
-    // A stall of home's own may happen to give an error too.
-    for (int tries = 0; tries < 3; tries++) {
-      List<RawClient> others = openTransactions(POOL_SIZE - 1);
-      try {
-        assertAnsweredInATransaction(query("UPDATE t SET v = 'old'"));
-      } finally {
-        for (RawClient other : others) {
-          other.close();
-        }
+    List<RawClient> others = openTransactions(POOL_SIZE - 1);
+    try {
+      assertAnsweredInATransaction(query("UPDATE t SET v = 'old'"));
+    } finally {
+      for (RawClient other : others) {
+        other.close();
       }
     }
   }
@@ -218,7 +223,7 @@ class AbandonedWritesTest {
   private static void assertAnsweredInATransaction(FramedMessage... request) throws Exception {
     try (RawClient client = connect()) {
       String pid = valuesIn(client.run("BEGIN; SELECT pg_backend_pid() FROM txid_current()"));
-      stopOnceIdle(pid);
+      stopAt(IDLE, pid);
       try {
         assertTrue(isAnswered(client, request), "no answer in time");
       } finally {
@@ -229,16 +234,43 @@ class AbandonedWritesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "no answer in time")
   void soDoesOneWhoseRoleCannotLogIn() throws Exception {
-    for (int tries = 0; tries < 3; tries++) {
+    assertAnsweredWithoutALogin("");
+  }
+
+  @Test
+  @KnownBug(failsWith = "no answer in time")
+  void andSoInATransaction() throws Exception {
+    for (int tries = 0; tries < TRIES_PAST_STALLS; tries++) {
+      assertAnsweredWithoutALogin("BEGIN; UPDATE t SET v = 'old' WHERE id = 2");
+    }
+  }
+
+  private static void assertAnsweredWithoutALogin(String earlier) throws Exception {
+    try (RawClient client = connect()) {
+      String pid = stopProcessOf(client, earlier);
+      try {
+        fronted.direct("ALTER ROLE clerk CONNECTION LIMIT 1");
+        assertTrue(isWriteAnswered(client), "no answer in time");
+      } finally {
+        fronted.direct("ALTER ROLE clerk CONNECTION LIMIT -1");
+        fronted.direct("SELECT pg_terminate_backend(" + pid + ")");
+        wakeAndAwaitEnd(pid);
+      }
+    }
+  }
+
+  @Test
+  @KnownBug(failsWith = "no answer in time")
+  void soDoesOneWhoseProcessIsStoppedAfterItHasStarted() throws Exception {
+    for (int tries = 0; tries < TRIES_PAST_STALLS; tries++) {
       try (RawClient client = connect()) {
-        String pid = stopProcessOf(client, "");
+        String pid = valuesIn(client.run("SELECT pg_backend_pid() FROM pg_advisory_lock(1)"));
+        client.send(query("UPDATE t SET v = '' FROM pg_sleep(600) WHERE id = 1"));
+        stopAt("PgSleep", pid);
         try {
-          fronted.direct("ALTER ROLE clerk CONNECTION LIMIT 1");
-          assertTrue(isWriteAnswered(client), "no answer in time");
+          assertTrue(isAnswered(client), "no answer in time");
         } finally {
-          fronted.direct("ALTER ROLE clerk CONNECTION LIMIT -1");
           fronted.direct("SELECT pg_terminate_backend(" + pid + ")");
           wakeAndAwaitEnd(pid);
         }
@@ -344,14 +376,13 @@ class AbandonedWritesTest {
   private static String stopProcessOf(RawClient client, String earlier) throws Exception {
     String pid = valuesIn(client.run("SELECT pg_backend_pid() FROM pg_advisory_lock(1)"));
     client.run(earlier);
-    stopOnceIdle(pid);
+    stopAt(IDLE, pid);
     return pid;
   }
 
-  private static void stopOnceIdle(String pid) throws Exception {
-    // It sends its last answer a moment before it waits for more.
+  private static void stopAt(String wait, String pid) throws Exception {
     String event = "SELECT wait_event FROM pg_stat_activity WHERE pid = " + pid;
-    Eventually.expect("an idle process", () -> fronted.direct(event).equals("ClientRead"));
+    Eventually.expect(wait, () -> fronted.direct(event).equals(wait));
     signal(pid, "-STOP");
   }
 
