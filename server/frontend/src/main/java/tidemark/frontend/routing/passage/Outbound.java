@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
+import tidemark.core.SqlException;
 import tidemark.frontend.routing.overwrite.OverwriteGuard;
 import tidemark.frontend.routing.requests.Portal;
 import tidemark.frontend.routing.requests.Portals;
@@ -23,6 +24,7 @@ import tidemark.frontend.routing.state.Postponed;
 import tidemark.frontend.routing.state.State;
 import tidemark.frontend.routing.state.SuspendedPortal;
 import tidemark.frontend.routing.text.LiteralSettings;
+import tidemark.frontend.routing.text.Phrase;
 import tidemark.frontend.routing.text.Text;
 import tidemark.frontend.routing.text.Traits;
 import tidemark.frontend.wire.Formats;
@@ -498,6 +500,8 @@ final class Outbound {
         && hasFailed
         && Portals.find(state.portals, request.portal) != null) {
       parseUnseen(NO_ROWS);
+    } else if (request.type == 'Q' && !hasFailed) {
+      handOverToBeClosed(request.text(), state);
     }
     if (request.type == 'B' && state.status != 'E') {
       earlierPortals.remove(request.portal);
@@ -506,6 +510,27 @@ final class Outbound {
     Text run = request.type == 'Q' ? request.text() : bound == null ? null : bound.text;
     hasSentSavepoints |= run != null && run.traits().hasSavepoints;
     state.portals = Portals.after(state.portals, request, run);
+  }
+
+  /** An empty portal stands in for one whose rows the site has all sent. */
+  private void handOverToBeClosed(Text query, State state) {
+    if (state.portals == null
+        || query.traits().isData
+        || query.traits().statementEnds.size() != 1) {
+      return;
+    }
+    try {
+      if (Phrase.of(FramedMessage.toText(query.sql)) instanceof Phrase.Close(String cursor)) {
+        String name = FramedMessage.fromText(cursor);
+        if (!name.isEmpty() && Portals.find(state.portals, name) instanceof Portal.Spent) {
+          sendUnseen(NO_ROWS, name, List.of(), null);
+          state.portals = Portals.without(state.portals, name);
+          earlierPortals.remove(name);
+        }
+      }
+    } catch (SqlException _) {
+      // PostgreSQL will refuse it.
+    }
   }
 
   /** It takes a snapshot, but does not keep a procedure that follows from committing. */

@@ -219,18 +219,32 @@ class FetchedInPartsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "34000")
   void sqlCanCloseAPortalWhoseRowsAllCameAtOnce() throws Exception {
-    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
-      Eventually.expect(
-          "a portal in the site",
-          () -> {
-            far.run("ROLLBACK");
-            open(far, "SELECT 1 WHERE false");
-            return "node".equals(far.parameters.get("tidemark.source"));
-          });
+    try (RawClient far = connectWithASpentPortal()) {
       assertEquals(List.of("C CLOSE CURSOR|", "Z T"), far.run("CLOSE a"));
+      far.send(RawClient.execute("a", 0), FramedMessage.SYNC);
+      assertEquals("34000", RawClient.valuesIn(far.until("Z")));
     }
+  }
+
+  @Test
+  @KnownBug(failsWith = "34000")
+  void andMoveInIt() throws Exception {
+    try (RawClient far = connectWithASpentPortal()) {
+      assertEquals(List.of("C MOVE 0|", "Z T"), far.run("MOVE a"));
+    }
+  }
+
+  private static RawClient connectWithASpentPortal() throws Exception {
+    RawClient far = new RawClient(fronted.port(Fronted.FAR), "app");
+    Eventually.expect(
+        "a portal in the site",
+        () -> {
+          far.run("ROLLBACK");
+          open(far, "SELECT 1 WHERE false");
+          return "node".equals(far.parameters.get("tidemark.source"));
+        });
+    return far;
   }
 
   @Test
