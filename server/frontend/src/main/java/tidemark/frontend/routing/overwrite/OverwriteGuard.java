@@ -519,7 +519,10 @@ public final class OverwriteGuard {
 
   /** Whether all that is at fault is one statement by itself, whose tables only home can name. */
   private boolean mayHomeClear(Suspicion suspicion, List<WaitingMessage> group) {
-    List<Runs.Run> runs = Runs.in(group, client.namespace, way::statementOf);
+    List<Runs.Run> runs =
+        Runs.in(group, client.namespace, way::statementOf).stream()
+            .dropWhile(OverwriteGuard::setsOurs)
+            .toList();
     Text text = runs.size() == 1 ? runs.getFirst().text() : null;
     return text != null
         && text.traits().isData
@@ -529,6 +532,16 @@ public final class OverwriteGuard {
         && !loads.hasAnyOfTransaction()
         && suspicion.writes.size() == 1
         && suspicion.writes.getFirst().isOfAnyTable();
+  }
+
+  /** As a driver hands in a token, in the pipeline of the statement that needs it. */
+  private static boolean setsOurs(Runs.Run run) {
+    Text text = run.text();
+    return run.request().type == 'E'
+        && text != null
+        && text.traits().namesOurs
+        && text.traits().isInert
+        && text.traits().onlyReadsOrSets;
   }
 
   private void prepareRetry(List<Load> stale, List<Overwrite> writes) {
