@@ -80,11 +80,22 @@ public record FirstMessages(List<FramedMessage> messages, List<String> texts, bo
         .sum();
   }
 
-  /** Whether a {@code statement_timeout} of ours would bear on one statement, and on no more. */
+  /** Whether a {@code statement_timeout} of ours can be made to bear on one statement alone. */
   public boolean mayHaveLessTime(Statements statements, CatalogGraph graph) {
-    long runs = messages.stream().filter(it -> it.type() == 'E' || it.type() == 'Q').count();
-    long beginnings = texts.stream().filter(sql -> BEGINS.matcher(sql).lookingAt()).count();
-    return runs - beginnings == 1 && mayBeHurried(statements, graph);
+    return (runs() - beginnings() == 1 || isBatch()) && mayBeHurried(statements, graph);
+  }
+
+  /** Whether they run several statements, and no {@code BEGIN}. */
+  public boolean isBatch() {
+    return runs() > 1 && beginnings() == 0;
+  }
+
+  private long runs() {
+    return messages.stream().filter(it -> it.type() == 'E' || it.type() == 'Q').count();
+  }
+
+  private long beginnings() {
+    return texts.stream().filter(sql -> BEGINS.matcher(sql).lookingAt()).count();
   }
 
   /** Whether nothing in it could notice or catch a timeout of ours. */

@@ -346,6 +346,9 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     if (message.type() == 'B' || message.type() == 'E') {
       transaction.noteRun();
     }
+    if (message.type() == 'E') {
+      hurry.onExecute(connection.residue());
+    }
     if (message.type() == 'E' && copy == Copy.FORESEEN) {
       copy = Copy.NONE;
       // Whether PostgreSQL answers the Sync that follows depends on how far the COPY gets.

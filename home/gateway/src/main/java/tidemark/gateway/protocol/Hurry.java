@@ -24,6 +24,7 @@ final class Hurry {
   private final String setting;
   private final String shortValue;
   private State state;
+  private boolean isForOneExecute;
   private @Nullable String ownTimeout;
 
   private Hurry(State state, String setting, String shortValue) {
@@ -42,8 +43,10 @@ final class Hurry {
   }
 
   /** Its statement has spent the rest of its time in the queue. */
-  static Hurry within(long nanos) {
-    return new Hurry(State.TO_SHORTEN, "statement_timeout", nanos / Scheduler.MILLIS + "ms");
+  static Hurry within(long nanos, boolean isBatch) {
+    Hurry hurry = new Hurry(State.TO_SHORTEN, "statement_timeout", nanos / Scheduler.MILLIS + "ms");
+    hurry.isForOneExecute = isBatch;
+    return hurry;
   }
 
   /** The SQL, if any, that has to run before the next statement. */
@@ -62,6 +65,13 @@ final class Hurry {
     }
     state = State.PATIENT;
     return ownTimeout == null ? null : SessionSql.setLocally(setting, ownTimeout);
+  }
+
+  /** Only the first statement of a batch has waited. */
+  void onExecute(Residue residue) {
+    if (isForOneExecute) {
+      onReady('T', residue);
+    }
   }
 
   void onReady(char status, Residue residue) {

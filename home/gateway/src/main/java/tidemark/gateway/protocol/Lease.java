@@ -595,7 +595,7 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
             && !pool.guardsSetConfig
             && Objects.requireNonNull(firstMessages)
                 .mayHaveLessTime(pool.statements, pool.watchOf(lent).graph())
-        ? Hurry.within(leftNanos)
+        ? Hurry.within(leftNanos, firstMessages.isBatch())
         : Hurry.none();
   }
 
