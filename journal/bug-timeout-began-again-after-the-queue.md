@@ -10,6 +10,8 @@
 
 **Not chosen.** A cancel at the deadline would serve every statement. But PostgreSQL stops its own clock before it commits, and a cancel there ends the wait for a synchronous standby. It also holds back a batch's replies, so home cannot tell which statement it would hit.
 
-**Still open.** Reads, batches, long statements, other databases and statements that could see the setting keep the whole timeout.
+A batch of the extended protocol gets the session's own value back after its first Execute (`QueuedBatchesTest`).
+
+**Still open.** Reads, simple queries of several statements, batches with a `BEGIN`, long statements, other databases and statements that could see the setting keep the whole timeout.
 
 **Tests.** In `CarriedStateTest`, `aWritesTimeoutCountsItsWaitForTheConnection` failed before, `itsNextStatementHasTheWholeTimeout` guards the fix, and `soDoesThatOfTheFirstWriteOfABatch` is expected to fail.
