@@ -2,6 +2,7 @@ package tidemark.origin;
 
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import tidemark.core.KeyRange;
 import tidemark.log.LogPoint;
 import tidemark.log.Touch;
@@ -37,6 +38,10 @@ public record LogSight(
 
   public boolean isUntouchedBetween(KeyRange range, long afterTs, long throughTs) {
     return point.isUntouchedBetween(range, afterTs, throughTs);
+  }
+
+  public @Nullable List<byte[]> keysTouchedBetween(int indexId, long afterTs, long throughTs) {
+    return point.keysTouchedBetween(indexId, afterTs, throughTs);
   }
 
   public boolean isUntouchedSince(TablePart part, long ts) {

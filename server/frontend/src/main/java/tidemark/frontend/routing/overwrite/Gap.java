@@ -56,7 +56,7 @@ record Gap(UUID history, long afterTs, long throughTs) {
     if (sight == null || !isShownBy(sight, table) || exactColumnsOf(table) < table.key().size()) {
       return null;
     }
-    List<byte[]> keys = sight.point().keysTouchedBetween(table.id(), afterTs, throughTs);
+    List<byte[]> keys = sight.keysTouchedBetween(table.id(), afterTs, throughTs);
     return keys == null ? null : KeyPrints.ofEncoded(table, keys);
   }
 
