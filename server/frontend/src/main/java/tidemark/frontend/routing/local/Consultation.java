@@ -144,6 +144,10 @@ final class Consultation {
       describe(statement);
       return true;
     }
+    // A transaction that has its snapshot here could only fail.
+    if (unproved.containsKey(statement) && !findings.hasSnapshot()) {
+      statement.requireTypesFor(request);
+    }
     run.admitPortal(request.portal);
     portals.put(request.portal, new Bound(statement, request, state.settings));
     return run.steps.add(Step.signal('2'));

@@ -80,6 +80,11 @@ final class LocalPlanner {
       }
       statement.keep(verdict);
     }
+    if (verdict != null
+        && !verdict.isOwn()
+        && statement.hasOpenTypes(verdict.parameterOids.size())) {
+      run.onCommit.add(() -> routing.inferredTypes.onPlanned(statement, verdict));
+    }
     return planned;
   }
 

@@ -93,6 +93,9 @@ public final class Recall {
     } else if (request.type == 'D') {
       describe(find(Part.STATEMENT_DESCRIPTION, footprint, statement, null, request), statement);
     } else {
+      if (!described.contains(statement)) {
+        statement.requireTypesFor(request);
+      }
       run.admitPortal(request.portal);
       portals.put(request.portal, new Bound(statement, footprint, state.settings, request));
       run.steps.add(Step.signal('2'));

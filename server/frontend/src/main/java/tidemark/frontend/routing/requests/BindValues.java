@@ -63,6 +63,13 @@ public final class BindValues {
     return Arrays.asList(values);
   }
 
+  static int count(WaitingMessage bind) {
+    byte[] message = bind.message.bytes();
+    Fields fields = new Fields(message, bind.valuesStart, message.length);
+    var _ = Formats.read(fields);
+    return fields.count();
+  }
+
   /** Reads what follows the values. */
   public static Formats resultFormats(Fields fields, List<ResultColumn> columns) {
     Formats formats = Formats.read(fields);

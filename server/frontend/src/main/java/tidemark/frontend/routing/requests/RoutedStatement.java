@@ -27,6 +27,9 @@ public class RoutedStatement {
   /** The types of its parameters, once they are fixed or the client has been told them. */
   public @Nullable List<Integer> toldTypes;
 
+  /** Whether the site has inferred those, and has yet to prove them. */
+  public boolean awaitsTypes;
+
   /** The {@link FramedMessage#resultType} of what the client has been told, or 0. */
   public long resultType;
 
@@ -103,6 +106,20 @@ public class RoutedStatement {
     } else if (reply.type() == 'T' && resultType == 0 && text.traits().isData) {
       resultType = reply.resultType();
       forgetVerdict();
+    }
+  }
+
+  /** Whether a migration could still give one of so many parameters another type. */
+  public boolean hasOpenTypes(int parameters) {
+    return !name.isEmpty()
+        && toldTypes == null
+        && (types().size() < parameters || types().contains(0));
+  }
+
+  /** For a first run by someone who does not tell the site which types it has inferred. */
+  public void requireTypesFor(WaitingMessage bind) {
+    if (!wasSent && hasOpenTypes(BindValues.count(bind))) {
+      throw Reasons.because("PostgreSQL has yet to fix the types of its parameters");
     }
   }
 

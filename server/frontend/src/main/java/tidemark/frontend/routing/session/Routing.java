@@ -40,6 +40,7 @@ public final class Routing extends LoopShare {
   public final LoadShapes loadShapes;
   public final Verdicts verdicts = new Verdicts(formats);
   public final Footprints footprints = new Footprints(verdicts);
+  public final InferredTypes inferredTypes = new InferredTypes(this);
   public final RandomGenerator random;
   public final Pause pause = new Pause();
 

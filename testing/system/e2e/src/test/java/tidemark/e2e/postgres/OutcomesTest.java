@@ -1,6 +1,7 @@
 package tidemark.e2e.postgres;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -69,6 +70,12 @@ class OutcomesTest {
   void connect() throws Exception {
     fronted.cluster().fault("heal");
     fronted.direct("DELETE FROM receipt; UPDATE item SET n = 0; UPDATE other SET n = 0");
+    Eventually.expect(
+        "the site to reach home again",
+        () -> {
+          fronted.far().close();
+          return true;
+        });
     fronted.awaitLocal(OTHER);
     client = new RawClient(fronted.port(Fronted.FAR), "app");
     last(client, "SELECT random()");
@@ -551,45 +558,101 @@ class OutcomesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <\\[22P02]> but was: <\\[0]>")
   void aPreparedStatementsParameterKeepsItsTypeThroughAMigration() throws Exception {
-    assertParameterStaysAnInteger("planned", "true", /* isParsedAtHome= */ false);
+    String sql = countByN("planned");
+    Eventually.expect("the site to answer", () -> isAnsweredInSite(sql));
+    // A read that the site answers after this long has a proof that is newer than the statement.
+    Thread.sleep(2_000);
+    fronted.awaitLocal(OTHER);
+    // And by now the site's timer is due.
+    Thread.sleep(100);
+    last(client, "ALTER TABLE planned ALTER n TYPE numeric");
+    assertEquals(List.of("22P02"), answersToAFraction("planned"));
   }
 
   @Test
   void soDoesThatOfOneWhichPostgresqlHasParsed() throws Exception {
-    assertParameterStaysAnInteger("passed", "id::text @@ 'a'", /* isParsedAtHome= */ true);
+    assertFalse(isAnsweredInSite(countByN("passed") + " AND id::text @@ 'a'"));
+    last(client, "ALTER TABLE passed ALTER n TYPE numeric");
+    assertEquals(List.of("22P02"), answersToAFraction("passed"));
+  }
+
+  @Test
+  void soDoesThatOfOneWhoseAnswerWasKept() throws Exception {
+    String sql = countByN("recalled") + " AND id::text @@ 'a'";
+    Eventually.expect("its answer to be kept", () -> isAnsweredInSite(sql) || runsInSite());
+    var _ = isAnsweredInSite(sql);
+    last(client, "ALTER TABLE recalled ALTER n TYPE numeric");
+    assertEquals(List.of("22P02"), answersToAFraction("recalled"));
+  }
+
+  @Test
+  void oneThatIsPreparedBeforeTheSiteHearsOfAMigrationTakesTheNewType() throws Exception {
+    String sql = countByN("overtaken");
+    Eventually.expect(
+        "an answer from before the migration",
+        () -> {
+          stallWithIntegersIn("overtaken");
+          fronted.direct("ALTER TABLE overtaken ALTER n TYPE numeric");
+          return isAnsweredInSite(sql);
+        });
+    fronted.cluster().fault("heal");
+    last(client, "SELECT random()");
+    assertEquals(List.of("0"), answersToAFraction("overtaken"));
   }
 
   @Test
   @KnownBug(failsWith = "expected: <\\[22P02]> but was: <\\[0]>")
-  void soDoesThatOfOneWhoseAnswerWasKept() throws Exception {
-    assertParameterStaysAnInteger("recalled", "id::text @@ 'a'", /* isParsedAtHome= */ false);
-  }
-
-  private void assertParameterStaysAnInteger(String table, String condition, boolean isParsedAtHome)
-      throws Exception {
-    String read = "SELECT n FROM %s WHERE id = 1".formatted(table);
-    String sql =
-        "SELECT count(*) FROM %s WHERE id = 1 AND n = $1 AND %s".formatted(table, condition);
-    last(client, "CREATE TABLE %s (id int PRIMARY KEY, n int)".formatted(table));
-    fronted.awaitLocal(read);
+  void oneThatIsPreparedJustBeforeAMigrationKeepsTheOldType() throws Exception {
+    String sql = countByN("pursued");
     Eventually.expect(
-        "a statement that is parsed in the right place",
+        "an answer that no proof follows",
         () -> {
-          client.exchange(FramedMessage.about('C', 'S', "by_n"), FramedMessage.SYNC);
-          client.exchange(
-              parse("by_n", sql),
-              bind("", "by_n", "1"),
-              FramedMessage.about('D', 'P', ""),
-              execute("", 0),
-              FramedMessage.SYNC);
-          return "postgres".equals(client.parameters.get("tidemark.source")) == isParsedAtHome;
+          stallWithIntegersIn("pursued");
+          // The site lacks this, and so every later proof.
+          fronted.direct("UPDATE other SET n = 0");
+          return isAnsweredInSite(sql);
         });
-    last(client, "ALTER TABLE %s ALTER n TYPE numeric".formatted(table));
-    fronted.awaitLocal(read);
+    last(client, "ALTER TABLE pursued ALTER n TYPE numeric");
     client.send(bind("", "by_n", "1.5"), execute("", 0), FramedMessage.SYNC);
     assertEquals(List.of("22P02"), answers(client));
+  }
+
+  /** Makes the table, and gives a query of it with a parameter. */
+  private String countByN(String table) throws Exception {
+    last(client, "CREATE TABLE %s (id int PRIMARY KEY, n int)".formatted(table));
+    fronted.awaitLocal("SELECT n FROM %s WHERE id = 1".formatted(table));
+    return "SELECT count(*) FROM %s WHERE id = 1 AND n = $1".formatted(table);
+  }
+
+  private void stallWithIntegersIn(String table) throws Exception {
+    fronted.cluster().fault("heal");
+    last(client, "ALTER TABLE %s ALTER n TYPE int".formatted(table));
+    fronted.awaitLocal("SELECT n FROM %s WHERE id = 1".formatted(table));
+    fronted.cluster().fault("stall", "eu");
+  }
+
+  /** Prepares it anew, and runs it without asking for its types. */
+  private boolean isAnsweredInSite(String sql) throws IOException {
+    client.exchange(FramedMessage.about('C', 'S', "by_n"), FramedMessage.SYNC);
+    client.send(parse("by_n", sql));
+    return runsInSite();
+  }
+
+  private boolean runsInSite() throws IOException {
+    client.send(
+        bind("", "by_n", "1"),
+        FramedMessage.about('D', 'P', ""),
+        execute("", 0),
+        FramedMessage.SYNC);
+    return answers(client).equals(List.of("0"))
+        && !"postgres".equals(client.parameters.get("tidemark.source"));
+  }
+
+  private List<String> answersToAFraction(String table) throws Exception {
+    fronted.awaitLocal("SELECT n FROM %s WHERE id = 1".formatted(table));
+    client.send(bind("", "by_n", "1.5"), execute("", 0), FramedMessage.SYNC);
+    return answers(client);
   }
 
   @ParameterizedTest
