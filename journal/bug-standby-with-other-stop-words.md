@@ -12,6 +12,6 @@ Every database now has a configuration that is not proved, and it is usually the
 
 **Cost.** Without that function, searches in a language, `unaccent`, searches inside views and routines, and most uses of `@@` take the trip home. A managed service that gives no superuser cannot have it.
 
-**What is left.** Files are compared once a minute, and a server process keeps a dictionary that it has loaded. So an edit under running servers shows late, as it does among PostgreSQL's own sessions.
+**What is left.** Files are compared once a minute, and a server process keeps a dictionary that it has loaded. So an edit under running servers shows late, as it does among PostgreSQL's own sessions. That was [mended later](bug-stop-words-edited-under-a-server.md).
 
 **Tests.** The expected failure is now a case of `LikenessTest.anEditedDictionaryIsNoticed`, which runs the manual's SQL. `StandbyTest.soDoesOneByPostgresqlsOwnFilesUnlessTheyAreCompared` has the default. Two tests of the sample went with it. Their synonyms run on no standby, which `aSearchByAFileOfTheUsersGoesHome` shows.

@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import tidemark.core.Scheduler;
 import tidemark.core.collation.Sample;
+import tidemark.postgres.catalog.Dictionaries;
 import tidemark.postgres.catalog.ZoneReader;
 import tidemark.postgres.connect.Link;
 

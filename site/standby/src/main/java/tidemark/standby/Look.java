@@ -15,7 +15,8 @@ record Look(Server server, long replayed, boolean isAtRest, long commitMicros, l
    * While this stays the same, the standby's WAL only grows, and on one timeline.
    *
    * @param connection counts those that were made to look, since any restart ends one
-   * @param settingsLoaded when it last read its files
+   * @param settingsLoaded when it last read its settings, and how often a dictionary has been
+   *     edited
    */
   record Server(
       long connection, String start, String settingsLoaded, long timeline, boolean isInRecovery) {}

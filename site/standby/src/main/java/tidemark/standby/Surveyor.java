@@ -17,6 +17,7 @@ import tidemark.gateway.effects.PortabilityReader;
 import tidemark.net.Network;
 import tidemark.net.Peer;
 import tidemark.passthrough.wire.Note;
+import tidemark.postgres.catalog.Dictionaries;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 

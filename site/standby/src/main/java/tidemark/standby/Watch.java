@@ -16,6 +16,7 @@ import tidemark.gateway.connection.ServerConnection;
 import tidemark.gateway.session.SessionSql;
 import tidemark.passthrough.wire.FramedMessage;
 import tidemark.passthrough.wire.PostgresLogin;
+import tidemark.postgres.catalog.Dictionaries;
 import tidemark.postgres.connect.PostgresUrl;
 
 /**
@@ -26,6 +27,7 @@ final class Watch implements ServerConnection.Listener {
   private static final long SILENCE_NANOS = 700 * Scheduler.MILLIS;
   private static final long CHECK_NANOS = 100 * Scheduler.MILLIS;
   private static final long REDIAL_NANOS = Scheduler.SECONDS;
+  private static final long DICTIONARIES_REST_NANOS = Scheduler.SECONDS;
 
   /**
    * While a receiver runs, nothing is replayed that it has not received. So the receiver comes
@@ -65,6 +67,9 @@ final class Watch implements ServerConnection.Listener {
   private long connections;
   private long nextDialNanos;
   private int maxConnections;
+  private List<List<@Nullable String>> dictionaries = List.of();
+  private long dictionaryEdits;
+  private long nextDictionariesNanos;
 
   private @Nullable Reply<Look> asker;
 
@@ -102,9 +107,41 @@ final class Watch implements ServerConnection.Listener {
       return;
     }
     asker = reply;
+    if (scheduler.nowNanos() >= nextDictionariesNanos) {
+      nextDictionariesNanos = scheduler.nowNanos() + DICTIONARIES_REST_NANOS;
+      askDictionaries(connection);
+    } else {
+      askPositions(connection);
+    }
+  }
+
+  private void askDictionaries(ServerConnection open) {
+    open.query(
+        Dictionaries.ARE_SHOWN,
+        shown -> {
+          silentNanos = 0;
+          if (!shown.rows().equals(List.of(List.of("t")))) {
+            askPositions(open);
+            return;
+          }
+          open.query(
+              Dictionaries.FILES,
+              files -> {
+                silentNanos = 0;
+                if (files.error() == null) {
+                  dictionaryEdits +=
+                      dictionaries.isEmpty() || dictionaries.equals(files.rows()) ? 0 : 1;
+                  dictionaries = files.rows();
+                }
+                askPositions(open);
+              });
+        });
+  }
+
+  private void askPositions(ServerConnection open) {
     rows.clear();
-    connection.send(POSITIONS);
-    connection.sendNow(TIMELINE);
+    open.send(POSITIONS);
+    open.sendNow(TIMELINE);
   }
 
   private void maybeDial() {
@@ -150,7 +187,7 @@ final class Watch implements ServerConnection.Listener {
         new Look.Server(
             connections,
             Objects.requireNonNull(row.get(5)),
-            Objects.requireNonNull(row.get(6)),
+            row.get(6) + " " + dictionaryEdits,
             timeline,
             "t".equals(row.get(7))),
         replayed == null ? 0 : SessionSql.position(replayed),

@@ -17,8 +17,10 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.core.SqlException;
+import tidemark.postgres.catalog.Dictionaries;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
+import tidemark.testkit.KnownBug;
 import tidemark.testkit.Manual;
 import tidemark.testkit.Postgres;
 
@@ -83,6 +85,33 @@ class LikenessTest {
         assertThrows(SqlException.class, () -> Likeness.requireEqual(standby, primary))
             .getMessage();
     assertTrue(reason.contains("dictionary file " + name), reason);
+  }
+
+  @Test
+  void anEditUnderARunningServerIsNoticed() throws Exception {
+    assertTrue(noticesEditOf("dutch.stop"));
+  }
+
+  @Test
+  @KnownBug(failsWith = "the edit went unseen")
+  void soItIsWithoutTheManualsFunction() throws Exception {
+    execute("DROP SCHEMA tidemark_search CASCADE");
+    try {
+      assertTrue(noticesEditOf("danish.stop"), "the edit went unseen");
+    } finally {
+      execute(Manual.sqlIn("standby.md"));
+    }
+  }
+
+  private static boolean noticesEditOf(String name) throws Exception {
+    try (Link link = open(server)) {
+      Dictionaries dictionaries = new Dictionaries();
+      assertFalse(dictionaries.haveChanged(link));
+      assertFalse(dictionaries.haveChanged(link));
+      Path file = files.resolve(name);
+      Files.writeString(file, Files.readString(file) + "settee\n");
+      return dictionaries.haveChanged(link);
+    }
   }
 
   @Test

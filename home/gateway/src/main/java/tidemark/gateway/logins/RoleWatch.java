@@ -15,6 +15,7 @@ import org.slf4j.LoggerFactory;
 import tidemark.core.Scheduler;
 import tidemark.passthrough.wire.Note;
 import tidemark.passthrough.wire.RoleNews;
+import tidemark.postgres.catalog.Dictionaries;
 import tidemark.postgres.connect.Link;
 import tidemark.postgres.connect.PostgresUrl;
 
@@ -54,12 +55,14 @@ public final class RoleWatch implements AutoCloseable {
 
   // These belong to whichever thread is looking.
   private final HandEdits handEdits = new HandEdits();
+  private final Dictionaries dictionaries = new Dictionaries();
   private volatile @Nullable Link link;
   private volatile @Nullable RoleReader reader;
 
   /**
    * @param onAltered takes the roles whose rights may have changed
-   * @param onHandEdit run after one of the {@link HandEdits}, with a time that was before it
+   * @param onHandEdit run after one of the {@link HandEdits} or an edit of the {@link
+   *     Dictionaries}, with a time that was before it
    */
   public RoleWatch(
       Scheduler scheduler,
@@ -184,7 +187,8 @@ public final class RoleWatch implements AutoCloseable {
         current = new RoleReader(opened, stamps);
         reader = current;
       }
-      if (handEdits.areNew(current.link)) {
+      boolean hasNewFiles = dictionaries.haveChanged(current.link);
+      if (handEdits.areNew(current.link) || hasNewFiles) {
         scheduler.execute(() -> onHandEdit.accept(lookedNanos));
       }
       return current.look();

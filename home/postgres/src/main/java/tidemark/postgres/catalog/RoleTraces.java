@@ -95,6 +95,11 @@ public final class RoleTraces {
     return this::text;
   }
 
+  /** Counts a change that is no role's, but likewise leaves no row and may bear on any answer. */
+  void addOther() {
+    mightyChanges++;
+  }
+
   /** What the last question gave. */
   String text() {
     return changes + mightyChanges + " ";

@@ -48,6 +48,8 @@ public final class Tripwires {
   private static final long LEAST_SWEEP_REST_NANOS = Scheduler.SECONDS;
   private static final long MOST_SWEEP_REST_NANOS = 30 * Scheduler.SECONDS;
 
+  private static final long DICTIONARIES_REST_NANOS = Scheduler.SECONDS;
+
   /** It keeps the sweeps of a large catalog under 2% of one of PostgreSQL's cores. */
   private static final int REST_PER_SWEEP = 50;
 
@@ -151,6 +153,10 @@ public final class Tripwires {
 
   private long nextSweepNanos = System.nanoTime() + LEAST_SWEEP_REST_NANOS;
 
+  private final Dictionaries dictionaries = new Dictionaries();
+  private long nextDictionariesNanos = System.nanoTime();
+  private boolean hadNewDictionaries;
+
   /** It shares the reader's link, which can have only one. */
   public Tripwires(CatalogReader reader, Runnable onFullLook) throws SQLException {
     this.reader = reader;
@@ -175,6 +181,7 @@ public final class Tripwires {
     }
     Snapshot snapshot = Objects.requireNonNull(glanced);
     glanced = null;
+    maybeLookAtDictionaries();
     if (known.equals(current) && passesAnySweep(known)) {
       return new Fingerprint.Sighting(snapshot, known.hash());
     }
@@ -192,6 +199,19 @@ public final class Tripwires {
         roles.get() + TableTraces.between(tracesBefore, tracesAfter) + sighting.get().hash();
     current = hash.equals(known.hash()) ? known : null;
     return new Fingerprint.Sighting(snapshot, hash);
+  }
+
+  /** An edit counts again at the next look, as the pool may have been later to notice it. */
+  private void maybeLookAtDictionaries() {
+    if (System.nanoTime() - nextDictionariesNanos >= 0) {
+      boolean areNew = dictionaries.haveChanged(link);
+      if (areNew || hadNewDictionaries) {
+        roleTraces.addOther();
+        current = null;
+      }
+      hadNewDictionaries = areNew;
+      nextDictionariesNanos = System.nanoTime() + DICTIONARIES_REST_NANOS;
+    }
   }
 
   private boolean passesAnySweep(Fingerprint known) throws SQLException {

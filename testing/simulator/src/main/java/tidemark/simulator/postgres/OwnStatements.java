@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.ByteWriter;
+import tidemark.postgres.catalog.Dictionaries;
 import tidemark.postgres.connect.Link;
 
 /** Answers what the pool and the mirror ask on one connection of their own. */
@@ -99,6 +100,8 @@ final class OwnStatements {
       return tables.map(OwnStatements::stamped).toList();
     } else if (sql.startsWith("WITH definitions")) {
       return one(0);
+    } else if (sql.equals(Dictionaries.ARE_SHOWN)) {
+      return one(false);
     } else if (sql.startsWith("WITH newest")) {
       return one(0, "", false, contents.triggersVersion(), xid, xid);
     } else if (sql.contains("AS lasting") || sql.contains("AS gaps")) {
