@@ -241,13 +241,28 @@ class AlteredBuiltInsTest {
   }
 
   @Test
-  @KnownBug(failsWith = "the pool has the old definition")
   void soIsACheck() throws Exception {
     assertAWriteObeys(
         "tightened",
         """
         UPDATE pg_constraint c SET conbin = other.conbin FROM pg_constraint other
         WHERE c.conname ~ '^tightened' AND other.conname ~ '^tightened' AND c.oid <> other.oid""");
+  }
+
+  @Test
+  @KnownBug(failsWith = "the pool has the old definition")
+  void soIsAPartitionsBound() throws Exception {
+    fronted.direct(
+        """
+        CREATE TABLE split (n int) PARTITION BY LIST (n); CREATE ROLE splitter LOGIN;
+        CREATE TABLE split_1 PARTITION OF split FOR VALUES IN (1);
+        CREATE TABLE split_2 PARTITION OF split FOR VALUES IN (2); GRANT ALL ON split TO splitter""");
+    assertEachEditIsObeyed(
+        "splitter",
+        "INSERT INTO split VALUES (1) RETURNING tableoid",
+        """
+        UPDATE pg_class c SET relpartbound = other.relpartbound FROM pg_class other
+        WHERE c.relname ~ '^split_' AND other.relname ~ '^split_' AND c.oid <> other.oid""");
   }
 
   private static void assertAWriteObeys(String table, String edit) throws Exception {
@@ -258,12 +273,16 @@ class AlteredBuiltInsTest {
         CREATE FUNCTION @_twice() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.n = 2; RETURN NEW; END';
         CREATE TRIGGER twice BEFORE INSERT ON @ FOR EACH ROW EXECUTE FUNCTION @_twice()"""
             .replace("@", table));
-    String sql = "INSERT INTO %s VALUES (1) RETURNING n".formatted(table);
-    assertSameInNewSessions(table, sql, "they differ before the edit");
+    assertEachEditIsObeyed(table, "INSERT INTO %s VALUES (1) RETURNING n".formatted(table), edit);
+  }
+
+  private static void assertEachEditIsObeyed(String role, String sql, String edit)
+      throws Exception {
+    assertSameInNewSessions(role, sql, "they differ before the edit");
     // Any one write may happen to get a new connection.
     for (int i = 0; i < 20; i++) {
       fronted.direct(edit);
-      assertSameInNewSessions(table, sql, "the pool has the old definition");
+      assertSameInNewSessions(role, sql, "the pool has the old definition");
     }
   }
 
