@@ -2,6 +2,7 @@ package tidemark.gateway.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import tidemark.core.SqlException;
 import tidemark.gateway.effects.Code;
@@ -25,40 +26,72 @@ record NameResets(List<Insertion> insertions, List<Boolean> sets) {
           "reset (all|%s)|set (local |session )?%1$s (to|=) default"
               .formatted("\"?application_name\"?"));
 
+  private static final Pattern BLOCK =
+      Pattern.compile("do (%s )?\\$\\$( %1$s)?".formatted("language ['\"]?plpgsql['\"]?"));
+  private static final Set<String> LEADS_STATEMENT = Set.of("begin", "then", "else", "loop");
+
   /** For a text in which strings conform to the standard. */
   static NameResets in(String sql, String name) {
     if (name.isEmpty() || !WORTH_READING.matcher(sql).find()) {
       return NONE;
     }
     NameResets found = new NameResets(new ArrayList<>(), new ArrayList<>());
-    List<String> words = new ArrayList<>();
-    int end = 0;
-    try {
-      Lexer lexer = new Lexer(sql);
-      while (lexer.next() != Lexer.Kind.END) {
-        if (lexer.isSymbol(';')) {
-          found.judge(String.join(" ", words), end, name);
-          words.clear();
-        } else {
-          words.add(Code.fold(lexer.source()));
-          end = lexer.end();
-        }
-      }
-      found.judge(String.join(" ", words), end, name);
-    } catch (SqlException _) {
-      // The rest goes as it is.
-    }
+    found.search(sql, 0, /* isNested= */ false, name);
     return found.insertions.isEmpty() ? NONE : found;
   }
 
-  private void judge(String statement, int end, String name) {
-    if (statement.startsWith("set ")) {
+  private void search(String sql, int offset, boolean isNested, String name) {
+    List<String> words = new ArrayList<>();
+    String body = "";
+    int bodyOffset = 0;
+    int end = 0;
+    try {
+      Lexer lexer = new Lexer(sql);
+      Lexer.Kind kind;
+      do {
+        kind = lexer.next();
+        if (kind == Lexer.Kind.END || lexer.isSymbol(';')) {
+          String statement = String.join(" ", words);
+          if (!isNested && BLOCK.matcher(statement).matches()) {
+            search(body, bodyOffset, /* isNested= */ true, name);
+          } else {
+            judge(statement, offset + end, isNested, name);
+          }
+          words.clear();
+          continue;
+        }
+        String source = lexer.source();
+        end = lexer.end();
+        if (kind == Lexer.Kind.STRING && source.startsWith("$")) {
+          int quote = source.indexOf('$', 1) + 1;
+          body = source.substring(quote, source.length() - quote);
+          bodyOffset = lexer.start() + quote;
+          words.add("$$");
+        } else if (isNested && LEADS_STATEMENT.contains(Code.fold(source))) {
+          words.clear();
+        } else {
+          words.add(Code.fold(source));
+        }
+      } while (kind != Lexer.Kind.END);
+    } catch (SqlException _) {
+      // The rest goes as it is.
+    }
+  }
+
+  private void judge(String statement, int end, boolean isNested, String name) {
+    if (!isNested && statement.startsWith("set ")) {
       sets.add(false);
     }
-    if (RESET.matcher(statement).matches()) {
-      String sql = SettingSql.set("application_name", name, statement.startsWith("set local "));
+    if (!RESET.matcher(statement).matches()) {
+      return;
+    }
+    String sql = SettingSql.set("application_name", name, statement.startsWith("set local "));
+    if (!isNested) {
       insertions.add(new Insertion(end, Place.AFTER, false, sql));
       sets.add(true);
+    } else if (sql.startsWith("SET ") && !sql.contains("$")) {
+      // A dollar sign could end the block's body.
+      insertions.add(new Insertion(end, Place.AFTER, true, sql));
     }
   }
 }

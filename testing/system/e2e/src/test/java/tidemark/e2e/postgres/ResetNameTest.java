@@ -49,6 +49,43 @@ class ResetNameTest {
     }
   }
 
+  @Test
+  void aBlockHasThatNameAfterItsOwnReset(@TempDir Path dir) throws Exception {
+    String show = "RAISE NOTICE '%', current_setting('application_name');";
+    List<String> blocks =
+        List.of(
+            "DO $$BEGIN RESET ALL; @ END$$",
+            "DO LANGUAGE plpgsql $x$BEGIN IF true THEN reset application_name; END IF; @ END$x$",
+            "DO $$BEGIN SET LOCAL application_name = DEFAULT; @ END$$ LANGUAGE plpgsql",
+            "DO $$BEGIN SET application_name = ''; IF false THEN RESET ALL; END IF; @ END$$");
+    try (Fronted fronted = Fronted.start(dir, 4, 1, "CREATE TABLE sale (id int PRIMARY KEY)")) {
+      fronted.trustEveryone();
+      fronted.awaitLocal("SELECT id FROM sale");
+      for (String block : blocks) {
+        String sql = block.replace("@", show);
+        for (boolean isSimple : List.of(true, false)) {
+          assertEquals(
+              repliesTo(sql, isSimple, fronted.server().port()),
+              repliesTo(sql, isSimple, fronted.port(Fronted.FAR)),
+              sql);
+        }
+      }
+    }
+  }
+
+  private static List<String> repliesTo(String block, boolean isSimple, int port)
+      throws IOException {
+    try (RawClient client = new RawClient(port, "app", "application_name", "Jo's till")) {
+      Groups.send(
+          client,
+          isSimple,
+          block,
+          "SET lock_timeout = 0",
+          "SELECT current_setting('application_name')");
+      return client.until("Z").stream().filter(reply -> !reply.startsWith("S ")).toList();
+    }
+  }
+
   private static List<String> sell(int port, String role, String name) throws IOException {
     try (RawClient client = new RawClient(port, role, "application_name", name)) {
       return client.run("SELECT sell()");
