@@ -254,11 +254,11 @@ class AlteredBuiltInsTest {
   void soIsAPartitionsBound() throws Exception {
     fronted.direct(
         """
-        CREATE TABLE split (n int) PARTITION BY LIST (n); CREATE ROLE splitter LOGIN;
+        DROP TABLE IF EXISTS split; CREATE TABLE split (n int) PARTITION BY LIST (n);
         CREATE TABLE split_1 PARTITION OF split FOR VALUES IN (1);
-        CREATE TABLE split_2 PARTITION OF split FOR VALUES IN (2); GRANT ALL ON split TO splitter""");
+        CREATE TABLE split_2 PARTITION OF split FOR VALUES IN (2); GRANT ALL ON split TO app""");
     assertEachEditIsObeyed(
-        "splitter",
+        "app",
         "INSERT INTO split VALUES (1) RETURNING tableoid",
         """
         UPDATE pg_class c SET relpartbound = other.relpartbound FROM pg_class other

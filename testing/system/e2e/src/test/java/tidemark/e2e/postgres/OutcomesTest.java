@@ -604,6 +604,7 @@ class OutcomesTest {
   @Test
   @KnownBug(failsWith = "expected: <\\[22P02]> but was: <\\[0]>")
   void oneThatIsPreparedJustBeforeAMigrationKeepsTheOldType() throws Exception {
+    fronted.cluster().fault("heal");
     String sql = countByN("pursued");
     Eventually.expect(
         "an answer that no proof follows",

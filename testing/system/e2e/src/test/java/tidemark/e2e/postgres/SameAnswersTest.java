@@ -319,6 +319,9 @@ class SameAnswersTest {
   void aSessionThatAsksForItsLastValueGetsItsOwn() throws Exception {
     same(
         talk -> {
+          // Only this earns a reservation. An earlier session's connection may fill half the pool.
+          talk.client().run("SELECT nextval('counter')");
+          talk.client().run("SELECT lastval()");
           talk.run("SELECT nextval('counter'), lastval()");
           for (int i = 0; i < 3; i++) {
             talk.run(
