@@ -31,7 +31,7 @@ public final class Abandoned {
   private static final long LINGERING_NANOS = 250 * Scheduler.MILLIS;
 
   /** One that is seen for so long may be another, which has been given the same id. */
-  private static final long LONGEST_DOUBT_NANOS = 60 * Scheduler.SECONDS;
+  public static final long LONGEST_DOUBT_NANOS = 60 * Scheduler.SECONDS;
 
   /** Looks at processes from another connection. */
   public interface Census {

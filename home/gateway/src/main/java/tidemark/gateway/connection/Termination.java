@@ -23,7 +23,7 @@ public final class Termination {
   }
 
   /** The same for one that may be on its way to that wait, which only its own role can see. */
-  static String sqlUnlessCommitting(int pid, long ageNanos) {
+  public static String sqlUnlessCommitting(int pid, long ageNanos) {
     return sql(List.of(pid), ageNanos)
         + """
         AND (current_setting('synchronous_standby_names') = ''

@@ -46,7 +46,7 @@ public final class Deputy {
   public Deputy(Pool pool, DelayProbe probe, Network network, Accord accord) {
     this.pool = pool;
     this.probe = probe;
-    rosters = new Rosters(pool, network, accord);
+    rosters = new Rosters(pool, probe, network, accord);
     pool.queue.isHeldUp = () -> urgentEvictions > 0 && pool.scheduler.nowNanos() < heldUntilNanos;
     pool.scheduler.repeat(TICK_NANOS, this::tick);
   }

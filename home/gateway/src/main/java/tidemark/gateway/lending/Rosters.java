@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import tidemark.core.ByteReader;
@@ -57,11 +58,13 @@ final class Rosters implements Network.Receiver {
   private final Pool pool;
   private final Network network;
   private final Accord accord;
+  private final Seconding seconding;
   private final Map<String, Roster> byProcess = new LinkedHashMap<>();
   private List<Entry> own = List.of();
   private long version;
 
-  Rosters(Pool pool, Network network, Accord accord) {
+  Rosters(Pool pool, DelayProbe probe, Network network, Accord accord) {
+    seconding = new Seconding(pool, probe);
     this.pool = pool;
     this.network = network;
     this.accord = accord;
@@ -99,12 +102,15 @@ final class Rosters implements Network.Receiver {
   }
 
   private void passOnDoubts() {
-    Stream<Entry> others =
+    Set<Entry> others =
         byProcess.values().stream()
             .filter(it -> pool.scheduler.nowNanos() - it.heardNanos < DOUBTED_NANOS)
-            .flatMap(it -> it.entries.stream());
+            .flatMap(it -> it.entries.stream())
+            .filter(Entry::isInDoubt)
+            .collect(Collectors.toSet());
     pool.doubts.update(
-        Stream.concat(own.stream(), others).filter(Entry::isInDoubt).collect(Collectors.toSet()));
+        Stream.concat(own.stream().filter(Entry::isInDoubt), seconding.update(others).stream())
+            .collect(Collectors.toSet()));
   }
 
   private void send(Peer to, int kind) {

@@ -5,8 +5,15 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 
 /**
@@ -18,8 +25,11 @@ final class BrittleLine implements AutoCloseable {
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final BlockingQueue<Held> held = new LinkedBlockingQueue<>();
+  private final Set<Socket> clients = ConcurrentHashMap.newKeySet();
   private final int target;
   private final String word;
+  private volatile List<Long> suspects = List.of();
+  private volatile long barredPid;
 
   BrittleLine(int target, String word) throws IOException {
     this.target = target;
@@ -29,6 +39,55 @@ final class BrittleLine implements AutoCloseable {
 
   int port() {
     return listener.getLocalPort();
+  }
+
+  /** Whichever of these processes next sends such a request loses its whole way to the server. */
+  void cutOffNextOf(List<Long> pids) {
+    suspects = pids;
+  }
+
+  void heal() {
+    suspects = List.of();
+    barredPid = 0;
+  }
+
+  private void maybeCutOffOwnerOf(Socket sender) throws IOException {
+    for (long pid : suspects) {
+      if (portsOf(pid).contains(sender.getPort())) {
+        barredPid = pid;
+        Set<Integer> ports = portsOf(pid);
+        for (Socket client : clients) {
+          if (ports.contains(client.getPort())) {
+            client.close();
+          }
+        }
+      }
+    }
+  }
+
+  /** Those of its connections to this line. */
+  private Set<Integer> portsOf(long pid) throws IOException {
+    Set<String> links = new HashSet<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(Path.of("/proc/" + pid, "fd"))) {
+      for (Path file : files) {
+        try {
+          links.add(Files.readSymbolicLink(file).toString());
+        } catch (IOException _) {
+          // It has just been closed.
+        }
+      }
+    }
+    Set<Integer> ports = new HashSet<>();
+    for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+      for (String row : Files.exists(table) ? Files.readAllLines(table) : List.<String>of()) {
+        String[] fields = row.strip().split("\\s+", -1);
+        if (fields[2].endsWith(":%04X".formatted(port()))
+            && links.contains("socket:[" + fields[9] + "]")) {
+          ports.add(Integer.parseInt(fields[1].split(":", -1)[1], 16));
+        }
+      }
+    }
+    return ports;
   }
 
   /** Returns once the server has dealt with the oldest such request, and closed its connection. */
@@ -47,6 +106,7 @@ final class BrittleLine implements AutoCloseable {
     try {
       while (true) {
         Socket client = listener.accept();
+        clients.add(client);
         Socket server = new Socket(InetAddress.getLoopbackAddress(), target);
         Thread.ofPlatform().daemon().start(() -> carry(client, server));
         Thread.ofPlatform().daemon().start(() -> carry(server, client));
@@ -60,16 +120,23 @@ final class BrittleLine implements AutoCloseable {
     byte[] bytes = new byte[1 << 16];
     try (from) {
       to.setTcpNoDelay(true);
+      long barred = barredPid;
+      if (barred != 0 && clients.contains(from) && portsOf(barred).contains(from.getPort())) {
+        from.close();
+      }
       for (int count; (count = from.getInputStream().read(bytes)) > 0; ) {
         if (to.getPort() == target
             && new String(bytes, 0, count, StandardCharsets.ISO_8859_1).contains(word)) {
           held.add(new Held(to, Arrays.copyOf(bytes, count)));
+          maybeCutOffOwnerOf(from);
           return;
         }
         to.getOutputStream().write(bytes, 0, count);
       }
     } catch (IOException _) {
       // One side has gone.
+    } finally {
+      clients.remove(from);
     }
     try {
       to.close();

@@ -14,7 +14,10 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +30,7 @@ import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
 
 /** Home has lost a connection under a write, which PostgreSQL has yet to read. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class WritesInDoubtTest {
   private static final int HOME_NODES = 3;
   private static final String LATE_WRITE = "UPDATE t SET v = 'belated'";
@@ -85,6 +89,28 @@ class WritesInDoubtTest {
     Eventually.expect("the next write", () -> write("clerk", "next").isEmpty());
     line.deliver();
     assertEquals("next", fronted.direct("SELECT v FROM t"));
+  }
+
+  /** It comes last, since that node takes a while to recover. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void theOtherHomeNodesEndItIfItsOwnHasLostPostgres() throws Exception {
+    List<Long> pids = new ArrayList<>();
+    for (int i = 1; i <= HOME_NODES; i++) {
+      pids.add((long) fronted.cluster().node("db-" + i).pid());
+    }
+    line.cutOffNextOf(pids);
+    try (RawClient client = connect("clerk")) {
+      loseWriteOf(client, List.of(query("BEGIN; " + LATE_WRITE + "; COMMIT")));
+      try {
+        Eventually.expect("the next write", () -> write("clerk", "next").isEmpty());
+      } finally {
+        line.deliver();
+      }
+      assertEquals("next", fronted.direct("SELECT v FROM t"));
+    } finally {
+      line.heal();
+    }
   }
 
   @Test
