@@ -65,3 +65,7 @@ Each restart adds a leap, so quick ones take the offset past the clock's. A node
 
 - A margin on the clock's guess gains nothing, since the lost offset began with the same margin.
 - Raising the offset to a client's token would let any made-up token start a new history in every site, and use up the timestamps.
+
+We then built a third: no offset is agreed until the clock's guess has reached it. That made `OffsetsTest.aNodeThatHasLostItsDiskOutdoesTheTokensOfQuickRestarts` pass. But in both sets of 300 histories, a node then failed to agree once all faults had ended. One node's fast clock is enough to keep the others waiting, with every write. Even with true clocks, a restart would hold replies for up to 4.1 s, which is the time that the clock takes for a leap. We undid it.
+
+The offset passes the clock's only if PostgreSQL has restarted more than once in 4.1 s, on average, since a node last went by its clock. What is left to try is a reserve of offsets that is written into PostgreSQL ahead of their use.

@@ -20,3 +20,16 @@ This is still open, and `FrameworksTest.soItDoesBehindPgBouncerInTransactionMode
 
 - A comment with the token on each statement gives every statement a new text, which defeats the drivers' prepared statements. Nor would the recipe learn its new token, since a server connection reports that only when it changes.
 - If a cache shared each token that is handed in among the role's connections, one forged cookie would stop everybody's reads.
+
+Later we tried other ways to hand the token in, through PgBouncer 1.18. A user wrote at home and read at once in a site 200 ms away, while another client took the server connection that had the token.
+
+| The hand-over, as one query | Right reads of 20 | It took | Against it |
+|---|---|---|---|
+| `use_token` alone | 1 | 4 ms | |
+| And `SELECT 1` | 0 | 5 ms | A query of no table does not wait for the log. |
+| And a read of a mirrored table | 20 | 110 ms | A recipe knows no such table, and the wait covers neither a standby nor another cache. |
+| And `0/0@0.000000` | 20 | 225 ms | Every request with a cookie would go home, behind a pooler or not. |
+
+None of them mends the other direction. After a read on a connection that another client had just used, the user's token was below what they had read, in 20 of 20 tries. So none was kept.
+
+What is left to try needs both ends changed: a cache that reports the token with every reply, and recipes that notice a pooler and then put a comment on each statement. We could not try `track_extra_parameters`, which later versions of PgBouncer have, since neither Debian 12 nor conda-forge gave us one.

@@ -12,4 +12,12 @@
 
 **What is left.** The cluster with the lower offset still refuses the other's tokens with `22023`. The old release cannot be changed, so the file stays among the steps.
 
-**Test.** `UpgradeTest.aTokenOfAReleaseThatAgreesOnNoOffsetIsReflected`. It stands in for the old cluster with a publication and lowered tokens. We did not run 0.2.0 itself.
+**Test.** `UpgradeTest.aTokenOfAReleaseThatAgreesOnNoOffsetIsReflected`. It stands in for the old cluster with a publication and lowered tokens.
+
+Later we ran real clusters of the older releases beside this one, 400 ms from home, with 25 writes and reads for each cell.
+
+| Other cluster | Written there, read here | Written here, read there |
+|---|---|---|
+| 0.3.0, also after each of two restarts of PostgreSQL | all right | all right |
+| 0.2.0 with the `OFFSET` file | all right | all right |
+| 0.2.0 without it, also after a restart of PostgreSQL | all right | all `22023` |

@@ -13,7 +13,7 @@
 - The leader answers even when it can prove nothing, and a relay passes that on to its members. The answer gives standing as a proof does.
 - A neighbour that has said farewell is forgotten at once, which needs no leader.
 
-This also mends a wrong answer. A cache that reached a gateway but not the mirror's leader was never introduced, and its site read past its writes. Now that gateway's node introduces it.
+This also mends a wrong answer. A cache that reached a gateway but not the mirror's leader was never introduced, and its site read past its writes. Now that gateway's node introduces it. With three home nodes, and a firewall between a new cache and both the leader and its neighbour, the neighbour read past writes before this fix, and past none of 60 after it.
 
 | Other way | Against it |
 |---|---|
