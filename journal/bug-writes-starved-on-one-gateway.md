@@ -32,6 +32,7 @@ That alone still gave a peak of 77 pool connections for a budget of 68, since in
 a topic leaves a ninth of the pool to others, and a lone waiter asked for too few to pass that. It now asks for that reserve too. A gateway that is all pinned also has the sites prefer the others.
 A write that is on its way at that moment is still refused, if the pins have all but the others' one connection each. `simulate --postgres` finds that in about one seed of 1,500, with a pool of four and two listeners.
 Lending those last ones could exceed `--pool-size`, and the site does not keep a group in order to send it elsewhere. So it is a known issue, with a test in `BudgetTest`.
+We later tried having an idle gateway give up its last one when the pool is nearly all tied. That test then passed, but once the first gateway had pinned all 60 and the other two each got a statement, 62 were open. Refusing those two instead only moves the error, so we took it back.
 
 **`currval()` failed 38 times in 90,** five seconds after the inserts and in a pool that was not full, against 3 with one home node. A gateway's demand counted only busy connections, so its idle ones were surplus as soon as its peak had lapsed and another's had not.
 
