@@ -87,6 +87,14 @@ final class IdleTimeouts {
     }
   }
 
+  /** One that runs on the standby may be in a transaction that has begun in its own group. */
+  void watchStatement(PostgresSettings settings, long runningNanos) {
+    long limitNanos = settings.timeouts.transactionNanos();
+    if (!router.isOver() && runningNanos >= limitNanos) {
+      expire(router.routing.nowNanos() - runningNanos, limitNanos, "25P04", "transaction");
+    }
+  }
+
   private void expireIdleTransaction(long limitNanos) {
     expire(activeNanos, limitNanos, "25P03", "idle-in-transaction");
   }

@@ -476,8 +476,8 @@ public final class Router extends RoutedSession {
   }
 
   private boolean hasTimedOut() {
-    long limitNanos = state.settings.nanosOf("statement_timeout");
-    return limitNanos > 0 && waitedNanos() + standby.spentNanos() > limitNanos;
+    long limitNanos = standby.settings().nanosOf("statement_timeout");
+    return limitNanos > 0 && waitedNanos() + standby.runningNanos() > limitNanos;
   }
 
   /** Whether the group at the front is to wait for the site, since PostgreSQL might refuse it. */
@@ -542,6 +542,7 @@ public final class Router extends RoutedSession {
   /** Trying each waiting group again would cost a cold site more than all its other reads. */
   private void look() {
     willLook = false;
+    timeouts.watchStatement(standby.settings(), standby.runningNanos());
     boolean mayRetry =
         heldNanos != 0
             && (!isHeldBack()

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
+import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.requests.Fetch;
 import tidemark.frontend.routing.requests.Step;
 import tidemark.frontend.routing.session.RoutedSession;
@@ -119,10 +120,11 @@ final class Findings {
     }
     long sharedTs = own == null ? run.reads.sharedTs() : 0;
     state.raiseToken(sharedTs);
+    PostgresSettings settings = state.settings;
     Inquiry inquiry = inquiryOf(question, sharedTs, own == null);
     Fetch<Finding> fetch = new Fetch<>(question, state.token, state.stalenessNanos());
     if (own != null || !sharesSnapshot || !hasRows) {
-      unsent = () -> route.send(inquiry, own, fetch);
+      unsent = () -> route.send(inquiry, settings, own, fetch);
       return;
     }
     StandbyUse use = route.use();
@@ -136,7 +138,7 @@ final class Findings {
     unsent =
         () -> {
           route.replaceTransaction(begun);
-          route.send(inquiry, begun, fetch);
+          route.send(inquiry, settings, begun, fetch);
         };
   }
 

@@ -11,6 +11,7 @@ import tidemark.core.Reply;
 import tidemark.core.SqlException;
 import tidemark.core.SqlState;
 import tidemark.frontend.routing.passage.Passage;
+import tidemark.frontend.routing.proofs.PostgresSettings;
 import tidemark.frontend.routing.requests.Fetch;
 import tidemark.frontend.routing.requests.WaitingMessage;
 import tidemark.frontend.routing.session.RoutedSession;
@@ -55,6 +56,9 @@ public final class StandbyRoute {
   /** When the inquiry that is under way was sent; 0 if there is none. */
   private long askedNanos;
 
+  /** Those of the last inquiry, which earlier statements of the group may have changed. */
+  private @Nullable PostgresSettings askedUnder;
+
   public StandbyRoute(RoutedSession client, Passage passage) {
     this.client = client;
     routing = client.routing;
@@ -83,7 +87,17 @@ public final class StandbyRoute {
 
   /** The time that the standby has taken over that group, which is no wait for the site. */
   public long spentNanos() {
-    return spentNanos + (askedNanos == 0 ? 0 : routing.nowNanos() - askedNanos);
+    return spentNanos + runningNanos();
+  }
+
+  /** The time that the inquiry which is under way has taken; 0 if there is none. */
+  public long runningNanos() {
+    return askedNanos == 0 ? 0 : routing.nowNanos() - askedNanos;
+  }
+
+  /** The settings of the statement that the group at the front has come to. */
+  public PostgresSettings settings() {
+    return Objects.requireNonNullElse(askedUnder, client.state.settings);
   }
 
   /** A run that answers the group or waits. Null if the group is to be passed through. */
@@ -204,6 +218,7 @@ public final class StandbyRoute {
       cause = null;
       spentNanos = 0;
       askedNanos = 0;
+      askedUnder = null;
     }
   }
 
@@ -228,11 +243,16 @@ public final class StandbyRoute {
    *
    * @param within null for a query with a snapshot of its own
    */
-  void send(Inquiry inquiry, @Nullable StandbyTransaction within, Fetch<Finding> fetch) {
+  void send(
+      Inquiry inquiry,
+      PostgresSettings settings,
+      @Nullable StandbyTransaction within,
+      Fetch<Finding> fetch) {
     if (inquiries.size() == MAX_INQUIRIES) {
       throw because("its pipeline has too many queries");
     }
     inquiries.add(fetch);
+    askedUnder = settings;
     askedNanos = routing.nowNanos() | 1;
     var _ = fetch.isDoneOr(client.wake);
     Reply<Finding> reply =

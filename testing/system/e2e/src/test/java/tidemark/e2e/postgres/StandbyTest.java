@@ -435,6 +435,55 @@ class StandbyTest {
         });
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'SET statement_timeout = 0; SELECT pg_sleep(1.2)', ''",
+    "'BEGIN; SET LOCAL statement_timeout = 60000; SELECT pg_sleep(1.2); COMMIT', ''",
+    "'SET statement_timeout = 100; SELECT pg_sleep(0.5)', 57014"
+  })
+  void aTimeoutThatIsSetInTheSameMessageHolds(String sql, String error) throws Exception {
+    Eventually.expect(
+        "the standby to be the only one that runs it",
+        () -> {
+          ours.run("ROLLBACK");
+          ours.run("SET statement_timeout = 1000");
+          return errorOnStandbyOf(sql).equals(error);
+        });
+  }
+
+  @Test
+  void eachStatementOfAMessageHasTheWholeTimeout() throws Exception {
+    ours.run("SET statement_timeout = 1000");
+    Eventually.expect(
+        "all to end there", () -> errorOnStandbyOf("SELECT pg_sleep(0.3);".repeat(5)).isEmpty());
+  }
+
+  @Test
+  void aTransactionsTimeoutEndsALoneQueryThere() throws Exception {
+    assumeTrue(
+        Integer.parseInt(fronted.direct("SELECT current_setting('server_version_num')"))
+            >= 17_0000);
+    Eventually.expect(
+        "the session to end",
+        () -> {
+          try (RawClient client = new RawClient(fronted.port(Fronted.FAR), "app")) {
+            client.run("SET transaction_timeout = 300");
+            client.send(query("SELECT pg_sleep(1)"));
+            return Groups.answers(client).equals(List.of("25P04"));
+          }
+        });
+  }
+
+  /** The SQLSTATE, or none. A message that has gone home gives something else. */
+  private String errorOnStandbyOf(String sql) throws IOException {
+    ours.send(query(sql));
+    String error = "";
+    for (FramedMessage reply = ours.read(); reply.type() != 'Z'; reply = ours.read()) {
+      error = reply.type() == 'E' ? reply.field('C') : error;
+    }
+    return source().equals("postgres") ? "passed through" : error;
+  }
+
   private void expectAnswerWithin(Duration pause, String sql) {
     assertTimeoutPreemptively(
         pause,
