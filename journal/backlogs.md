@@ -73,3 +73,17 @@ The lanes now go to the table with most reads for each step that it has left. Th
 ## What is left
 
 While a new leader seals a large backlog, its tables are withheld, so their reads fall on PostgreSQL and can be refused. `BacklogsTest.norDoTheirReadsLeaveWhileTheNewLeaderCatchesUp` is expected to fail.
+
+## At a small size
+
+We looked for a stall, a storm of retries or a wrong deadline behind these figures and [those at full size](surviving-full-size.md#full-size-again), at a load that leaves cores to spare. Two caches 250 ms away took 400 reads and 100 writes a second,
+and PostgreSQL committed 2,000 times a second to a table of 200,000 rows. Each line is one run on a shared machine.
+
+| Event | Result |
+|---|---|
+| The leader of three is killed | No read failed, and the slowest took about 1.3 s. All were local again after 3 s. Eleven writes got `08007`. |
+| For a minute, 30,000 rows are updated every 10 s, beside a lagging partition and a hot query that is read 500 and changed up to 100 times a second | No read or write failed. The worst second's p99 was 1.2 s. |
+| The site is cut off for 10 s | No read failed from about a second after the cut's end, and all were local a second later. |
+
+So we found no defect, and the failures at full size remain unexplained. `bench --scenario all` at scale 0.01 failed 1.2M reads on that machine while it was overloaded, and gave no wrong answer in 1.7M.
+Nine in ten of those reads were never sent, and the generator itself ran 0.8 s late at the median. That is how the 211,000 showed too, which fits a lack of cores but does not prove it.
