@@ -196,6 +196,8 @@ public final class DiskCopy implements OwnCopy {
   @Override
   public OwnCopy.Checkpoint checkpoint() throws IOException {
     Open current = opened();
+    // The taker would drop its own copy for a damaged one, refuse that, and ask again for ever.
+    current.storage.verify();
     Path folder = directory.scratch("checkpoint-" + checkpoints.incrementAndGet());
     try {
       current.storage.checkpoint(folder);

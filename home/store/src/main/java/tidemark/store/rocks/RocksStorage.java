@@ -60,6 +60,11 @@ public final class RocksStorage implements Storage, AutoCloseable {
   /** After this many deleted rows, the start of the last one's index is surveyed. */
   private static final int DELETES_PER_SURVEY = 2_048;
 
+  /** A disk that has failed a read may have done so only for a moment. */
+  private static final long UNREADABLE_NANOS = 30 * Scheduler.SECONDS;
+
+  private record FailedRead(String error, long nanos) {}
+
   private final ArrayDeque<AbstractNativeReference> natives = new ArrayDeque<>();
   private final Map<Space, ColumnFamilyHandle> families = new EnumMap<>(Space.class);
   private final Set<RocksSnapshot> snapshots = ConcurrentHashMap.newKeySet();
@@ -78,6 +83,7 @@ public final class RocksStorage implements Storage, AutoCloseable {
 
   private volatile boolean isClosing;
   private volatile @Nullable String damage;
+  private volatile @Nullable FailedRead failedRead;
 
   /** What it is tuned for. Either reads the other's files. */
   public enum Use {
@@ -245,6 +251,18 @@ public final class RocksStorage implements Storage, AutoCloseable {
     }
   }
 
+  /** Reads every block against its checksum, and fails like any read that meets a bad one. */
+  public void verify() {
+    enter();
+    try {
+      db.verifyChecksum();
+    } catch (RocksDBException e) {
+      throw readFailure(e);
+    } finally {
+      leave();
+    }
+  }
+
   /** Puts every edit so far on disk. */
   public void flush() {
     enter();
@@ -317,14 +335,21 @@ public final class RocksStorage implements Storage, AutoCloseable {
   }
 
   UncheckedIOException readFailure(RocksDBException e) {
-    if (e.getStatus() != null && e.getStatus().getCode() == Status.Code.Corruption) {
+    Status.Code code = e.getStatus() == null ? null : e.getStatus().getCode();
+    if (code == Status.Code.Corruption) {
       damage = e.getMessage();
+    } else if (code == Status.Code.IOError) {
+      failedRead = new FailedRead(String.valueOf(e.getMessage()), System.nanoTime());
     }
     return failure(e);
   }
 
-  /** What a read has found wrong with the files; null if none has. */
+  /** What a read has found wrong with the files, or lately with the disk; null if none has. */
   public @Nullable String damage() {
+    FailedRead failed = failedRead;
+    if (damage == null && failed != null && System.nanoTime() - failed.nanos < UNREADABLE_NANOS) {
+      return failed.error;
+    }
     return damage;
   }
 
