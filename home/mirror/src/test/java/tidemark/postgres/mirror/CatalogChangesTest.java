@@ -127,6 +127,29 @@ class CatalogChangesTest extends MirrorTest {
   }
 
   @Test
+  void soIsAnEditOfADictionaryWhichEndsAllKeptAnswers() throws Exception {
+    discardServerAfterwards();
+    configure("autovacuum", "off");
+    Client superuser = connect("tidemark");
+    superuser.run(
+        """
+        CREATE SCHEMA tidemark_search; GRANT USAGE ON SCHEMA tidemark_search TO PUBLIC;
+        CREATE TABLE tidemark_search.files AS SELECT 'english.stop' AS file, 'a' AS checksum;
+        CREATE FUNCTION tidemark_search.checksums() RETURNS TABLE (file text, checksum text)
+          LANGUAGE sql SECURITY DEFINER AS 'TABLE tidemark_search.files'""");
+    CatalogReader reader = CatalogReader.withoutZones(closing(Link.open(url())), TableFilter.ALL);
+    Tripwires tripwires = new Tripwires(reader, () -> {});
+    ServerCatalog before = reader.read();
+    Fingerprint quiet = before.fingerprint();
+    assertEquals(quiet.hash(), tripwires.look(quiet).hash());
+
+    superuser.run("UPDATE tidemark_search.files SET checksum = 'b'");
+
+    Wait.until("the edit to be found", () -> !tripwires.look(quiet).hash().equals(quiet.hash()));
+    assertNotEquals(before.ground(), reader.read().ground());
+  }
+
+  @Test
   void aTemporaryTableCostsNothingForEachRoleOrGuardedTable() throws Exception {
     for (int i = 0; i < 50; i++) {
       app.run("CREATE TABLE t%d (); ALTER TABLE t%1$d ENABLE ROW LEVEL SECURITY".formatted(i));
