@@ -14,6 +14,7 @@ import tidemark.gateway.effects.Code;
 import tidemark.gateway.effects.Consequences;
 import tidemark.gateway.effects.Effect;
 import tidemark.passthrough.wire.Profile;
+import tidemark.postgres.connect.Link;
 
 /** What sessions have left on a connection, and what it takes for the next one not to notice. */
 public final class Residue {
@@ -30,15 +31,7 @@ public final class Residue {
    * seconds.
    */
   private static final Map<String, String> KEEPALIVES =
-      Map.of(
-          "tcp_keepalives_idle",
-          "4",
-          "tcp_keepalives_interval",
-          "2",
-          "tcp_keepalives_count",
-          "3",
-          "tcp_user_timeout",
-          "10000");
+      union(Link.KEEPALIVES, Map.of("tcp_user_timeout", "10000"));
 
   private static final Map<String, String> BOTH_CHECKS = union(CLIENT_CHECK, KEEPALIVES);
 

@@ -35,6 +35,16 @@ class ServerSettingsTest extends MirrorTest {
   }
 
   @Test
+  void anIdleProcessOfOursFindsOutWithinTenSecondsThatItsSocketIsGone() throws Exception {
+    String isSoon =
+        """
+        SELECT current_setting('tcp_keepalives_idle')::int
+          + current_setting('tcp_keepalives_interval')::int
+            * current_setting('tcp_keepalives_count')::int BETWEEN 1 AND 10""";
+    assertTrue(closing(Link.open(url())).<Boolean>one(isSoon, row -> row.getBoolean(1)));
+  }
+
+  @Test
   void theMirrorFollowsUnderOddDefaults() throws Exception {
     administer("CREATE ROLE owner ROLE app");
     makeSmallTable();

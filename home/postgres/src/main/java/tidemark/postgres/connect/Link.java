@@ -10,6 +10,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,11 @@ import tidemark.postgres.connect.PostgresUrl.Host;
 public final class Link implements AutoCloseable {
   /** The SQLSTATE of a lock that could not be had in time. */
   public static final String LOCKED = "55P03";
+
+  /** Without these, an idle process stays for two hours if the close of its socket was lost. */
+  public static final Map<String, String> KEEPALIVES =
+      Map.of(
+          "tcp_keepalives_idle", "4", "tcp_keepalives_interval", "2", "tcp_keepalives_count", "3");
 
   private static final int SILENCE_SECONDS = 15;
 
@@ -262,7 +268,8 @@ public final class Link implements AutoCloseable {
     properties.setProperty("prepareThreshold", "1");
     properties.setProperty(
         "options",
-        Stream.concat(SETTINGS.stream(), settings.stream())
+        Stream.of(SETTINGS, KEEPALIVES.entrySet(), settings)
+            .flatMap(Collection::stream)
             .map(setting -> "-c " + setting)
             .collect(Collectors.joining(" ")));
     url.parameters().forEach((parameter, value) -> translate(parameter, value, properties));
