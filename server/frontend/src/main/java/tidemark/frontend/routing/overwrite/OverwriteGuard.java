@@ -42,6 +42,7 @@ import tidemark.sql.imprint.Targets;
  */
 public final class OverwriteGuard {
   private static final long MAX_WAIT_NANOS = 2 * Scheduler.SECONDS;
+  private static final long LEAST_DOUBT_NANOS = 500 * Scheduler.MILLIS;
 
   /** What it has to know of the session's way to PostgreSQL. */
   public interface Way {
@@ -597,8 +598,12 @@ public final class OverwriteGuard {
     doubtedNanos = client.routing.nowNanos() | 1;
   }
 
-  /** The writes may have done anything to their tables, so no load of those may be stale. */
-  public Ruling ruleOnDoubt() {
+  /**
+   * The writes may have done anything to their tables, so no load of those may be stale.
+   *
+   * @param dueNanos when the group's answer is due, unless its statements take longer
+   */
+  public Ruling ruleOnDoubt(long dueNanos) {
     if (doubtedNanos == 0) {
       return Ruling.NONE;
     } else if (isDoubtIdle) {
@@ -611,7 +616,7 @@ public final class OverwriteGuard {
     List<Load> exposed = loads.all().filter(load -> undoes(ledger, anything, load)).toList();
     if (!exposed.isEmpty()
         && exposed.stream().noneMatch(Load::isSettled)
-        && client.routing.nowNanos() - doubtedNanos < MAX_WAIT_NANOS) {
+        && client.routing.nowNanos() - doubtedNanos < patienceWithDoubt(dueNanos)) {
       client.wakeSoon();
       return Ruling.NONE;
     }
@@ -621,6 +626,13 @@ public final class OverwriteGuard {
     }
     prepareRetry(exposed, List.of(unplaced));
     return Ruling.REFUSE;
+  }
+
+  private long patienceWithDoubt(long dueNanos) {
+    long leftNanos = dueNanos - doubtedNanos;
+    return leftNanos < 0
+        ? MAX_WAIT_NANOS
+        : Math.clamp(leftNanos, LEAST_DOUBT_NANOS, MAX_WAIT_NANOS);
   }
 
   /** Null unless this message of the group that is being sent has to fail. */

@@ -477,7 +477,7 @@ public final class Passage implements OverwriteGuard.Way {
   }
 
   private void maybeAnswerDoubt() {
-    OverwriteGuard.Ruling ruling = overwrites.ruleOnDoubt();
+    OverwriteGuard.Ruling ruling = overwrites.ruleOnDoubt(sentNanos + patienceNanos);
     if (ruling == OverwriteGuard.Ruling.NONE) {
       return;
     }
