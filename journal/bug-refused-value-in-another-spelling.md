@@ -10,4 +10,6 @@
 
 **Cost.** A retry that means the same unreadable value, such as `now() + interval '1 hour'` in a column that had changed, fails twice and not once. So does one whose parameters are over 256 KB, or that sets a list of columns in parentheses.
 
-**Test.** `LostUpdatesTest.butNotWithTheOneThatWasRefused`.
+**Open.** A client that respells the value between its two tries still passes. The site cannot tell that from a retry with a new value, unless it parses every type as PostgreSQL does.
+
+**Tests.** `LostUpdatesTest.butNotWithTheOneThatWasRefused`. `norWithAnotherSpellingOfThat` shows what is open.

@@ -116,6 +116,19 @@ record Overwrite(
                         && Objects.equals(rows.get(column), miss.rows().get(column)));
   }
 
+  /** Whether it updates a row by a value that a list without keys has shown, and shows no more. */
+  boolean namesRowGoneFrom(Miss miss) {
+    return kind == Kind.UPDATE
+        && !columns.isEmpty()
+        && !miss.table().isKeyedBy(miss.rows())
+        && rows.entrySet().stream()
+            .anyMatch(
+                column ->
+                    column.getValue().stream()
+                        .map(Prints::hash)
+                        .anyMatch(miss.stale().getOrDefault(column.getKey(), Set.of())::contains));
+  }
+
   boolean mayPutBack(Miss miss) {
     return putsBack(miss)
         || miss.stale().values().stream().anyMatch(prints -> gives(ANY_COLUMN, prints));

@@ -54,7 +54,7 @@ final class Prints {
         .sum();
   }
 
-  private static int hash(Object value) {
+  static int hash(Object value) {
     return switch (value) {
       case byte[] bytes -> Arrays.hashCode(bytes);
       case BigDecimal number -> number.stripTrailingZeros().hashCode();

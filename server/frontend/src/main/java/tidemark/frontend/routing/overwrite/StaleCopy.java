@@ -153,11 +153,12 @@ final class StaleCopy {
               : (ageNanos < OUTLIVING_NANOS && isResent(write));
       case READ_AGAIN ->
           ageNanos < OUTLIVING_NANOS
-              && mayBeFirstCopy(
-                  write,
-                  ofWritten == null || miss.kind() == Miss.Kind.CHANGED || !load.isSettled()
-                      ? miss
-                      : rereads.withoutCurrentValues(miss, ofWritten));
+              && ((ofWritten == null && write.namesRowGoneFrom(miss))
+                  || mayBeFirstCopy(
+                      write,
+                      ofWritten == null || miss.kind() == Miss.Kind.CHANGED || !load.isSettled()
+                          ? miss
+                          : rereads.withoutCurrentValues(miss, ofWritten)));
       case GONE -> false;
     };
   }

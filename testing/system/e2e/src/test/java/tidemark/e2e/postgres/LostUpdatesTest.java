@@ -797,6 +797,18 @@ class LostUpdatesTest {
     }
   }
 
+  @Test
+  @KnownBug(failsWith = "respelled ==> expected: <40001> but was: <>")
+  void norWithAnotherSpellingOfThat() throws Exception {
+    String save = "UPDATE @_doc SET v = '10.0.0.1%s' WHERE id = 1";
+    try (Shop shop = new Shop()) {
+      readStaleDocument(shop, "inet", "'10.0.0.1'");
+      assertEquals("40001", shop.errorsOf(save.formatted("")));
+      List<String> again = List.of(DOCUMENT, save.formatted("/32"));
+      assertEquals("40001", shop.errorsOf(again, Form.QUERIES), "respelled");
+    }
+  }
+
   private static void readStaleAndAgain(Shop shop, String type, String value) throws Exception {
     readStaleDocument(shop, type, value);
     assertEquals("", shop.errorsOf(DOCUMENT + " FOR SHARE"));
@@ -1042,6 +1054,22 @@ class LostUpdatesTest {
       readStaleAndAgain(shop, "SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
       assertEquals("", shop.errorsOf("UPDATE @ SET total = 1 WHERE owner = 'o2'"));
       assertEquals("40001", shop.errorsOf("UPDATE @ SET total = 1 WHERE owner = 'o1'"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT owner, total FROM @ WHERE note = '' ORDER BY id LIMIT 1",
+        "SELECT * FROM @ WHERE id = (SELECT min(id) FROM @ WHERE note = '')"
+      })
+  void norDoesAPollWhoseRowsTheSiteCannotTellApart(String poll) throws Exception {
+    String save = "UPDATE @ SET total = 1 WHERE owner = 'o%d'";
+    try (Shop shop = new Shop()) {
+      String sent = readStaleAndAgain(shop, poll, TAKE, "SELECT");
+      assertEquals("", shop.errorsOf(save.formatted(2)));
+      assertEquals("40001", shop.errorsOf(save.formatted(1)));
+      assertEquals("", shop.errorsOf(List.of(sent, save.formatted(1)), Form.QUERIES), "the retry");
     }
   }
 
