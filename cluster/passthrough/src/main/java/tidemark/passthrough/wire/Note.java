@@ -297,7 +297,10 @@ public sealed interface Note {
     /** As a timestamp, it asks for a {@link Doubt} that names whatever may be written. */
     public static final long NO_CATALOG = 1;
 
-    /** As an offset, it asks for a proof before the Query runs, and for none before it commits. */
+    /**
+     * As an offset, it asks for a proof before the Query runs. Another comes before it commits only
+     * if home holds it in a block anyway.
+     */
     public static final int BEFORE_ONLY = Integer.MAX_VALUE;
   }
 

@@ -43,6 +43,9 @@ final class Proving {
   /** The proof that is due again between the group's Query and its COMMIT; null if none is. */
   private Note.@Nullable Prove beforeCommit;
 
+  /** The same, if a block of ours comes to hold a write that would have committed by itself. */
+  private Note.@Nullable Prove afterHeldWrite;
+
   Proving(
       Pool pool,
       ServerConnection connection,
@@ -85,8 +88,12 @@ final class Proving {
       return false;
     }
     boolean isInBlock = exchange.status != 'I' && group().portals() != Group.Portals.CLIENTS;
-    if (ask.commitOffset() == Note.Prove.BEFORE_ONLY
-        || (isInBlock && ask.commitOffset() == ask.query().length())) {
+    if (ask.commitOffset() == Note.Prove.BEFORE_ONLY) {
+      beforeCommit = null;
+      if (ask.catalogTs() != Note.Prove.NO_CATALOG) {
+        afterHeldWrite = new Note.Prove(ask.catalogTs(), "", 0, false);
+      }
+    } else if (isInBlock && ask.commitOffset() == ask.query().length()) {
       beforeCommit = null;
     } else if (!isInBlock || !canCut(query, ask)) {
       beforeCommit = null;
@@ -102,6 +109,7 @@ final class Proving {
   }
 
   void onGroupEnd() {
+    afterHeldWrite = null;
     beforeCommit = null;
   }
 
@@ -219,7 +227,7 @@ final class Proving {
       return true;
     }
     if (type == 'Z' && group().holdsWrite && group().isClosing() && message.status() == 'E') {
-      // A cancel or a timeout has met our COMMIT before it began.
+      // It has been vetoed, or a cancel or a timeout has met our COMMIT before it began.
       exchange.sendUnseen(FramedMessage.query("ROLLBACK"), _ -> {});
       return true;
     }
@@ -241,13 +249,20 @@ final class Proving {
 
   private void endOurBlock(boolean hasSucceeded) {
     group().leaveBlock();
-    if (hasSucceeded && !(group().holdsWrite && presumed.isEmpty())) {
+    if (hasSucceeded && group().holdsWrite && afterHeldWrite != null) {
+      prove(afterHeldWrite);
+    } else if (hasSucceeded && !(group().holdsWrite && presumed.isEmpty())) {
       prove(Note.Prove.ONLY_READS);
     }
     errands.afterAll(
         () -> {
           group().close();
-          exchange.sendUnseen(FramedMessage.query(hasSucceeded ? "COMMIT" : "ROLLBACK"), _ -> {});
+          if (awaited.isEmpty()) {
+            exchange.sendUnseen(FramedMessage.query(hasSucceeded ? "COMMIT" : "ROLLBACK"), _ -> {});
+          } else {
+            // The site's veto is under way, and the block is rolled back once that has failed.
+            exchange.send(FramedMessage.SYNC, () -> {});
+          }
         });
   }
 

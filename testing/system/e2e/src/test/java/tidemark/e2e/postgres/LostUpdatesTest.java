@@ -1551,8 +1551,17 @@ class LostUpdatesTest {
   }
 
   @Test
-  @KnownBug(failsWith = "expected: <40001> but was: <>")
   void itHoldsForATriggerThatIsMadeWhileALoneWriteWaits() throws Exception {
+    makeTriggerDuringLone("UPDATE @_line SET total = 1");
+  }
+
+  @Test
+  @KnownBug(failsWith = "expected: <40001> but was: <>")
+  void andWhileOneWaitsThatTimesItself() throws Exception {
+    makeTriggerDuringLone("UPDATE @_line SET total = 1 WHERE statement_timestamp() = now()");
+  }
+
+  private static void makeTriggerDuringLone(String query) throws Exception {
     // It is refused before it waits if home happens to doubt the site's catalog.
     Eventually.expect(
         "a write that waits",
@@ -1560,9 +1569,10 @@ class LostUpdatesTest {
           try (Shop shop = new Shop()) {
             shop.learnCatalog();
             shop.readStaleAlone(TOTAL, ADD, Form.QUERIES);
-            Overtaken write =
-                makeTriggerDuring(shop, RawClient.query(shop.sql("UPDATE @_line SET total = 1")));
+            Overtaken write = makeTriggerDuring(shop, RawClient.query(shop.sql(query)));
             assertEquals("40001", write.errors);
+            assertEquals('I', shop.far.status);
+            assertEquals("10", fronted.direct(shop.sql(TOTAL)));
             return write.hasWaited;
           }
         });
