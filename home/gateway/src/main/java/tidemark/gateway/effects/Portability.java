@@ -61,7 +61,7 @@ public final class Portability {
   /**
    * What a portable query depends on.
    *
-   * @param tables their bare names
+   * @param tables their bare names, and those of all by which their rows can be written
    * @param settings the custom ones that it reads by name
    */
   public record Needs(Set<String> tables, Set<String> settings, Set<Trait> traits) {
@@ -92,6 +92,12 @@ public final class Portability {
 
   /** With partitions. */
   final Set<String> tables = new HashSet<>();
+
+  /**
+   * By table, those under whose names its rows can be written. A write to a partition is known by
+   * its root's, so only inheritance leads down to children.
+   */
+  final Map<String, Set<String>> relatives = new HashMap<>();
 
   /** The names that only materialized views have, whose queries do not run as they are read. */
   final Set<String> materialized = new HashSet<>();
@@ -248,12 +254,21 @@ public final class Portability {
             Trait.DRAWS_RANDOM_NUMBERS);
         addIf(!isCall && graph.relations.contains(name.name()), Trait.READS_RELATIONS);
         if (!isCall && tables.contains(name.name())) {
-          read.add(name.name());
+          addWithRelatives(name.name());
         }
         if (isCall
             ? routines.contains(name.name())
             : graph.relations.contains(name.name()) && !materialized.contains(name.name())) {
           take(graph.node(name.use(), name.name()), name.name());
+        }
+      }
+    }
+
+    private void addWithRelatives(String table) {
+      ArrayDeque<String> unread = new ArrayDeque<>(List.of(table));
+      for (String next; (next = unread.poll()) != null; ) {
+        if (read.add(next)) {
+          unread.addAll(relatives.getOrDefault(next, Set.of()));
         }
       }
     }

@@ -2,6 +2,7 @@ package tidemark.gateway.effects;
 
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,6 +29,13 @@ public final class PortabilityReader {
         bool_or(oid IN (TABLE unlogged)), array_agg(oid::text)
       FROM pg_class WHERE oid >= 16384 AND relpersistence <> 't'
         AND relkind IN ('r', 'p', 'v', 'm', 'f', 'S') GROUP BY relname
+      """;
+
+  private static final String RELATIVES =
+      """
+      SELECT child.relname, parent.relname, child.relispartition FROM pg_inherits
+      JOIN pg_class child ON child.oid = inhrelid JOIN pg_class parent ON parent.oid = inhparent
+      WHERE parent.relkind IN ('r', 'p') AND child.relpersistence <> 't'
       """;
 
   private static final String SYSTEM_VIEWS =
@@ -126,6 +134,7 @@ public final class PortabilityReader {
     PortableBuiltIns.CLOCK_KEYWORDS.forEach(word -> found.ofClock.add(new Name(Use.READ, word)));
     link.execute("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY");
     batch.each(RELATIONS, reader::addRelation);
+    batch.each(RELATIVES, reader::addRelatives);
     batch.each(SYSTEM_VIEWS, reader::addSystemView);
     batch.each(COMPILED_ROUTINES, reader::addCompiled);
     batch.each(OPERATORS, reader::addOperator);
@@ -153,6 +162,15 @@ public final class PortabilityReader {
     }
     if (row.getBoolean(4)) {
       markParticular(Use.READ, name);
+    }
+  }
+
+  private void addRelatives(ResultSet row) throws SQLException {
+    String child = row.getString(1);
+    String parent = row.getString(2);
+    found.relatives.computeIfAbsent(child, _ -> new HashSet<>()).add(parent);
+    if (!row.getBoolean(3)) {
+      found.relatives.computeIfAbsent(parent, _ -> new HashSet<>()).add(child);
     }
   }
 

@@ -12,6 +12,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.harness.Eventually;
 import tidemark.testkit.FreePorts;
 import tidemark.testkit.KnownBug;
@@ -43,7 +45,13 @@ class StandbyWritersTest {
             CREATE TABLE mirrored (id int PRIMARY KEY, n int);
             CREATE TABLE left_out (id int PRIMARY KEY, n int, spare int, obsolete int);
             INSERT INTO mirrored SELECT generate_series(1, 99), 0;
-            INSERT INTO left_out TABLE mirrored
+            INSERT INTO left_out TABLE mirrored;
+            CREATE TABLE whole (id int PRIMARY KEY, n int) PARTITION BY RANGE (id);
+            CREATE TABLE part PARTITION OF whole DEFAULT;
+            CREATE TABLE elder (id int PRIMARY KEY, n int);
+            CREATE TABLE heir (PRIMARY KEY (id)) INHERITS (elder);
+            INSERT INTO whole VALUES (1, 0);
+            INSERT INTO heir VALUES (1, 0)
             """,
             "--exclude=left_out",
             "--standby=eu=postgresql://app:secret@127.0.0.1:" + port + "/shop");
@@ -121,6 +129,15 @@ class StandbyWritersTest {
     assertEquals("40001", value("UPDATE left_out SET n = 5 WHERE id = 1"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"part,part", "part,whole", "heir,elder", "elder,heir"})
+  void norDoesAnotherNameOfTheSameRow(String read, String written) throws Exception {
+    readMissing(
+        "SELECT n FROM " + read + " WHERE id = 1 AND random() < 2",
+        "UPDATE " + written + " SET n = n + 10");
+    assertEquals("40001", value("UPDATE " + written + " SET n = 1 WHERE id = 1"));
+  }
+
   @Test
   void aColumnThatWasAddedBeforeTheReadIsMissed() throws Exception {
     readMissing("ALTER TABLE left_out ADD missed_# int DEFAULT 1");
@@ -186,7 +203,10 @@ class StandbyWritersTest {
 
   /** A {@code #} in the change stands for the number of the try. */
   private void readMissing(String change) throws Exception {
-    String read = "SELECT * FROM left_out WHERE id = 1";
+    readMissing("SELECT * FROM left_out WHERE id = 1", change);
+  }
+
+  private void readMissing(String read, String change) throws Exception {
     AtomicInteger tries = new AtomicInteger();
     Eventually.expect(
         "a stale read from the standby",
