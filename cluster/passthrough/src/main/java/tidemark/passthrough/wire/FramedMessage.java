@@ -67,7 +67,12 @@ public record FramedMessage(char type, byte[] bytes, boolean isFirst, boolean is
 
   /** For all of its rows. */
   public static FramedMessage execute(String portal) {
-    return of('E', out -> put(out, portal).bigEndian(0, Integer.BYTES));
+    return execute(portal, 0);
+  }
+
+  /** A limit of 0 is none. */
+  public static FramedMessage execute(String portal, int maxRows) {
+    return of('E', out -> put(out, portal).bigEndian(maxRows, Integer.BYTES));
   }
 
   /** A Describe or a Close, of a statement ({@code S}) or a portal ({@code P}). */

@@ -181,11 +181,12 @@ final class Consultation {
     }
     portals.clear();
     run.spend(request.portal, new Portal.Spent(null, "SELECT", null));
+    int maxRows = request.maxRows == Long.MAX_VALUE ? 0 : (int) request.maxRows;
     Inquiry.Form form =
         new Inquiry.Bound(
             portal.statement.types(),
             portal.bind.message.body().position(portal.bind.valuesStart),
-            request.maxRows == Long.MAX_VALUE ? 0 : (int) request.maxRows,
+            maxRows,
             !portal.statement.name.isEmpty());
     Finding finding = find(portal.statement, form);
     if (finding == null) {
@@ -197,7 +198,7 @@ final class Consultation {
       // Drivers ask for one row when they want no more. Any other limit is a page's size.
       run.queries.hasSuspended |= !findings.hasSnapshot() || request.maxRows > 1;
     }
-    sendRows(finding, portal.asked);
+    sendRows(finding, portal.asked.limitedTo(maxRows));
   }
 
   private void describe(RoutedStatement statement) {

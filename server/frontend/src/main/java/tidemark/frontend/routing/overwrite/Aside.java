@@ -52,13 +52,18 @@ public final class Aside implements Pipe.Listener {
 
   /** What runs a portal on a connection that has nothing of the session's. */
   public static List<FramedMessage> messagesOf(RoutedStatement statement, WaitingMessage bind) {
+    return messagesOf(statement, bind, 0);
+  }
+
+  static List<FramedMessage> messagesOf(
+      RoutedStatement statement, WaitingMessage bind, int maxRows) {
     Note prepare =
         new Note.Prepare(statement.id, statement.parse().bytes(), Note.Prepare.Use.NAMED, 0);
     return List.of(
         prepare.message(),
         bind.message,
         FramedMessage.about('D', 'P', bind.portal),
-        FramedMessage.execute(bind.portal),
+        FramedMessage.execute(bind.portal, maxRows),
         FramedMessage.SYNC);
   }
 

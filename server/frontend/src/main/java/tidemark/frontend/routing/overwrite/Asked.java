@@ -17,17 +17,32 @@ import tidemark.sql.syntax.Lexemes;
  *
  * @param index that of the statement in the text
  * @param statement null for a Query, as is {@code bind}
+ * @param maxRows after which its answer was cut off; 0 for no limit
  */
 public record Asked(
     PostgresSettings settings,
     Text text,
     int index,
     @Nullable RoutedStatement statement,
-    @Nullable WaitingMessage bind) {
+    @Nullable WaitingMessage bind,
+    int maxRows) {
+  public Asked(
+      PostgresSettings settings,
+      Text text,
+      int index,
+      @Nullable RoutedStatement statement,
+      @Nullable WaitingMessage bind) {
+    this(settings, text, index, statement, bind, 0);
+  }
+
+  public Asked limitedTo(int rows) {
+    return new Asked(settings, text, index, statement, bind, rows);
+  }
+
   List<FramedMessage> messages() {
     return statement == null || bind == null
         ? List.of(FramedMessage.query(query()))
-        : Aside.messagesOf(statement, bind);
+        : Aside.messagesOf(statement, bind, maxRows);
   }
 
   Lexemes words() {

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import tidemark.harness.Eventually;
+import tidemark.passthrough.wire.FramedMessage;
 import tidemark.testkit.FreePorts;
 import tidemark.testkit.KnownBug;
 import tidemark.testkit.Postgres;
@@ -84,6 +85,21 @@ class StandbyWritersTest {
     readOnStandby("SELECT count(*) FROM left_out");
     assertEquals("", value("INSERT INTO left_out VALUES (100, 0)"));
     assertEquals("", value("UPDATE left_out SET n = 1 WHERE id = 1"));
+  }
+
+  @Test
+  void norAreTheRowsThatItHasNotFetched() throws Exception {
+    Eventually.expect(
+        "the standby to give the first row",
+        () -> {
+          client.exchange(
+              RawClient.parse("", "SELECT * FROM left_out WHERE id > 50 ORDER BY id"),
+              RawClient.bind("", ""),
+              FramedMessage.execute("", 1),
+              FramedMessage.SYNC);
+          return source().equals("standby");
+        });
+    assertEquals("", value("UPDATE left_out SET n = 2 WHERE id = 51"));
   }
 
   @Test
