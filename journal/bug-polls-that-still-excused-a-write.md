@@ -12,6 +12,8 @@
 | The poll had a `LIMIT` and no key, or named its table twice. | The site cannot tell such rows apart. | For a minute, an update is held back if it selects by a value that the poll has shown and shows no more. |
 | The write got `40001`, and was sent again after the poll. | After a refusal, the same query always counted. | After the first refusal of an update of that one row, it has to show the row. After the second it counts, so every retry ends. |
 
+**A wrong turn.** At first an empty answer never counted. A tester's retry, which locked a deleted row by its key and tenant and then inserted it, failed for 10 s. An empty answer now counts after a refusal, and for any write but an update (`butARetryThatFindsTheRowGoneCanMakeItAgain`).
+
 **Cost.** A blind update of a row that has left a stale list fails twice, if the client only polls in between. A read of the row by its key ends that at once. After a stale list without keys has become shorter, a write by key fails once if the log cannot show that its row was spared.
 
 **Tests.** In `LostUpdatesTest`: `norDoesSuchAListWithoutKeys`, `norDoesOneThatSelectsByKeys`, `norDoesItExcuseAWriteThatNamesTheRowByAnotherColumn`, `norDoesAPollWhoseRowsTheSiteCannotTellApart` and `norDoesItAfterOneRefusal`.

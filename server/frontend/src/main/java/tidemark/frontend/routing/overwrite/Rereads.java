@@ -161,9 +161,21 @@ final class Rereads {
 
   /** The last after a number that has read, of some rows, the columns of a miss. */
   @Nullable Reread lastOf(Miss miss, Map<String, Set<Object>> rows, long after) {
+    return lastOf(miss, rows, after, /* mayBeEmpty= */ true);
+  }
+
+  /**
+   * The same.
+   *
+   * @param mayBeEmpty whether finding nothing counts, though the row may only fail a condition
+   */
+  @Nullable Reread lastOf(
+      Miss miss, Map<String, Set<Object>> rows, long after, boolean mayBeEmpty) {
     return newestFirst.stream()
         .takeWhile(read -> read.number > after && !rows.isEmpty())
-        .filter(read -> mayHave(read.tables, miss.table()) && covers(read, miss, rows, after))
+        .filter(
+            read ->
+                mayHave(read.tables, miss.table()) && covers(read, miss, rows, after, mayBeEmpty))
         .findFirst()
         .orElse(null);
   }
@@ -188,7 +200,8 @@ final class Rereads {
     return miss.with(miss.columns(), stale);
   }
 
-  private boolean covers(Reread read, Miss miss, Map<String, Set<Object>> rows, long after) {
+  private boolean covers(
+      Reread read, Miss miss, Map<String, Set<Object>> rows, long after, boolean mayBeEmpty) {
     Layout table = miss.table();
     Operands operands = read.asked.operands(routing);
     Reading reading =
@@ -214,7 +227,10 @@ final class Rereads {
           !miss.mayHaveLostRow() && !reading.isAbridged() && read.settingsSince <= after;
       boolean isOfThatRow =
           table.isOneRow(selected)
-              && !(miss.mayHaveLostRow() && !reading.selectsOnlyByKey() && read.foundNothing);
+              && (mayBeEmpty
+                  || !read.foundNothing
+                  || !miss.mayHaveLostRow()
+                  || reading.selectsOnlyByKey());
       if (isWhole || isOfThatRow) {
         return true;
       }

@@ -136,7 +136,9 @@ final class StaleCopy {
     Long rowRefusedNanos = refusedRows.get(miss.table().keysIn(write.rows()));
     Stage now = rowRefusedNanos != null && stage == Stage.HELD ? Stage.REFUSED : stage;
     long sinceNanos = now == stage ? stageNanos : Objects.requireNonNull(rowRefusedNanos);
-    Rereads.Reread ofWritten = rereads.lastOf(seenBy(write), write.rows(), lastRead);
+    // An empty answer is all that an insert, or a retry, can have of a row that has gone.
+    boolean mayBeEmpty = stage != Stage.HELD || write.kind() != Overwrite.Kind.UPDATE;
+    Rereads.Reread ofWritten = rereads.lastOf(seenBy(write), write.rows(), lastRead, mayBeEmpty);
     if (ofWritten != null && stage != Stage.GONE && stage != Stage.READ_AGAIN) {
       now = rowRefusedNanos == null ? afterRead : Stage.GONE;
       sinceNanos = ofWritten.nanos;
@@ -231,7 +233,7 @@ final class StaleCopy {
         && asking.hasReadAfter(lastRead, miss.table())) {
       onReadAgain(asking.nanos);
     } else {
-      Rereads.Reread again = rereads.lastOf(miss, miss.rows(), lastRead);
+      Rereads.Reread again = rereads.lastOf(miss, miss.rows(), lastRead, stage != Stage.HELD);
       if (again != null) {
         onReadAgain(again.nanos);
       }

@@ -1099,6 +1099,17 @@ class LostUpdatesTest {
   }
 
   @Test
+  void butARetryThatFindsTheRowGoneCanMakeItAgain() throws Exception {
+    String read = ROW + " AND owner = 'o1'";
+    String insert = "INSERT INTO @ (id, owner) VALUES (1, 'o1')";
+    try (Shop shop = new Shop()) {
+      shop.readStaleAlone(read, REMOVE, Form.QUERIES);
+      assertEquals("40001", shop.errorsOf(insert));
+      assertEquals("", shop.errorsOf(List.of(read + " FOR UPDATE", insert), Form.QUERIES));
+    }
+  }
+
+  @Test
   void butAWorkerThatHasPolledAgainCanClaimAndAddJobs() throws Exception {
     try (Shop shop = new Shop()) {
       readStaleAndAgain(shop, "SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
