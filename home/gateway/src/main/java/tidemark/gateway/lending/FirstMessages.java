@@ -3,6 +3,7 @@ package tidemark.gateway.lending;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import tidemark.gateway.effects.CatalogGraph;
 import tidemark.gateway.effects.Code;
@@ -65,6 +66,14 @@ public record FirstMessages(List<FramedMessage> messages, List<String> texts, bo
                     message.type() == Note.TYPE
                         && Note.read(message) instanceof Note.Replay replay
                         && "TE".indexOf(replay.status()) >= 0);
+  }
+
+  /** Whether the catalog fails to prove that they change no rows. */
+  public boolean mayWrite(Statements statements, CatalogGraph graph) {
+    return !isWhole
+        || texts.stream()
+            .map(sql -> graph.consequencesOf(statements.read(sql, true, true).code()))
+            .anyMatch(consequences -> !Set.of().equals(consequences.written()));
   }
 
   /** Takes a word in lower case. */

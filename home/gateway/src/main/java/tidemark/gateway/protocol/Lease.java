@@ -216,9 +216,12 @@ public final class Lease implements Stream.Listener, Convoy.Rider, Exchange.Owne
     return true;
   }
 
-  /** Only its first group is known to be a read. */
+  /** Only its first group can be known to be a read, and a query may call what writes. */
   private boolean mayWrite() {
-    return opening().need() == Note.Need.WRITE || groupsRun > 0;
+    return opening().need() == Note.Need.WRITE
+        || groupsRun > 0
+        || Objects.requireNonNull(firstMessages)
+            .mayWrite(pool.statements, pool.watchOf(Objects.requireNonNull(connection)).graph());
   }
 
   private boolean waitsForEarlierWrites(Runnable then) {

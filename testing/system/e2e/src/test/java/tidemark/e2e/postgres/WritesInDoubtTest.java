@@ -60,6 +60,7 @@ class WritesInDoubtTest {
         """
         CREATE TABLE t (id int PRIMARY KEY, v text);
         INSERT INTO t VALUES (1, '');
+        CREATE FUNCTION put(text) RETURNS int LANGUAGE sql AS 'UPDATE t SET v = $1 RETURNING 1';
         ALTER TABLE t OWNER TO app;
         CREATE ROLE clerk LOGIN;
         CREATE ROLE other LOGIN;
@@ -123,6 +124,18 @@ class WritesInDoubtTest {
           }
         });
     Eventually.expect("the next write", () -> write("clerk", "next").isEmpty());
+  }
+
+  @Test
+  void thatHoldsIfBothAreQueriesThatCallAFunction() throws Throwable {
+    besideAnUnstoppableWrite(
+        List.of(query("SELECT put('belated') -- " + LATE_WRITE)),
+        () -> {
+          Eventually.expect("another role's write", () -> write("other", "").isEmpty());
+          try (RawClient client = connect("clerk")) {
+            assertEquals("53000", valuesIn(client.run("SELECT put('next')")));
+          }
+        });
   }
 
   @Test
