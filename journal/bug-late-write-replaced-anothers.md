@@ -11,6 +11,8 @@
 - In the extended protocol, home waits before the Sync, and before the Bind of a `COMMIT`.
 - A simple query of `INSERT`, `UPDATE`, `DELETE`, `MERGE` or `SELECT` runs between a `BEGIN` and a `COMMIT` of home's, as a presumed read does. A cancel can still reach that commit, and its notices come before the completion.
 
+A tester broke the first version twice. A trigger's `SET LOCAL DateStyle` was reported from inside the block, which made pgJDBC hang up. And a notice after the completion, as from `log_duration`, let that go before the commit. Only lasting settings are reported now, and no notice frees the completion (`HeldCommitsTest`).
+
 **Why not a deadline that PostgreSQL checks.** This was reasoned through, and not built. A lost connection gives `08007` at once, so the error would have to wait for the deadline. A machine can freeze just after the check, or wake with its clock behind. The hold needs no clock.
 
 **Cost.** Between home and PostgreSQL, a write that commits by itself takes one more round trip, or two as a simple query. It keeps its locks for one more, and for as long as an open transaction would if home or its site fails just then. `pg_stat_activity` shows `COMMIT` while a simple query commits. We did not measure throughput.

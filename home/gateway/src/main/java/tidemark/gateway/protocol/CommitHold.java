@@ -2,6 +2,8 @@ package tidemark.gateway.protocol;
 
 import java.nio.ByteBuffer;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import tidemark.core.SqlException;
@@ -32,6 +34,8 @@ final class CommitHold {
   }
 
   private final Map<String, Boundary> boundaries = new HashMap<>(0);
+  private final Map<String, FramedMessage> reports = new LinkedHashMap<>(0);
+  private Map<String, String> reportedBefore = Map.of();
   private boolean isInBlock;
 
   /** Whether a Query does the same inside a block of ours, and may need one. */
@@ -90,6 +94,29 @@ final class CommitHold {
     Boundary boundary = boundaries.get(FramedMessage.string(body));
     isInBlock = boundary == null ? isInBlock : boundary == Boundary.BEGIN;
     return boundary == Boundary.COMMIT;
+  }
+
+  /** Takes the settings that PostgreSQL had reported before a block of ours. */
+  void onBlock(Map<String, String> reported) {
+    reportedBefore = Map.copyOf(reported);
+  }
+
+  /** Without that block, no setting would be reported that lasts only until the commit. */
+  void onReport(FramedMessage report) {
+    ByteBuffer body = report.body();
+    String name = FramedMessage.string(body);
+    if (FramedMessage.string(body).equals(reportedBefore.get(name))) {
+      reports.remove(name);
+    } else {
+      reports.put(name, report);
+    }
+  }
+
+  /** Gives those of the settings that have outlasted the block. */
+  List<FramedMessage> takeReports() {
+    List<FramedMessage> lasting = List.copyOf(reports.values());
+    reports.clear();
+    return lasting;
   }
 
   void onStatus(char status) {

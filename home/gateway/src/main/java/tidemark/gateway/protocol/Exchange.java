@@ -83,7 +83,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
   private final Owner owner;
   private final Preparations preparations;
   private final Clearances clearances;
-  private final CommitHold commitHold = new CommitHold();
+  final CommitHold commitHold = new CommitHold();
   private final Cancel cancel;
   private final Vigil vigil;
   private final Awaited<Sent> awaited = new Awaited<>(_ -> {});
@@ -569,13 +569,17 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
     }
     if (message.type() == 'S') {
       transaction.transcript().code.add(Code.of(Effect.CHANGES_SETTINGS));
+      if (group.holdsWrite) {
+        commitHold.onReport(message);
+        return;
+      }
       if (!held.isEmpty()) {
         held.add(message);
         return;
       }
     }
     // PostgreSQL too gives the notices of a Query's commit before its completion.
-    if (message.type() != 'N' || !group.holdsWrite || !group.isClosing()) {
+    if (message.type() != 'N' || !group.holdsWrite) {
       releaseCompletion();
     }
     switch (message.type()) {
@@ -631,6 +635,7 @@ final class Exchange implements ServerConnection.Listener, Preparations.Line {
 
   private void onReady(FramedMessage ready) {
     status = ready.status();
+    held.addAll(commitHold.takeReports());
     pool.shedding.onProgress(connection);
     hurry.onReady(status, connection.residue());
     if (ready.status() != 'I') {

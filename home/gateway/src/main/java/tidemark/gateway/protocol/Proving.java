@@ -208,6 +208,7 @@ final class Proving {
       return false;
     }
     group().holdsWrite = true;
+    exchange.commitHold.onBlock(connection.reported);
     exchange.query(
         "BEGIN",
         outcome -> {

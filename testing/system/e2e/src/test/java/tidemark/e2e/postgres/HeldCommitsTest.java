@@ -1,0 +1,83 @@
+package tidemark.e2e.postgres;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tidemark.harness.Eventually;
+
+/** A client cannot tell that its simple query has run in a block of home's. */
+class HeldCommitsTest {
+  private static final String SCHEMA =
+      """
+      CREATE TABLE dated (id int);
+      CREATE TABLE once (id int UNIQUE DEFERRABLE INITIALLY DEFERRED);
+      GRANT ALL ON once TO PUBLIC;
+      CREATE FUNCTION restyle() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN SET LOCAL DateStyle = German; RETURN NEW; END';
+      CREATE TRIGGER restyle BEFORE INSERT ON dated FOR EACH ROW EXECUTE FUNCTION restyle()
+      """;
+
+  private static Fronted fronted;
+
+  @BeforeAll
+  static void start(@TempDir Path dir) throws Exception {
+    fronted = Fronted.start(dir, 4, 4, SCHEMA);
+    fronted.direct(
+        """
+        CREATE ROLE logged LOGIN PASSWORD 'secret';
+        ALTER ROLE logged SET log_duration = on
+        """);
+    Eventually.expect(
+        "a login",
+        () -> {
+          try (RawClient client = new RawClient(fronted.port(Fronted.FAR), "logged")) {
+            return RawClient.valuesIn(client.run("DELETE FROM once")).isEmpty();
+          }
+        });
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    fronted.close();
+  }
+
+  /** The driver hangs up if it hears of such a style. */
+  @Test
+  void aTriggersLocalSettingIsNotReported() throws Exception {
+    String url =
+        "jdbc:postgresql://127.0.0.1:%s/shop?preferQueryMode=simple"
+            .formatted(fronted.port(Fronted.FAR));
+    try (Connection far = DriverManager.getConnection(url, "app", "secret");
+        Statement statement = far.createStatement()) {
+      assertEquals(1, statement.executeUpdate("INSERT INTO dated VALUES (1)"));
+    }
+  }
+
+  @Test
+  void aLastingOneIs() throws Exception {
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "app")) {
+      far.run("INSERT INTO once SELECT length(set_config('TimeZone', 'Asia/Tokyo', false))");
+      assertEquals("Asia/Tokyo", far.parameters.get("TimeZone"));
+    }
+  }
+
+  @Test
+  void aNoticeLetsNoCompletionGoBeforeItsCommit() throws Exception {
+    try (RawClient far = new RawClient(fronted.port(Fronted.FAR), "logged")) {
+      far.run("SET client_min_messages = log");
+      List<String> replies = far.run("INSERT INTO once VALUES (1), (1)");
+      assertEquals("23505", RawClient.valuesIn(replies));
+      assertTrue(replies.stream().noneMatch(it -> it.startsWith("C ")), replies::toString);
+    }
+  }
+}
