@@ -8,8 +8,8 @@
 
 **Fix.** Once such a read is known to be stale, the session takes from the log the keys that the missed commits have touched, and keeps their hashes. It does the same for a read without keys that it is about to sum up. A write by key is then refused for each of those rows and for no other, however much later.
 
-**Cost.** Up to 2,000 steps through the log and 16 KB for each such read. A blind write to each of those rows fails once, where only the first did. Writes to other rows no longer fail after the log has forgotten.
+**Cost.** Up to 2,000 steps through the log and 16 KB for each such read. A blind write to each of those rows fails once, where only the first did. So does the write of a job that reads its whole list again, if that is too large to keep: a tester saw 10 restarts in place of 1. Writes to other rows no longer fail after the log has forgotten.
 
-**Open.** The log names no keys after a bulk change, over 2,000 changes, or a row that was written twice within one seal. Nor does it if the key has a timestamp or a type that sites do not compare. A summary keeps at most 4,096. The old rule then applies.
+**Open.** The log names no keys after a bulk change, over 2,000 changes, or a row that was written twice within one seal. Nor does it if the key has a timestamp or a type that sites do not compare. A summary keeps at most 4,096. The old rule then applies, and [deleting it](refusing-more-after-a-stale-read.md) refuses blind writes for good. The refused write itself also passes if it is sent again after any read.
 
 **Tests.** `LostUpdatesTest.norIfItReadsOnlySomethingElse`. `norIfThousandsOfRowsHadChanged` shows what is open.

@@ -16,4 +16,6 @@
 
 **Cost.** A blind update of a row that has left a stale list fails twice, if the client only polls in between. A read of the row by its key ends that at once. After a stale list without keys has become shorter, a write by key fails once if the log cannot show that its row was spared.
 
+**Open.** A tester found that a poll still counts if over 64 rows have left it, or if the write names the row by a column that the poll selects or sorts by (`norIfThePollSortsByThatColumn`). We had no time to try either.
+
 **Tests.** In `LostUpdatesTest`: `norDoesSuchAListWithoutKeys`, `norDoesOneThatSelectsByKeys`, `norDoesItExcuseAWriteThatNamesTheRowByAnotherColumn`, `norDoesAPollWhoseRowsTheSiteCannotTellApart` and `norDoesItAfterOneRefusal`.

@@ -8,7 +8,7 @@
 
 **Fix.** A stale copy remembers what the refused writes gave to its changed columns, and takes those spellings for the stale value. So they fail once more after a second read, as a readable stale value does. Any other value passes.
 
-**Cost.** A retry that means the same unreadable value, such as `now() + interval '1 hour'` in a column that had changed, fails twice and not once. So does one whose parameters are over 256 KB, or that sets a list of columns in parentheses.
+**Cost.** A retry that means the same unreadable value, such as `now() + interval '1 hour'` in a column that had changed, fails twice and not once. So does one whose parameters are over 256 KB, or that sets a list of columns in parentheses. Sent again with no read, such a value fails for a minute, where it failed for 10 s.
 
 **Open.** A client that respells the value between its two tries still passes. The site cannot tell that from a retry with a new value, unless it parses every type as PostgreSQL does.
 

@@ -1074,6 +1074,15 @@ class LostUpdatesTest {
   }
 
   @Test
+  @KnownBug(failsWith = "the save ==> expected: <40001> but was: <>")
+  void norIfThePollSortsByThatColumn() throws Exception {
+    try (Shop shop = new Shop()) {
+      readStaleAndAgain(shop, "SELECT * FROM @ WHERE note = '' ORDER BY owner", TAKE, "SELECT");
+      assertEquals("40001", shop.errorsOf("UPDATE @ SET total = 1 WHERE owner = 'o1'"), "the save");
+    }
+  }
+
+  @Test
   void norDoesItAfterOneRefusal() throws Exception {
     try (Shop shop = new Shop()) {
       String poll = readStaleAndAgain(shop, "SELECT * FROM @ WHERE note = ''", TAKE, "SELECT");
