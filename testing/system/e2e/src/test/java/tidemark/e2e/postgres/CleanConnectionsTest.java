@@ -237,10 +237,11 @@ class CleanConnectionsTest {
   @KnownBug(failsWith = "permission denied for function current_setting")
   void aRoleThatMayNotCallCurrentSettingLogsIn() throws Exception {
     String right = "EXECUTE ON FUNCTION current_setting(text), current_setting(text, bool)";
+    String role = Names.fresh("barred");
     fronted.direct(
-        "CREATE ROLE barred LOGIN; GRANT %s TO app; REVOKE %<s FROM PUBLIC".formatted(right));
+        "CREATE ROLE %s LOGIN; GRANT %s TO app; REVOKE %<s FROM PUBLIC".formatted(role, right));
     try {
-      assertEquals("1", askOnce("barred", "SELECT 1" + ELSEWHERE));
+      assertEquals("1", askOnce(role, "SELECT 1" + ELSEWHERE));
     } finally {
       fronted.direct("GRANT " + right + " TO PUBLIC");
     }

@@ -65,6 +65,7 @@ class NewSaltTest {
   @Test
   @KnownBug(failsWith = "the session has ended")
   void aPasswordThatIsSetAgainEndsNoSession() throws Exception {
+    Eventually.expect("the newest verifier", () -> roleOf("bob", BOUND).equals("bob"));
     try (Session session = home.connect("postgres", "bob", "same", BOUND)) {
       direct("ALTER ROLE bob PASSWORD 'same'");
       // The pool then has to dial with the session's old keys.

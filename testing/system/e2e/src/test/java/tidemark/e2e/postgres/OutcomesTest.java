@@ -545,6 +545,7 @@ class OutcomesTest {
   @Test
   @KnownBug(failsWith = "expected: <\\[1]> but was: <\\[42501]>")
   void aPreparedReadOutlastsItsRolesRightToTheSchema() throws Exception {
+    fronted.direct("DROP SCHEMA IF EXISTS vault CASCADE; DROP ROLE IF EXISTS clerk");
     fronted.direct("CREATE ROLE clerk; GRANT clerk TO app");
     last(
         client,
@@ -605,16 +606,17 @@ class OutcomesTest {
   @KnownBug(failsWith = "expected: <\\[22P02]> but was: <\\[0]>")
   void oneThatIsPreparedJustBeforeAMigrationKeepsTheOldType() throws Exception {
     fronted.cluster().fault("heal");
-    String sql = countByN("pursued");
+    String table = Names.fresh("pursued");
+    String sql = countByN(table);
     Eventually.expect(
         "an answer that no proof follows",
         () -> {
-          stallWithIntegersIn("pursued");
+          stallWithIntegersIn(table);
           // The site lacks this, and so every later proof.
           fronted.direct("UPDATE other SET n = 0");
           return isAnsweredInSite(sql);
         });
-    last(client, "ALTER TABLE pursued ALTER n TYPE numeric");
+    last(client, "ALTER TABLE %s ALTER n TYPE numeric".formatted(table));
     client.send(bind("", "by_n", "1.5"), execute("", 0), FramedMessage.SYNC);
     assertEquals(List.of("22P02"), answers(client));
   }

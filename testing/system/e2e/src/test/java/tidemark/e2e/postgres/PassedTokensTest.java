@@ -252,7 +252,7 @@ class PassedTokensTest {
   @Test
   @KnownBug(failsWith = "but was: <40001>")
   void itNeedNotFailAQueryOfOtherRows() throws Exception {
-    beginAround("INSERT INTO item VALUES (3, 0)");
+    beginAround("INSERT INTO item SELECT min(id) - 1, 0 FROM item");
     assertEquals(
         fronted.direct(READ),
         last(client, "/* tidemark.token=%s */ %s".formatted(tokenOf(client), READ)));

@@ -179,7 +179,8 @@ class SessionsTest {
   @Test
   @KnownBug(failsWith = "permission denied for language plpgsql")
   void soCanATransactionThatHasJustTakenIt() throws Exception {
-    dropColumnWithoutPlpgsql("seized", "app", "", "SET LOCAL ROLE seized;");
+    String role = Names.fresh("seized");
+    dropColumnWithoutPlpgsql(role, "app", "", "SET LOCAL ROLE %s;".formatted(role));
   }
 
   private static void dropColumnWithoutPlpgsql(

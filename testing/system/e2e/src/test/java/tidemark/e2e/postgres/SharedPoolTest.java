@@ -171,11 +171,12 @@ class SharedPoolTest {
   }
 
   private void writeWithout(String catalog) throws Exception {
+    String role = Names.fresh("without_" + catalog);
     fronted.direct(
-        "CREATE ROLE without_%s LOGIN; GRANT SELECT ON %1$s TO app; REVOKE SELECT ON %1$s FROM PUBLIC"
-            .formatted(catalog));
+        "CREATE ROLE %s LOGIN; GRANT SELECT ON %s TO app; REVOKE SELECT ON %<s FROM PUBLIC"
+            .formatted(role, catalog));
     try {
-      RawClient client = open("without_" + catalog);
+      RawClient client = open(role);
       String lock = "pg_try_advisory_lock(" + catalog.hashCode() + ")";
       assertEquals(
           "2", ask(client, "UPDATE item SET n = 2 WHERE id = 2 AND " + lock + " RETURNING n"));

@@ -1002,7 +1002,7 @@ class StandbyTest {
   @Test
   @KnownBug(failsWith = "but was: <40001>")
   void aTransactionThereCanOpenACursor() throws Exception {
-    beginOnStandby("SELECT id AS before_cursor FROM account");
+    beginOnStandby("SELECT id AS %s FROM account".formatted(Names.fresh("before_cursor")));
     assertEquals("", value("DECLARE c CURSOR FOR " + MOVES));
   }
 

@@ -164,6 +164,7 @@ class StandbyWritersTest {
   @Test
   @KnownBug(failsWith = "40001")
   void aColumnThatIsDroppedLaterWasNotMissed() throws Exception {
+    fronted.direct("ALTER TABLE left_out ADD IF NOT EXISTS obsolete int");
     readRows("id, obsolete", 1);
     awaitLogPastReads();
     fronted.direct("ALTER TABLE left_out DROP obsolete");
