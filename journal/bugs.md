@@ -34,6 +34,7 @@ among [the known issues](../docs/known-issues.md).
 - [A `REPEATABLE READ` transaction did not keep its snapshot](bug-snapshot-in-site.md)
 - [A bare WAL position read stale after a restore](bug-bare-position.md)
 - [A batch that waited for a row outlived its session](bug-batch-outlived-its-session.md)
+- [A batch undid a commit after its `40001` and a read of something else](bug-batch-that-read-something-else.md)
 - [A batch with a long value lost its session, depending on the lengths before it](bug-short-first-piece.md)
 - [A bulk change that lengthened rows could fill a cache's heap](bug-lengthened-rows.md)
 - [A bulk update by a long list hung every cache](bug-bulk-by-long-list.md)
@@ -43,6 +44,7 @@ among [the known issues](../docs/known-issues.md).
 - [A cache that had been stopped was no witness of set-back folders](bug-stopped-cache-no-witness.md)
 - [A cache that had not joined the log failed every statement that also asked for the token](bug-token-at-an-unjoined-cache.md)
 - [A cache that started while the mirror could not follow passed nothing through](bug-cache-that-cannot-join.md)
+- [A cache that was down through a move went back to the abandoned home](bug-cache-down-through-a-move.md)
 - [A cache that was stalled, cut off or joining missed its neighbour's write](bug-neighbour-missed-a-notice.md)
 - [A cache was ready while it could pass nothing through](bug-ready-behind-waiting-homes.md)
 - [A cache went on trusting a forgotten home node, and heard of no new one](bug-cache-lost-its-way-home.md)
@@ -76,7 +78,7 @@ among [the known issues](../docs/known-issues.md).
 - [A first copy never ended while long rows kept swapping their keys](bug-copy-of-swapped-keys.md)
 - [A fix for long texts stopped home at any statement of 256 KB to 1 MB](bug-lexemes-that-could-not-change.md)
 - [A function named as its table let rows past a policy](bug-names-in-functions.md)
-- [A function that has just been made writes a stale value back (open)](bug-call-of-a-new-function.md)
+- [A function that had just been made or changed wrote a stale value back](bug-call-of-a-new-function.md)
 - [A function that runs any text ended its sessions](bug-function-that-runs-any-text.md)
 - [A function that was called as a field was not followed](bug-function-as-field.md)
 - [A function wrote a stale value back while the mirror started again](bug-call-while-the-mirror-is-empty.md)
@@ -84,11 +86,13 @@ among [the known issues](../docs/known-issues.md).
 - [A good token got `22023` after a synchronous failover](bug-good-token-after-failover.md)
 - [A good token got `22023` if its home node died between two failovers](bug-token-died-with-its-home-node.md)
 - [A half-fetched portal could hang its session, or fail a transaction that only read](bug-portals-that-were-handed-over.md)
+- [A harmless call got `40001` if a token came before it in its pipeline](bug-call-behind-a-token.md)
 - [A healthy neighbour missed the first write through a cache](bug-first-notice-late.md)
 - [A helper turned a saved write into an error](bug-helper-fails-a-saved-write.md)
 - [A hidden `pg_class` pinned sessions for good, or kept them out](bug-more-hidden-catalogs.md)
 - [A hidden catalog kept roles out, or made their writes look lost](bug-hidden-catalogs.md)
 - [A home node died on a folder from which no program may run](bug-noexec-data-dir.md)
+- [A home node set the upgraded successor aside, and stayed on the former primary](bug-successor-set-aside.md)
 - [A home node that had missed the way back stopped the others](bug-way-back-missed.md)
 - [A home node that had missed two restarts gave too low a token](bug-missed-two-restarts.md)
 - [A home node that lost power held its locks for 15 minutes](bug-locks-of-a-powerless-home.md)
@@ -102,6 +106,7 @@ among [the known issues](../docs/known-issues.md).
 - [A kept answer outlived a short-lived right, policy or partition](bug-answer-outlived-what-came-and-went.md)
 - [A large commit crossed a thin link ten times and more](bug-large-commit-copies.md)
 - [A leader that alone could not reach the promoted standby kept the lead](bug-leader-missed-a-failover.md)
+- [A leader whose disk failed its reads kept the lead](bug-unreadable-disk-kept-the-lead.md)
 - [A leader with a stalled disk, or no path to PostgreSQL, kept the lead](bug-leader-that-does-nothing.md)
 - [A leader with damaged rows kept the lead](bug-damaged-leader.md)
 - [A list that had lost a row counted as a second read of it](bug-list-that-lost-its-row.md)
@@ -114,6 +119,7 @@ among [the known issues](../docs/known-issues.md).
 - [A long open write keeps the mirror from making its slot](bug-open-write-delays-the-slot.md)
 - [A long value beside a list ran a cache out of memory](bug-long-key-ranges.md)
 - [A lost commit's token passed after a rebuild, if home's clocks had been ahead](bug-rebuild-after-fast-clocks.md)
+- [A lost commit's token passed after a restore, if home's timestamps had been ahead](bug-restore-after-fast-clocks.md)
 - [A lost commit's token was accepted after a rebuild](bug-tokens-after-rebuild.md)
 - [A lost key could be shut out only by stopping the cluster](bug-lost-key-kept-its-connections.md)
 - [A member without the owner's rights could unpublish a table](bug-unpublish-by-any-member.md)
@@ -124,6 +130,7 @@ among [the known issues](../docs/known-issues.md).
 - [A new lone home node refused caches that list three, and status did not say so](bug-lone-home-refuses-caches-in-silence.md)
 - [A new serial column took over the counter of one that was rolled back](bug-counter-of-a-rolled-back-sequence.md)
 - [A new session had its role's defaults of a moment ago](bug-defaults-of-a-moment-ago.md)
+- [A new session whose token had expired met a policy from before its login](bug-expired-token-met-an-old-policy.md)
 - [A new session's `regrole` literal meant the role that had had the name before](bug-old-role-in-a-shared-statement.md)
 - [A node read some settings as something else, with no word](bug-settings-read-as-something-else.md)
 - [A null was missing from a range without ends](bug-null-in-an-endless-range.md)
@@ -132,6 +139,7 @@ among [the known issues](../docs/known-issues.md).
 - [A Parse was confirmed, and then failed](bug-parse-confirmed-and-failed.md)
 - [A pasted `exclude` line mirrored the table that it named](bug-pasted-exclude.md)
 - [A path in quotes, or tables without commas, were taken as written](bug-paths-and-tables-taken-as-written.md)
+- [A path that narrowed under an open connection went unnoticed](bug-path-narrowed.md)
 - [A paused home node kept its transactions' locks](bug-locks-of-a-paused-home-node.md)
 - [A paused home node kept the locks of a role at its connection limit](bug-locks-of-a-role-at-its-limit.md)
 - [A pipeline took a round trip for each query that home objected to](bug-pipeline-objections.md)
@@ -156,6 +164,7 @@ among [the known issues](../docs/known-issues.md).
 - [A read waited for as long as a standby's process was paused](bug-paused-backend-of-a-standby.md)
 - [A refusal that the client never heard excused its stale write](bug-refusal-that-nobody-heard.md)
 - [A refused save of one row of a long list committed when it was sent again](bug-resent-save-from-a-long-list.md)
+- [A refused value passed when it was sent again in a spelling that sites cannot read](bug-refused-value-in-another-spelling.md)
 - [A rejected certificate, or a replica that the URL does not list, hid a promotion](bug-hidden-promotion.md)
 - [A reload did not lower an open session's bound on staleness](bug-reload-missed-the-bound.md)
 - [A repair never ended while a small partition kept getting a new file](bug-repair-never-ended.md)
@@ -220,12 +229,14 @@ among [the known issues](../docs/known-issues.md).
 - [A standby with one more stop word gave other search results](bug-standby-with-other-stop-words.md)
 - [A standby with other dictionary files gave other search results](bug-standby-with-other-synonyms.md)
 - [A standby's address moved to a copy, which passed for a promotion](bug-moved-standby-passed-for-promoted.md)
+- [A standby's stale read of a partition undid a commit](bug-standby-read-of-a-partition.md)
 - [A statement for which nothing was running was excused from its 5 s](bug-stalled-statement-excused.md)
 - [A statement got `57P03`, which is the error of a login](bug-statement-got-a-logins-error.md)
 - [A statement that waited for its permit passed for one that was running](bug-unpermitted-statement-was-excused.md)
 - [A statement waited for as long as its server process was stopped](bug-statement-of-a-stopped-process.md)
 - [A steady lag of just over a second sent every read to PostgreSQL](bug-steady-lag-of-a-second.md)
 - [A steady lag of over a second stopped every copy and repair](bug-lag-stopped-repairs.md)
+- [A stopped process was not examined in a full pool, or after one failure](bug-stopped-process-was-examined-once.md)
 - [A stopped process went unnoticed after a Flush, or in a full pool](bug-stopped-process-went-unexamined.md)
 - [A stray backslash in a configuration file could print a password](bug-joined-line-showed-a-password.md)
 - [A superuser's `postgres setup` handed over every role's verifier](bug-verifiers-handed-over-unasked.md)
@@ -233,6 +244,7 @@ among [the known issues](../docs/known-issues.md).
 - [A table that was taken out came back](bug-taken-out-came-back.md)
 - [A table with a value that the mirror cannot hold was said to await its copy](bug-suspended-table-said-to-await-its-copy.md)
 - [A tenant that was changed under a computed name stayed the same in the site](bug-computed-name-of-a-default.md)
+- [A test of `lastval()` failed by chance](bug-test-of-a-last-value.md)
 - [A test of clearing a token depended on how fast it ran](bug-test-of-a-cleared-token.md)
 - [A test of outcomes took a rightful `40001` for a fault](bug-refusals-in-random-pipelines.md)
 - [A token of over 10,000 bytes could not log in](bug-long-token-refused.md)
@@ -249,6 +261,8 @@ among [the known issues](../docs/known-issues.md).
 - [A transaction undid a commit that had already returned](bug-stale-read-written-back.md)
 - [A transaction's `now()` is the time of its hand-over (open)](bug-transaction-begins-late.md)
 - [A transaction's own token claimed writes that its snapshot lacked](bug-own-token-beyond-snapshot.md)
+- [A trial promotion of the second home's standby moved the caches](bug-trial-promotion-moved-the-caches.md)
+- [A trigger that was made while a lone write waited undid a commit](bug-trigger-behind-a-lone-write.md)
 - [A trigger's `IF ... THEN UPDATE` undid a commit](bug-branch-of-a-trigger.md)
 - [A TRUNCATE under a join halted a cache](bug-index-put-back.md)
 - [A type that was made just before a reading of the catalog was not watched](bug-renamed-type-unseen.md)
@@ -263,6 +277,9 @@ among [the known issues](../docs/known-issues.md).
 - [A withdrawn token admitted new sessions for 9 s](bug-withdrawn-token-admitted.md)
 - [A write after a skipped `Query` was dropped](bug-skipped-query.md)
 - [A write got `53000` in a queue that moved, because its new connection was slow to come](bug-slow-login-in-a-moving-queue.md)
+- [A write in doubt replaced its role's later write, if either was `SELECT f()`](bug-query-in-doubt-came-last.md)
+- [A write in doubt started late, and replaced a write of another role](bug-late-write-replaced-anothers.md)
+- [A write that had waited for PostgreSQL got its error after 5 s](bug-doubt-outlasted-the-deadline.md)
 - [A write that lies in a stopped server process's socket starts late](bug-write-in-a-stopped-servers-socket.md)
 - [A write that should have been skipped was run](bug-skipped-write-ran.md)
 - [A write was confirmed by a primary that had just been replaced](bug-write-on-a-replaced-primary.md)
@@ -275,6 +292,7 @@ among [the known issues](../docs/known-issues.md).
 - [After `pg_upgrade`, a home node that had missed a failover used the former primary](bug-failover-missed-after-an-upgrade.md)
 - [After a clock had been wrong for 2 s, `now()` stayed wrong for hours](bug-now-stayed-ahead.md)
 - [After a failover, a token did not cover its write](bug-position-of-another-server.md)
+- [After a reset in a `DO`, `application_name` was empty](bug-name-blank-after-a-block.md)
 - [After a reset in a routine, `application_name` was empty](bug-name-blank-after-a-routine.md)
 - [After a reset, `application_name` was empty until the transaction ended](bug-name-blank-until-the-commit.md)
 - [After a restore, the mirror waited until somebody wrote](bug-idle-restore.md)
@@ -286,11 +304,13 @@ among [the known issues](../docs/known-issues.md).
 - [An address moved to a standby, and the old primary stayed in use until after the promotion](bug-address-moved-to-a-standby.md)
 - [An address moved to another server, and home used both](bug-address-moved.md)
 - [An application's name beyond ASCII was not PostgreSQL's](bug-a-name-beyond-ascii.md)
+- [An edit of stop words under a running server went unseen](bug-stop-words-edited-under-a-server.md)
 - [An election on a full disk kept a home node from ever starting again](bug-election-on-a-full-disk.md)
 - [An enum label that was added, written and renamed unseen stayed misspelt](bug-label-renamed-unseen.md)
 - [An error reached the client ahead of its token](bug-error-ahead-of-token.md)
 - [An expired server certificate replaced the good one](bug-expired-certificate-replaces-a-good-one.md)
 - [An old primary was used while its successor turned home away](bug-successor-out-of-reach.md)
+- [An old trace that was erased late hid a new one](bug-traces-erased-late.md)
 - [An ordinary audit trigger got sessions ended](bug-audit-trigger-ended-sessions.md)
 - [An owner who may not use PL/pgSQL could not drop a column through Tidemark](bug-owner-without-plpgsql.md)
 - [An unreadable users file shut nobody out in front of PostgreSQL](bug-unreadable-users-in-front.md)
@@ -310,9 +330,12 @@ among [the known issues](../docs/known-issues.md).
 - [Disabling a trigger ended healthy sessions](bug-disabled-trigger-ended-sessions.md)
 - [Each home pod of the chart had the keys of all three](bug-chart-shared-home-keys.md)
 - [Each pause of a standby made the next read wait four times as long](bug-second-pause-of-a-standby.md)
+- [Each short cut from PostgreSQL left an idle process there](bug-cuts-left-idle-processes.md)
 - [Every role saw every other role's statements](bug-statements-of-other-roles.md)
+- [Every write waited 2 s for a neighbour that was gone](bug-writes-waited-for-a-dead-neighbour.md)
 - [Extensions changed rows of which the stream said nothing](bug-rows-that-change-unseen.md)
 - [Far sites could not reach a home node at its second address](bug-second-address.md)
+- [Five more polls counted as a second read of a row that they had lost](bug-polls-that-still-excused-a-write.md)
 - [Followers' gateways asked for no seal](bug-followers-asked-for-no-seal.md)
 - [For a minute after a start, a site missed a short change of offset](bug-zones-at-the-start.md)
 - [Forwarded requests were cut short, or changed by another client](bug-forwarded-requests-cut-or-changed.md)
@@ -344,10 +367,13 @@ among [the known issues](../docs/known-issues.md).
 - [New sessions ran a statement that was parsed before a migration](bug-statement-of-a-dead-session.md)
 - [Nodes kept every stream that they had read](bug-streams-never-closed.md)
 - [Nodes that could not reach the leader said that they were ready](bug-misleading-readiness.md)
+- [On a standby, a query had the wrong timeout](bug-timeouts-on-a-standby.md)
 - [One archived table took every table out of the sites](bug-archived-table.md)
+- [One bad block on the mirror's leader kept every replacement out](bug-bad-block-kept-replacements-out.md)
 - [One client's hang-up stalled all writes of its role](bug-hang-up-stalled-its-role.md)
 - [One commit killed every home node, and again at each restart](bug-commit-outgrew-the-heap.md)
 - [One deeply nested jsonb value broke the mirror of every table](bug-deep-json-broke-the-mirror.md)
+- [One home node that lost PostgreSQL stopped a role's writes everywhere](bug-doubt-of-a-cut-off-node.md)
 - [One late answer shrank a link to 128 KB a second](bug-late-answer-shrank-a-link.md)
 - [One locked table took every view out of the sites until the next migration](bug-views-stayed-out.md)
 - [One long statement within the limit killed a cache](bug-long-text-killed-a-cache.md)
@@ -382,6 +408,7 @@ among [the known issues](../docs/known-issues.md).
 - [Six corners in which a site's value differed from PostgreSQL's](bug-corners-of-values.md)
 - [Six kinds of overwriting passed the second look](bug-overwrites-that-passed.md)
 - [Small gaps in tokens](bug-tokens-of-held-sessions.md)
+- [SQL's `CLOSE` did not find a portal whose rows a site had all sent](bug-close-of-a-spent-portal.md)
 - [State that unread code had made was lost in silence](bug-hidden-setting-lost-in-silence.md)
 - [Statements failed for 10 s more after a lost zone's standby had been promoted](bug-dial-outlasted-a-failover.md)
 - [Statements hung when PostgreSQL's machine went silent](bug-silent-postgres-hangs-statements.md)
@@ -405,9 +432,11 @@ among [the known issues](../docs/known-issues.md).
 - [The Django recipe took a connection for every request](bug-django-held-a-connection.md)
 - [The fault check could not see a pool miss its own write](bug-check-never-read-on-another-connection.md)
 - [The first copy of a table with long values ran home out of memory](bug-sorted-copy-of-long-values.md)
+- [The HTTP port cut off a steady upload or download](bug-slow-http-body-was-cut-off.md)
 - [The manual's advice after 08007 could apply a write twice](bug-unsafe-advice-on-unknown-outcomes.md)
 - [The mirror did not verify a server that the pool refused, and the pool refused servers that the mirror took](bug-two-sets-of-tls-rules.md)
 - [The only writer of a table got 40001 after reading it on a standby](bug-sole-writer-refused-after-a-standby.md)
+- [The pool kept a check that had been edited by hand](bug-pool-kept-an-edited-check.md)
 - [The pool kept a policy or a trigger that had been edited by hand](bug-pool-kept-an-edited-policy.md)
 - [The pool kept a time zone's old rules for good](bug-pool-kept-old-zones.md)
 - [The pool's own queries waited for a safe snapshot](bug-own-queries-were-deferrable.md)
@@ -458,4 +487,5 @@ among [the known issues](../docs/known-issues.md).
 - [Without a locale, `--exclude bücher` excluded nothing](bug-arguments-without-a-locale.md)
 - [Writers were refused while a far transaction held their row](bug-row-of-a-far-transaction.md)
 - [Writes and settings that the pool's scan did not see](bug-unseen-writes-and-settings.md)
+- [Writes failed after a standby had given only a query's first row](bug-first-row-from-a-standby.md)
 - [Writes were refused on one gateway while the others' queues moved](bug-writes-starved-on-one-gateway.md)

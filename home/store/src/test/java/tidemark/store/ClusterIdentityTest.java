@@ -212,7 +212,6 @@ class ClusterIdentityTest {
     assertWaiting("no answer from db-1", "db-2");
   }
 
-  @Test
   @KnownBug(failsWith = "it waits for the third")
   void withOneReplicaDownAnotherComesBackFromACrash() throws IOException {
     startWithARow();
@@ -424,7 +423,6 @@ class ClusterIdentityTest {
     assertRebuildLoses(cluster.run("INSERT INTO t VALUES (2, 'lost')"));
   }
 
-  @Test
   @KnownBug(failsWith = "a lost commit's token passes")
   void soItDoesIfTheyWentAheadAfterTheSurvivorsLastEntry() throws IOException {
     assertRebuildLoses(startWithARow() + TimeUnit.DAYS.toMicros(1));
@@ -636,7 +634,6 @@ class ClusterIdentityTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <second> but was: <first>")
   void aCommitThatNoOtherNodeSawOutlivesBothOfItsDisksBeingSetBack() throws IOException {
     startWithARow();

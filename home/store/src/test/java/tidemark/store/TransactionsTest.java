@@ -412,7 +412,6 @@ class TransactionsTest {
     assertEquals("1,1;2,2;3,3", db.select("SELECT id, n FROM s ORDER BY id"));
   }
 
-  @Test
   @KnownBug(failsWith = "but was: <21000>")
   void aSubqueryThatAConstantMakesNeedlessFailsNoWrite() {
     assertEquals(

@@ -96,7 +96,6 @@ class ColdSitesTest {
     assertEquals(0, failedReadsAfter(60_000));
   }
 
-  @Test
   @KnownBug(failsWith = "reads that failed")
   void soDoesOneWhoseRowsTakeLongerToComeThanAReadMayWait() {
     assertEquals(0, failedReadsAfter(1_000), "reads that failed");

@@ -5,7 +5,6 @@ import static tidemark.cache.Scene.text;
 
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import tidemark.testkit.KnownBug;
@@ -33,7 +32,6 @@ class NeedlessEndsTest {
     assertAfter("UPDATE wide SET c66 = NULL", "[[null]]");
   }
 
-  @Test
   @KnownBug(failsWith = "reads that went home")
   void aBulkUpdateOfRowsThatFailItsConditionEndsNoResult() {
     scene.write("CREATE TABLE item (id int PRIMARY KEY, n int)");

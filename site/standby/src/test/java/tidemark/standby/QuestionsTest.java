@@ -125,7 +125,6 @@ class QuestionsTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "PostgreSQL still counts it")
   void aStandbyThatIsUnfitForItsNameConfirmsNoCommit() throws Exception {
     connectWith("");

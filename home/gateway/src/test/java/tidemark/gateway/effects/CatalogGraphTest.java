@@ -369,7 +369,6 @@ record CatalogGraphTest(Path programs) {
     assertThrows(SqlException.class, () -> portability.of("SELECT shape::point FROM plot"));
   }
 
-  @Test
   @KnownBug(failsWith = "uses geometry")
   void butKeepsNoOtherQueryOffTheStandby() throws SQLException {
     assertDoesNotThrow(besideTopology("CREATE TABLE plot (shape topogeometry)")::requireOfUse);
@@ -382,7 +381,6 @@ record CatalogGraphTest(Path programs) {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <false> but was: <true>")
   void aTriggerThatIsOnlyGivenATablesNamePinsNoSession() throws SQLException {
     assertFalse(
@@ -430,7 +428,6 @@ record CatalogGraphTest(Path programs) {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "its mark is believed")
   void aCompiledFunctionThatIsWronglyMarkedStableMayLeaveASetting() throws SQLException {
     admin.execute(

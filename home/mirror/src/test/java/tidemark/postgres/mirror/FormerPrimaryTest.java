@@ -175,7 +175,6 @@ class FormerPrimaryTest extends MirrorTest {
   }
 
   /** Home sees just what it does in the test above. */
-  @Test
   @KnownBug(failsWith = "the primary is not used")
   void aRealPrimaryIsUsedWhileItsStandbyTurnsUsAway() throws Exception {
     discardServerAfterwards();
@@ -384,7 +383,6 @@ class FormerPrimaryTest extends MirrorTest {
     Wait.until("the promotion", () -> !url.primaryChoice().allows(url.hosts().getFirst()));
   }
 
-  @Test
   @KnownBug(failsWith = "the old primary is still used")
   void isNotUsedWhenItsSuccessorWasNeverInReach() throws Exception {
     discardServerAfterwards();
@@ -396,7 +394,6 @@ class FormerPrimaryTest extends MirrorTest {
     assertThrows(SQLException.class, () -> Link.open(url).close(), "the old primary is still used");
   }
 
-  @Test
   @KnownBug(failsWith = "the old primary is still used")
   void isNotUsedForAMomentAfterItsAddressHasMoved() throws Exception {
     discardServerAfterwards();

@@ -227,7 +227,6 @@ class HarmTest extends MirrorTest {
     assertEquals("", app.select(marked));
   }
 
-  @Test
   @KnownBug(failsWith = "the slot is still there")
   void aRoleThatLosesReplicationWhileHomeIsDownLeavesNoSlot() throws Exception {
     unpublishWithAnOvergrownSlotAndNoRight();
@@ -242,7 +241,6 @@ class HarmTest extends MirrorTest {
     Wait.until("the slot to go", () -> slots().equals("0"));
   }
 
-  @Test
   @KnownBug(failsWith = "the slot is still there")
   void anOvergrownSlotGoesThoughNoHomeNodeRuns() throws Exception {
     serveWithoutALimitOnSlots();
@@ -256,7 +254,6 @@ class HarmTest extends MirrorTest {
     return app.select("SELECT count(*) FROM pg_replication_slots");
   }
 
-  @Test
   @KnownBug(failsWith = "part of a publication")
   void aTableMayBecomeUnloggedOverADirectConnection() throws Exception {
     serveSmallTable();

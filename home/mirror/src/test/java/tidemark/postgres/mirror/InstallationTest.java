@@ -256,7 +256,6 @@ class InstallationTest extends MirrorTest {
     assertMirrored("SELECT * FROM t, other ORDER BY t.id");
   }
 
-  @Test
   @KnownBug(failsWith = "the slot waits")
   void anOpenWriteInAnotherDatabaseDelaysNoStart() throws Exception {
     makeSmallTable();

@@ -42,14 +42,12 @@ class LaggingMigrationsTest extends MirrorTest {
   }
 
   /** Every heartbeat waits for that, and a rewrite can write rows faster than they are decoded. */
-  @Test
   @KnownBug(failsWith = "its rows were decoded")
   void aRewriteCostsTheStreamNothing() throws Exception {
     assertNotDecoded("ALTER TABLE big ALTER n TYPE bigint");
   }
 
   /** So giving a table up does not keep the others in the sites, if it is written fast enough. */
-  @Test
   @KnownBug(failsWith = "its rows were decoded")
   void norDoTheRowsOfAnUnpublishedTable() throws Exception {
     assertNotDecoded("INSERT INTO big TABLE big");

@@ -116,7 +116,6 @@ class PlainTablesTest extends MirrorTest {
     assertEquals(0, home.count("postgres_wrong_rows"));
   }
 
-  @Test
   @KnownBug(failsWith = "the mirror still has the row")
   void aRowThatAnExtensionRemovesFromItsPageIsGone() throws Exception {
     Client superuser = connect("tidemark");

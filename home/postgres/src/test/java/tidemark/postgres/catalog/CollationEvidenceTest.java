@@ -3,12 +3,10 @@ package tidemark.postgres.catalog;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import java.util.Comparator;
-import org.junit.jupiter.api.Test;
 import tidemark.core.collation.Sample;
 import tidemark.testkit.KnownBug;
 
 class CollationEvidenceTest {
-  @Test
   @KnownBug(failsWith = "the two orders pass for one")
   void aLocaleWithARuleForOneLongerWordIsToldApart() {
     int longest = Sample.TEXTS.stream().mapToInt(String::length).max().orElseThrow();

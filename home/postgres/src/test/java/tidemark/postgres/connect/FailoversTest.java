@@ -2,12 +2,10 @@ package tidemark.postgres.connect;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import org.junit.jupiter.api.Test;
 import tidemark.testkit.KnownBug;
 
 class FailoversTest {
   /** A gateway adds whatever a cache's ping holds. */
-  @Test
   @KnownBug(failsWith = "home believes it")
   void aFailoverThatACacheHasMadeUpIsIgnored() {
     Failovers known = new Failovers(PostgresUrl.parse("postgresql://app@a:1,b:1/shop", _ -> null));

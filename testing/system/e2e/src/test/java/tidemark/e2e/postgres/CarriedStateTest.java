@@ -188,7 +188,6 @@ class CarriedStateTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <till> but was: <>")
   void soItHasAfterAResetInARoutine() throws Exception {
     try (RawClient client = connectAsTill(fronted.port(Fronted.FAR))) {
@@ -423,7 +422,6 @@ class CarriedStateTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "the seed may be lost")
   void soItDoesIfThatIsGoneByTheEndOfTheStatement() throws Exception {
     try (RawClient client = beginBeforeSowing("DROP FUNCTION sow;")) {
@@ -456,7 +454,6 @@ class CarriedStateTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <57014>")
   void soDoesThatOfTheFirstWriteOfABatch() throws Exception {
     try (RawClient client = connect()) {
@@ -496,7 +493,6 @@ class CarriedStateTest {
         () -> outcomeBesideAFunctionThatItNeverRan("pg_temp.other").equals("t"));
   }
 
-  @Test
   @KnownBug(failsWith = "57P01")
   void norDoesAnyOtherThatItNeverRan() throws Exception {
     assertEquals("t", outcomeBesideAFunctionThatItNeverRan("other"));
@@ -738,7 +734,6 @@ class CarriedStateTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "but was: <55000>")
   void currvalOutlastsAFullPool() throws Exception {
     try (RawClient client = connect()) {

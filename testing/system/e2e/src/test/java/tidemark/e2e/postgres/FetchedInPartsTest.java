@@ -227,7 +227,6 @@ class FetchedInPartsTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "34000")
   void andMoveInIt() throws Exception {
     try (RawClient far = connectWithASpentPortal()) {

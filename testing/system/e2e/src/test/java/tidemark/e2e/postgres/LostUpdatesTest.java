@@ -569,7 +569,6 @@ class LostUpdatesTest {
     assertEquals("", wrong.toString());
   }
 
-  @Test
   @KnownBug(failsWith = "but was: <\\[.*40001")
   void writesThatOnlySeemToUndoAChangeCommit() throws Exception {
     String raise = "UPDATE @ SET total = total + 1 WHERE id = 1";
@@ -587,7 +586,6 @@ class LostUpdatesTest {
     assertEquals(List.of("", "", ""), errors);
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <> but was: <40001>")
   void aWriteToAnotherRowCommitsBesideAMigration() throws Exception {
     String unused = LATE_TRIGGER.replace("ON @_line", "OF owner ON @");
@@ -601,7 +599,6 @@ class LostUpdatesTest {
   }
 
   /** Only the log can show that the row which was read has just made way for another. */
-  @Test
   @KnownBug(failsWith = "expected: <> but was: <40001>")
   void soDoesACallAfterAReadOfTheNewestRow() throws Exception {
     try (Shop shop = new Shop()) {
@@ -613,7 +610,6 @@ class LostUpdatesTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "the save ==> expected: <> but was: <40001>")
   void soDoesASaveAfterAReadThatHasMissedOnlyTheDropOfAColumn() throws Exception {
     try (Shop shop = new Shop()) {
@@ -797,7 +793,6 @@ class LostUpdatesTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "respelled ==> expected: <40001> but was: <>")
   void norWithAnotherSpellingOfThat() throws Exception {
     String save = "UPDATE @_doc SET v = '10.0.0.1%s' WHERE id = 1";
@@ -907,7 +902,6 @@ class LostUpdatesTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <40001> but was: <>")
   void norCanItWriteWhatWasComputedFromThat() throws Exception {
     try (Shop shop = new Shop();
@@ -917,7 +911,6 @@ class LostUpdatesTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <40001> but was: <>")
   void itHoldsForWhatWasComputedFromTheFirstOfTwoCopies() throws Exception {
     try (Shop shop = new Shop()) {
@@ -927,7 +920,6 @@ class LostUpdatesTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <40001> but was: <>")
   void itHoldsForAStampThatServesAsAClaim() throws Exception {
     try (Shop shop = new Shop()) {
@@ -1073,7 +1065,6 @@ class LostUpdatesTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "the save ==> expected: <40001> but was: <>")
   void norIfThePollSortsByThatColumn() throws Exception {
     try (Shop shop = new Shop()) {
@@ -1092,7 +1083,6 @@ class LostUpdatesTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "once it is summed up ==> expected: <40001> but was: <>")
   void norDoesItOnceManyStaleReadsHaveFollowed() throws Exception {
     // Nothing shows when they are summed up, so each try leaves more time for that.
@@ -1138,7 +1128,6 @@ class LostUpdatesTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "the retry ==> expected: <> but was: <40001>")
   void soDoesOneThatLocksAndWritesInOneQuery() throws Exception {
     try (Shop shop = new Shop()) {
@@ -1150,7 +1139,6 @@ class LostUpdatesTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <> but was: <40001>")
   void aPageThatPostgresShowsAgainExcusesAWrite() throws Exception {
     try (Shop shop = new Shop()) {
@@ -1316,7 +1304,6 @@ class LostUpdatesTest {
     callThriceBeforeTheSiteHearsOf("@_old()", "RETURN @_set(1, 1)");
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <40001> but was: <>")
   void andForANewOneThatComputesItsWrite() throws Exception {
     callThriceBeforeTheSiteHearsOf(
@@ -1403,7 +1390,6 @@ class LostUpdatesTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "the second row ==> expected: <40001> but was: <>")
   void norIfThousandsOfRowsHadChanged() throws Exception {
     try (Shop shop = new Shop()) {
@@ -1575,7 +1561,6 @@ class LostUpdatesTest {
     makeTriggerDuringLone("UPDATE @_line SET total = 1");
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <40001> but was: <>")
   void andWhileOneWaitsThatTimesItself() throws Exception {
     makeTriggerDuringLone("UPDATE @_line SET total = 1 WHERE statement_timestamp() = now()");

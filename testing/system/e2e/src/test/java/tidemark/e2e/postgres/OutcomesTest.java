@@ -363,7 +363,6 @@ class OutcomesTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <\\[0]> but was: <\\[0A000]>")
   void aQueryThatIsPreparedJustAfterAMigrationHasItsNewColumns() throws Exception {
     String sql = OTHER + " AND random() < 2";
@@ -386,7 +385,6 @@ class OutcomesTest {
     assertEquals(List.of("0"), answers(client));
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <t> but was: <f>")
   void theProcessIdThatADriverReportsIsThatOfItsServerProcess() throws Exception {
     try (Session session = fronted.far()) {
@@ -400,7 +398,6 @@ class OutcomesTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "the transaction began late")
   void aTransactionCountsItsTimeFromItsBegin() throws Exception {
     last(client, "BEGIN");
@@ -533,7 +530,6 @@ class OutcomesTest {
     assertEquals(List.of("08006"), answers(client));
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <app.Tenant> but was: <app.tenant>")
   void theHeadingOfAShowHasTheSettingsFirstSpelling() throws Exception {
     last(client, "SET \"app.Tenant\" = 'a'");
@@ -542,7 +538,6 @@ class OutcomesTest {
         client.run("SHOW app.tenant").getFirst().replaceAll("(?s).*(app.\\w+).*", "$1"));
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <\\[1]> but was: <\\[42501]>")
   void aPreparedReadOutlastsItsRolesRightToTheSchema() throws Exception {
     fronted.direct("DROP SCHEMA IF EXISTS vault CASCADE; DROP ROLE IF EXISTS clerk");
@@ -602,7 +597,6 @@ class OutcomesTest {
     assertEquals(List.of("0"), answersToAFraction("overtaken"));
   }
 
-  @Test
   @KnownBug(failsWith = "expected: <\\[22P02]> but was: <\\[0]>")
   void oneThatIsPreparedJustBeforeAMigrationKeepsTheOldType() throws Exception {
     fronted.cluster().fault("heal");

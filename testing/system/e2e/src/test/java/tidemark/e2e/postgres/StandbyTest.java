@@ -999,7 +999,6 @@ class StandbyTest {
     assertEquals("f", value("SELECT pg_is_in_recovery()"));
   }
 
-  @Test
   @KnownBug(failsWith = "but was: <40001>")
   void aTransactionThereCanOpenACursor() throws Exception {
     beginOnStandby("SELECT id AS %s FROM account".formatted(Names.fresh("before_cursor")));

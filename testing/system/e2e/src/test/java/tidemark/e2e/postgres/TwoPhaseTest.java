@@ -74,7 +74,6 @@ class TwoPhaseTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "55000")
   void aTransactionThatHasAskedForLastvalCanUseItInAWrite() throws Exception {
     try (RawClient client = connect()) {
@@ -86,7 +85,6 @@ class TwoPhaseTest {
     }
   }
 
-  @Test
   @KnownBug(failsWith = "0A000")
   void soCanOneThatHasUsedItInAWrite() throws Exception {
     try (RawClient client = connect()) {
