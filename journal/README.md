@@ -63,6 +63,7 @@ model, which had not written the code in question.
 - [`now()` inside a transaction](time-of-a-transaction.md)
 - [A second look at what a transaction has read](lost-updates.md)
 - [Proving a write independent of a stale read](proving-writes-independent.md)
+- [Five stricter rules against stale reads](refusing-more-after-a-stale-read.md)
 - [One connection for both kinds of database](one-connection.md)
 - [Judging a transaction by the catalog](judging-by-the-catalog.md)
 - [Pinning the sessions that run unread code](pinning-unread-code.md)

@@ -23,3 +23,7 @@ one if home had yet to read the routines, and one if five moves of an address we
 **On starved cores.** At a load of about 100 on 32 cores, `SessionsTest.aHomeNodeThatIsStoppedLeavesNoWriteInDoubt` once got `57P01` where it expects `53000`. That run took 20 s, and a cache that has heard no home node for 15 s sends its clients away with that code, as it should. We infer that this was the cause, since the test did not print the message. It now does, and is otherwise unchanged.
 
 **A commit just after a read.** `GeneratedSessionsTest` failed once on seed 9. One session read an empty table, a second inserted into it, and the first called a routine that the site cannot read, which got `40001`. The site looks at a read again about 100 ms later, and takes what it then finds for missed. That is a known needless error, and whether a program meets it depends on how fast its steps run. A program of eight steps shows it at once. The test now plays a program that meets this very refusal a second time, with a second between its sessions' turns, and then allows no difference at all. Every other difference fails it as before. A reviewer found that weaker, since any number of such refusals would pass. So at most three programs, and one more in 40, may be played again.
+
+**A known bug that did not show.** A third build failed because the test of a needless `57P01` passed. That was [a bug of the product](bug-traces-erased-late.md), which had hidden the known one. Any known bug that needs a race can miss a try as well, and a pass in one try is no evidence that it is gone. We considered counting a pass as skipped, but a mark would then outlive its bug. So `@KnownBug` now runs a test that passes again, and fails the build at the third pass in a row. A failure for another reason still fails it at once. We ran all 83 such tests three times each, on a busy machine. None passed, and ten could not run twice on one server, which we mended.
+
+**Two more.** `SameAnswersTest` asked for `lastval()` before its session had earned a reserved connection, and `OutcomesTest` logged in before a healed link was up. Both now wait for that.
