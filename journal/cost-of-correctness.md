@@ -78,3 +78,26 @@ The same command, three times each and alternately. No answer was wrong, and in 
 | Median write, ms | 85, 85, 84 | 170, 128, 119 |
 
 Both slow runs answered more reads a second than fell due, 44,577 and 41,683, so both were working off a backlog from the warm-up. The runs differ too much to show any cost of these fixes. With one cache and no fault, this load hardly meets them.
+
+## With commits held until PostgreSQL has answered
+
+The same command, three times each and alternately, on `b846548b`. No answer was wrong or in doubt.
+
+| | 0.3.0 | Now |
+|---|---|---|
+| Median read, ms | 0.28, 0.24, 0.24 | 9.3, 10.1, 11.7 |
+| p99, ms | 4.1, 2.7, 2.6 | 393, 1,319, 1,655 |
+| Reads that left the site | None | 0.15%, 0.09%, 0.08% |
+| Writes that got `40001` | None | 26, 19, 22 |
+| Median write, ms | 86, 84, 84 | 123, 172, 173 |
+
+All three runs were working off a backlog, which is worse than any earlier series. A cache that is at its limit hides what a single fix costs, so we also compared `57767543` with `b846548b` at 10,000 reads a second.
+
+| | Before these fixes | After |
+|---|---|---|
+| Median read, ms | 3.1, 3.3, 3.1 | 3.1, 3.4, 3.8 |
+| p99, ms | 93, 93, 93 | 93, 93, 95 |
+| Reads that left the site | 11.6%, 12.2%, 11.3% | 12.3%, 12.0%, 12.6% |
+| Median write, ms | 88.6, 88.1, 88.6 | 87.6, 88.6, 89.1 |
+
+The held commit's round trips to PostgreSQL do not show here, where PostgreSQL is on the same machine. We did not measure what they cost a pool that is short of connections, nor find out why more reads leave the site at the lower rate.

@@ -488,9 +488,12 @@ class CarriedStateTest {
 
   @Test
   void anotherSessionsTemporaryFunctionEndsNoSession() throws Exception {
-    Eventually.expect(
-        "a moment at which the slot lets no older trace be erased",
-        () -> outcomeBesideAFunctionThatItNeverRan("pg_temp.other").equals("t"));
+    // Any routine is suspect for a few transactions after the slot has moved past older traces.
+    String outcome = "";
+    for (int tries = 0; tries < 8 && !outcome.equals("t"); tries++) {
+      outcome = outcomeBesideAFunctionThatItNeverRan("pg_temp.other");
+    }
+    assertEquals("t", outcome);
   }
 
   @KnownBug(failsWith = "57P01")
